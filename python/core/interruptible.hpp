@@ -4,8 +4,10 @@
 
 #include <pybind11/pybind11.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <cmath>
 #include <future>
 #include <memory>
 #include <optional>
@@ -46,12 +48,15 @@ auto interruptibly(std::atomic<bool>& interrupt, std::optional<double> timeout, 
   const Clock::time_point start = Clock::now();
   interrupt = false;
   auto result = std::async(std::launch::async, std::move(work));
-  const auto is_ready = [&] {
-    return without_gil([&] { return result.wait_for(std::chrono::milliseconds(20)); }) ==
-           std::future_status::ready;
-  };
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - start).count(); };
   std::optional<double> raised_at;
+  // A thousand threads that wait for long would otherwise take all of a machine's cores.
+  const auto is_ready = [&] {
+    const double until_late = timeout.value_or(INFINITY) - seconds();
+    const std::chrono::duration<double> pause(
+        raised_at ? 0.02 : std::clamp(std::min(seconds() / 10, until_late), 0.02, 0.25));
+    return without_gil([&] { return result.wait_for(pause); }) == std::future_status::ready;
+  };
   while (!is_ready()) {
     if (!raised_at) {
       const bool late = timeout && seconds() >= *timeout;

@@ -17,6 +17,7 @@ std::unique_ptr<client::LocalCluster> start_if_local(const SessionOptions& optio
                                                      const Job& job) {
   if (!options.is_local()) return nullptr;
   client::check_fits(job, options.capacities());
+  catch_interrupts();  // Before there is a folder to leave behind.
   return start_local_cluster(options.local_nodes());
 }
 

@@ -27,6 +27,10 @@ void on_interrupt(int number) {
   }
 }
 
+void explain_delay(const std::string& reason) { print_note("waiting: " + reason); }
+
+}  // namespace
+
 void catch_interrupts() {
   struct sigaction action {};
   action.sa_handler = on_interrupt;
@@ -35,10 +39,6 @@ void catch_interrupts() {
   // Under nohup it stays ignored.
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
 }
-
-void explain_delay(const std::string& reason) { print_note("waiting: " + reason); }
-
-}  // namespace
 
 client::Patience terminal_patience() {
   catch_interrupts();

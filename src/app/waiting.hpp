@@ -8,6 +8,8 @@ namespace adhex::app {
 
 /// From now on, SIGINT, SIGTERM and SIGHUP interrupt the waits, so that destructors run. A second
 /// SIGINT or SIGTERM ends the process at once.
+void catch_interrupts();
+/// It does that too.
 client::Patience terminal_patience();
 
 /// Lets the waits go on after an interrupt. The next one still ends the process at once.

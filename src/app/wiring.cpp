@@ -24,11 +24,12 @@ constexpr int data_format = 1;
 struct Memory {
   std::uint64_t for_jobs = 0;
   std::optional<std::uint64_t> for_pieces;
+  std::uint64_t volume = 0;  ///< Where the pieces are instead.
 };
 
 /// Files on tmpfs are memory, and the kernel counts them against the same limit.
 Memory share_out(std::uint64_t memory, const std::filesystem::path& data) {
-  if (!os::is_in_memory(data)) return {memory};
+  if (!os::is_in_memory(data)) return {.for_jobs = memory, .volume = os::volume_identity(data)};
   const std::uint64_t for_pieces = memory / 3;
   spdlog::warn(
       "{} is in memory, so its pieces get a third of what jobs would, {} MiB, and a reboot loses "
@@ -45,6 +46,7 @@ control::NodeSettings node_settings(const os::ClusterConfig& cluster, const Node
                                  .expected_nodes = static_cast<std::uint32_t>(cluster.nodes.size()),
                                  .memory = memory.for_jobs,
                                  .most_piece_bytes = memory.for_pieces,
+                                 .volume = memory.volume,
                                  .silence = cluster.silence,
                                  .has_memory = has_memory};
   for (const NodeName& keeper : cluster.keepers) {

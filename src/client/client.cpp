@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/estimate.hpp"
+#include "client/glances.hpp"
 #include "client/upload.hpp"
 #include "formats/doubts/outcome.hpp"
 #include "protocol/limits.hpp"
@@ -14,9 +15,6 @@ namespace adhex::client {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// The leader answers a waiting call at once when there is news, so this delays nothing.
-constexpr Duration glance = 250ms;
 
 /// A job that needs less memory is read within about a second, and is left to the leader to judge.
 constexpr std::uint64_t large_job = std::uint64_t{4} << 30;
@@ -135,8 +133,13 @@ Accepted Client::rerun(JobRef job, const std::string& queue) {
 
 JobStatus Client::wait(JobRef job, const Watcher& watcher, const Submission* source,
                        bool or_paused) {
-  for (;;) {
-    JobStatus status = link_.call(jobs::Status{job.id, glance, false, or_paused, job.seal});
+  for (Glances glances;;) {
+    const Clock::time_point asked = Clock::now();
+    JobStatus status =
+        link_.call(jobs::Status{job.id, glances.length(), false, or_paused, job.seal});
+    // A job that pauses must have been asked for just before, and nodes that end must be noticed.
+    if (!or_paused && !link_.is_temporary())
+      glances.took(std::chrono::ceil<Duration>(Clock::now() - asked));
     job.seal = status.seal;
     if (watcher) watcher(status);
     if (status.released || (or_paused && status.paused)) return status;
@@ -287,7 +290,8 @@ bool Client::end(JobRef job, bool lacks) {
 void Client::await_nodes(std::size_t count) {
   const Computing computing(*this);
   for (Retry retry(link_.patience());;) {
-    const View view = link_.call(jobs::GetView{static_cast<std::uint32_t>(count), glance});
+    const View view =
+        link_.call(jobs::GetView{static_cast<std::uint32_t>(count), Glances::shortest});
     const auto up = std::ranges::count(view.members, Member::State::up, &Member::state);
     if (std::cmp_greater_equal(up, count)) return;
     retry.after(fmt::format("{} of {} nodes have joined", up, count));

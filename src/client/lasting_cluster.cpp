@@ -75,6 +75,15 @@ Descriptor once_released(Take take) {
   return os::wait_until(succeeds, time_to_end) ? std::move(taken) : take();
 }
 
+/// The folder may hold the user's own files too.
+void keep_number(const fs::path& file, std::uint64_t number) {
+  std::ifstream old(file);
+  std::uint64_t last = 0;
+  if (fs::exists(file) && !(old >> last && (old >> std::ws).eof()))
+    bad_input("{} is not the cluster's, and would be overwritten; move it away", file.string());
+  os::write_file(file, fmt::format("{}\n", number));
+}
+
 std::string last_line(const fs::path& log) {
   std::ifstream lines(log);
   std::string last;
@@ -129,8 +138,8 @@ LocalNodes LastingCluster::sizes() const {
 }
 
 void LastingCluster::resize(int threads, std::uint64_t memory) {
-  if (threads != 0) os::write_file(folder_.root / "threads", fmt::format("{}\n", threads));
-  if (memory != 0) os::write_file(folder_.root / "memory", fmt::format("{}\n", memory));
+  if (threads != 0) keep_number(folder_.root / "threads", threads);
+  if (memory != 0) keep_number(folder_.root / "memory", memory);
 }
 
 const os::ListedNode& LastingCluster::listed(const NodeName& name) const {

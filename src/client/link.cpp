@@ -22,7 +22,15 @@ struct Link::Errand {
   Duration longest_silence;
   Duration held_back{};      ///< What the request allows the node on top of that.
   bool met_silence = false;  ///< Then a kept connection no longer shows that its node answers.
+  /// If no node greets, a crowd may be in line at each. A caller that soon calls again loses its
+  /// place, and lengthens the lines.
+  Duration in_line{};
 
+  Duration greeting() const { return std::max(silence / 4, in_line); }
+  void note_crowd(std::optional<Duration> timeout) {
+    const auto left = std::chrono::ceil<Duration>(timeout ? *timeout - retry.elapsed() : 1h);
+    in_line = std::min<Duration>({10 * greeting(), 10s, left});
+  }
   void note_silence() {
     met_silence = true;
     silence = std::min(2 * silence, longest_silence);
@@ -37,7 +45,7 @@ Link::Link(const os::ClusterConfig& cluster, Patience patience)
 
 bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
   patience_.check();
-  const auto [address, missed] = caller_.reach(addresses, errand.silence / 4, errand.met_silence);
+  const auto [address, missed] = caller_.reach(addresses, errand.greeting(), errand.met_silence);
   for (const os::Miss& miss : missed) routes_.failed(miss.address);
   const Trouble trouble = address ? ask(errand, *address) : explain(errand, missed);
   if (!trouble) return true;
@@ -45,6 +53,9 @@ bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
     routes_.failed(*address);
     if (ask_the_outrun(errand, missed)) return true;
   }
+  const bool is_unheard = std::ranges::count(missed, os::Miss::Kind::silent, &os::Miss::kind) > 0;
+  if (!address && is_unheard && errand.service == Service::jobs)
+    errand.note_crowd(patience_.timeout);
   // A full node has no room for a fresh connection.
   if (!address && missed.front().kind != os::Miss::Kind::full) errand.note_silence();
   check_contact(errand.retry, *trouble);
@@ -73,7 +84,7 @@ Link::Trouble Link::ask(Errand& errand, const std::string& address) {
   Bytes reply;
   try {
     const Duration timeout = errand.held_back + errand.silence;
-    reply = caller_.call(address, errand.service, errand.request, timeout, errand.silence / 4);
+    reply = caller_.call(address, errand.service, errand.request, timeout, errand.greeting());
   } catch (const os::Unreachable& error) {
     errand.note_silence();
     return error.what();

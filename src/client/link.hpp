@@ -45,6 +45,7 @@ class Link {
 
   /// How many pieces to move at once.
   int streams() const;
+  bool is_temporary() const { return temporary_; }
   const Patience& patience() const { return patience_; }
   /// Not during a call.
   void set_timeout(std::optional<Duration> timeout) { patience_.timeout = timeout; }

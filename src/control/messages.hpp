@@ -141,7 +141,8 @@ struct Report {
   std::variant<NoCall, Progress, Outcome, GiveUp, Trouble, Paused> call;
   Awake awake;                    ///< Only with a call, and once the driver knows it.
   std::optional<double> seconds;  ///< The job's, which a new leader knows only up to the last save.
-  ADHEX_FIELDS(job, epoch, standing, call, awake, seconds)
+  std::optional<std::int64_t> call_takes;  ///< Without a call: the Duration to send an open one.
+  ADHEX_FIELDS(job, epoch, standing, call, awake, seconds, call_takes)
 };
 
 struct Recorded {

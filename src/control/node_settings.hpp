@@ -36,6 +36,7 @@ struct NodeSettings {
   std::uint32_t expected_nodes = 1;
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< For jobs.
   std::optional<std::uint64_t> most_piece_bytes;  ///< If not all of the disk.
+  std::uint64_t volume = 0;                       ///< See Capacity::volume.
   double speed = 1;                               ///< See Capacity::speed.
   /// How long a node may be silent before it is suspected. It grows after false suspicions.
   Duration silence = std::chrono::milliseconds(1500);

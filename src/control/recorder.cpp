@@ -1,5 +1,7 @@
 #include "control/recorder.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <utility>
 
@@ -11,6 +13,7 @@ constexpr std::size_t most_bytes = part_bytes + (4 << 10);
 constexpr std::size_t most_keys = 500;
 
 constexpr Duration retry_pause = 20ms;
+constexpr Duration slow_commit = 1s;
 constexpr Duration longest_outage = 10s;
 
 std::size_t bytes_of(const Change& change) {
@@ -35,7 +38,13 @@ Recorder::Recorder(Host& host, Records& records, const LeaderId& self, Duration 
       deposed_(std::move(deposed)),
       parts_(self.term),
       begin_soon_(host, [this] { begin(); }) {
-  lifetime_.repeat(host, lease / 5, [this] { begin(); });
+  lifetime_.repeat(host, lease / 5, [this, lease] {
+    const Duration late = host_.now() - std::exchange(ticked_, host_.now()) - lease / 5;
+    if (late > lease / 2)
+      spdlog::warn("renewing the lead is {:.1f} s late, since this node stood still",
+                   seconds(late));
+    begin();
+  });
   begin_soon_.pull();
 }
 
@@ -111,6 +120,10 @@ void Recorder::check_claim() {
 }
 
 void Recorder::succeed(std::int64_t revision) {
+  if (const Duration took = host_.now() - begun_; took > slow_commit) {
+    spdlog::warn("renewing the lead took {:.1f} s, in a write of {} records", seconds(took),
+                 in_flight_->puts.size() + in_flight_->erases.size());
+  }
   revision_ = revision;
   for (; entries_in_flight_ > 0; --entries_in_flight_) {
     const Callback confirmed = std::move(entries_.front().confirmed);

@@ -52,6 +52,7 @@ class Recorder {
   std::deque<Entry> entries_;
   std::optional<Transaction> in_flight_;
   std::size_t entries_in_flight_ = 0;
+  Duration ticked_ = host_.now();
   Duration begun_{};
   Trigger begin_soon_;
   Lifetime lifetime_;

@@ -8,6 +8,7 @@
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
 #include "protocol/work_meter.hpp"
+#include "queues/disk_claims.hpp"
 #include "queues/queues.hpp"
 
 namespace adhex::leader {
@@ -248,6 +249,17 @@ const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call)
   return &record;
 }
 
+/// Jobs before it may wait for the caller of one that can pause.
+jobs::Reply CallHandler::ask_for_inputs(const jobs::Submit& call, const std::string& queue,
+                                        std::vector<Hash> missing) {
+  if (!call.tie.pauses && call.tie.resumes == 0) {
+    const placement::Occupancy idle(context_.members, context_.host.name());
+    if (auto wait = queues::admit_inputs(context_.job_table, call.job, queue, missing, idle))
+      return jobs::Unavailable{std::move(*wait)};
+  }
+  return jobs::Submitted{.missing = std::move(missing)};
+}
+
 /// A retry may have made the job while this call's inputs were looked for.
 jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool same_job) {
   const auto& call = std::get<jobs::Submit>(open.request);
@@ -262,7 +274,7 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     }
     if (call.since && !context_.job_table.knows_tokens_after(*call.since))
       return jobs::Submitted{.since = context_.job_table.last_id()};
-    if (!missing.empty()) return jobs::Submitted{.missing = std::move(missing)};
+    if (!missing.empty()) return ask_for_inputs(call, queue, std::move(missing));
     record = resume(open.user, call);
     if (record == nullptr)
       record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);

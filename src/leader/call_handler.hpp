@@ -70,6 +70,8 @@ class CallHandler {
   void check_fits(const Job& job) const;
   Served repeat(Open& open, const control::JobRecord& made);
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);
+  jobs::Reply ask_for_inputs(const jobs::Submit& call, const std::string& queue,
+                             std::vector<Hash> missing);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
   Served serve(Open& open);

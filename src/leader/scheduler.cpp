@@ -9,6 +9,7 @@
 #include "placement/search.hpp"
 #include "placement/shortage.hpp"
 #include "protocol/cost_model.hpp"
+#include "queues/disk_claims.hpp"
 
 namespace adhex::leader {
 
@@ -242,7 +243,7 @@ void Scheduler::admit(LiveJob& live, Pass& pass) {
 }
 
 /// It holds back only its own queue, whose later results could not be removed before its own. The
-/// disks of a temporary cluster get no more room.
+/// disks of a temporary cluster get no more room for a queue's first job.
 bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   const std::string& queue = job_table_.kept().at(live.id).summary.queue;
   if (const auto first = pass.short_of_disks.find(queue);
@@ -250,14 +251,14 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
     live.waits_for = fmt::format("job {}, which waits for room on the disks", first->second);
     return true;
   }
-  const std::optional<std::string> lack = lacks_disks(live, pass.occupancy);
+  const std::optional<std::string> lack = queues::start_waits_for(job_table_, live, pass.occupancy);
   if (!lack) return false;
   const std::optional<std::string> never = outgrows_disks(live.demand, pass.occupancy);
   if (never && members_.nodes().size() >= settings_.expected_nodes) {
     refusals_[live.id] = *never;
     return true;
   }
-  if (!settings_.computes) return false;
+  if (!settings_.computes && !queues::is_behind_others(job_table_, live)) return false;
   live.waits_for = lack;
   pass.short_of_disks[queue] = live.id;
   return true;

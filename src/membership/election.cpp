@@ -35,16 +35,28 @@ void Election::look() {
     stand(seen_revision_ == 0 ? lease_ / 15 : lease_ / 3);
     return;
   }
-  records_.peek(control::keys::leader,
-                lifetime_.bind([this](std::optional<std::vector<Record>> found) {
-                  try {
-                    found ? consider(*found) : stand(lease_ / 15);
-                  } catch (const Failure& failure) {
-                    spdlog::error("{}", failure.what());
-                    events_.unreadable(failure.what());
-                    stand(10 * lease_);
-                  }
-                }));
+  const bool tests_records = is_late_but_heard();
+  const auto seen = [this, tests_records,
+                     asked = host_.now()](std::optional<std::vector<Record>> found) {
+    if (tests_records) excused_ += host_.now() - asked + (found ? Duration{} : lease_ / 15);
+    try {
+      found ? consider(*found) : stand(lease_ / 15);
+    } catch (const Failure& failure) {
+      spdlog::error("{}", failure.what());
+      events_.unreadable(failure.what());
+      stand(10 * lease_);
+    }
+  };
+  tests_records ? records_.load(control::keys::leader, lifetime_.bind(seen))
+                : records_.peek(control::keys::leader, lifetime_.bind(seen));
+}
+
+/// Then it may be the records that stand still. A peek would not show that.
+bool Election::is_late_but_heard() const {
+  if (!term_ || term_->holder == host_.name() || host_.now() - seen_since_ < lease_ / 2)
+    return false;
+  const std::optional<Duration> heard = host_.last_heard(term_->holder);
+  return heard && host_.now() - *heard < lease_ / 3;
 }
 
 void Election::consider(const std::vector<Record>& found) {
@@ -54,7 +66,10 @@ void Election::consider(const std::vector<Record>& found) {
   }
   const Record& record = found.front();
   const control::LeaderId holder = control::from_record<control::Claim>(record).leader;
-  if (std::exchange(seen_revision_, record.revision) != record.revision) seen_since_ = host_.now();
+  if (std::exchange(seen_revision_, record.revision) != record.revision) {
+    seen_since_ = host_.now();
+    excused_ = {};
+  }
   note_term(holder.name, holder.term != 0 ? holder.term : record.revision);
   const Duration left = end_of_lease(holder.name) - host_.now();
   if (holder.name == host_.name() || left <= Duration{}) {
@@ -87,7 +102,7 @@ Duration Election::lease() const {
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
   if (is_dead(holder)) return seen_since_;  // The present could be later than the caller's.
-  const Duration full = seen_since_ + lease();
+  const Duration full = seen_since_ + excused_ + lease();
   const std::optional<Duration> heard = host_.last_heard(holder);
   return heard ? std::min(full, std::max(seen_since_, *heard) + lease() / 2) : full;
 }
@@ -109,6 +124,13 @@ void Election::claim(std::int64_t revision, const NodeName& previous) {
     if (committed.status != Committed::Status::done) {
       stand(lease_ / 15);
       return;
+    }
+    if (const auto heard = host_.last_heard(previous); heard && previous != host_.name()) {
+      spdlog::info(
+          "{} takes the lead from {}, which last renewed it {:.1f} s ago, and was heard {:.1f} s "
+          "ago",
+          host_.name(), previous, seconds(host_.now() - seen_since_),
+          seconds(host_.now() - *heard));
     }
     replaced_[previous] = host_.now();
     self.term = static_cast<std::uint64_t>(committed.revision);

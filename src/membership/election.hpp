@@ -1,7 +1,8 @@
 // The leader is the keeper that last wrote the claim. It writes it again with every transaction,
 // and several times a lease. Another keeper takes over, by compare-and-swap, once the claim has
 // not changed for a lease, or sooner if the leader is silent or dead. Clocks decide only when: a
-// deposed leader's transactions fail whatever its clock says.
+// deposed leader's transactions fail whatever its clock says. Time in which the records take no
+// writes does not count against a leader that is still heard.
 //
 // A step that outlasts the lease would depose every leader that tries it. So the lease grows while
 // short terms keep ending with their leaders alive. No other thread renews the claim, or a leader
@@ -34,6 +35,7 @@ class Election {
 
  private:
   void look();
+  bool is_late_but_heard() const;
   void consider(const std::vector<Record>& found);
   void note_term(const NodeName& holder, std::uint64_t term);
   Duration lease() const;
@@ -48,6 +50,7 @@ class Election {
   Events events_;
   std::int64_t seen_revision_ = 0;
   Duration seen_since_{};
+  Duration excused_{};  ///< For how long the records have kept this node waiting since then.
   struct Term {
     NodeName holder;
     std::uint64_t number = 0;

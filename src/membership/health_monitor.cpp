@@ -64,9 +64,10 @@ void HealthMonitor::listen(Channel channel, Listener listener) {
     });
   }
   // A process that this life has not admitted may still run an earlier life's job of the same id.
+  // It may have the name of a member that is down.
   if (listener && (channel == Channel::ghosts || channel == Channel::work)) {
     listener = lifetime_.bind([this, listener](const NodeName& from, const Bytes& bytes) {
-      if (joiner_.is_member(from)) listener(from, bytes);
+      if (joiner_.takes_part(from)) listener(from, bytes);
     });
   }
   host_.listen(channel, std::move(listener));

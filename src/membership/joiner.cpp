@@ -44,6 +44,7 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   leader_ = leader;
   resigned_ = false;
   leader_heard_ = host_.now();
+  offered_at_ = {};  // It does not know what has been written lately, so the room is due now.
   host_.learn_address(leader.name, leader.address);
   // Or a second process of that name could take its place here, until there is another leader.
   host_.bind_name(leader.name, Site{leader.address, leader.machine});
@@ -81,6 +82,7 @@ control::Offer Joiner::offer() const {
       incarnation_,
       {.threads = host_.threads(), .memory = settings_.memory, .speed = settings_.speed}};
   services_.describe(offer);
+  offer.capacity.volume = settings_.volume;
   offer.crash = settings_.crash;
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
@@ -96,7 +98,8 @@ bool Joiner::offer_changed() const {
   };
   if (differs(&Capacity::disk, Capacity::precision)) return true;
   const bool worth_repeating = now.drained || differs(&Capacity::free_disk, 4) ||
-                               differs(&Capacity::room, Capacity::precision);
+                               differs(&Capacity::room, Capacity::precision) ||
+                               differs(&Capacity::yieldable, Capacity::precision);
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
          now.copies != offered_.copies || (worth_repeating && host_.now() - offered_at_ > 10s);
 }

@@ -27,6 +27,9 @@ class Joiner {
   control::Offer offer() const;
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
+  bool takes_part(const NodeName& node) const {
+    return is_member(node) && tree_.state().find(node)->answers();
+  }
   /// It has asked again and again to be admitted.
   bool is_shut_out() const { return joins_ > 2 && !admitted(); }
 

@@ -140,7 +140,8 @@ void DriverLink::send_calls() {
   for (auto& [job, driven] : driven_) {
     const bool calling = !std::holds_alternative<control::NoCall>(driven.report.call);
     if (calling && driven.sending.due(host_.now())) {
-      driven.sending.allow(send_large(host_, joiner_.leader().name, driven.report));
+      driven.call_takes = send_large(host_, joiner_.leader().name, driven.report);
+      driven.sending.allow(driven.call_takes);
     }
   }
 }
@@ -149,8 +150,10 @@ void DriverLink::beat() {
   send_calls();
   for (const auto& [job, driven] : driven_) {
     const control::Report& report = driven.report;
-    send(host_, joiner_.leader().name,
-         control::Report{job, report.epoch, report.standing, {}, {}, report.seconds});
+    control::Report brief{job, report.epoch, report.standing, {}, {}, report.seconds};
+    if (!std::holds_alternative<control::NoCall>(report.call))
+      brief.call_takes = driven.call_takes.count();
+    send(host_, joiner_.leader().name, brief);
   }
 }
 

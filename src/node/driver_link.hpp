@@ -41,6 +41,7 @@ class DriverLink final : public driver::Leadership {
     control::Backoff sending{300ms, 2s};  ///< Of the call, which may be large.
     control::Order obeyed;
     std::function<void(Inputs)> resumed;
+    Duration call_takes{};
   };
   Driven* find(JobId job, Epoch epoch);
   void call(JobId job, Epoch epoch, decltype(control::Report::call) call, Callback recorded = {});

@@ -61,8 +61,11 @@ std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) 
   struct sigaction action {};
   action.sa_sigaction = on_crash;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT})
-    ::sigaction(number, &action, &earlier_actions[number]);
+  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
+    struct sigaction earlier {};
+    ::sigaction(number, &action, &earlier);
+    if (earlier.sa_sigaction != on_crash) earlier_actions[number] = earlier;
+  }
   // One that stays would be counted at every start.
   return removed && job != 0 ? std::optional(job) : std::nullopt;
 }

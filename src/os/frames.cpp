@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "os/socket.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -81,8 +82,12 @@ void FrameReader::begin_body() {
   current_ = partials_.find(lane);
   if (current_ == partials_.end()) {
     check_(kind, size);
-    const auto [bytes, room] = Bytes::allocate<char>(size);
-    current_ = partials_.emplace(lane, Partial{bytes, room}).first;
+    try {
+      const auto [bytes, room] = Bytes::allocate<char>(size);
+      current_ = partials_.emplace(lane, Partial{bytes, room}).first;
+    } catch (const std::bad_alloc&) {
+      throw Unreachable(fmt::format("there is no memory for a message of {} bytes", size));
+    }
   }
   Partial& partial = current_->second;
   if (partial.bytes.size() != size) fail("a message changed its size between two frames");

@@ -1,9 +1,13 @@
 #include "os/machine.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <ifaddrs.h>
+#include <linux/fs.h>
 #include <netinet/in.h>
 #include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <asio/ip/address_v4.hpp>
 #include <asio/ip/host_name.hpp>
@@ -103,6 +107,18 @@ std::string machine_identity(const Address& own) {
   std::ifstream("/etc/machine-id") >> installation;
   const Hash hash = checksum(fmt::format("{} {}", installation, fmt::join(addresses, " ")));
   return asio::ip::host_name() + "-" + hash.hex().substr(0, digits);
+}
+
+/// Clones of one image share their file system's own id. A project's quota is room of its own.
+std::uint64_t volume_identity(const std::filesystem::path& folder) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  const Descriptor opened{::open(folder.c_str(), O_RDONLY | O_CLOEXEC)};
+  struct stat status {};
+  if (boot.empty() || !opened || ::fstat(opened.get(), &status) != 0) return 0;
+  fsxattr attributes{};
+  ::ioctl(opened.get(), FS_IOC_FSGETXATTR, &attributes);  // Not every file system has them.
+  return checksum(fmt::format("{} {} {}", boot, status.st_dev, attributes.fsx_projid)).low;
 }
 
 }  // namespace adhex::os

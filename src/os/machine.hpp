@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 
 #include "os/address.hpp"
@@ -22,5 +23,8 @@ inline std::uint64_t memory_for_jobs() { return usable_memory() / 5 * 4; }
 /// addresses, so it is only a proposal for a MachineName.
 /// `own` is the address at which others reach this node.
 std::string machine_identity(const Address& own);
+
+/// Equal for folders that draw on the same room, and only for those. 0 if that can't be told.
+std::uint64_t volume_identity(const std::filesystem::path& folder);
 
 }  // namespace adhex::os

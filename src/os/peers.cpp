@@ -45,8 +45,7 @@ Peers::Peers(asio::io_context& io, const TlsContext& tls, std::string address, D
       tls_(tls),
       name_(tls.holder().name),
       site_{std::move(address)},
-      patience_(patience),
-      resolvers_(2) {}
+      patience_(patience) {}
 
 void Peers::listen(Channel channel, Host::Listener listener) {
   listeners_[channel] = std::move(listener);
@@ -119,11 +118,23 @@ void Peers::dial(const NodeName& node) {
   const Peer& peer = peers_[node];
   auto timer = std::make_shared<asio::steady_timer>(
       io_, std::chrono::steady_clock::time_point(peer.next_dial));
-  timer->async_wait([this, timer, node, address = peer.address](std::error_code) {
-    asio::post(resolvers_, [this, node, address] {
-      asio::post(io_, [this, node, found = resolved(address)] { connect(node, found); });
+  timer->async_wait(
+      [this, timer, node, address = peer.address](std::error_code) { look_up(node, address); });
+}
+
+/// Each has a thread of its own, since a name that nobody answers for takes many seconds.
+void Peers::look_up(const NodeName& node, const std::string& address) {
+  try {
+    lookups_[node] = std::async(std::launch::async, [this, node, address] {
+      asio::post(io_, [this, node, found = resolved(address)] {
+        lookups_.erase(node);
+        connect(node, found);
+      });
     });
-  });
+  } catch (const std::system_error& error) {
+    spdlog::debug("cannot look up {}: {}", address, error.what());
+    connect(node, std::nullopt);
+  }
 }
 
 void Peers::connect(const NodeName& node, const std::optional<Address>& resolved) {

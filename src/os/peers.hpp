@@ -6,8 +6,8 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
 
+#include <future>
 #include <map>
 #include <memory>
 
@@ -60,6 +60,7 @@ class Peers {
 
   std::shared_ptr<End> greet(const NodeName& node, Link& link);
   void dial(const NodeName& node);
+  void look_up(const NodeName& node, const std::string& address);
   void connect(const NodeName& node, const std::optional<Address>& resolved);
   NodeName name_of(const End& end) const;
   void hear(const std::shared_ptr<End>& end, Link& link, bool speaks);
@@ -74,7 +75,7 @@ class Peers {
   Duration patience_;
   std::map<NodeName, Peer> peers_;
   std::map<Channel, Host::Listener> listeners_;
-  asio::thread_pool resolvers_;
+  std::map<NodeName, std::future<void>> lookups_;  ///< Last, so that their threads end first.
 };
 
 }  // namespace adhex::os

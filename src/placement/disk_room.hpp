@@ -13,8 +13,10 @@ namespace adhex::placement {
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy);
 
-/// What a job that has not begun must wait for, if its result would find no room beside those of
-/// the running jobs.
-std::optional<std::string> lacks_disks(const LiveJob& live, const Occupancy& occupancy);
+/// The bytes of inputs and results that those disks hold. Nothing if it is not known.
+std::optional<std::uint64_t> size_of_disks(const Occupancy& occupancy);
+/// Those for which the disks that take pieces had room when their nodes last said, if third copies
+/// make way.
+std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy);
 
 }  // namespace adhex::placement

@@ -25,6 +25,9 @@ struct LiveJob {
   Duration aged{};  ///< The moment at which the times in `run` hold.
   Standing standing;
   Duration driver_heard{};
+  /// Since when a long message to or from its driver has been on its way, beyond the time that a
+  /// slow link needs. It may lie ahead.
+  std::optional<Duration> overdue_since;
   control::Backoff assigning{500ms, 4s};
   Duration assignment_arrived{};  ///< By when the last copy will have, even over a slow link.
   Duration placed_at{};

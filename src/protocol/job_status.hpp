@@ -75,7 +75,9 @@ struct Capacity {
   std::uint64_t disk = 0;
   std::uint64_t room = 0;
   static constexpr std::uint64_t precision = 32;
-  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room)
+  std::uint64_t yieldable = 0;  ///< The room that third copies would give up beside that.
+  std::uint64_t volume = 0;     ///< Equal for nodes that share one disk's room, or else 0.
+  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume)
 };
 
 struct NodeStatus {

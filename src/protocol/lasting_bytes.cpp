@@ -8,26 +8,6 @@
 namespace adhex {
 namespace {
 
-/// Pieces of one content are stored once. So only fields count, whose pieces' sizes are known.
-std::uint64_t input_bytes(const Job& job) {
-  const model::Problem& problem = job.problem;
-  std::set<std::string> not_fields{model::mask_name};
-  for (int number = 0; const model::Beat& beat : problem.beats) {
-    if (beat.listed()) not_fields.insert(model::recorded_name(beat, number));
-    if (beat.traced()) not_fields.insert(model::observed_traces_name(beat, number));
-    ++number;
-  }
-  std::uint64_t bytes = 0;
-  std::set<Hash> seen;
-  for (const auto& [name, pieces] : job.inputs) {
-    if (not_fields.contains(name)) continue;
-    for (std::size_t block = 0; block < pieces.size(); ++block) {
-      if (seen.insert(pieces[block]).second) bytes += problem.blocks[block].cells * sizeof(double);
-    }
-  }
-  return bytes;
-}
-
 /// Those of the optimiser's memory. A fit on a coarse grid may have few exact iterations.
 std::uint64_t iterates_of(const fit::Settings& settings) {
   std::uint64_t components = 0;
@@ -54,6 +34,28 @@ std::uint64_t output_bytes(const Job& job) {
 
 }  // namespace
 
-LastingBytes lasting_bytes(const Job& job) { return {input_bytes(job), output_bytes(job)}; }
+std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>& counts) {
+  const model::Problem& problem = job.problem;
+  std::set<std::string> not_fields{model::mask_name};
+  for (int number = 0; const model::Beat& beat : problem.beats) {
+    if (beat.listed()) not_fields.insert(model::recorded_name(beat, number));
+    if (beat.traced()) not_fields.insert(model::observed_traces_name(beat, number));
+    ++number;
+  }
+  std::uint64_t bytes = 0;
+  for (const auto& [name, pieces] : job.inputs) {
+    if (not_fields.contains(name)) continue;
+    for (std::size_t block = 0; block < pieces.size(); ++block) {
+      if (counts(pieces[block])) bytes += problem.blocks[block].cells * sizeof(double);
+    }
+  }
+  return bytes;
+}
+
+LastingBytes lasting_bytes(const Job& job) {
+  std::set<Hash> seen;
+  const auto is_new = [&](const Hash& content) { return seen.insert(content).second; };
+  return {input_bytes(job, is_new), output_bytes(job)};
+}
 
 }  // namespace adhex

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "protocol/job.hpp"
 
@@ -15,5 +16,9 @@ struct LastingBytes {
 };
 
 LastingBytes lasting_bytes(const Job& job);
+
+/// Of the pieces for which `counts` says so: those of one content are stored once. Only fields are
+/// asked about, whose pieces' sizes are known.
+std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>& counts);
 
 }  // namespace adhex

@@ -289,6 +289,7 @@ void JobTable::finish(JobId id, const Outcome& outcome) {
   record.summary.loss = outcome.loss;
   record.seconds = outcome.seconds;
   record.outputs = outcome.manifest.items;
+  fresh_bytes_.add(live_.at(id).demand.lasting.outputs);
   end(record, JobState::done, std::move(result));
 }
 

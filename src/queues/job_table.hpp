@@ -14,6 +14,7 @@
 #include "placement/live_job.hpp"
 #include "protocol/job_calls.hpp"
 #include "queues/forgotten.hpp"
+#include "queues/fresh_bytes.hpp"
 #include "queues/room.hpp"
 
 namespace adhex::queues {
@@ -74,6 +75,7 @@ class JobTable {
   std::vector<std::reference_wrapper<placement::LiveJob>> started();
   Forgotten& forgotten() { return forgotten_; }
   const Forgotten& forgotten() const { return forgotten_; }
+  FreshBytes& fresh_bytes() { return fresh_bytes_; }
   JobId last_id() const { return last_id_; }
   /// How many jobs this leader has dropped or removed.
   std::size_t gone() const { return gone_; }
@@ -130,6 +132,7 @@ class JobTable {
   std::optional<control::Change> setback_;  ///< What records it, once all jobs are adopted.
   placement::AwakeHistory awake_history_;
   Room room_;
+  FreshBytes fresh_bytes_{host_};
   std::size_t gone_ = 0;
 };
 

@@ -23,6 +23,8 @@ constexpr std::size_t most_nodes_excused = 16;
 constexpr std::size_t most_nodes_avoided = 64;
 /// If more nodes than this are stuck in turn, it is not they who are at fault.
 constexpr std::size_t most_moves_when_stuck = 3;
+/// So many limits of silence show that a link loses long messages, though it passes probes.
+constexpr int limits_until_lost = 15;
 // How long a result waits for a piece that is on no sound disk: if every member says that it has
 // none, and if one that is silent, fails or is still listing its disk may have it.
 constexpr Duration wait_for_lost_piece = 3s;
@@ -53,6 +55,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.driver_heard = live.placed_at = live.saved_at = host_.now();
   live.assigning.restart(host_.now());
   live.assignment_arrived = {};
+  live.overdue_since.reset();
   live.yield.reset();
   live.destination.reset();
   live.waits_for.reset();
@@ -84,6 +87,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
              set_back, job_table_.forgotten().was_removed(id)}});
     live.assignment_arrived = host_.now() + transfer;
+    if (!live.overdue_since) live.overdue_since = host_.now() + 4 * transfer;
     send_order(live);
   });
 }
@@ -131,6 +135,10 @@ void Epochs::tick() {
   second_copies_.keep_only(job_table_.live());
   for (const LiveJob& live : job_table_.started()) show_if_copied(live.id);
   for (LiveJob& live : job_table_.started()) {
+    if (live.run.active && live.overdue_since &&
+        host_.now() - *live.overdue_since > limits_until_lost * detector_.silence()) {
+      leave(live, live.run.placement.nodes.front(), "and the leader lose their long messages");
+    }
     const Duration silent = host_.now() - live.driver_heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
@@ -219,6 +227,11 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
   }
   LiveJob& live = found->second;
   hear(live, report.standing);
+  if (!report.call_takes) {
+    live.overdue_since.reset();
+  } else if (!live.overdue_since) {
+    live.overdue_since = host_.now() + 4 * Duration(*report.call_takes);
+  }
   if (report.seconds) live.run.seconds = report.seconds;
   job_table_.learn(live, report.awake);
   std::visit(Overloaded{
@@ -334,16 +347,19 @@ void Epochs::blame_hang(LiveJob& live) {
 void Epochs::leave_stuck_node(LiveJob& live) {
   const std::optional<NodeName> stuck = live.standing.stuck;
   if (!stuck || live.standing.lack == Lack::stranded) return;
-  if (live.stuck_on.size() >= most_moves_when_stuck) return;
   if (live.standing.lack != Lack::none && members_.count(Member::State::down) > 0) return;
   std::set<std::string> machines;
   for (const auto& [name, node] : members_.nodes()) {
     if (name != *stuck && node.state() == Member::State::up && !node.defect)
       machines.insert(node.record.offer.machine);
   }
-  if (machines.size() < 2) return;
-  live.stuck_on.push_back(*stuck);
-  interrupt(live, fmt::format("{} can't reach the disks that it needs", *stuck), {});
+  if (machines.size() >= 2) leave(live, *stuck, "can't reach the disks that it needs");
+}
+
+void Epochs::leave(LiveJob& live, const NodeName& stuck, std::string_view why) {
+  if (live.stuck_on.size() >= most_moves_when_stuck) return;
+  live.stuck_on.push_back(stuck);
+  interrupt(live, fmt::format("{} {}", stuck, why), {});
 }
 
 /// The job leaves the node's whole machine, if there is another. Returns whether the node is new to

@@ -53,6 +53,7 @@ class Epochs {
   bool avoid(placement::LiveJob& live, const NodeName& node);
   void blame_hang(placement::LiveJob& live);
   void leave_stuck_node(placement::LiveJob& live);
+  void leave(placement::LiveJob& live, const NodeName& stuck, std::string_view why);
 
   Host& host_;
   control::Recorder& recorder_;

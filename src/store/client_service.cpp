@@ -14,6 +14,19 @@ GetPiece::Reply to_reply(const Fetched& fetched) {
   return {fetched.status == Fetched::Status::lost ? Status::lost : Status::unreachable};
 }
 
+/// Decoding takes 24 bytes for an entry that may have come as one, and a request may have a GiB.
+PieceRequest read_request(const Bytes& bytes) {
+  struct Counter : msgpack::null_visitor {
+    std::size_t entries = 0;
+    bool count(std::size_t more) { return (entries += more) <= 256 * most_inputs_to_find; }
+    bool start_array(std::uint32_t size) { return count(size); }
+    bool start_map(std::uint32_t size) { return count(std::size_t{2} * size); }
+  } counter;
+  if (!msgpack::parse(bytes.data(), bytes.size(), counter) && !counter.count(0))
+    bad_input("a request has over {} entries", 256 * most_inputs_to_find);
+  return decode<PieceRequest>(bytes);
+}
+
 void forbid(const Host::Reply& reply) {
   reply(encode(GetPiece::Reply{GetPiece::Reply::Status::forbidden}));
 }
@@ -23,8 +36,7 @@ void forbid(const Host::Reply& reply) {
 ClientService::ClientService(Host& host, NodeStore& store, LeaderCalls leader)
     : host_(host), store_(store), leader_(std::move(leader)) {
   const auto serve = [this](const User& user, const Bytes& bytes, const Host::Reply& reply) {
-    std::visit([&](const auto& request) { handle(user, request, reply); },
-               decode<PieceRequest>(bytes));
+    std::visit([&](const auto& request) { handle(user, request, reply); }, read_request(bytes));
   };
   host_.serve(Service::pieces, lifetime_.bind(serve));
   lifetime_.repeat(host_, readers_remembered, [this] {

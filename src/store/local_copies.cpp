@@ -90,7 +90,7 @@ void LocalCopies::enter(const ClusterLife& life) {
   std::ranges::move(std::exchange(of_other_lives_, {}), std::back_inserter(unsorted_));
   for (const auto& [id, entry] : entries_) unsorted_.push_back({file_of(id, entry), entry.size});
   entries_.clear();
-  bytes_ = 0;
+  bytes_ = bytes_with_third_ = 0;
   if (std::exchange(listed_, false)) sort_out();
 }
 
@@ -150,6 +150,7 @@ LocalCopies::Entry* LocalCopies::find(const PieceId& id) {
 
 void LocalCopies::add(const FileName& name, std::uint64_t size) {
   if (!is_ours(name)) return of_other_lives_.push_back({name, size});
+  note_third(name.id, false);
   Entry& entry = entries_[name.id];
   bytes_ += size - entry.size;
   entry = {name.worth, size, ++serials_, host_.now(), host_.now()};
@@ -158,11 +159,19 @@ void LocalCopies::add(const FileName& name, std::uint64_t size) {
 
 void LocalCopies::remove(const PieceId& id) {
   if (writing_.contains(id)) return;
+  note_third(id, false);
   const auto removed = entries_.extract(id);
   if (!removed) return;
   bytes_ -= removed.mapped().size;
   if (!newer_.contains(id)) host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
   if (removed_) removed_(removed.key());
+}
+
+void LocalCopies::note_third(const PieceId& id, bool has_third) {
+  Entry* entry = find(id);
+  if (entry == nullptr) return;
+  if (std::exchange(entry->has_third, has_third)) bytes_with_third_ -= entry->size;
+  if (has_third) bytes_with_third_ += entry->size;
 }
 
 std::uint64_t LocalCopies::free_bytes() const {

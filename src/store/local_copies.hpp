@@ -36,6 +36,7 @@ class LocalCopies {
     std::uint64_t life = 0;  ///< In its file's name.
     Health health = Health::sound;
     Duration missing_since{};
+    bool has_third = false;  ///< As last heard. It only picks the pieces that may make room.
 
     bool sound() const { return health == Health::sound; }
     bool gone() const { return health == Health::gone; }
@@ -72,6 +73,9 @@ class LocalCopies {
   std::uint64_t most_room() const;
   /// The room if it held no piece, beside the other files that are on its disk now.
   std::uint64_t room_without_pieces(Worth worth) const;
+  void note_third(const PieceId& id, bool has_third);
+  /// Its share of the room that third copies take: any one of the three may go.
+  std::uint64_t yieldable() const { return bytes_with_third_ / 3; }
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
   /// Replaces any copy that is listed. The piece must not be being written. A copy that was in
@@ -131,6 +135,7 @@ class LocalCopies {
   std::vector<File> of_other_lives_;
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
+  std::uint64_t bytes_with_third_ = 0;
   std::uint64_t most_bytes_ = UINT64_MAX;
   std::set<PieceId> newer_;  ///< Files of a newer format, which stay as they are.
   std::set<PieceId> writing_;

@@ -86,7 +86,9 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
     if (ask.obtain && local.find(id) == nullptr) obtain(id, [] {});
     if (ask.top_up) repair.top_up(id);
     if (ask.hurry) repair.hurry(id);
+    if (ask.have_third) local.note_third(id, *ask.have_third);
   }
+  if (ask.room_wanted > 0) repair.make_room(ask.room_wanted);
 }
 
 void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
@@ -231,6 +233,8 @@ bool NodeStore::lacks_second_copies() const { return !parts_->repair.has_seen_se
 std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recomputable); }
 
 std::uint64_t NodeStore::room_for_results() const { return parts_->local.room(Worth::precious); }
+
+std::uint64_t NodeStore::yieldable() const { return parts_->local.yieldable(); }
 
 std::uint64_t NodeStore::most_room() const { return parts_->local.most_room(); }
 

@@ -87,6 +87,8 @@ class NodeStore final : public Pieces {
   /// The same for inputs and results, and that if the disk were empty.
   std::uint64_t room_for_results() const;
   std::uint64_t most_room() const;
+  /// What third copies would add to the room for those.
+  std::uint64_t yieldable() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.
   std::uint64_t damaged() const;
 

@@ -98,6 +98,7 @@ void Repair::end_batch() {
 void Repair::judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally) {
   const LocalCopies::Entry* entry = local_.find(id);
   if (entry == nullptr || entry->gone()) return forget(id);  // Any other holder will offer it.
+  if (tally.held == tally.wanted) local_.note_third(id, tally.held > 2);
   Need need = tally.held < tally.wanted ? Need::third_copy : Need::tidying;
   if (tally.held < copies_needed(ring_.view()))
     need = entry->worth == Worth::precious ? Need::second_copy : Need::checkpoint_copy;
@@ -208,6 +209,7 @@ void Repair::start(const PieceId& id, Need need) {
   bytes_under_way_ += bytes;
   if (rescues) bytes_rescuing_ += bytes;
   under_way_[id];
+  if (need == Need::room) return give_up(id, done);
   if (!keeps_all()) return offer(id, need, done);
   local_.read(id, [=, this](const std::optional<Copy>& copy) {
     if (copy) return offer(id, need, done);
@@ -236,6 +238,8 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
     if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
     }
+    local_.note_third(id, result.holders.size() > 2);
+    if (result.moved && result.holders.size() > 2) tell_of_third(id, result.holders, true);
     if (partly && has_second && !under_way_.at(id)) enqueue(id, Need::third_copy);
     if (result.error && !(has_second && has_all)) {
       const bool presses = need == Need::rescue && !has_second && !result.lacks_room;

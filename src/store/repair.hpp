@@ -4,7 +4,7 @@
 //
 // A surplus copy is marked as leaving before the others are asked to check theirs, and a node never
 // confirms a copy that is leaving. So two nodes can't each drop a piece on the other's word, even
-// if their views differ.
+// if their views differ. A third copy gives up its room to other pieces' first two in the same way.
 #pragma once
 
 #include <array>
@@ -28,6 +28,8 @@ class Repair {
   void top_up(const PieceId& id);
   /// A job waits for the piece's second copy, so that goes first.
   void hurry(const PieceId& id);
+  /// Gives up copies that two other machines confirm, until a precious piece of this size fits.
+  void make_room(std::uint64_t bytes);
   /// Serves an offer that has `in_all`.
   void stand_in(const Offer& offer, const std::function<void(Offer::Reply)>& respond);
   /// The piece is no longer held here.
@@ -44,6 +46,7 @@ class Repair {
     rescue,  ///< No other machine is known to have this piece, and it is precious.
     checkpoint_copy,
     second_copy,  ///< Of those where it belongs. This node's is not one of them.
+    room,         ///< For another piece.
     third_copy,
     tidying,
   };
@@ -70,6 +73,10 @@ class Repair {
   void delegate(const Offer& offer, Replicator::Result result, std::size_t holder,
                 const Replicator::Done& done);
 
+  // In repair_room.cpp.
+  void give_up(const PieceId& id, const Done& done);
+  void tell_of_third(const PieceId& id, const std::vector<Member>& holders, bool has_third);
+
   Host& host_;
   LocalCopies& local_;
   Peers& peers_;
@@ -78,6 +85,8 @@ class Repair {
   Callback changed_;
   Survey checkpoints_;
   Survey precious_;
+  Lap for_room_{local_};
+  std::size_t giving_up_ = 0;
   std::uint64_t layout_ = 0;
   bool single_machine_ = false;
   ClusterLife life_;
@@ -88,7 +97,7 @@ class Repair {
   bool has_seen_second_copies_ = false;
   std::set<PieceId> lack_second_;
   std::set<PieceId> lack_third_;
-  std::array<Queue, 5> queues_;
+  std::array<Queue, 6> queues_;
   std::map<PieceId, std::optional<Need>> under_way_;  ///< With what has been asked for since.
   std::uint64_t bytes_under_way_ = 0;
   std::uint64_t bytes_rescuing_ = 0;  ///< Of those.

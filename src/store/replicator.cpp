@@ -40,8 +40,9 @@ struct Replicator::Attempt {
   std::size_t silences = 0;
   std::size_t defects = 0;     ///< Refusals by members that were known to have one.
   std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
-  std::size_t full_of_pieces = 0;
+  std::vector<NodeName> full_of_pieces;
   bool moved = false;
+  bool elsewhere = false;
 };
 
 void Replicator::replicate(Offer offer, std::size_t copies, Done done, First first) {
@@ -50,6 +51,12 @@ void Replicator::replicate(Offer offer, std::size_t copies, Done done, First fir
   const Member* self = ring_.find(host_.name());
   if (first == First::own && self != nullptr && self->holds_copies()) make_offer(attempt, *self);
   advance(attempt);
+}
+
+void Replicator::replicate_elsewhere(Offer offer, Done done) {
+  Attempt attempt{std::move(offer), 2, std::move(done), host_.now(), {host_.name()}};
+  attempt.elsewhere = true;
+  advance(std::make_shared<Attempt>(std::move(attempt)));
 }
 
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
@@ -73,12 +80,22 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
   }
+  ask_for_room(*attempt);
   const bool lacks_room =
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
   std::exchange(attempt->done,
                 {})({shortage(copies, attempt->copies, attempt->refusals), attempt->confirmed,
                      attempt->moved, lacks_room, attempt->silences > 0, false,
-                     copies + attempt->full_of_pieces >= attempt->copies});
+                     copies + attempt->full_of_pieces.size() >= attempt->copies});
+}
+
+void Replicator::ask_for_room(const Attempt& attempt) {
+  const bool has_enough = attempt.confirmed.size() >= copies_needed(ring_.view());
+  if (has_enough || attempt.elsewhere || attempt.offer.worth != Worth::precious) return;
+  for (const NodeName& name : attempt.full_of_pieces) {
+    peers_.call(name, Ask{.life = ring_.view().life, .room_wanted = attempt.offer.size},
+                [](const auto& /*reply*/) {});
+  }
 }
 
 /// A member that has been lost since it confirmed counts no more: the survey after that loss may
@@ -164,7 +181,7 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
       if (!reply) ++attempt->silences;
       if (member.defect == Defect::Kind::disk) ++attempt->defects;
       if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;
-      if (reply && reply->full && !reply->taken) ++attempt->full_of_pieces;
+      if (reply && reply->full && !reply->taken) attempt->full_of_pieces.push_back(member.name);
       attempt->machines.erase(attempt->machines.find(member.machine));
       attempt->refusals.push_back(
           fmt::format("{}: {}", member.name, reply ? *reply->error : "it does not answer"));

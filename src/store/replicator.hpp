@@ -36,11 +36,15 @@ class Replicator {
   /// Which member is asked first: this node, or the one that the piece prefers.
   enum class First : std::uint8_t { preferred, own };
   /// This node must hold the piece, or else enclose it and, if it exceeds a chunk, pin it.
+  /// If a precious piece finds no two disks with room, they are asked to make some.
   void replicate(Offer offer, std::size_t copies, Done done, First first = First::preferred);
+  /// Has two machines confirm a piece that this node holds, and does not count its own copy.
+  void replicate_elsewhere(Offer offer, Done done);
 
  private:
   struct Attempt;
   void advance(const std::shared_ptr<Attempt>& attempt);
+  void ask_for_room(const Attempt& attempt);
   void recount(Attempt& attempt) const;
   const Member* next_candidate(const Attempt& attempt) const;
   bool is_slow(const NodeName& name) const;

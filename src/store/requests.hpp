@@ -20,7 +20,9 @@ struct Ask {
   bool obtain = false;  ///< I can't reach their holders, so try to get copies for me.
   bool top_up = false;  ///< I have put them, and hold none, so see to their third copies.
   bool hurry = false;   ///< A job waits for their second copies.
-  ADHEX_FIELDS(ids, for_job, life, obtain, top_up, hurry)
+  std::optional<bool> have_third;  ///< I have just made their third copies, or given them up.
+  std::uint64_t room_wanted = 0;   ///< A precious piece of this size found no two disks with room.
+  ADHEX_FIELDS(ids, for_job, life, obtain, top_up, hurry, have_third, room_wanted)
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.

@@ -125,6 +125,29 @@ def test_a_run_that_is_killed_leaves_no_process_and_no_file(
         wait_until(lambda: not processes_naming(scratch) and not any(scratch.iterdir()))
 
 
+def test_a_run_that_is_interrupted_as_it_starts_leaves_no_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    scratch = tmp_path / "scratch"
+    scratch.mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    job = write_job(tmp_path / "job", steps=5_000_000, kind="forward")
+    for _ in range(5):
+        with start("run", job, "--out", tmp_path / "out", "--nodes", 3, "--threads", 1) as run:
+            while run.poll() is None and not any(scratch.iterdir()):
+                pass
+            run.terminate()
+        wait_until(lambda: not processes_naming(scratch) and not any(scratch.iterdir()))
+
+
+@pytest.mark.parametrize(("name", "size"), [("threads", "1"), ("memory", "1GiB")])
+def test_cluster_up_overwrites_no_file_of_the_user(tmp_path: Path, name: str, size: str) -> None:
+    (tmp_path / name).write_text("3 ideas\n")
+    failure = adhex_json("cluster", "up", "--dir", tmp_path, f"--{name}", size, code=2)
+    assert "would be overwritten" in failure["error"]
+    assert (tmp_path / name).read_text() == "3 ideas\n"
+
+
 def test_a_client_passes_over_a_node_of_another_cluster(
     cluster: LastingCluster, tmp_path: Path
 ) -> None:

@@ -87,6 +87,31 @@ TEST_F(Defects, AJobLeavesANodeThatCannotStoreItsResult) {
   EXPECT_EQ(wait(id, 1min).summary.state, JobState::done);
 }
 
+/// Whether it is the assignment that is lost, or the outcome.
+class LongMessages : public Defects, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(LongMessages, ThatALinkToTheLeaderLosesCostAJobOnlyTime) {
+  std::optional<NodeName> driver;
+  world.network.tap = [&, lead = leader()](const sim::Message& sent) {
+    if (sent.channel != Channel::cluster || sent.from == sent.to) return true;
+    control::Message message = control::decode_message(sent.bytes);
+    if (const auto* wrapped = std::get_if<control::InLine>(&message))
+      message = control::decode_message(Bytes(wrapped->message));
+    const auto* report = std::get_if<control::Report>(&message);
+    const bool is_long = GetParam() ? std::holds_alternative<control::Assign>(message)
+                                    : report != nullptr && report->call.index() != 0;
+    if (!is_long) return true;
+    const NodeName& other = sent.from == lead ? sent.to : sent.from;
+    if (!driver) driver = other;
+    return other != driver;
+  };
+  const JobId id = submit(alice, job_taking(20, {1, 1, 1}));
+  EXPECT_EQ(wait(id, 3min).summary.state, JobState::done);
+  EXPECT_TRUE(driver);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongMessages, ::testing::Bool());
+
 TEST_F(Defects, AJobThatWasStuckOnEveryNodeGetsThemAllBack) {
   stage.stuck = {"n0", "n1", "n2", "n3", "n4", "n5"};
   const JobId id = submit(alice, job_taking(600, {6, 1, 1}));

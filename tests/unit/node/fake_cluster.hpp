@@ -24,7 +24,8 @@ struct Layout {
   int keepers = 3;
   std::uint64_t memory = std::uint64_t{64} << 30;
   std::uint64_t seed = 1;
-  bool lasts = true;  ///< If not, one more node leads and computes nothing, as under `adhex run`.
+  bool lasts = true;   ///< If not, one more node leads and computes nothing, as under `adhex run`.
+  int late_nodes = 0;  ///< That the cluster's file lists too, and the test may add.
 };
 
 class FakeCluster {
@@ -119,6 +120,7 @@ class FakeCluster {
   Stage stage;
   std::map<NodeName, std::string> machines;    ///< From a node's next start. By default, its name.
   std::map<NodeName, std::uint64_t> memories;  ///< The same. By default, the layout's.
+  std::map<NodeName, std::uint64_t> volumes;   ///< The same. By default, none.
   std::map<NodeName, JobId> crashes;           ///< The note that a node finds at its next start.
 
  private:
@@ -135,14 +137,16 @@ class FakeCluster {
   };
 
   void run_on(const NodeName& name) {
-    control::NodeSettings settings{.address = name + ":1",
-                                   .machine = machines.contains(name) ? machines.at(name) : name,
-                                   .single_machine = layout_.nodes == 1,
-                                   .expected_nodes = static_cast<std::uint32_t>(layout_.nodes),
-                                   .memory = layout_.memory};
+    control::NodeSettings settings{
+        .address = name + ":1",
+        .machine = machines.contains(name) ? machines.at(name) : name,
+        .single_machine = layout_.nodes == 1,
+        .expected_nodes = static_cast<std::uint32_t>(layout_.nodes + layout_.late_nodes),
+        .memory = layout_.memory};
     if (memories.contains(name)) settings.memory = memories.at(name);
     if (const auto crash = crashes.extract(name))
       settings.crash = {crash.mapped(), world.random.next()};
+    settings.volume = volumes[name];
     settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";

@@ -44,6 +44,7 @@ void FakeServices::describe(control::Offer& offer) const {
   offer.capacity.free_disk = free_disk;
   offer.capacity.disk = disk;
   offer.capacity.room = room;
+  offer.capacity.yieldable = yieldable;
   offer.copies = copies;
   for (const model::Equation* equation : model::equations()) {
     offer.equations[equation->info().name] =

@@ -77,6 +77,7 @@ class FakeServices final : public control::LocalServices {
   std::uint64_t free_disk = std::uint64_t{1} << 40;
   std::uint64_t disk = 0;
   std::uint64_t room = 0;
+  std::uint64_t yieldable = 0;
   control::Copies copies = control::Copies::two;
   std::map<JobId, control::JobNotice> notices;
   int times_forgotten = 0;

@@ -110,6 +110,22 @@ TEST_F(Faults, SoDoesOneThatReplacesAPausedLeader) {
   EXPECT_EQ(wait(id).summary.loss, 1);
 }
 
+TEST_F(Faults, RecordsThatStandStillDeposeNoLeader) {
+  const std::uint64_t term = view("n4").term;
+  for (int stall = 0; stall < 8; ++stall) {
+    records.stalled_until = world.now() + 2s + stall * 500ms;
+    world.run_for(10s);
+  }
+  EXPECT_EQ(view("n4").term, term);
+}
+
+TEST_F(Faults, ALeaderThatIsHeardButCannotWriteIsStillReplacedWithinItsLease) {
+  const NodeName old = leader();
+  records.shut_out.insert(old);
+  world.run_for(2700ms);
+  EXPECT_NE(view("n4").leader, old);
+}
+
 TEST_F(Faults, KeepersThatAFirewallMakesSeemDeadToEachOtherSettleOnALeader) {
   const NodeName first = leader();
   const NodeName other = records.keepers[records.keepers[0] == first ? 1 : 0];

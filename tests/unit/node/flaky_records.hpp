@@ -16,6 +16,8 @@ struct SharedTable {
   std::map<std::string, int> loads;  ///< By prefix.
   /// If it is set, a commit takes effect only once its bytes have come.
   std::optional<std::int64_t> bytes_per_second;
+  /// Until then only peeks are answered, as while etcd elects. Waiting commits then race.
+  Duration stalled_until{};
   bool lone = false;
   std::map<NodeName, Line> lines;  ///< That each node knows of.
 };
@@ -29,6 +31,11 @@ class FlakyRecords final : public Records {
 
   void load(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override {
+    if (stall() > Duration{}) return host_.after(stall(), [=] { done(std::nullopt); });
+    peek(prefix, std::move(done));
+  }
+  void peek(const std::string& prefix,
+            std::function<void(std::optional<std::vector<Record>>)> done) override {
     ++shared_.loads[prefix];
     const auto found = reachable() ? std::optional(shared_.table.load(prefix)) : std::nullopt;
     host_.after(delay(), [=] { done(found); });
@@ -36,6 +43,8 @@ class FlakyRecords final : public Records {
 
   void commit(Transaction transaction, std::function<void(Committed)> done) override {
     ++shared_.commits;
+    if (stall() > Duration{})
+      return host_.after(stall() + 30 * delay(), [=, this] { take(transaction, done); });
     if (!shared_.bytes_per_second) return take(transaction, done);
     std::int64_t bytes = 0;
     for (const Record& put : transaction.puts) bytes += static_cast<std::int64_t>(put.value.size());
@@ -64,6 +73,7 @@ class FlakyRecords final : public Records {
     host_.after(delay(), [=] { done(committed); });
   }
 
+  Duration stall() const { return shared_.stalled_until - world_.now(); }
   Duration delay() { return Duration(1000) + world_.random.up_to(Duration(3000)); }
   bool reachable() const {
     const NodeName& name = host_.name();

@@ -1,13 +1,17 @@
 // Jobs against the sizes of the nodes' memory and disks.
 #include <gmock/gmock.h>
 
+#include "base/sizes.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
+using ::testing::Ge;
 using ::testing::HasSubstr;
+using ::testing::Le;
 
 constexpr std::uint64_t mebibyte = 1 << 20;
 
@@ -69,6 +73,22 @@ TEST(Memory, IsNotAskedOfAJobThatItsKeyHasMade) {
   cluster.world.run_for(10s);
   EXPECT_THAT(objection(cluster, call.job), HasSubstr("does not fit in memory"));
   EXPECT_EQ(cluster.ask(alice, call).id, id);
+}
+
+TEST(Memory, IsJudgedByTheSchedulerOnceAllNodesAreKnownAndItsQueueGoesOn) {
+  const Job fits = job_taking(5, {4, 1, 1});
+  FakeCluster cluster({.nodes = 3, .memory = least_of(fits) / 3, .late_nodes = 1});
+  const JobId large = cluster.submit(alice, job_taking(5, {5, 1, 1}));
+  const JobId behind = cluster.submit(alice, fits);
+  cluster.world.run_for(1min);
+  EXPECT_THAT(cluster.status(large).waits_for, HasSubstr("more nodes, since it does not fit"));
+  cluster.add("n3");
+  EXPECT_EQ(cluster.wait(behind, 1min).summary.state, JobState::done);
+  const JobStatus refused = cluster.status(large);
+  EXPECT_TRUE(refused.released);
+  EXPECT_EQ(refused.summary.state, JobState::refused);
+  EXPECT_THAT(refused.summary.reason, HasSubstr("does not fit in memory"));
+  EXPECT_THAT(refused.summary.reason, HasSubstr(format_bytes(least_of(fits) / 3) + " each"));
 }
 
 /// A fit runs, and a small job is behind it. Then its record becomes an earlier release's.
@@ -176,6 +196,115 @@ TEST(Disks, AreNotPromisedToTwoResultsThatFitOnlyAlone) {
   const JobId second = cluster.submit(bob, with_result_of(40));
   EXPECT_TRUE(cluster.wait(cluster.submit(bob, with_result_of(2), "/other"), 20s).released);
   EXPECT_THAT(cluster.status(second).waits_for, HasSubstr("beside those of the running jobs"));
+}
+
+TEST(Disks, OfferTheRoomOfThirdCopies) {
+  FakeCluster cluster({.nodes = 3});
+  for (const char* node : {"n0", "n1", "n2"}) cluster.services(node).yieldable = 20 * mebibyte;
+  set_disks(cluster, {100, 100, 100}, {10, 10, 10});
+  EXPECT_TRUE(cluster.wait(cluster.submit(alice, with_result_of(40)), 20s).released);
+}
+
+TEST(Disks, OfNodesThatAreDownOrDrainingOfferNoRoom) {
+  FakeCluster cluster({.nodes = 5});
+  set_disks(cluster, {100, 100, 100, 100, 100}, {20, 20, 20, 80, 80});
+  cluster.kill("n3");
+  cluster.ask(admin, jobs::ChangeNode{"n4", jobs::ChangeNode::Action::drain});
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, with_result_of(40));
+  EXPECT_THAT(cluster.wait(id, 20s).waits_for, HasSubstr("room on the disks"));
+}
+
+TEST(Disks, ThatNodesShareCountOnce) {
+  FakeCluster cluster({.nodes = 4});
+  cluster.volumes = {{"n0", 7}, {"n1", 7}, {"n2", 7}};
+  for (const char* node : {"n0", "n1", "n2"}) cluster.restart(node);
+  set_disks(cluster, {60, 60, 60, 60}, {60, 60, 60, 60});
+  EXPECT_THAT(objection(cluster, with_result_of(62)), HasSubstr("does not fit on the disks"));
+  EXPECT_EQ(objection(cluster, with_result_of(60)), "");
+}
+
+/// The disks hold 96 MiB, and fill as results come. The first job takes 64.
+class FillingDisks : public ::testing::Test, public FakeCluster {
+ protected:
+  FillingDisks() : FakeCluster({.nodes = 4, .threads = 2}) { pass(12s); }
+
+  int done() {
+    const auto is_done = [this](JobId id) { return status(id).summary.state == JobState::done; };
+    return static_cast<int>(std::ranges::count_if(later_, is_done));
+  }
+  void pass(Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; world.run_for(1s)) {
+      for (const char* node : {"n0", "n1", "n2"}) {
+        services(node).disk = 64 * mebibyte;
+        services(node).room = (96 - 2 * done() - inputs_) * mebibyte * 2 / 3;
+      }
+      if (world.host("n3").alive()) services("n3").disk = 1;
+    }
+  }
+  void sweep() {
+    for (int job = 0; job < 30; ++job) later_.push_back(submit(alice, with_result_of(2, 0.1)));
+    pass(90s);
+  }
+  /// Whether a job with an input of its own, of 2 MiB, is asked for it.
+  bool brings_input(const std::string& queue = {}) {
+    Job job = with_result_of(2, 1000);
+    const Hash content{world.random.next(), 1};
+    job.inputs["x"] = {content};
+    stage.missing_inputs = {content};
+    if (!ask_once("n0", alice, jobs::Submit{"key", queue, job})) return false;
+    stage.missing_inputs.clear();
+    submit(alice, job, queue);
+    inputs_ += 2;
+    pass(1s);
+    return true;
+  }
+
+  std::vector<JobId> later_;
+  int inputs_ = 0;
+};
+
+TEST_F(FillingDisks, ASweepLeavesARunningJobItsRoom) {
+  const JobId first = submit(alice, with_result_of(64, 1000));
+  start_of(first);
+  sweep();
+  EXPECT_THAT(done(), AllOf(Ge(8), Le(16)));
+  EXPECT_THAT(status(later_[done()]).waits_for, HasSubstr("before it in its queue"));
+  EXPECT_TRUE(wait(submit(alice, with_result_of(2), "/other"), 20s).released);
+  ask(alice, jobs::ChangeJob{first, jobs::ChangeJob::Action::cancel});
+  EXPECT_TRUE(wait(later_.back(), 1min).released);
+}
+
+TEST_F(FillingDisks, ASweepLeavesItToAJobThatWaitsForANode) {
+  Job job = job_taking(4, {4, 1, 1});
+  job.kind = JobKind::forward;
+  job.problem.beats.resize(8);
+  job.resources.memory_per_node = least_of(job) / 3;
+  ASSERT_EQ(lasting_bytes(job).outputs, 64 * mebibyte);
+  kill("n3");
+  pass(10s);
+  const JobId first = submit(alice, job);
+  sweep();
+  EXPECT_THAT(status(first).waits_for, HasSubstr("too few are up"));
+  EXPECT_THAT(done(), AllOf(Ge(8), Le(16)));
+}
+
+TEST_F(FillingDisks, LaterInputsLeaveItToo) {
+  start_of(submit(alice, with_result_of(64, 1000)));
+  for (int attempt = 0; attempt < 40; ++attempt) {
+    if (!brings_input()) pass(5s);
+  }
+  EXPECT_THAT(inputs_, AllOf(Ge(12), Le(32)));
+  EXPECT_TRUE(brings_input("/other"));
+}
+
+TEST_F(FillingDisks, InputsWaitForNoRemovalUnlessThatCouldNotHelpAfterThem) {
+  inputs_ = 50;  // Those of released results.
+  pass(12s);
+  submit(alice, with_result_of(64));
+  int taken = 0;
+  while (taken < 20 && brings_input()) ++taken;
+  EXPECT_THAT(taken, AllOf(Ge(12), Le(16)));
 }
 
 class Cramped : public ::testing::Test {

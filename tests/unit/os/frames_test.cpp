@@ -1,6 +1,7 @@
 #include "os/frames.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "mutation.hpp"
 #include "protocol/host.hpp"
@@ -38,6 +39,26 @@ std::vector<Message> read_all(std::string_view stream, std::mt19937_64& random,
     if (auto whole = reader.filled(count)) messages.push_back(*whole);
   }
   return messages;
+}
+
+TEST(FramesDeathTest, OfAMessageForWhichThereIsNoMemoryEndOnlyTheirConnection) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer ends the process when an allocation fails";
+#endif
+  FrameWriter writer(2 * roomy);
+  ASSERT_TRUE(writer.push({{Kind::Type::message}, Bytes::allocate<char>(roomy).first}));
+  const auto header = writer.pop().header;
+  const auto read_header = [&] {
+    const rlimit tight{roomy, roomy};
+    ::setrlimit(RLIMIT_AS, &tight);
+    std::mt19937_64 random(1);
+    try {
+      read_all({header.data(), header.size()}, random);
+    } catch (const Failure&) {
+      std::_Exit(0);
+    }
+  };
+  EXPECT_EXIT(read_header(), ::testing::ExitedWithCode(0), "");
 }
 
 TEST(Frames, CarryEveryMessageWholeAndEachLaneInOrder) {

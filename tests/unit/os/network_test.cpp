@@ -1,4 +1,6 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 #include <openssl/err.h>
 #include <poll.h>
 
@@ -6,6 +8,24 @@
 #include "os/caller.hpp"
 #include "os/process.hpp"
 #include "test_cluster.hpp"
+
+namespace {
+
+/// While it is held, a lookup of a name in `.invalid` gets no answer.
+std::mutex name_server;
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
+                           addrinfo** found) {
+  if (name != nullptr && std::string_view(name).ends_with(".invalid")) {
+    const std::lock_guard answered(name_server);
+    return EAI_NONAME;
+  }
+  const auto next = reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"));
+  return next(name, service, hints, found);
+}
 
 namespace adhex::os {
 namespace {
@@ -48,6 +68,16 @@ TEST_F(Network, ANodeThatHasEndedIsKnownToBeDeadWithNothingSent) {
   b.reset();
   const auto deadline = std::chrono::steady_clock::now() + hang;
   while (absence() != Absence::dead) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+}
+
+TEST_F(Network, NamesThatNobodyAnswersForDelayNoOtherDial) {
+  const std::lock_guard silent(name_server);
+  for (const std::string name : {"c", "d", "e", "f"}) {
+    a.on_host([&](Host& host) { host.learn_address(name, name + ".invalid:7460"); });
+    a.send(name, "ping");
+  }
+  a.send("b", "ping");
+  EXPECT_EQ(b->inbox().take().from, "a");
 }
 
 TEST_F(Network, ANodeSendsToItself) {

@@ -70,6 +70,12 @@ TEST_F(ClientCalls, MalformedAndOversizedRequestsAreBadInput) {
   }
 }
 
+TEST_F(ClientCalls, ARequestOfMillionsOfEntriesIsRefusedBeforeItIsDecoded) {
+  const std::string error =
+      send(encode(std::vector(8, std::vector<int>(1 << 18)))).failure.value().what();
+  EXPECT_TRUE(error.ends_with("entries")) << error;
+}
+
 TEST_F(ClientCalls, AHashNeitherReadsNorRevealsAnothersInput) {
   ASSERT_EQ(call(PutInput{content, bytes}).status, PutInput::Reply::Status::stored);
   const User bob{"bob"};

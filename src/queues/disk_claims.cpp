@@ -1,0 +1,140 @@
+#include "queues/disk_claims.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/sizes.hpp"
+#include "placement/disk_room.hpp"
+#include "protocol/work_meter.hpp"
+
+namespace adhex::queues {
+namespace {
+
+using placement::LiveJob;
+
+/// Nobody knows how much of its result a running job has written. So that a small job that is first
+/// in its queue does not wait for what is counted twice, it leaves each no more than so many times
+/// its own.
+constexpr std::uint64_t most_left_to_others = 8;
+
+/// The room is known only to a `precision`-th, results' sizes only from below, and each disk's last
+/// gap is too small for a piece.
+std::uint64_t at_most(std::uint64_t room) { return room + room / (Capacity::precision - 1); }
+std::uint64_t at_least(std::uint64_t room) { return room - room / 8; }
+
+/// The largest result of those before `id` that `counts`. They can end one by one.
+template <class Counts>
+std::uint64_t largest_before(const JobTable& job_table, const JobTable::Queue& queue, JobId id,
+                             Counts counts) {
+  std::uint64_t largest = 0;
+  for (const JobId earlier : queue.live) {
+    if (earlier >= id) break;
+    count_work(200ns);
+    const LiveJob& other = job_table.live().at(earlier);
+    if (counts(other)) largest = std::max(largest, other.demand.lasting.outputs);
+  }
+  return largest;
+}
+
+/// A paused job writes nothing until its caller says so, who may be waiting for the newcomer.
+template <class Claim>
+std::uint64_t claims_of_started(JobTable& job_table, Claim claim) {
+  std::uint64_t sum = 0;
+  for (const LiveJob& other : job_table.started()) {
+    count_work(200ns);
+    if (!other.paused) sum += claim(other);
+  }
+  return sum;
+}
+
+/// Whether some job of the queue could never end beside the inputs of those after it, and of `job`.
+/// It reads only so many pieces, from the last job backwards.
+bool locks_out(const JobTable& job_table, const JobTable::Queue& queue, const Job& job,
+               std::uint64_t size) {
+  const Slice slice;
+  std::set<Hash> seen;
+  const auto is_new = [&](const Hash& content) {
+    count_work(200ns);
+    return !slice.is_over() && seen.insert(content).second;
+  };
+  std::uint64_t inputs = input_bytes(job, is_new);
+  for (const JobId id : std::views::reverse(queue.live)) {
+    count_work(200ns);
+    const LiveJob& earlier = job_table.live().at(id);
+    if (!slice.is_over()) inputs += input_bytes(earlier.job, is_new);
+    if (inputs + earlier.demand.lasting.outputs > size - size / Capacity::precision) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool is_behind_others(const JobTable& job_table, const LiveJob& live) {
+  const control::JobRecord& record = job_table.kept().at(live.id);
+  const auto holds_it = [&](JobId id) {
+    return !record.attended || !job_table.live().at(id).paused;
+  };
+  const std::set<JobId>& queue = job_table.queues().at(record.summary.queue).live;
+  return std::any_of(queue.begin(), queue.find(live.id), holds_it);
+}
+
+std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& live,
+                                           const placement::Occupancy& occupancy) {
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  const std::uint64_t own = live.demand.lasting.outputs;
+  if (!room || own == 0) return std::nullopt;
+  const auto lack = [&](std::string_view rest) {
+    return fmt::format("room on the disks, which are too full for its result of {}{}",
+                       format_bytes(own), rest);
+  };
+  if (own > at_most(*room)) return lack("; remove some results");
+  if (!is_behind_others(job_table, live)) {
+    const std::uint64_t left = claims_of_started(job_table, [&](const LiveJob& other) {
+      return holds_nodes(other) * std::min(other.demand.lasting.outputs, most_left_to_others * own);
+    });
+    if (own + left <= at_most(*room)) return std::nullopt;
+    return lack(" beside those of the running jobs; remove some results");
+  }
+  const auto is_to_come = [](const LiveJob& other) { return other.run.epoch == 0 || other.paused; };
+  const JobTable::Queue& queue = job_table.queues().at(job_table.kept().at(live.id).summary.queue);
+  const std::uint64_t left =
+      job_table.fresh_bytes().sum() + largest_before(job_table, queue, live.id, is_to_come) +
+      claims_of_started(job_table,
+                        [](const LiveJob& other) { return other.demand.lasting.outputs; });
+  if (own + left <= at_least(*room)) return std::nullopt;
+  return lack(" beside those of the running jobs and of those before it in its queue");
+}
+
+/// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
+/// that run or have room to, or that could never end beside them.
+std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
+                                        const std::string& queue, std::span<const Hash> missing,
+                                        const placement::Occupancy& occupancy) {
+  std::set<Hash> left(missing.begin(), missing.end());
+  const std::uint64_t own =
+      input_bytes(job, [&](const Hash& content) { return left.erase(content) > 0; });
+  count_work(missing.size() * 400ns);
+  const auto found = job_table.queues().find(queue);
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  const std::optional<std::uint64_t> size = size_of_disks(occupancy);
+  if (own > 0 && room && size && found != job_table.queues().end() && !found->second.live.empty()) {
+    const std::uint64_t sure = at_least(*room);
+    const std::uint64_t next = largest_before(job_table, found->second, job_table.last_id() + 1,
+                                              std::not_fn(placement::holds_nodes));
+    const std::uint64_t running = claims_of_started(job_table, [](const LiveJob& other) {
+      return holds_nodes(other) * other.demand.lasting.outputs;
+    });
+    const bool is_short = own + job_table.fresh_bytes().sum() + running + next > sure;
+    const bool harms = running > 0 || (next > 0 && next <= sure);
+    if (is_short && (harms || locks_out(job_table, found->second, job, *size))) {
+      return fmt::format(
+          "the disks have no room for its inputs of {} beside the results of the jobs before it; "
+          "it is taken once those have ended, or once results are removed",
+          format_bytes(own));
+    }
+  }
+  job_table.fresh_bytes().add(own);
+  return std::nullopt;
+}
+
+}  // namespace adhex::queues

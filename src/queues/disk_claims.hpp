@@ -1,0 +1,25 @@
+// Who gets the room on the disks. A job's inputs and result can't be removed until all before it in
+// its queue have ended. So it may take only the room that those jobs, and the running ones, leave.
+// The first of a queue then always has its room, or can be given it by removing results.
+#pragma once
+
+#include <span>
+
+#include "placement/occupancy.hpp"
+#include "queues/job_table.hpp"
+
+namespace adhex::queues {
+
+/// Whether its result would stay until another job has ended.
+bool is_behind_others(const JobTable& job_table, const placement::LiveJob& live);
+
+/// The room that a job that has not begun must wait for, if any.
+std::optional<std::string> start_waits_for(JobTable& job_table, const placement::LiveJob& live,
+                                           const placement::Occupancy& occupancy);
+
+/// Counts the `missing` inputs of a new job as coming, or else says why they must wait.
+std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
+                                        const std::string& queue, std::span<const Hash> missing,
+                                        const placement::Occupancy& occupancy);
+
+}  // namespace adhex::queues

@@ -1,0 +1,105 @@
+// Third copies on full disks.
+#include "unit/store/store_cluster.hpp"
+
+namespace adhex::store {
+namespace {
+
+constexpr std::size_t piece_size = 20'000;
+
+/// Each disk has room for 30 pieces.
+struct SmallDisks : StoreCluster {
+  SmallDisks(std::string_view machines, std::uint64_t seed) : StoreCluster(machines, seed) {
+    for (const auto& [name, store] : stores) store->limit_to(630'000);
+  }
+
+  /// All at once. Each is repeated until it is stored, as a worker does.
+  void write(int count, const NodeName& home) {
+    for (; count > 0; --count) put_again(item_piece(home, 1, begun++));
+  }
+  void put_again(const PieceId& id) {
+    stores.at(id.home)->put(id, some_bytes(piece_size, id.block), Worth::precious,
+                            [=, this](const auto& error) {
+                              if (!error) return stored.push_back(id);
+                              world.host(id.home).after(500ms, [=, this] { put_again(id); });
+                            });
+  }
+  /// Looks after every event.
+  void run_with_two_copies(Duration time) {
+    const auto is_short = [this](const PieceId& id) {
+      std::set<std::string> machines;
+      for (const Member& member : view.members) {
+        if (file(member.name, id)) machines.insert(member.machine);
+      }
+      return machines.size() < 2;
+    };
+    std::size_t seen = 0;
+    const auto some_is_short = [&] {
+      std::size_t files = 0;
+      for (const Member& member : view.members) files += disk(member.name).files.size();
+      return files < std::exchange(seen, files) && std::ranges::any_of(stored, is_short);
+    };
+    EXPECT_FALSE(world.run_until(some_is_short, time));
+  }
+  std::uint64_t yieldable() const {
+    std::uint64_t sum = 0;
+    for (const auto& [name, store] : stores) sum += store->yieldable();
+    return sum;
+  }
+
+  std::uint32_t begun = 0;
+  std::vector<PieceId> stored;
+};
+
+TEST(ThirdCopies, MakeWayForFirstAndSecondOnesAndComeBack) {
+  SmallDisks cluster("abc", 1);
+  cluster.write(28, "n0");
+  cluster.run_with_two_copies(10s);
+  EXPECT_NEAR(cluster.yieldable(), 28.0 * piece_size, piece_size / 2.0);
+  cluster.write(12, "n0");
+  cluster.run_with_two_copies(20s);
+  EXPECT_EQ(cluster.stored.size(), 40U);
+  for (const auto& [name, store] : cluster.stores) store->limit_to(UINT64_MAX);
+  cluster.run_with_two_copies(70s);
+  for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 3U);
+}
+
+TEST(ThirdCopies, StayWhileTwoDisksHaveRoom) {
+  SmallDisks cluster("abc", 1);
+  for (const char* name : {"n1", "n2"}) cluster.stores.at(name)->limit_to(UINT64_MAX);
+  cluster.write(28, "n0");
+  cluster.run_with_two_copies(10s);
+  const std::vector<PieceId> first = cluster.stored;
+  cluster.write(20, "n0");
+  cluster.run_with_two_copies(70s);
+  for (const PieceId& id : first) EXPECT_EQ(cluster.holders(id).size(), 3U);
+}
+
+TEST(ThirdCopies, AreAllThatGoesWhenAllHoldersMakeRoomAtOnce) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SmallDisks cluster(seed % 2 == 0 ? "abc" : "aabc", seed);
+    cluster.write(28, "n0");
+    cluster.run_with_two_copies(10s);
+    for (const Member& member : cluster.view.members) cluster.write(15, member.name);
+    cluster.run_with_two_copies(30s);
+    // They can't all fit, and those with one copy so far take room too.
+    EXPECT_LT(cluster.stored.size(), cluster.begun) << seed;
+    for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 2U) << seed;
+  }
+}
+
+TEST(ThirdCopies, AreNotGivenUpOnTheWordOfADamagedOne) {
+  SmallDisks cluster("abc", 1);
+  cluster.write(30, "n0");
+  cluster.run_with_two_copies(10s);
+  const std::vector<PieceId> first = cluster.stored;
+  for (const PieceId& id : first) cluster.damage("n2", id);
+  cluster.write(10, "n0");
+  const auto has_one = [&](const PieceId& id) { return cluster.holders(id).size() < 2; };
+  for (int step = 0; step < 100; ++step) {
+    cluster.world.run_for(50ms);
+    ASSERT_TRUE(std::ranges::none_of(first, has_one));
+  }
+}
+
+}  // namespace
+}  // namespace adhex::store
