@@ -2,7 +2,7 @@
 
 **Found** by a model, from a soak in which forty users on four cores changed their leader three times without its death.
 
-**How it showed.** That soak's logs were gone, and a second one of three minutes kept its leader. But with two of three etcds paused for 2.2 to 2.9 s, the leader changed in one try of eight, on an idle cluster.
+**How it showed.** That soak's logs were gone, and a second one of three minutes kept its leader. But with two of three etcds paused for 2.5 to 3.4 s, the leader changed in three tries of twelve, on an idle cluster; with the fix, in none.
 
 **Cause.** A keeper's look at the claim is answered by its own etcd, also while no write gets through, as in an election or on a disk that is slow to sync. So it counted that time against the leader, and its own claim then raced the leader's renewal. A first try paused the watching keepers' etcds too, and showed nothing: their looks stood still as well.
 
