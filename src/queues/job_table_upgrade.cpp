@@ -8,6 +8,7 @@
 #include "base/sizes.hpp"
 #include "protocol/upgrade.hpp"
 #include "queues/job_table.hpp"
+#include "saves/before_trust.hpp"
 #include "saves/save_tracker.hpp"
 
 namespace adhex::queues {
@@ -44,7 +45,7 @@ void JobTable::skip_forgotten(placement::LiveJob& live) {
 
 /// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
 void JobTable::drop_evaluation(placement::LiveJob& live) {
-  live.progress = saves::before_evaluation(*live.progress);
+  live.progress = saves::before_trust(saves::before_evaluation(*live.progress));
   if (live.run.shown) live.run.shown.emplace();
   control::Change change{{run_record(live)}};
   release_held(live, change);

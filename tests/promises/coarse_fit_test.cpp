@@ -8,7 +8,9 @@
 #include "model/sources.hpp"
 #include "promises/rig.hpp"
 #include "promises/sources_seen.hpp"
+#include "saves/before_trust.hpp"
 #include "saves/job_state.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -153,6 +155,28 @@ TEST_P(ErrorBars, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_TRUE(rig.troubles.empty());
   EXPECT_EQ(rig.outcome->digest, calm.outcome->digest);
   EXPECT_EQ(encode(rig.outcome->receipt).view(), encode(calm.outcome->receipt).view());
+}
+
+TEST_P(ErrorBars, AnUpgradeKeepsNothingOfThemOrOfTheTrust) {
+  CutJob fit = coarse_fit(1);
+  if (!GetParam()) fit.job.fit.coarse.reset();
+  fit.job.fit.members = 2;
+  Rig calm(fit, 1);
+  calm.run();
+  Rig rig(fit, 1);
+  rig.run([&] {
+    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
+    return ending && ending->members == 1;
+  });
+  ASSERT_FALSE(rig.outcome);
+  rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
+  for (const ItemId& item : rig.progress->manifest.items)
+    EXPECT_THAT(item.name, ::testing::StartsWith("fitted."));
+  rig.restart(0);
+  rig.assign();
+  rig.run();
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome.value().digest, calm.outcome.value().digest);
 }
 
 INSTANTIATE_TEST_SUITE_P(OnEitherGrid, ErrorBars, ::testing::Bool());
