@@ -202,6 +202,7 @@ class Preparation {
   void start_sources(const ForEachBlock& blocks) {
     std::size_t number = 0;
     for (BeatCutter& beat : beats_) {
+      beat.drop_idle_weights(blocks);
       if (has_sources_to_place(file_, file_.beats[number])) {
         place_sources(file_, number, beat.sample_times(blocks), shelf_, job_.problem, site_notes_);
         drop_idle_inside_start(file_.beats[number], blocks);

@@ -126,6 +126,22 @@ def test_junk_that_is_weighted_out_makes_no_site(share: float, weight: float) ->
     assert sites(weight) == sites(0) != []
 
 
+@pytest.mark.parametrize("form", ["map", "electrodes"])
+def test_a_weight_of_next_to_nothing_is_as_none(form: str) -> None:
+    random = np.random.default_rng(0)
+    times = random.normal(recorded(pace((3, 3, 0))), 0.1)
+    light = random.random(X.shape) < 0.9
+
+    def digest(weight: float) -> str:
+        weights = np.where(light, weight, 1)
+        job = fit_to(times, {"stimulus": [pace((3, 3, 0))]}, iterations=2)
+        rows = np.stack([X, Y, 0 * X, times, weights], axis=-1).reshape(-1, 5)
+        job["beat"][0] |= {"weights": save(weights)} if form == "map" else {"observed": save(rows)}
+        return str(run(job)["digest"])
+
+    assert digest(1e-9) == digest(0) != digest(1e-3)
+
+
 def test_doubts_judge_the_sites_as_they_were_given() -> None:
     times, beat = recorded(pace()), {"stimulus": [pace()]}
     assert "runs toward the stimuli" in refusal(fit_to(-times, beat), "orientation")

@@ -200,6 +200,7 @@ void BeatCutter::cut_times_paced_by(const std::vector<StimulusSpec>& spheres,
       paced.add_shape(with_slack(spec.stimulus, block.cells.grid()));
   }
   RecordedTimes uncounted(beat_, number_, false);
+  uncounted.drop_weights_below(times_.least_weight());
   cut_times(block, paced, uncounted);
 }
 
@@ -212,11 +213,20 @@ void BeatCutter::cut_times(const Block& block, const PacedCells& paced, Recorded
 
 std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) const {
   RecordedTimes all(beat_, number_, true);
+  all.drop_weights_below(times_.least_weight());
   blocks([&](const Block& block) {
     const Block unsent{block.id, block.cells, [](const std::string&, const Bytes&) {}};
     cut_times(unsent, all);
   });
   return all.some();
+}
+
+/// Such points do nothing to the loss, but would count in full as neighbours and in the verdict.
+void BeatCutter::drop_idle_weights(const ForEachBlock& blocks) {
+  constexpr double idle_share = 2e-6;
+  if (!beat_.recording || !has_times(beat_) || (observed_ && !weights_)) return;
+  const Values weights = values_of(sample_times(blocks), &TimedPoint::weight);
+  if (!weights.empty()) times_.drop_weights_below(idle_share * heavy_weight(weights));
 }
 
 void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {

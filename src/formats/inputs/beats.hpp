@@ -23,6 +23,8 @@ class BeatCutter {
 
   /// Before any block is cut: a sample of the times that would count in the loss.
   std::vector<TimedPoint> sample_times(const ForEachBlock& blocks) const;
+  /// In a fit, counts the weights that are next to nothing as 0. It comes before all cutting.
+  void drop_idle_weights(const ForEachBlock& blocks);
   /// Takes the stimuli of its BeatSpec, also once they have been placed anew.
   void take_stimuli(ArrayShelf& shelf, const Grid& grid);
 

@@ -113,7 +113,7 @@ double least_telling_weight(Values weights) {
   constexpr double idle_share = 2e-4;
   constexpr double idle_weight = 0.01;  // Of the mean.
   std::ranges::sort(weights);
-  const double cap = weights[weights.size() - 1 - std::min<std::size_t>(weights.size() / 20, 10)];
+  const double cap = heavy_weight(weights);
   double total = 0;
   for (const double weight : weights) total += std::min(weight, cap);
   double idle = 0;
@@ -343,6 +343,12 @@ class Placer {
 };
 
 }  // namespace
+
+double heavy_weight(Values weights) {
+  const auto place = weights.end() - 1 - std::min<std::ptrdiff_t>(std::ssize(weights) / 20, 10);
+  std::ranges::nth_element(weights, place);
+  return *place;
+}
 
 void make_sources(BeatSpec& beat, const Grid& grid, bool masked) {
   for (StimulusSpec& spec : beat.stimuli) {

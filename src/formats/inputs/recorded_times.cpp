@@ -56,6 +56,7 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
       return;
     }
     if (weights) check_weight(*weights, cells, weight, i);
+    if (weights && weight[i] < least_weight_) weight[i] = 0;
     if (beat_.centred() || (weights && weight[i] == 0)) return;
     const auto pixel =
         pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
@@ -97,6 +98,7 @@ void RecordedTimes::cut_centres(std::vector<model::Centre> centres, const PacedC
   const Grid& grid = block.cells.grid();
   Part part;
   std::erase_if(centres, [&](const model::Centre& centre) {
+    if (centre.electrode.weight < least_weight_) return true;
     const bool held_out = is_held_out(beat_, grid, centre.pixel);
     return !count(centre.electrode, centre.pixel, held_out, paced, grid, part);
   });
@@ -110,6 +112,7 @@ void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
   const Grid& grid = block.cells.grid();
   Part part;
   for (model::Electrode& electrode : electrodes) {
+    if (electrode.weight < least_weight_) electrode.weight = 0;
     if (electrode.weight == 0) continue;
     const bool held_out = is_held_out(beat_, grid, electrode);
     if (!count(electrode, electrode.number, held_out, paced, grid, part)) electrode.weight = 0;

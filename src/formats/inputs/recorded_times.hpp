@@ -18,6 +18,10 @@ class RecordedTimes {
   RecordedTimes(const model::Beat& beat, int number, bool samples)
       : beat_(beat), number_(number), samples_(samples) {}
 
+  /// From now on, a weight below this is 0.
+  void drop_weights_below(double least) { least_weight_ = least; }
+  double least_weight() const { return least_weight_; }
+
   /// A paced cell's time is dropped, and so is a paced Centre. A paced electrode loses its weight.
   void cut_map(const Field& map, const std::optional<Field>& weights,
                const std::optional<Field>& mask, const PacedCells& paced, const Block& block);
@@ -51,6 +55,7 @@ class RecordedTimes {
   const model::Beat& beat_;
   int number_;
   bool samples_;
+  double least_weight_ = 0;
   Tally fitted_;
   Tally held_out_;
   Tally paced_;
