@@ -1,5 +1,5 @@
 """A fit of 0.2.0 has ended its search, and is among the members of its ensemble when the cluster is
-upgraded. Its trust and error bars must be those of a rerun. `control` upgrades during the search."""
+upgraded. Its trust and error bars must be a rerun's. `control` upgrades during the search."""
 
 import time
 
@@ -24,9 +24,10 @@ with lab(3) as c:
 
     use(NEW)
     start(c)
+    assert until(lambda: (c.status(id) or {}).get("released"), 600)
     again = c.one("rerun", id)["id"]
+    assert until(lambda: (c.status(again) or {}).get("released"), 600)
     for one in id, again:
-        assert until(lambda one=one: (c.status(one) or {}).get("released"), 600)
         c.one("result", one, "--out", c.root / str(one))
     off = {}
     for name in "trust", "sigma_l_low", "sigma_l_high":
