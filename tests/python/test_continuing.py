@@ -268,6 +268,7 @@ def test_a_velocity_stays_one_on_a_spacing_that_an_image_gives(
         fit={"parameters": list(bounds), "bounds": bounds, "iterations": 1},
     )
     first = local.run(job)
+    first["velocity_t"][18:26, 18:26] = 0  # As in a dense scar.
     times = job.keys["beat"][0]["observed"][::2, ::2, 0]
     places = {
         axis: (axis, 0.5 * np.arange(n), {"units": "mm"})
@@ -281,6 +282,8 @@ def test_a_velocity_stays_one_on_a_spacing_that_an_image_gives(
     again = local.run(job)
     assert again.info["job"]["spacing"][0] == 0.5
     assert local.run(again.job).digest == again.digest
+    first["velocity_t"][18:26, 18:26] = 1e-3
+    assert local.run(job.replace(fit={"continue_from": first})).digest == again.digest
 
 
 def test_a_function_goes_on_from_a_fit_of_velocities(local: adhex.Cluster, misplaced: Any) -> None:

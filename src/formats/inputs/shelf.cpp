@@ -58,6 +58,10 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
   if (arrays.grids.contains(name)) {
     array.affine = affine_of(arrays.grids.at(name));
     array.description.in_grid_order = true;
+    // A result has 0 where its tissue stops a front, and no conductivity is 0.
+    constexpr double slowest = 1e-3;  // m/s
+    if (spec.is_velocity)
+      array = converted(std::move(array), [=](double speed) { return std::max(speed, slowest); });
   }
   return open_[name] = std::make_shared<Array>(std::move(array));
 }
