@@ -8,6 +8,6 @@
 
 **Fix.** Such a job gives way at its next record, which the next beat or iteration makes. It still does so at once while it is paused, since its caller may need the memory.
 
-**Test.** `UnsavedStretches.AJobWithAnIslandOnOneMachineEndsItsBeatBeforeItGivesWay`, and the case `second_machine_restarts_a_job`.
+**Test.** `UnsavedStretches.AJobWithAnIslandOnOneMachineEndsItsBeatBeforeItGivesWay`, and the case `second_machine_restarts_a_job`. That case asked for a new epoch, and now also takes a job that ends in its first.
 
 **Cost and what is left.** That beat stays unsaved, as in 0.2.0, and a job that wants its memory waits for its end.

@@ -1,6 +1,6 @@
 """A forward job with a speck of tissue runs on a cluster of one machine, and a second joins.
-"Its running jobs then save, and go on in a new epoch", so it must not begin again. With
-`control` there is no speck."""
+It must not begin again: it either ends its beat, or goes on from a save. With `control` there is no
+speck."""
 
 import sys
 
@@ -13,6 +13,8 @@ with cluster_of(1, threads=2) as c:
     c.nodes.append("n1")
     c.one("cluster", "add-node", "--dir", c.dir)
     while (s := wait(c, id, lambda s: True, 20))["epoch"] == first["epoch"]:
+        if s["state"] == "done":
+            verdict(not s["recoveries"], f"it ended in its first epoch, with {s['recoveries']}")
         assert s["state"] in ("running", "queued"), s
         last = s if s["step"] > last["step"] else last
     after = next_epoch(c, first)
