@@ -457,7 +457,10 @@ void Driver::time_recoveries() {
 }
 
 Standing Driver::standing() const {
-  if (!work_) return {};
+  if (!work_) {
+    const Position saved = assignment_.progress ? assignment_.progress->position : Position();
+    return {.position = {saved.evaluation, saved.beat}};
+  }
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
   standing.beats_at_once = program.beats_at_once();

@@ -111,6 +111,13 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
 }
 
+TEST(CoarseFit, AnEpochShowsItsEvaluationBeforeItHasPlanned) {
+  Rig rig(coarse_fit(all_iterations), 2);
+  rig.run([&] { return rig.progress && rig.progress->position.evaluation > 0; });
+  rig.assign();
+  EXPECT_EQ(rig.standing().position.evaluation, rig.progress.value().position.evaluation);
+}
+
 TEST(CoarseFit, ItsResultIsNotWrittenASecondTime) {
   Rig rig(coarse_fit(1), 2);
   rig.run();
