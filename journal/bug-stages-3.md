@@ -6,8 +6,8 @@
 
 **Cause.** One machine fixes no saves as a beat begins, and no later one can be agreed on with a speck that is far ahead. The epoch ended when its patience did. The fix of leads-8 caused it.
 
-**Fix.** Such a job gives way at its next record, which the next beat or iteration makes. It still does so at once while it is paused, since its caller may need the memory.
+**Fix.** The job gives way at its next record, which the next beat or iteration makes. The first form of this caused [slots-1 and -2](bug-slots-1.md).
 
-**Test.** `UnsavedStretches.AJobWithAnIslandOnOneMachineEndsItsBeatBeforeItGivesWay`, and the case `second_machine_restarts_a_job`. That case asked for a new epoch, and now also takes a job that ends in its first.
+**Test.** `UnsavedStretches.ASecondMachineCostsAJobWithAnIslandNoWork`, and the case `second_machine_restarts_a_job`. That case asked for a new epoch, and now also takes a job that ends in its first.
 
-**Cost and what is left.** That beat stays unsaved, as in 0.2.0, and a job that wants its memory waits for its end.
+**Cost and what is left.** That beat stays unsaved, as in 0.2.0, and is not moved.

@@ -29,6 +29,7 @@ class LocalServices {
   virtual void end(JobId job) = 0;
   virtual void stop_fit(JobId job) = 0;
   virtual void rewrite_maps(JobId job) = 0;
+  virtual void start_saving(JobId job) = 0;
   virtual void yield(JobId job, const std::string& cause) = 0;
   virtual std::vector<RunningJob> running() const = 0;
 

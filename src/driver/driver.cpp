@@ -117,14 +117,8 @@ void Driver::tick() {
   time_recoveries();
   watch();
   if (!ended_ && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
-  if (!ended_ && !recording_ && yielding_ && host_.now() > yield_by_ && !yields_after_its_beat())
-    end_epoch({*yielding_});
-}
-
-/// On one machine no saves were fixed as the beat began, and its parts have drifted apart since.
-bool Driver::yields_after_its_beat() const {
-  return assignment_.single_machine && work_->plan.can_save() && work_->fixed.is_adrift() &&
-         std::holds_alternative<Dispatch*>(*need_);
+  const bool is_late = yield_by_ && host_.now() > *yield_by_;
+  if (!ended_ && !recording_ && is_late) end_epoch({yielding_.value()});
 }
 
 void Driver::hear(const NodeName& from, Report report) {
@@ -419,12 +413,19 @@ void Driver::stop_fit() {
 }
 
 void Driver::yield(const std::string& cause) {
-  if (yielding_) return;
+  if (yield_by_) return;
   yielding_ = cause;
   const Duration patience = std::max(yield_patience, 2 * (host_.now() - last_record_));
   yield_by_ =
       host_.now() + (loaded_ && assignment_.job.resources.save_every != 0 ? patience : Duration());
   pacer_.hurry();
+}
+
+/// No saves were fixed as the beat began. If its parts have drifted apart, it has to end first.
+void Driver::start_saving() {
+  if (yielding_) return;
+  yield("a second machine has joined, so it can save");
+  if (loaded_) yield_by_.reset();
 }
 
 std::optional<double> Driver::job_seconds() const {

@@ -20,6 +20,7 @@ class Driver {
   void stop_fit();
   void rewrite_maps() { rewrites_maps_ = true; }
   void yield(const std::string& cause);
+  void start_saving();
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
   Standing standing() const;
@@ -51,7 +52,6 @@ class Driver {
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
   bool saves_steps() const;
-  bool yields_after_its_beat() const;
   void fix_saves();
   bool awaits_opening_save() const;
   bool awaits_regular_save() const;
@@ -92,7 +92,7 @@ class Driver {
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;
   std::optional<std::string> yielding_;
-  Duration yield_by_{};
+  std::optional<Duration> yield_by_;
   Duration beat_ended_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;

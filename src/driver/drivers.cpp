@@ -54,6 +54,10 @@ void Drivers::rewrite_maps(JobId job) {
   if (Driver* driver = jobs_->find(job)) driver->rewrite_maps();
 }
 
+void Drivers::start_saving(JobId job) {
+  if (Driver* driver = jobs_->find(job)) driver->start_saving();
+}
+
 void Drivers::yield(JobId job, const std::string& cause) {
   if (Driver* driver = jobs_->find(job)) driver->yield(cause);
 }

@@ -54,6 +54,7 @@ class Drivers {
   /// Has the driver report a Trouble with this cause right after its next save, so that the job
   /// can be moved with little loss.
   void yield(JobId job, const std::string& cause);
+  void start_saving(JobId job);
 
   std::vector<RunningJob> running() const;
 

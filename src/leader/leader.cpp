@@ -141,7 +141,7 @@ class Leader::Parts {
   /// An epoch that began on one machine saves only to give way to another.
   void start_saving() {
     for (auto& [id, live] : job_table_.live()) {
-      if (live.can_yield()) epochs_.yield(live, "a second machine has joined, so it can save");
+      if (live.can_yield()) epochs_.start_saving(live);
     }
   }
 

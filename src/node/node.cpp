@@ -61,6 +61,7 @@ class Node::Parts final : public control::LocalServices {
   void end(JobId job) override { drivers_->end(job); }
   void stop_fit(JobId job) override { drivers_->stop_fit(job); }
   void rewrite_maps(JobId job) override { drivers_->rewrite_maps(job); }
+  void start_saving(JobId job) override { drivers_->start_saving(job); }
   void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
   std::vector<RunningJob> running() const override { return drivers_->running(); }
 

@@ -40,6 +40,7 @@ struct LiveJob {
   std::optional<NodeName> hung_on;  ///< Since its last save.
   NodeName lost_node;               ///< The last that it lost.
   std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
+  bool starts_saving = false;            ///< A second machine has joined in this epoch.
   std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
   std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
   std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.

@@ -124,7 +124,7 @@ std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, d
   if (live.destination && !most_cut(*live.destination, detector_.cuts())) {
     plan =
         plan_as(live.demand, others.candidates(live.job, Occupancy::Scope::up), *live.destination);
-  } else if (live.yield && std::ranges::all_of(nodes, is_up)) {
+  } else if ((live.yield || live.starts_saving) && std::ranges::all_of(nodes, is_up)) {
     plan = better(live, others, fair);
   }
   if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);

@@ -75,7 +75,7 @@ int Rebalancer::look_around() {
   memory_is_wanted_ = false;
   count_walk(live_jobs_, 3);
   for (auto& [id, live] : live_jobs_) {
-    if (live.can_yield() && !is_small(live)) movable.push_back(&live);
+    if (live.can_yield() && !live.starts_saving && !is_small(live)) movable.push_back(&live);
     memory_is_wanted_ |= live.wants_memory;
   }
   if (movable.empty()) return 0;

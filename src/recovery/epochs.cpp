@@ -57,6 +57,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   live.assignment_arrived = {};
   live.overdue_since.reset();
   live.yield.reset();
+  live.starts_saving = false;
   live.destination.reset();
   live.waits_for.reset();
   live.needs_doubtful = false;
@@ -98,6 +99,11 @@ void Epochs::yield(LiveJob& live, const std::string& cause) {
   send_order(live);
 }
 
+void Epochs::start_saving(LiveJob& live) {
+  live.starts_saving = true;
+  send_order(live);
+}
+
 void Epochs::move_now(LiveJob& live, const std::string& cause) {
   live.yield = cause;
   interrupt(live, cause, {});
@@ -109,13 +115,17 @@ void Epochs::return_to_held(LiveJob& live) {
 }
 
 void Epochs::send_order(const LiveJob& live) {
-  const control::Order order{live.id, live.run.epoch, job_table_.kept().at(live.id).stop,
-                             live.yield, second_copies_.is_disturbed(live)};
+  const control::Order order{live.id,
+                             live.run.epoch,
+                             job_table_.kept().at(live.id).stop,
+                             live.yield,
+                             second_copies_.is_disturbed(live),
+                             live.starts_saving};
   if (!live.run.active) return;
   const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
     send(host_, driver, order);
   };
-  if (order.stop || order.yield) return recorder_.then(tell);
+  if (order.stop || order.yield || order.start_saving) return recorder_.then(tell);
   if (order.rewrite) tell();  // That does no harm even from a deposed leader.
 }
 

@@ -17,6 +17,8 @@ class Epochs {
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
   void yield(placement::LiveJob& live, const std::string& cause);
+  /// The same, but no other job waits for it, so it throws no work away.
+  void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.
   void move_now(placement::LiveJob& live, const std::string& cause);
   /// Tells the driver what the leader wishes of it, if anything.

@@ -60,10 +60,11 @@ bool FixedSaves::is_overdue(Duration unsaved, const Report& report) const {
   return seconds(unsaved) >= std::max(interval, interval_per_save_second * save_seconds(report));
 }
 
-/// A block waits for its last save before the next, so they must leave the disks time.
+/// A block waits for its last save before the next, so they must leave the disks time. But only a
+/// save shows that slow disks have recovered.
 int FixedSaves::saves_in(double pass_seconds, bool is_long, const Report& report) const {
-  const double affordable =
-      std::max(pass_seconds, 1.0) / (interval_per_save_second * save_seconds(report));
+  const double affordable = std::max(
+      std::max(pass_seconds, 1.0) / (interval_per_save_second * save_seconds(report)), 1.0);
   const double wanted =
       std::max<double>(pass_seconds / interval, is_long ? fewest_in_a_long_pass : 0);
   return static_cast<int>(

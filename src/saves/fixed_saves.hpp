@@ -23,7 +23,6 @@ class FixedSaves {
 
   /// Takes the pairs of blocks that exchange ghosts.
   void link(const std::vector<std::pair<BlockId, BlockId>>& links);
-  bool is_adrift() const { return adrift_ > 0; }
 
   /// Whether a beat should open with a save, if there has been none for `unsaved`.
   bool is_overdue(Duration unsaved, const Report& report) const;

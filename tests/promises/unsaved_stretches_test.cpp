@@ -4,7 +4,6 @@
 #include "base/codec.hpp"
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
-#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -212,28 +211,63 @@ TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {
     rig.run([&] { return rig.standing().position.step > 600; });
     ASSERT_FALSE(rig.progress);
     rig.single_machine = false;
-    rig.yield("a second machine has joined");
+    rig.start_saving();
     rig.run();
     expect_same(rig, calm);
     EXPECT_GT(rig.outcome->recoveries.at(0).saved.step, 600);
   }
 }
 
-TEST(UnsavedStretches, AJobWithAnIslandOnOneMachineEndsItsBeatBeforeItGivesWay) {
-  Scene scene = with_an_island();
-  scene.beats = 2;
-  const Outcome calm = outcome_of(scene);
-  Rig rig(cut(scene), 4);
-  slow_down(rig, 3, 600 / calm.seconds);
+/// On one machine, 200 steps into the first of its long beats.
+void start_alone(Rig& rig, const Outcome& calm) {
+  slow_down(rig, 3, 300 * std::ssize(rig.job.problem.beats) / calm.seconds);
   rig.single_machine = true;
+  rig.writing_takes = 200ms;
   rig.assign({0, 1, 2, 3});
   rig.run([&] { return rig.standing().position.step > 200; });
   rig.single_machine = false;
-  rig.yield("a second machine has joined");
+}
+
+TEST(UnsavedStretches, ASecondMachineCostsAJobWithAnIslandNoWork) {
+  for (const int beats : {1, 2}) {
+    Scene scene = with_an_island();
+    scene.beats = beats;
+    const Outcome calm = outcome_of(scene);
+    Rig rig(cut(scene), 4);
+    start_alone(rig, calm);
+    rig.start_saving();
+    rig.run();
+    expect_same(rig, calm);
+    EXPECT_EQ(rig.troubles.size(), beats - 1U);
+    EXPECT_LT(rig.outcome->effort.cell_steps, 1.05 * static_cast<double>(calm.effort.cell_steps));
+  }
+}
+
+TEST(UnsavedStretches, ItStillGivesWayToAnotherJob) {
+  const Outcome calm = outcome_of(with_an_island());
+  Rig rig(cut(with_an_island()), 4);
+  start_alone(rig, calm);
+  rig.start_saving();
+  rig.yield("it gave up memory");
   rig.run();
   expect_same(rig, calm);
-  const Recovery& move = rig.outcome->recoveries.back();
-  EXPECT_FALSE(saves::comes_before(move.saved, {0, 0, Phase::forward, 200}));
+  EXPECT_EQ(rig.troubles.at(0).cause, "it gave up memory");
+}
+
+TEST(UnsavedStretches, AnIslandIsSavedAgainOnceSlowDisksHaveRecovered) {
+  Scene scene = with_an_island();
+  scene.beats = 3;
+  const Outcome calm = outcome_of(scene);
+  Rig rig(cut(scene), 4);
+  slow_down(rig, 3, 300 / calm.seconds);
+  rig.assign({0, 1, 2, 3});
+  rig.writing_takes = 8s;
+  rig.run([&] { return rig.standing().position.beat == 1; });
+  rig.writing_takes = 1ms;
+  rig.run([&] { return rig.standing().position.beat == 2; });
+  rig.run([&] { return rig.standing().position.phase == Phase::finishing; });
+  EXPECT_EQ(rig.progress.value().position.beat, 2);
+  EXPECT_EQ(rig.progress->position.phase, Phase::reverse);
 }
 
 }  // namespace

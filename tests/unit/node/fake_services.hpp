@@ -56,6 +56,7 @@ class FakeServices final : public control::LocalServices {
   void end(JobId job) override;
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
   void rewrite_maps(JobId /*job*/) override {}
+  void start_saving(JobId job) override { runs_.at(job).yield = "a second machine has joined"; }
   void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
   std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
