@@ -26,4 +26,5 @@ Models that tested the cluster left these. Those with no bug's id were settled b
 | The first machine restarts before its pieces are copied; a fit's state is `lost` for 2 s; a drain beside a full disk | [leads-5](bug-leads-5.md), [leads-1](bug-leads-1.md), [faults-4](bug-faults-4.md) |
 | A file whose name was never synced is confirmed; reviews and the scrub always begin at the first piece | The folder is synced at the start, and every walk goes on from where it was (`store/lap`). The scrub begins anywhere |
 | Writes that are tried again pile up in memory | A piece is tried again only once its last try has ended. Not measured |
+| Under steady faults, a new piece's third copy waits behind a backlog | True, and not changed: nearly all of that backlog may have two copies too. `status` warns meanwhile |
 | A drain waits for a job that has only avoided or stalling nodes to go to; nothing bounds many users' uploads on one node; a starved job's standstill is taken for the price of a move | Not settled |

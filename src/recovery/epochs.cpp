@@ -325,9 +325,10 @@ void Epochs::finish_if_copied(LiveJob& live) {
   if (!is_ready) {
     const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
     if (!lack || !lack->none_since) return;
-    live.awaits_input = lack->of_input && !lack->lost;
-    const Duration patience = lack->lost ? wait_for_lost_piece : wait_for_unsure_members;
-    if (live.awaits_input || host_.now() - *lack->none_since < patience) return;
+    live.awaits_input = lack->of_input && !lack->lost_since;
+    const Duration until = lack->lost_since ? *lack->lost_since + wait_for_lost_piece
+                                            : *lack->none_since + wait_for_unsure_members;
+    if (live.awaits_input || host_.now() < until) return;
     if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
   }
   Outcome outcome = std::exchange(live.outcome, std::nullopt).value();

@@ -41,14 +41,19 @@ void SecondCopies::members_changed() {
     if (node.answers() && !node.disk_fails())
       holders.emplace_back(name, node.record.offer.incarnation);
   }
+  if (holders == holders_) return;
   const bool lost = !std::ranges::includes(holders, holders_);
   holders_ = std::move(holders);
-  if (!lost) return;
   for (auto& [id, known] : jobs_) {
-    known.first_epoch.reset();
-    known.found.clear();
-    known.search.open.reset();
-    known.search.again.reset();
+    Search& search = known.search;
+    if (lost) {
+      known.first_epoch.reset();
+      known.found.clear();
+    }
+    if (!lost && !search.lack) continue;
+    search.open.reset();
+    search.again.reset();
+    if (search.lack) search.lack->lost_since.reset();
   }
 }
 
@@ -137,8 +142,10 @@ void SecondCopies::conclude(Known& known, const std::vector<ItemId>& items, bool
   }
   if (!search.in_vain_since) search.in_vain_since = host_.now();
   if (!thorough) return;
-  Lack lack{.of_input = is_input(items.front()), .lost = lost};
-  if (fewest == 0) lack.none_since = search.lack.value_or(Lack()).none_since.value_or(host_.now());
+  const Lack before = search.lack.value_or(Lack());
+  Lack lack{is_input(items.front())};
+  if (fewest == 0) lack.none_since = before.none_since.value_or(host_.now());
+  if (lost) lack.lost_since = before.lost_since.value_or(host_.now());
   search.lack = lack;
 }
 

@@ -39,7 +39,8 @@ class SecondCopies {
   struct Lack {
     bool of_input = false;
     std::optional<Duration> none_since;  ///< If a piece is on no sound disk that answers.
-    bool lost = false;                   ///< Every member says that it has no copy of that piece.
+    /// If every member says so too, and none has joined or gone since.
+    std::optional<Duration> lost_since;
   };
   std::optional<Lack> lack(JobId id) const;
   /// Forgets the lack, since another manifest will be asked about.

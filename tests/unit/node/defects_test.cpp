@@ -292,8 +292,17 @@ TEST_F(AbsentInput, HoldsNoMemory) {
 
 TEST_F(AbsentInput, NoLongerHoldsItOnceEveryMemberLacksIt) {
   stage.pieces = store::Fetched::Status::lost;
-  EXPECT_TRUE(wait(id, 5s).released);
+  EXPECT_TRUE(wait(id, 10s).released);
   EXPECT_FALSE(ask(alice, jobs::GetResult{id}).outcome.saved);
+}
+
+TEST_F(AbsentInput, IsNotGivenUpForSeemingLostForAMoment) {
+  stage.pieces = store::Fetched::Status::lost;
+  world.run_for(2500ms);
+  stage.on_one_machine = {};
+  add("n4");
+  EXPECT_TRUE(wait(id, 5s).released);
+  EXPECT_TRUE(ask(alice, jobs::GetResult{id}).outcome.saved);
 }
 
 class Newcomer : public ::testing::Test, public FakeCluster {
