@@ -19,6 +19,8 @@ Nothing points to a copy that was believed and not there.
 **Fix.** A precious piece that no other machine is known to have is rescued: first of all, with 64 places that nothing else can take, and by one copy alone. Its third copy then queues with the others. A rescue that fails is tried again after 1 s, unless the disks are full.
 The same run then took 43 s, with 57 further copies. Both runs were on a busy machine, and the few disks that get these pieces could take about 150 a second each.
 
+The first version put the pieces that a job waits for among all other rescues. In a cluster that had just grown, a result then waited for 15,000 of them, which the case `saved_result_dies_with_the_first_machine` showed. They now go first.
+
 **Test.** `LastCopies.*`, and the case `last_copies_wait_behind_others`.
 
 **Cost.** Checkpoints' second copies wait for a node's rescues, so a shown step may stand still for longer. Rescued pieces get their third copies later, since those are paced.

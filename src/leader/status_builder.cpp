@@ -136,7 +136,8 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
     status.warnings.emplace_back(
         "no sound disk that answers has one of its inputs, so its result waits until the nodes "
         "that are down or defective are back, or are forgotten");
-  } else if (live.lacks_copies) {
+  }
+  if (live.lacks_copies) {
     status.warnings.emplace_back(
         "a piece that it needs is not on two machines, so nothing later is shown as saved");
   }

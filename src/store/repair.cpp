@@ -139,7 +139,7 @@ void Repair::top_up(const PieceId& id) {
 void Repair::hurry(const PieceId& id) {
   const LocalCopies::Entry* entry = local_.find(id);
   if (entry == nullptr || under_way_.contains(id)) return;
-  enqueue(id, entry->worth == Worth::precious ? Need::rescue : Need::checkpoint_copy);
+  enqueue(id, entry->worth == Worth::precious ? Need::awaited : Need::checkpoint_copy);
   start_tasks();
 }
 
@@ -163,7 +163,7 @@ bool Repair::waits(Need need) const {
 
 std::optional<std::pair<PieceId, Repair::Need>> Repair::take_next() {
   for (std::size_t rank = 0; rank < queues_.size(); ++rank) {
-    const auto need = static_cast<Need>(rank);
+    const Need need = std::max(static_cast<Need>(rank), Need::rescue);
     Queue& queue = queues_.at(rank);
     if (queue.ids.empty() || waits(need)) continue;
     const auto next = queue.ids.upper_bound(queue.last);

@@ -43,7 +43,8 @@ class Repair {
  private:
   /// The most pressing first. The last two are paced, to leave the links to running jobs.
   enum class Need : std::uint8_t {
-    rescue,  ///< No other machine is known to have this piece, and it is precious.
+    awaited,  ///< A rescue that a job waits for.
+    rescue,   ///< No other machine is known to have this piece, and it is precious.
     checkpoint_copy,
     second_copy,  ///< Of those where it belongs. This node's is not one of them.
     room,         ///< For another piece.

@@ -129,6 +129,15 @@ TEST_F(LastCopies, OfWhatIsPreciousAreCopiedBeforeAnythingElse) {
   EXPECT_EQ(cluster.stores["n0"]->shortfall().pieces, 0U);
 }
 
+TEST_F(LastCopies, OneThatAJobWaitsForGoesBeforeTheOthers) {
+  start();
+  cluster.world.run_for(50ms);
+  const PieceId awaited = std::ranges::max(last);
+  cluster.stores["n0"]->count_copies({awaited}, true, [](std::size_t /*fewest*/) {});
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.holders(awaited).size() > 1; }, 1min));
+  EXPECT_LT(cluster.disk("n1").files.size() + cluster.disk("n2").files.size(), last.size() * 3 / 4);
+}
+
 TEST_F(LastCopies, AreSoonTriedAgainAfterFailedWrites) {
   for (const NodeName name : {"n1", "n2"}) cluster.disk(name).writable = false;
   for (const NodeName name : {"n1", "n2"}) cluster.disk(name).latency = 100us;
