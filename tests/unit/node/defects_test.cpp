@@ -286,6 +286,7 @@ TEST_F(AbsentInput, HoldsTheResultUntilItIsBack) {
 }
 
 TEST_F(AbsentInput, HoldsNoMemory) {
+  ASSERT_FALSE(waiting.released);
   for (const NodeStatus& node : ask(admin, jobs::GetCluster{}).nodes)
     EXPECT_EQ(node.reserved_memory, 0U);
 }

@@ -195,11 +195,15 @@ TEST_F(Endings, AResultThatIsOnNoMachineIsComputedAgainOnceItsHoldersHaveHadTime
 }
 
 TEST_F(Endings, AResultWhoseHoldersAreOnlySilentForAMomentIsNotComputedAgain) {
+  add("n4");
+  world.run_for(1s);
+  restart("n4");
+  world.run_for(5s);
   stage.on_one_machine = {id};
   stage.their_copies = 0;
   stage.pieces = store::Fetched::Status::unreachable;
   driver().finish(id, 1, {.manifest = save_of(7).manifest, .saved = true});
-  world.run_for(10s);
+  EXPECT_FALSE(wait(id, 10s).released);
   stage.on_one_machine = {};
   EXPECT_TRUE(wait(id, 5s).released);
   EXPECT_EQ(stage.starts[id].size(), 1U);
