@@ -136,6 +136,11 @@ def test_coordinates_along_points_are_columns(local: adhex.Cluster, tmp_path: Pa
         forms = [flagged, flagged.T, listed(POINTS, weight=1.0 * valid), file, opened["data"]]
         for form in [*forms, pd.DataFrame(POINTS.to_numpy())[valid]]:
             assert loss(local, observing(form)) == pytest.approx(right, rel=1e-12)
+    unlabelled = listed(POINTS, valid=valid).drop_vars("c")
+    for form in unlabelled[valid], unlabelled.where(unlabelled.valid):
+        assert local.run(observing(form)).loss == pytest.approx(right, rel=1e-12)
+    with pytest.raises(adhex.BadInputError, match="label them"):
+        observing(unlabelled).check()
 
 
 def test_a_tables_unit_is_that_of_its_positions_or_its_times(local: adhex.Cluster) -> None:

@@ -133,6 +133,11 @@ std::optional<Role> role_of_heading(const std::string& heading) {
   return meaning ? std::optional(meaning->name.role) : std::nullopt;
 }
 
+bool heads_flags(const std::string& heading) {
+  return column_called({"valid", "utilized", "include", "included", "accepted"}, {heading})
+      .has_value();
+}
+
 std::string with_tables_unit(const std::string& heading, const std::string& unit) {
   const auto meaning = understand(heading);
   if (unit.empty() || !meaning || meaning->name.role == Role::weight) return heading;

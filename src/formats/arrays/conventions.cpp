@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "formats/arrays/axis_names.hpp"
+#include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/side_coordinates.hpp"
@@ -176,6 +177,31 @@ Axis axis_of(const Metadata& metadata, int number, std::int64_t extent) {
   return axis;
 }
 
+/// Without labels, rows of four or five numbers may be electrodes or not, so no flag can apply.
+void refuse_unused_flags(const Array& array, const Metadata& metadata) {
+  const Shape& shape = array.view.shape;
+  const std::vector<Axis>& axes = array.description.axes;
+  const auto has_meaning = [](const Axis& axis) {
+    return spatial_axis(axis.name) || is_time_axis(axis.name);
+  };
+  if (axes.size() != 2 || (shape[1] != 4 && shape[1] != 5) || !axes[1].labels.empty() ||
+      std::ranges::any_of(axes, has_meaning)) {
+    return;
+  }
+  for (const StoredAxis& flags : metadata.others) {
+    const std::string name = named_axis(flags).name;
+    if (flags.along != 0 || !heads_flags(name)) continue;
+    const Numbers values = all_values(array);
+    for (std::int64_t row = 0; row < std::min(std::ssize(flags.coordinates), shape[0]); ++row) {
+      if (flags.coordinates[row] != 0 || is_missing_time(values[row * shape[1] + 3])) continue;
+      bad_input(
+          "its coordinate {} counts only if its columns are labelled x, y, z and lat; label them, "
+          "or leave out those rows",
+          excerpt(name));
+    }
+  }
+}
+
 /// That of adhex's own results.
 std::optional<Affine> stated_affine(const Attributes& attributes) {
   const Numbers spacing = numbers(attributes, "spacing_mm");
@@ -216,6 +242,7 @@ Array decoded(Array array, const Metadata& metadata) {
   for (const StoredAxis& other : metadata.others) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
+  refuse_unused_flags(array, metadata);
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;
 }

@@ -89,9 +89,7 @@ struct SideColumns {
       : name(column_called({"name", "label", "channel", "electrode", "receiver", "id"}, headings)),
         beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {
     for (std::size_t i = 0; i < headings.size(); ++i) {
-      if (column_called({"valid", "utilized", "include", "included", "accepted"}, {headings[i]})) {
-        flags.push_back(i);
-      }
+      if (heads_flags(headings[i])) flags.push_back(i);
     }
   }
 
