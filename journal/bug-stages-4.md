@@ -10,4 +10,4 @@
 
 **Test.** `CoarseFit.ItsResultIsNotWrittenASecondTime`, and the case `coarse_fit_needs_its_result_twice`.
 
-**Cost and what is left.** The last write no longer replaces such an item if all its copies were lost during the trust.
+**Cost and what is left.** After a lost disk or node, the items of this epoch are written again in their place (`CoarseFit.ItsResultIsWrittenAgainIfDisksWereLostInItsTrust`). Otherwise the last write no longer replaces one: a tester who damaged both copies of a piece during the error bars lost that result.

@@ -12,3 +12,5 @@ Models raised them, by reading. They were settled by reading too, unless a row s
 | A paused gradient that deletes its saves for room records none in its reverse pass | True, and left. Its disks are full, and only time is lost |
 | `status` shows evaluation 0 as an epoch starts | [tally-2](bug-tally-2.md) |
 | A command that no node has answered gives up after 10 s, though the cluster is only starved | True, at a load of 500 on 32 cores, and as the manual says. It has sent nothing, and exits with 1 |
+| With syncs of 60 ms, 64 short beats with `save_every = 512` had their first save after 33 s | Seen once, and left. Each dropped save writes all unrecorded maps again, so saves seem dear |
+| A sleeping gradient computes three times as much with 12 MiB as with 11, also before the fixes | Seen once, and not traced. Only time is lost |

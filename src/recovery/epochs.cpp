@@ -301,6 +301,8 @@ void Epochs::take(LiveJob& live, const Outcome& outcome) {
   if (live.outcome || names_garbage(live, outcome.manifest)) return;
   blame_hang(live);
   live.outcome = outcome;
+  // The epoch may have begun before a second machine joined.
+  if (live.job.kind != JobKind::verify && !members_.single_machine()) live.outcome->saved = true;
   second_copies_.look_anew(live.id);
   show_if_copied(live.id);
 }

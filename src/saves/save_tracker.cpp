@@ -140,11 +140,13 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
-  for (const auto& [name, id] : shown_) {
-    if (doubts_shown_ && std::ranges::count(registers, name) > 0) op.again[name] = id.save;
+  kept_.merge(shown_);
+  // A piece's name has its epoch's placement, so only this epoch's can be written again.
+  for (const auto& [name, id] : kept_) {
+    const bool is_doubted = doubts_shown_ && !point && id.epoch == assignment_.epoch;
+    if (is_doubted && std::ranges::count(registers, name) > 0) op.again[name] = id.save;
   }
   if (!op.again.empty()) rewrite_ = op.save;
-  kept_.merge(shown_);
   Items kept;
   for (const std::string& name : registers) {
     const bool known = kept_.contains(name);

@@ -34,7 +34,7 @@ class SaveTracker {
   sweep::Keep show(const sweep::Names& registers);
   /// They are about to be computed again.
   void forget_shown() { shown_.clear(); }
-  /// Their pieces may have been lost, so keep() does write them again, as the same items.
+  /// Pieces may have been lost, so the keep() of a result writes its earlier items again.
   void doubt_shown() { doubts_shown_ = true; }
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }

@@ -130,6 +130,18 @@ TEST(CoarseFit, ItsResultIsNotWrittenASecondTime) {
   }
 }
 
+TEST(CoarseFit, ItsResultIsWrittenAgainIfDisksWereLostInItsTrust) {
+  Rig calm(coarse_fit(1), 2);
+  calm.run();
+  Rig rig(coarse_fit(1), 2);
+  rig.run([&] { return rig.progress && rig.progress->manifest.find("fitted.sigma_l"); });
+  rig.lose("fitted.sigma_l");
+  rig.rewrite_maps();
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.output("sigma_l"), calm.output("sigma_l"));
+}
+
 /// It has exact probes with no coarse grid, and coarse ones with one.
 class ErrorBars : public ::testing::TestWithParam<bool> {};
 

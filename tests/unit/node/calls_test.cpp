@@ -341,6 +341,18 @@ TEST(Outage, ANodeThatHasWaitedInVainGivesItsReasonBeforeAShortTimeout) {
   EXPECT_TRUE(cluster.world.call_and_wait("n3", Service::jobs, alice, request, 1s).reply);
 }
 
+TEST(OneMachine, AResultIsSavedIfASecondHasJoinedInItsEpoch) {
+  FakeCluster cluster({.nodes = 1, .keepers = 1});
+  cluster.stage.drifts = true;
+  const JobId id = cluster.submit(alice, job_taking(60, {1, 1, 1}));
+  cluster.world.run_for(1s);
+  cluster.add("n1");
+  cluster.wait(id);
+  const Outcome outcome = cluster.ask(alice, jobs::GetResult{id}).outcome;
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+  EXPECT_TRUE(outcome.saved);
+}
+
 TEST(OneMachine, TakesJobsUnsavedIfItWasMadeSoAndWaitsIfItHasShrunk) {
   const jobs::Submit call{"token", "", job_taking(0.1, {1, 1, 1})};
   FakeCluster single({.nodes = 1, .keepers = 1});

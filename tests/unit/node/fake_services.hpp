@@ -39,6 +39,7 @@ struct Stage {
   std::set<NodeName> stuck;                                       ///< Jobs stand still there.
   Duration save_every = 1s;
   bool inherits = false;     ///< Whether saves name an item of the epoch before.
+  bool drifts = false;       ///< If so, an epoch that began on one machine can't save.
   Duration restart_takes{};  ///< For which a job stands still in each later epoch.
   double duty = 1;  ///< The part of the time in which a job on several nodes waits for no ghosts.
   double core_seconds = 0;  ///< Of work done so far.
@@ -56,7 +57,9 @@ class FakeServices final : public control::LocalServices {
   void end(JobId job) override;
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
   void rewrite_maps(JobId /*job*/) override {}
-  void start_saving(JobId job) override { runs_.at(job).yield = "a second machine has joined"; }
+  void start_saving(JobId job) override {
+    if (!stage_.drifts) runs_.at(job).yield = "a second machine has joined";
+  }
   void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
   std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,

@@ -33,7 +33,8 @@ int fdatasync(int fd) { return slowly(SYS_fdatasync, fd); }
 
 with cluster(3) as c:
     slow, library = c.root / "slow", c.root / "slow.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW.encode())
+    compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(compiler, input=SLOW, text=True, check=True)
     c.kill(*c.nodes)
     c.env |= {"LD_PRELOAD": str(library), "SLOW_FILE": str(slow)}
     c.one("cluster", "up", "--dir", c.dir, "--threads", 2)
