@@ -98,7 +98,7 @@ class Repair {
   bool has_seen_second_copies_ = false;
   std::set<PieceId> lack_second_;
   std::set<PieceId> lack_third_;
-  std::array<Queue, 6> queues_;
+  std::array<Queue, static_cast<std::size_t>(Need::tidying) + 1> queues_;
   std::map<PieceId, std::optional<Need>> under_way_;  ///< With what has been asked for since.
   std::uint64_t bytes_under_way_ = 0;
   std::uint64_t bytes_rescuing_ = 0;  ///< Of those.
