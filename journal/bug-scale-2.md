@@ -21,7 +21,7 @@ The leader then stayed, but in one run of three `cancel` got no answer in 25 s. 
 - Each waiting Python thread took the GIL fifty times a second, to look for Ctrl-C. It now slows to four times.
 - A caller that no node greeted in a quarter of a second hung up, lost its place in the kernel's queue, and called all nodes again. The crowd's start took some 30 ms of handshakes for each waiter at either end, and lasted 13 to 45 s. After such a try a caller now waits ten times as long, up to 10 s.
 
-With the first two alone, `status` took 0.2 to 0.5 s once the crowd had connected, but `cancel` took 24 s while it was connecting.
+With the first two alone, `status` took 0.2 to 0.5 s once the crowd had connected, but `cancel` took 24 s while it was connecting. With all three, the case held five times in a row.
 
 **Left.** The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
 

@@ -21,7 +21,7 @@ Models listed them, as reviewers and testers, and another settled them.
 | A fit's `loss` differs from that of its written fields, after crossed cells are exchanged | Not any more. In a sheet with half its cells turned, the result and its continuation both had 0.0574. The history's 0.0028 is from before the turn: the misfit is the same, and only the smoothness term differs |
 | Held-out points are set aside, and flatter `held_out_rms` | Not any more: all are scored |
 | `cluster.run`, or Ctrl-C, removes a refused or abandoned fit's preview | [clients-17](bug-clients-17.md) keeps whatever has a record |
-| A result says `saved` by its epoch alone, soon after a second machine has joined | By reading, the leader now looks for its pieces on two machines first |
+| A result says `saved` by its epoch alone, soon after a second machine has joined | By reading, the leader now looks for its pieces on two machines first. The opposite error is [slots-4](bug-slots-4.md) |
 | 1,000 nodes need 2,000 descriptors | The manual now says so |
 | Tens of thousands of wide stimuli on tens of thousands of blocks take seconds in one turn of the leader | Not settled. The count is stimuli times blocks. The lease would grow until the step fits |
 | One job's plan, the operator's `status` and a step-down are not cut into slices | Left: at most 0.4 s was measured, and the lease is 2 s |
