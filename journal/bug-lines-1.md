@@ -20,5 +20,4 @@ Letting no order overrule a line with an order of its own would have forked ever
 
 **Cost.** A restore whose node loses the other keepers just after closing the records must be given again, or the keepers must come back.
 
-**Left**, by reading. Of two orders that were given without a common witness, no node can tell which is later. If the later one's records then lose more disks than they bear, the earlier replaces their last copy, which is set aside.
-The old machine of a cluster that lists no other node knows nobody to ask.
+**Left** at first, and fixed since: two orders with no common witness ([orders-1](bug-orders-1.md)), and the old machine of a cluster that lists no other node ([orders-4](bug-orders-4.md)).

@@ -78,6 +78,14 @@ std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   return needed;
 }
 
+/// As by an order. It may serve that line by now, and save with nodes that have joined it.
+bool was_about_to_found(const NodeName& node, const Roster& roster, const Reports& reports) {
+  return std::ranges::any_of(reports, [&](const auto& one) {
+    const Roster& entered = one.second.holding.entered;
+    return kin_of(entered, roster) == Kin::later && entered.has(node);
+  });
+}
+
 /// A stray has answered from another disk, so it hides no more than an empty one would. But two
 /// voters must be left.
 std::vector<NodeName> dispensable(const std::set<NodeName>& strays, const Roster& roster) {
@@ -145,7 +153,8 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   }
   // Three of five hold each write, so one may be absent and another have an old disk.
   if (missing.size() == 1 && bad_disks_survived(roster) > 1 && roster.has(missing.front()) &&
-      long_silent.contains(missing.front()) && !doubt(roster, reports)) {
+      long_silent.contains(missing.front()) && !doubt(roster, reports) &&
+      !was_about_to_found(missing.front(), roster, reports)) {
     verdict.passed_over = missing.front();
   } else if (!missing.empty()) {
     return conclude(verdict, Verdict::Kind::wait,

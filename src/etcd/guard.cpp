@@ -56,6 +56,14 @@ bool all_serve(const Roster& roster, const Reports& reports) {
   });
 }
 
+std::vector<NodeName> members_down(const View& view) {
+  std::vector<NodeName> nodes;
+  for (const Member& member : view.members) {
+    if (member.state == Member::State::down) nodes.push_back(member.name);
+  }
+  return nodes;
+}
+
 std::string risk_of(const Launch& launch, const Reports& reports,
                     const std::set<NodeName>& silent) {
   const Roster& roster = launch.roster;
@@ -242,6 +250,8 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
     add_one_of(nodes_of(holding_.known.seats));
     add_one_of(!view_.leader.empty() && host_.random() % 2 == 0 ? std::vector{view_.leader}
                                                                 : origin.keepers);
+    // Those that a lone keeper takes for down may have gone on without it.
+    if (life_.state == State::serving && roster.voters() == 1) add_one_of(members_down(view_));
   }
   return nodes;
 }

@@ -33,6 +33,15 @@ bool is_dead(const Roster& line, const Reports& reports) {
   return gone > bad_disks_survived(line) && !serves(line, reports);
 }
 
+/// Those that answer from their own disks, and follow it.
+std::size_t voters_at_hand(const Roster& line, const Reports& reports) {
+  return std::ranges::count_if(line.seats, [&](const Seat& seat) {
+    const auto found = reports.find(seat.node);
+    return seat.votes() && found != reports.end() && found->second.holding.disk == seat.disk &&
+           !are_rivals(found->second.holding.known, line);
+  });
+}
+
 bool is_lone_voter(const Report& own) {
   const Roster& known = line_of(own.holding);
   return known.voters() == 1 && std::ranges::any_of(known.seats, [&](const Seat& seat) {
@@ -44,18 +53,27 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
   return std::ranges::count(line.marks, mark) > 0;
 }
 
-/// But for what an order has dropped. Rosters without marks are rivals only of other lives.
+/// But for what an order has dropped. Rosters without marks are rivals only of other lives. What an
+/// older release has saved is not in records that were taken over from an earlier generation.
 bool has_all_saves_of(const Roster& line, const Roster& other) {
+  const std::int64_t theirs = other.past.last_unmarked;
+  const bool is_behind = theirs > 0 && theirs < line.past.last_unmarked;
   return !line.marks.empty() && std::ranges::all_of(line.past.saved_in, [&](std::uint64_t mark) {
-    return has_mark(other, mark) || mark == other.cluster_life.id;
+    return has_mark(other, mark) || (mark == other.cluster_life.id && !is_behind);
   });
+}
+
+/// Of two orders that had no witness in common, only the clocks tell.
+bool is_ordered_before(const Roster& rival, const Roster& line) {
+  return !has_mark(rival, line.past.order) && !rival.past.passed.contains(line.past.order) &&
+         rival.past.ordered_at < line.past.ordered_at;
 }
 
 /// An older release, to which the operator has gone back, shows an order only by its leap.
 bool overrules(const Roster& rival, const Roster& line) {
   const std::uint64_t order = rival.past.order;
   const bool is_ordered = order != 0 && !has_mark(line, order) && !line.outlived.contains(order) &&
-                          !line.past.passed.contains(order);
+                          !line.past.passed.contains(order) && !is_ordered_before(rival, line);
   const bool has_leapt =
       rival.voters() > 1 && rival.past.last_unmarked - line.position.generation >= setback_leap;
   return (is_ordered || has_leapt) && may_be_one_life(rival.cluster_life, line.cluster_life);
@@ -122,8 +140,10 @@ Standoff::Kind face(const Roster& rival, const Report& own, const Origin& origin
   using enum Standoff::Kind;
   const Roster& line = own.holding.known;
   if (planted("follow-whoever-serves") && serves(rival, reports)) return gives_way;
-  if (has_outlived(rival, line) && !has_outlived(line, rival)) return gives_way;
   const bool is_free = is_dead(line, reports);
+  // The node that took it for dead may have known only keepers that were replaced since.
+  const bool lives_on = !is_free && voters_at_hand(line, reports) > 1;
+  if (has_outlived(rival, line) && !has_outlived(line, rival) && !lives_on) return gives_way;
   const bool is_lone = is_lone_voter(own);
   const bool may_go = may_leave(line, rival, reports);
   const bool rival_may_go = may_leave(rival, line, reports);

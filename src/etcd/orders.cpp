@@ -91,6 +91,8 @@ std::optional<Answer> answer_to(const Override& order, const Folder& folder) {
 void give_order(const Folder& folder, Override order) {
   std::random_device random;
   order.id = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  order.given_at =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   fs::remove(folder.file("answer"));
   os::write_file(folder.file("draft"), encode(order).view());
   const Descriptor file = open_as(Party::command, folder.file("draft"));

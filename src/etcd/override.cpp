@@ -109,7 +109,8 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   if (scene.own().holding.known.seats.empty()) extend(order.backup);
   // The keepers may have noted it already.
   if (std::ranges::count(roster.marks, self.life) == 0) roster.marks.push_back(self.life);
-  roster.past = {{roster.cluster_life.id}, self.life};
+  roster.past = {
+      .saved_in = {roster.cluster_life.id}, .order = self.life, .ordered_at = order.given_at};
   for (const Roster* source : {&order.backup, &scene.own().holding.known}) {
     std::ranges::copy_if(
         source->past.saved_in, std::back_inserter(roster.past.saved_in),

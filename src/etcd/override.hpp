@@ -20,9 +20,11 @@ struct Override {
   std::uint64_t id = 0;     ///< Random.
   Hash sum;                 ///< Of the backup's records.
   bool holds_life = false;  ///< The node has pieces or set-aside records of the backup's life.
+  /// By its command's clock, in microseconds. That can only keep an order from overruling another.
+  std::int64_t given_at = 0;
   /// False once the command that gave the order has ended. It does not block.
   std::function<bool()> is_wanted = [] { return true; };
-  ADHEX_FIELDS(seed, backup, cluster, assume_ours, id, sum, holds_life)
+  ADHEX_FIELDS(seed, backup, cluster, assume_ours, id, sum, holds_life, given_at)
 };
 
 /// What the node that has an order knows.

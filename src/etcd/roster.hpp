@@ -60,7 +60,8 @@ struct Past {
   /// Marks that keepers had noted, and that it has gone on without. Their orders are older than it.
   std::set<std::uint64_t> passed;
   std::int64_t last_unmarked = 0;  ///< The generation that it took over from an older release.
-  ADHEX_FIELDS(saved_in, order, passed, last_unmarked)
+  std::int64_t ordered_at = 0;     ///< See Override::given_at.
+  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at)
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before

@@ -198,6 +198,7 @@ class Forks {
     const Contents& backup = random_.one_of(backups_);
     Override order{.seed = Seed::backup, .backup = backup.roster, .id = random_.next()};
     if (orders_ == Orders::all && random_.chance(0.5)) order = {.id = order.id};
+    order.given_at = cluster_.world.now().count();
     const auto ended = [](const std::optional<Failure>& failure) {
       spdlog::info("the order ends: {}", failure ? failure->what() : "done");
     };
@@ -305,7 +306,8 @@ class Forks {
         return ledger_.vouch_for(node.disk.entered.marks.back());
       ledger_.note("the advice is refused");
     };
-    if (const auto refusal = node.guard->obey({.id = random_.next()}, ended)) ended(refusal);
+    const Override order{.id = random_.next(), .given_at = cluster_.world.now().count()};
+    if (const auto refusal = node.guard->obey(order, ended)) ended(refusal);
   }
 
   /// The operator does only what `status` says. It may say that too much is lost only if a disk was

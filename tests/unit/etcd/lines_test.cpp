@@ -66,7 +66,8 @@ class Lines : public testing::Test {
     node(index).replica->backup = backup.value_or(Contents{});
     const Override order{.seed = backup ? Seed::backup : Seed::doubtful_copy,
                          .backup = node(index).replica->backup.roster,
-                         .id = cluster->world.random.next()};
+                         .id = cluster->world.random.next(),
+                         .given_at = cluster->world.now().count()};
     if (const auto refusal = node(index).guard->obey(order, obeyed)) obeyed(refusal);
     return outcome;
   }
@@ -305,6 +306,16 @@ TEST_F(Lines, AFormerKeeperThatIsNotListedIsAskedForItsCopy) {
   EXPECT_THAT(accept_loss(0), HasSubstr("n1 has a newer copy"));
 }
 
+// Once another machine has its name, nobody asks it.
+TEST_F(Lines, ALoneKeeperAsksMembersThatAreDown) {
+  begin(2, 1, 1);
+  ++node(1).incarnation;
+  node(1).host.start();
+  bool is_asked = false;
+  node(1).host.listen(Channel::records, [&](const NodeName&, const Bytes&) { is_asked = true; });
+  EXPECT_TRUE(cluster->world.run_until([&] { return is_asked; }, 60s));
+}
+
 TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
   begin(3);
   kill({2});
@@ -417,6 +428,85 @@ TEST_F(Lines, NorDoesItOverruleTheLastCopyOfTheRecordsThatPassedIt) {
   pass(10s);
   ASSERT_EQ(accept_loss(2), "");
   EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, NorOfALaterOrderThatNeverHeardOfIt) {
+  begin(3);
+  kill({2});
+  ASSERT_EQ(restore(0, cluster->contents()), "");
+  kill({0});
+  const ModelDisk own = std::exchange(node(0).disk, {});
+  empty({1});
+  pass(10s);
+  start({2});
+  pass(5s);
+  ASSERT_EQ(accept_loss(2), "");
+  start({0, 1});
+  pass(20s);
+  const std::vector<int> writes = served();
+  const Marks marks = node(2).disk.known.marks;
+  kill({2});
+  empty({0, 1});
+  pass(10s);
+  node(0).disk = own;
+  start({0, 1});
+  pass(20s);
+  start({2});
+  pass(30s);
+  ASSERT_EQ(node(2).disk.known.marks, marks);
+  EXPECT_THAT(warning(2), HasSubstr("have forked"));
+  empty({0, 1});
+  start({0, 1});
+  pass(10s);
+  ASSERT_EQ(accept_loss(2), "");
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, KeepersThatServeStayThoughANodeHasTakenThemForDead) {
+  begin(4);
+  const Contents backup = cluster->contents();
+  const std::vector<int> writes = served();
+  kill({3});
+  Roster& other = node(3).disk.known;
+  other.outlived = {other.marks.back()};
+  other.marks = {7};
+  other.seats = {{"n3", "here", 7, node(3).disk.identity}};
+  other.past = {.saved_in = {7}, .order = 7};
+  node(3).disk.entered = other;
+  node(3).disk.copy = Contents{other};
+  start({3});
+  pass(30s);
+  for (const int index : {0, 1, 2}) EXPECT_EQ(node(index).disk.known.marks, backup.roster.marks);
+  kill({3});
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, OfTwoLoneKeepersOfAnOlderReleaseTheLaterStays) {
+  begin(2, 1, 1);
+  const std::vector<int> writes = served();
+  kill({0});
+  pass(10s);
+  const Roster old = cluster->roster();
+  const auto unmark = [&](int index, std::int64_t generation, std::vector<int> held) {
+    ModelDisk& disk = node(index).disk;
+    disk.identity = 1 + index;
+    const Seat seat{node(index).host.name(), "here", disk.identity, disk.identity};
+    disk.known = disk.entered = {{generation}, {seat}, old.cluster_life};
+    disk.member.reset();
+    disk.copy = Contents{.roster = disk.known, .writes = std::move(held)};
+  };
+  unmark(0, 1 + setback_leap, writes);
+  unmark(1, 1, {});
+  start({1});
+  served();
+  kill({1});
+  pass(10s);
+  start({0});
+  served();
+  start({1});
+  pass(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 2U);
 }
 
 TEST_F(Lines, ARestoreThatIsCutOffOnceItHasClosedTheRecordsFoundsNothing) {
@@ -586,6 +676,20 @@ TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
   EXPECT_EQ(cluster->keepers().size(), 5U);
   EXPECT_THAT(node(4).disk.aside, Not(IsEmpty()));
   EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
+  begin(5, 5);
+  give(0, cluster->contents());
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
+  cut_off({"n0"});
+  pass(200s);
+  for (const int index : {1, 2, 3, 4}) EXPECT_FALSE(node(index).guard->is_keeper());
+  EXPECT_THAT(warning(1), HasSubstr("wait for n0"));
+  cut_off({});
+  pass(30s);
+  served();
+  EXPECT_EQ(cluster->keepers().size(), 5U);
 }
 
 TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {
