@@ -4,9 +4,15 @@
 //   KEY                  a pointer to SET, in place of the value
 //   SET#N                the Nth part. SET is KEY#TERM.NUMBER, so loading KEY brings the parts too
 //   state/parts/SET      PartsRecord, for as long as any part may exist
+//
+// All answers wait for a change. So parts may be written *ahead*, before the leader makes it. A job
+// has no id by then, so its spec's SET has the id 0 in KEY.
 #pragma once
 
+#include <list>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +29,16 @@ struct Change {
   std::vector<std::string> erases;
 };
 
+/// Parts that are written ahead. They are erased once nobody holds this, unless a change has used
+/// them.
+struct Ahead {
+  Record record;
+  PartsRecord parts;
+  std::size_t begun = 0;  ///< So many parts.
+  bool is_ready = false;  ///< All are written, and no change has used them.
+  std::vector<Callback> waiting;
+};
+
 /// One leader's knowledge of which records have parts.
 class RecordParts {
  public:
@@ -33,19 +49,34 @@ class RecordParts {
   /// These erase the loaded sets that no record points to.
   std::vector<Change> take_leftovers() { return std::exchange(leftovers_, {}); }
   /// Recorded in this order, they have the effect of `change`, which comes with just one of them.
+  /// Of the ready parts that are most like a record's, it writes only those that differ.
   std::vector<Change> cut(Change change);
 
+  /// Null if the record needs no parts. Equal records share one.
+  std::shared_ptr<Ahead> plan_ahead(Record record);
+  /// The next part, first come first served, or an erasure. With the last part comes its owner.
+  std::optional<std::pair<Change, std::shared_ptr<Ahead>>> step_ahead();
+
  private:
+  PartsRecord new_set(const Record& record);
+  std::shared_ptr<Ahead> take_ahead(const Record& record);
+  PartsRecord write_parts(const Record& record, std::vector<Change>& steps);
+
   std::uint64_t term_;
   std::uint64_t sets_made_ = 0;
   std::map<std::string, PartsRecord> of_key_;
   std::vector<Change> leftovers_;
+  std::list<std::shared_ptr<Ahead>> ahead_;
 };
 
-/// A loaded record, and then the parts that begin with its key.
+/// The key under which the spec of a job that has no id yet is written ahead.
+std::string key_of_new_spec();
+bool is_part(std::string_view key);
+
+/// A loaded record, and then the parts that it points to.
 using Parted = std::vector<Record>;
 
-/// `loaded` is sorted by key. Parts of no record are left out.
+/// Parts of no record are left out.
 std::vector<Parted> group_parts(std::vector<Record> loaded);
 /// The record as it was before it was cut. Throws a Failure if a part is missing.
 Record join_parts(const Parted& parted);

@@ -62,6 +62,27 @@ void Recorder::then(Callback confirmed) {
   begin_soon_.pull();
 }
 
+std::shared_ptr<const Ahead> Recorder::write_ahead(Record record, Callback ready) {
+  std::shared_ptr<Ahead> ahead = parts_.plan_ahead(std::move(record));
+  if (!ahead) return nullptr;
+  ahead->waiting.push_back(std::move(ready));
+  begin_soon_.pull();
+  return ahead;
+}
+
+void Recorder::step_ahead() {
+  auto step = is_stepping_ahead_ ? std::nullopt : parts_.step_ahead();
+  if (!step) return;
+  is_stepping_ahead_ = true;
+  entries_.push_back({std::move(step->first), [this, finished = std::move(step->second)] {
+                        is_stepping_ahead_ = false;
+                        begin_soon_.pull();
+                        if (!finished) return;
+                        finished->is_ready = true;
+                        for (const Callback& ready : std::exchange(finished->waiting, {})) ready();
+                      }});
+}
+
 void Recorder::forget() {
   entries_.clear();
   entries_in_flight_ = 0;
@@ -69,6 +90,7 @@ void Recorder::forget() {
 
 void Recorder::begin() {
   if (in_flight_) return;
+  step_ahead();
   std::map<std::string, std::optional<Bytes>> latest;
   std::size_t bytes = 0;
   for (entries_in_flight_ = 0; entries_in_flight_ < entries_.size(); ++entries_in_flight_) {

@@ -30,6 +30,9 @@ class Recorder {
   /// Runs `confirmed` once all earlier changes are recorded, and this node has been shown to lead
   /// at some moment after this call. Callbacks run in order.
   void then(Callback confirmed);
+  /// Writes the parts of a record that a later change will put, one at a time, so that nothing else
+  /// waits for more than one. Gives null if it has none, and then `ready` does not run.
+  std::shared_ptr<const Ahead> write_ahead(Record record, Callback ready);
   /// Forgets what waits, because those who asked for it are gone.
   void forget();
 
@@ -38,6 +41,7 @@ class Recorder {
     Change change;
     Callback confirmed;
   };
+  void step_ahead();
   void begin();
   void commit();
   void check_claim();
@@ -53,6 +57,7 @@ class Recorder {
   std::optional<Transaction> in_flight_;
   std::size_t entries_in_flight_ = 0;
   Duration ticked_ = host_.now();
+  bool is_stepping_ahead_ = false;
   Duration begun_{};
   Trigger begin_soon_;
   Lifetime lifetime_;

@@ -136,7 +136,8 @@ struct PartsRecord {
   std::string set;
   std::uint64_t count = 0;
   bool in_use = false;  ///< Whether a record points to them.
-  ADHEX_FIELDS(set, count, in_use)
+  std::string key;      ///< Of that record.
+  ADHEX_FIELDS(set, count, in_use, key)
 };
 
 namespace keys {

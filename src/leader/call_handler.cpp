@@ -67,6 +67,7 @@ void CallHandler::read(const Ticket& ticket, const control::Call& call) {
   attempt_now(ticket, [&](Open& /*open*/) {
     count_coding(call.request);
     open.request = jobs::decode_request(call.request);
+    open.is_large = call.request.size() > control::part_bytes;
     if (auto* submit = std::get_if<jobs::Submit>(&open.request))
       submit->job.owner = open.user.owner();
     open.patient = jobs::patience_of(open.request) > Duration{};
@@ -192,13 +193,14 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   validate(call.job);
   if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
   if (call.tie.resumes == 0) check_fits(call.job);
-  if (call.job.inputs.empty()) return take(open, {});
+  if (call.job.inputs.empty()) return take_once_written(open, {});
   open.busy = true;
   context_.services.find_inputs(
       call.job.owner, inputs_of(call.job),
       lifetime_.bind([this, ticket = open.ticket](std::vector<Hash> missing) {
-        attempt(ticket,
-                [this, missing = std::move(missing)](Open& open) { return take(open, missing); });
+        attempt(ticket, [this, missing = std::move(missing)](Open& open) {
+          return take_once_written(open, missing);
+        });
       }));
   return std::nullopt;
 }
@@ -258,6 +260,23 @@ jobs::Reply CallHandler::ask_for_inputs(const jobs::Submit& call, const std::str
       return jobs::Unavailable{std::move(*wait)};
   }
   return jobs::Submitted{.missing = std::move(missing)};
+}
+
+/// The call is then served from its start, since much may change while the parts are written.
+CallHandler::Served CallHandler::take_once_written(Open& open, std::vector<Hash> missing) {
+  const auto& call = std::get<jobs::Submit>(open.request);
+  const bool is_new =
+      missing.empty() && context_.job_table.find(open.user.name, call.token) == nullptr;
+  if (is_new && open.is_large && !(open.ahead && open.ahead->is_ready)) {
+    const auto again = lifetime_.bind([this, ticket = open.ticket] {
+      if (open_.contains(ticket)) open_.at(ticket).busy = false;
+      attempt(ticket);
+    });
+    open.ahead = context_.job_table.write_ahead(open.user.name, call.job, call.tie, again);
+    open.busy = true;
+    if (open.ahead) return std::nullopt;
+  }
+  return take(open, std::move(missing));
 }
 
 /// A retry may have made the job while this call's inputs were looked for.

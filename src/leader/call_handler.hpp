@@ -52,6 +52,8 @@ class CallHandler {
     bool busy = false;     ///< Whether something that it started will answer it.
     bool due = false;      ///< Whether a look at it is in the backlog.
     bool looked = false;   ///< Whether the job's arrays have been looked for.
+    bool is_large = false;
+    std::shared_ptr<const control::Ahead> ahead;  ///< The parts of its job.
   };
   /// Nothing: the call waits, or is busy.
   using Served = std::optional<jobs::Reply>;
@@ -72,6 +74,7 @@ class CallHandler {
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);
   jobs::Reply ask_for_inputs(const jobs::Submit& call, const std::string& queue,
                              std::vector<Hash> missing);
+  Served take_once_written(Open& open, std::vector<Hash> missing);
   jobs::Reply take(const Open& open, std::vector<Hash> missing, bool same_job = false);
 
   Served serve(Open& open);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "control/record_parts.hpp"
 #include "control/saves.hpp"
 #include "placement/job_demand.hpp"
 
@@ -53,6 +54,9 @@ struct LiveJob {
   Duration wants_nodes_since{};
   Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
+
+  /// Its result's parts, which also serve the outcome of a later epoch.
+  std::shared_ptr<const control::Ahead> result_ahead;
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);

@@ -151,11 +151,28 @@ bool JobTable::knows_tokens_after(JobId id) const {
   return true;
 }
 
+SpecRecord JobTable::spec_of(const std::string& user, const Job& job) {
+  return {job, placement::demand_of(job, awake_history_.expect(user, job))};
+}
+
+std::shared_ptr<const control::Ahead> JobTable::write_ahead(const std::string& user, const Job& job,
+                                                            const jobs::Tie& tie, Callback ready) {
+  Record spec = to_record(control::key_of_new_spec(), spec_of(user, job));
+  if (tie.resumes == 0) room_.check(user, spec.value.size());
+  return recorder_.write_ahead(std::move(spec), std::move(ready));
+}
+
+bool JobTable::write_ahead(LiveJob& live, const Outcome& outcome, Callback ready) {
+  if (!live.result_ahead && kept_.at(live.id).bytes > control::part_bytes)
+    live.result_ahead = recorder_.write_ahead(result_record(live, outcome), std::move(ready));
+  return !live.result_ahead || live.result_ahead->is_ready;
+}
+
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
                                const std::string& queue, const Job& job, const jobs::Tie& tie) {
   if (tie.pauses && !can_pause(job)) bad_input("only a gradient of one beat's cotangent can pause");
   const JobId id = last_id_ + 1;
-  SpecRecord specified{job, placement::demand_of(job, awake_history_.expect(user, job))};
+  SpecRecord specified = spec_of(user, job);
   Record spec = to_record(keys::of(keys::spec, id), specified);
   room_.check(user, spec.value.size());
   last_id_ = id;

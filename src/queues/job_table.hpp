@@ -41,6 +41,12 @@ class JobTable {
   /// Throws a Failure if a limit leaves no room for it.
   const control::JobRecord& add(const std::string& user, const std::string& token,
                                 const std::string& queue, const Job& job, const jobs::Tie& tie);
+  /// Writes a large job's parts before add() or resume(). See Recorder::write_ahead().
+  std::shared_ptr<const control::Ahead> write_ahead(const std::string& user, const Job& job,
+                                                    const jobs::Tie& tie, Callback ready);
+  /// Likewise before finish(). Returns whether they are written. If not, `ready` runs once they
+  /// are.
+  bool write_ahead(placement::LiveJob& live, const Outcome& outcome, Callback ready);
   void pause(placement::LiveJob& live, const Outcome& shown);
   /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
   bool resume(placement::LiveJob& live, const Job& job);
@@ -97,6 +103,7 @@ class JobTable {
 
  private:
   void load_setback(const Record& setback);
+  control::SpecRecord spec_of(const std::string& user, const Job& job);
   void index(const control::JobRecord& record);
   static void specify(placement::LiveJob& live, control::SpecRecord spec);
   bool refuse_if_too_large(JobId id, const Record& record);

@@ -333,6 +333,8 @@ void Epochs::finish_if_copied(LiveJob& live) {
     if (live.awaits_input || host_.now() < until) return;
     if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
   }
+  const auto again = lifetime_.bind([this, id = live.id] { show_if_copied(id); });
+  if (!job_table_.write_ahead(live, live.outcome.value(), again)) return;
   Outcome outcome = std::exchange(live.outcome, std::nullopt).value();
   outcome.saved = outcome.saved && is_ready;
   job_table_.finish(live.id, outcome);

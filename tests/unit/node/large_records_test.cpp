@@ -46,6 +46,63 @@ TEST_P(LargeRecords, OnASlowLinkDeposeNoLeader) {
   EXPECT_EQ(holder().term, term);
 }
 
+TEST_P(LargeRecords, OnASlowLinkHoldUpNoOtherCall) {
+  records.bytes_per_second = 400'000;
+  for (const char* token : {"a", "b", "b", "c"}) {
+    jobs::Submit call = call_;
+    call.token = token;
+    world.call(leader(), Service::jobs, alice, jobs::encode_request(call), [](const auto&) {});
+  }
+  const Duration end = world.now() + 120s;
+  while (ask(alice, jobs::ListResults{}).jobs.size() < 3) {
+    const Duration asked = world.now();
+    ask(alice, jobs::GetCluster{});
+    ASSERT_LT(world.now() - asked, 2s);
+    ASSERT_LT(world.now(), end);
+  }
+  for (const JobId id : {1, 2, 3}) EXPECT_TRUE(gives_it(id));
+  world.run_for(10s);
+  EXPECT_EQ(ask(alice, jobs::ListResults{}).jobs.size(), 3U);
+  EXPECT_EQ(records.table.load(keys::parts).size(), 3U);
+}
+
+TEST_P(LargeRecords, OfAResultThatIsCancelledAsItIsWrittenLeaveNothing) {
+  records.bytes_per_second = 400'000;
+  const JobId id = submit_it();
+  ASSERT_TRUE(world.run_until([&] { return records.table.load(keys::result).size() > 3; }, 60s));
+  EXPECT_EQ(ask(alice, jobs::ChangeJob{id, Action::cancel}).state, JobState::cancelled);
+  world.run_for(5s);
+  EXPECT_LT(bytes_recorded(), 10'000U);
+  EXPECT_TRUE(records.table.load(keys::parts).empty());
+}
+
+TEST(PartsAhead, ServeARecordThatHasChangedMeanwhile) {
+  const std::string first(5 * control::part_bytes + 1, 'a');
+  for (const std::size_t parts : {2, 5, 8}) {
+    control::RecordTable table;
+    const auto commit = [&](const control::Change& change) {
+      table.commit({.puts = change.puts, .erases = change.erases});
+    };
+    control::RecordParts record_parts(1);
+    const auto ahead = record_parts.plan_ahead({control::key_of_new_spec(), Bytes::copy(first)});
+    while (const auto step = record_parts.step_ahead()) commit(step->first);
+    ahead->is_ready = true;
+    const std::string key = keys::of(keys::spec, 7);
+    const std::string value = "b" + std::string(parts * control::part_bytes, 'a');
+    const auto steps = record_parts.cut({{{key, Bytes::copy(value)}}});
+    EXPECT_LE(steps.size(), parts > 5 ? 7U : 4U);
+    std::ranges::for_each(steps, commit);
+    EXPECT_TRUE(
+        control::join_parts(control::group_parts(table.load(keys::spec)).at(0)).value.view() ==
+        value);
+
+    control::RecordParts next_leaders(2);
+    for (const Record& record : table.load(keys::parts)) next_leaders.load(record);
+    std::ranges::for_each(next_leaders.cut({.erases = {key}}), commit);
+    EXPECT_TRUE(table.load("").empty());
+  }
+}
+
 TEST_P(LargeRecords, StayWholeAndLeaveNothingWheneverLeadersDie) {
   records.bytes_per_second = 4'000'000;
   records.unknown = 0.1;
