@@ -87,13 +87,13 @@ bool was_about_to_found(const NodeName& node, const Roster& roster, const Report
 }
 
 /// A stray has answered from another disk, so it hides no more than an empty one would. But two
-/// voters must be left.
+/// seats must be left. A doomed one counts, since it votes again in the new generation.
 std::vector<NodeName> dispensable(const std::set<NodeName>& strays, const Roster& roster) {
   std::vector<NodeName> nodes;
-  std::size_t voters = roster.voters();
+  std::size_t seats = holders(roster).size();
   for (const Seat& seat : holders(roster)) {
     if (!strays.contains(seat.node) || nodes.size() == bad_disks_survived(roster)) continue;
-    if (seat.votes() && --voters < 2) break;
+    if (--seats < 2) break;
     nodes.push_back(seat.node);
   }
   return nodes;

@@ -708,6 +708,21 @@ TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {
   EXPECT_THAT(warning(0), HasSubstr("one side has n0, n1, n2, and the other has n3, n4."));
 }
 
+TEST(Strays, HoldUpNoRestartOfThreeThoughOneWasAboutToLoseItsSeat) {
+  Roster roster{{1, 1}, {{"n0", "", 1, 1}, {"n1", "", 2, 2}, {"n2", "", 3, 3}}, {7}, {7}};
+  roster.seats.back().doomed = true;
+  Reports reports{{"n0", {.seat = {"n0"}, .state = Report::State::apart}}};
+  for (const Seat& seat : {roster.seats[1], roster.seats[2]}) {
+    const Holding holding{.copy = roster, .has_records = true, .known = roster, .disk = seat.disk};
+    reports[seat.node] = {
+        {seat.node, "", 9 + seat.life, seat.disk}, Report::State::idle, 0, holding};
+  }
+  const Origin origin{.keepers = {"n0"}};
+  const Verdict verdict = judge(origin, reports, true, {}, {"n0"});
+  ASSERT_EQ(verdict.kind, Verdict::Kind::found);
+  EXPECT_EQ(launch_of(verdict, origin, reports, 2).roster.voters(), 2U);
+}
+
 TEST_F(Lines, ButNotWithTwoEmptyDisksAmongThem) {
   begin(5, 5);
   kill({2, 3, 4});
