@@ -16,7 +16,18 @@ recorder left all at once. A repeat now waits 4 s more for each MiB. The case th
 
 **Cost.** The largest record takes 32 transactions. A large message that a broken link has lost is repeated later.
 
-**Left.** Every answer waits behind the parts, since it may rest on the change. With the case's `delay` (four such jobs, round trips of 100 ms, reordered packets) a part takes 0.8 s,
-so no call is answered for over two minutes and the case fails, though no keeper or leader is lost and the jobs are done. So it does with four jobs at 10 Mbit/s.
-Four parts to a transaction passed once, but took up to 1.6 s of a lease of 2 s, and would quadruple [etcd's memory](bug-judge-3.md).
-The cure is to write the parts *before* the leader takes the job or its outcome, beside other changes, and to let a result point to its job's parts.
+## With `delay`
+
+**How it showed.** Every answer still waited behind the parts, since it may rest on the change. With four such jobs, round trips of 100 ms and reordered packets, a part takes 0.8 s, so no call was answered for over two minutes.
+
+**Fix.** The leader writes a job's parts *ahead*, one at a time among the other changes, and only then takes the job. So it does with an outcome. The change then writes only the parts that differ.
+That answered every call, but the case still failed: eight records took 185 s. A result begins with the same bytes as its spec, so it now inherits those parts, and writes about two.
+They lie outside `state/`, so that no leader loads those of finished jobs.
+
+**Tried.** Four parts to a transaction passed once, but took up to 1.6 s of a lease of 2 s, and would quadruple [etcd's memory](bug-judge-3.md).
+
+**Tests.** `LargeRecords.OnASlowLinkHoldUpNoOtherCall`, `LargeRecords.AreWrittenOnce...`, `PartsAhead.*`, and the case `large_jobs_on_delayed_links_hold_all_answers`.
+
+**Cost.** A large record takes a second load. A fault while its result waits for its turn begins another epoch. A submission whose caller has given up may still become a job when its turn comes.
+
+**Left.** The case has little slack: a waiting caller sends its 4 MiB again every 20 s. A large save, and the preview of a refused fit, are still written in their change's place, but the preview inherits its job's parts.

@@ -15,9 +15,13 @@ constexpr std::string_view pointer_mark = "\xc1";
 
 /// The keys of these end with an id, so no name can make one look like a part's.
 bool can_be_cut(std::string_view key) {
-  constexpr std::array large{keys::progress, keys::reserve, keys::result,
-                             keys::run,      keys::save,    keys::spec};
+  constexpr std::array large{keys::progress, keys::reserve, keys::result, keys::run,
+                             keys::save,     keys::spec,    keys::body};
   return std::ranges::any_of(large, [&](const char* prefix) { return key.starts_with(prefix); });
+}
+
+bool is_part(std::string_view key) {
+  return can_be_cut(key) && key.find('#') != std::string_view::npos;
 }
 
 bool needs_parts(const Record& record) {
@@ -32,16 +36,9 @@ Bytes part_of(const Bytes& value, std::size_t number) {
   return value.slice(first, std::min(part_bytes, value.size() - first));
 }
 
-bool have_equal_part(const Bytes& one, const Bytes& other, std::size_t number) {
-  count_work(10us);
-  return part_of(one, number).view() == part_of(other, number).view();
-}
-
-std::size_t equal_parts(const Bytes& one, const Bytes& other) {
-  std::size_t equal = 0;
-  for (std::size_t number = 0; number < count_of(one); ++number)
-    equal += have_equal_part(one, other, number) ? 1 : 0;
-  return equal;
+bool have_equal_part(const PartsRecord& one, const PartsRecord& other, std::size_t number) {
+  return number < std::min(one.sums.size(), other.sums.size()) &&
+         one.sums[number] == other.sums[number];
 }
 
 /// Throws a Failure if it can't be read.
@@ -50,8 +47,18 @@ std::optional<PartsRecord> pointed_to_by(const Record& record) {
   return from_record<PartsRecord>({record.key, record.value.slice(1, record.value.size() - 1)});
 }
 
-std::string part_key(const PartsRecord& parts, std::size_t number) {
-  return fmt::format("{}#{:03}", parts.set, number);
+/// None if it can't be read, since join_parts() says why.
+std::vector<std::string> sets_of(const Record& record) {
+  try {
+    if (const auto parts = pointed_to_by(record)) return {parts->set, parts->inherited};
+  } catch (const Failure&) {
+    return {};
+  }
+  return {};
+}
+
+std::string part_key(const std::string& set, std::size_t number) {
+  return fmt::format("{}#{:03}", set, number);
 }
 
 Record listing_of(const PartsRecord& parts) { return to_record(keys::parts + parts.set, parts); }
@@ -59,8 +66,49 @@ Record listing_of(const PartsRecord& parts) { return to_record(keys::parts + par
 Change erasure_of(const PartsRecord& parts) {
   Change change{.erases = {keys::parts + parts.set}};
   for (std::size_t number = 0; number < parts.count; ++number)
-    change.erases.push_back(part_key(parts, number));
+    change.erases.push_back(part_key(parts.set, number));
+  for (const std::size_t number : parts.in_inherited)
+    change.erases.push_back(part_key(parts.inherited, number));
   return change;
+}
+
+/// A set that is gone may have been erased since its record was loaded. So all is loaded once more
+/// before it counts as missing.
+struct Loading {
+  Records& records;
+  std::string prefix;
+  Loaded done;
+  std::vector<Record> loaded;
+  std::vector<std::string> sets;
+  bool may_repeat = true;
+};
+
+void load_prefix(const std::shared_ptr<Loading>& loading);
+
+void load_next_set(const std::shared_ptr<Loading>& loading) {
+  if (loading->sets.empty()) return loading->done(std::move(loading->loaded));
+  loading->records.load(loading->sets.back() + '#', [loading](auto found) {
+    if (!found) return loading->done(std::nullopt);
+    if (found->empty() && std::exchange(loading->may_repeat, false)) return load_prefix(loading);
+    std::ranges::move(*found, std::back_inserter(loading->loaded));
+    loading->sets.pop_back();
+    load_next_set(loading);
+  });
+}
+
+void load_prefix(const std::shared_ptr<Loading>& loading) {
+  loading->records.load(loading->prefix, [loading](auto found) {
+    if (!found) return loading->done(std::nullopt);
+    loading->loaded = std::move(*found);
+    loading->sets.clear();
+    for (const Record& record : loading->loaded) {
+      if (is_part(record.key)) continue;
+      for (std::string& set : sets_of(record)) {
+        if (set.starts_with(keys::body)) loading->sets.push_back(std::move(set));
+      }
+    }
+    load_next_set(loading);
+  });
 }
 
 }  // namespace
@@ -89,9 +137,10 @@ std::vector<Change> RecordParts::cut(Change change) {
   for (Record& put : change.puts) {
     retire(put.key);
     if (!needs_parts(put)) continue;
-    PartsRecord parts = write_parts(put, steps);
+    PartsRecord parts = new_set(put);
+    inherit(parts, change);
+    write_parts(parts, put.value, steps);
     parts.in_use = true;
-    parts.key = put.key;
     listings.push_back(listing_of(parts));
     put.value = Bytes::adopt(std::string(pointer_mark).append(listings.back().value.view()));
     of_key_[put.key] = parts;
@@ -104,18 +153,50 @@ std::vector<Change> RecordParts::cut(Change change) {
 }
 
 PartsRecord RecordParts::new_set(const Record& record) {
-  return {fmt::format("{}#{}.{}", record.key, term_, ++sets_made_), count_of(record.value)};
+  PartsRecord parts{.set = fmt::format("{}#{}.{}", record.key, term_, ++sets_made_),
+                    .count = count_of(record.value),
+                    .key = record.key};
+  count_work(std::chrono::nanoseconds(record.value.size() / 4));
+  for (std::size_t number = 0; number < parts.count; ++number)
+    parts.sums.push_back(checksum(part_of(record.value, number).view()));
+  return parts;
 }
 
-std::shared_ptr<Ahead> RecordParts::take_ahead(const Record& record) {
+/// For a result, the parts of its job's spec, unless every leader loads those.
+const PartsRecord* RecordParts::testator_of(const std::string& key) const {
+  if (!key.starts_with(keys::result)) return nullptr;
+  const auto found = of_key_.find(keys::of(keys::spec, keys::id_in(key)));
+  const bool is_body = found != of_key_.end() && found->second.set.starts_with(keys::body);
+  return is_body ? &found->second : nullptr;
+}
+
+/// If `change` erases that spec, it now erases only the parts that differ.
+void RecordParts::inherit(PartsRecord& parts, Change& change) {
+  const PartsRecord* spec = testator_of(parts.key);
+  if (spec == nullptr || std::ranges::count(change.erases, spec->key) == 0) return;
+  for (std::size_t number = 0; number < spec->count; ++number) {
+    if (have_equal_part(parts, *spec, number)) {
+      parts.inherited = spec->set;
+      parts.in_inherited.insert(number);
+    } else {
+      change.erases.push_back(part_key(spec->set, number));
+    }
+  }
+  change.erases.push_back(keys::parts + spec->set);
+  of_key_.erase(std::string(spec->key));
+}
+
+std::shared_ptr<Ahead> RecordParts::take_ahead(const PartsRecord& wanted) {
   std::shared_ptr<Ahead> best;
-  std::size_t most = 0;
+  std::ptrdiff_t most = 0;
   for (const auto& ahead : ahead_) {
     const std::string& key = ahead->record.key;
     const bool may_serve =
-        key == record.key || (key == key_of_new_spec() && record.key.starts_with(keys::spec));
+        key == wanted.key || (key == keys::body && wanted.key.starts_with(keys::spec));
     if (!ahead->is_ready || !may_serve) continue;
-    const std::size_t equal = equal_parts(record.value, ahead->record.value);
+    const auto equal = std::ranges::count_if(ahead->numbers, [&](std::size_t number) {
+      return have_equal_part(wanted, ahead->parts, number);
+    });
     if (equal > std::exchange(most, std::max(most, equal))) best = ahead;
   }
   if (best) best->is_ready = false;
@@ -123,23 +204,27 @@ std::shared_ptr<Ahead> RecordParts::take_ahead(const Record& record) {
   return best;
 }
 
-/// The listing covers every part that may exist.
-PartsRecord RecordParts::write_parts(const Record& record, std::vector<Change>& steps) {
-  const std::shared_ptr<Ahead> ahead = take_ahead(record);
-  PartsRecord parts = ahead ? ahead->parts : new_set(record);
-  const std::size_t count = count_of(record.value);
-  Change relisting;
-  for (std::size_t number = count; number < parts.count; ++number)
-    relisting.erases.push_back(part_key(parts, number));
-  if (std::exchange(parts.count, count) != count || !ahead) {
-    relisting.puts = {listing_of(parts)};
-    steps.push_back(std::move(relisting));
+/// Until the change itself, the listing covers every part of the set that may exist, and none that
+/// is to be inherited.
+void RecordParts::write_parts(PartsRecord& parts, const Bytes& value, std::vector<Change>& steps) {
+  const std::shared_ptr<Ahead> ahead = take_ahead(parts);
+  std::set<std::uint64_t> written = parts.in_inherited;
+  Change listing;
+  if (ahead) {
+    parts.set = ahead->parts.set;
+    for (const std::size_t number : ahead->numbers) {
+      if (have_equal_part(parts, ahead->parts, number)) written.insert(number);
+      if (number >= parts.count) listing.erases.push_back(part_key(parts.set, number));
+    }
   }
-  for (std::size_t number = 0; number < count; ++number) {
-    if (!ahead || !have_equal_part(record.value, ahead->record.value, number))
-      steps.push_back({{{part_key(parts, number), part_of(record.value, number)}}});
+  if (!ahead || ahead->parts.count != parts.count) {
+    listing.puts = {listing_of({parts.set, parts.count})};
+    steps.push_back(std::move(listing));
   }
-  return parts;
+  for (std::size_t number = 0; number < parts.count; ++number) {
+    if (!written.contains(number))
+      steps.push_back({{{part_key(parts.set, number), part_of(value, number)}}});
+  }
 }
 
 std::shared_ptr<Ahead> RecordParts::plan_ahead(Record record) {
@@ -148,8 +233,14 @@ std::shared_ptr<Ahead> RecordParts::plan_ahead(Record record) {
     if (!ahead->is_ready && ahead->record.key == record.key && ahead->record.value == record.value)
       return ahead;
   }
-  PartsRecord parts = new_set(record);
-  return ahead_.emplace_back(std::make_shared<Ahead>(Ahead{std::move(record), std::move(parts)}));
+  Ahead ahead{record, new_set(record)};
+  const PartsRecord* spec = testator_of(record.key);
+  for (std::size_t number = 0; number < ahead.parts.count; ++number) {
+    if (spec == nullptr || !have_equal_part(ahead.parts, *spec, number))
+      ahead.numbers.push_back(number);
+  }
+  if (ahead.numbers.empty()) return nullptr;
+  return ahead_.emplace_back(std::make_shared<Ahead>(std::move(ahead)));
 }
 
 std::optional<std::pair<Change, std::shared_ptr<Ahead>>> RecordParts::step_ahead() {
@@ -161,20 +252,18 @@ std::optional<std::pair<Change, std::shared_ptr<Ahead>>> RecordParts::step_ahead
     return std::pair(std::move(erasure), nullptr);
   }
   for (const auto& ahead : ahead_) {
-    const PartsRecord& parts = ahead->parts;
-    if (ahead->begun == parts.count) continue;
-    const std::size_t number = ahead->begun++;
-    Change change{{{part_key(parts, number), part_of(ahead->record.value, number)}}};
-    if (number == 0) change.puts.push_back(listing_of(parts));
-    return std::pair(std::move(change), ahead->begun == parts.count ? ahead : nullptr);
+    if (ahead->begun == ahead->numbers.size()) continue;
+    const std::size_t number = ahead->numbers[ahead->begun];
+    Change change{{{part_key(ahead->parts.set, number), part_of(ahead->record.value, number)}}};
+    if (ahead->begun == 0) change.puts.push_back(listing_of(ahead->parts));
+    const bool is_last = ++ahead->begun == ahead->numbers.size();
+    return std::pair(std::move(change), is_last ? ahead : nullptr);
   }
   return std::nullopt;
 }
 
-std::string key_of_new_spec() { return keys::of(keys::spec, 0); }
-
-bool is_part(std::string_view key) {
-  return can_be_cut(key) && key.find('#') != std::string_view::npos;
+void load_with_parts(Records& records, const std::string& prefix, Loaded done) {
+  load_prefix(std::make_shared<Loading>(Loading{records, prefix, std::move(done)}));
 }
 
 std::vector<Parted> group_parts(std::vector<Record> loaded) {
@@ -187,12 +276,8 @@ std::vector<Parted> group_parts(std::vector<Record> loaded) {
     place.push_back(std::move(record));
   }
   for (Parted& group : groups) {
-    try {
-      if (const auto parts = pointed_to_by(group.front()))
-        std::ranges::move(sets[parts->set], std::back_inserter(group));
-    } catch (const Failure&) {
-      continue;  // join_parts() says why.
-    }
+    for (const std::string& set : sets_of(group.front()))
+      std::ranges::move(sets[set], std::back_inserter(group));
   }
   return groups;
 }
@@ -203,7 +288,8 @@ Record join_parts(const Parted& parted) {
   if (!parts) return record;
   std::string whole;
   for (std::size_t number = 0; number < parts->count; ++number) {
-    const auto part = std::ranges::find(parted, part_key(*parts, number), &Record::key);
+    const std::string& set = parts->in_inherited.contains(number) ? parts->inherited : parts->set;
+    const auto part = std::ranges::find(parted, part_key(set, number), &Record::key);
     if (part == parted.end())
       fail("can't read the record '{}': its part {} is missing", record.key, number);
     whole += part->value.view();

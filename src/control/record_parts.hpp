@@ -6,7 +6,8 @@
 //   state/parts/SET      PartsRecord, for as long as any part may exist
 //
 // All answers wait for a change. So parts may be written *ahead*, before the leader makes it. A job
-// has no id by then, so its spec's SET has the id 0 in KEY.
+// has no id by then, so its spec's SET has keys::body for KEY, and is loaded by itself. The result
+// begins with the same job, and so inherits most of those parts.
 #pragma once
 
 #include <list>
@@ -34,8 +35,9 @@ struct Change {
 struct Ahead {
   Record record;
   PartsRecord parts;
-  std::size_t begun = 0;  ///< So many parts.
-  bool is_ready = false;  ///< All are written, and no change has used them.
+  std::vector<std::size_t> numbers;  ///< Of the parts to write.
+  std::size_t begun = 0;             ///< So many of them.
+  bool is_ready = false;             ///< All are written, and no change has used them.
   std::vector<Callback> waiting;
 };
 
@@ -59,8 +61,10 @@ class RecordParts {
 
  private:
   PartsRecord new_set(const Record& record);
-  std::shared_ptr<Ahead> take_ahead(const Record& record);
-  PartsRecord write_parts(const Record& record, std::vector<Change>& steps);
+  const PartsRecord* testator_of(const std::string& key) const;
+  std::shared_ptr<Ahead> take_ahead(const PartsRecord& wanted);
+  void inherit(PartsRecord& parts, Change& change);
+  void write_parts(PartsRecord& parts, const Bytes& value, std::vector<Change>& steps);
 
   std::uint64_t term_;
   std::uint64_t sets_made_ = 0;
@@ -69,9 +73,9 @@ class RecordParts {
   std::list<std::shared_ptr<Ahead>> ahead_;
 };
 
-/// The key under which the spec of a job that has no id yet is written ahead.
-std::string key_of_new_spec();
-bool is_part(std::string_view key);
+using Loaded = std::function<void(std::optional<std::vector<Record>>)>;
+/// Records::load(), followed by the parts that those records have elsewhere.
+void load_with_parts(Records& records, const std::string& prefix, Loaded done);
 
 /// A loaded record, and then the parts that it points to.
 using Parted = std::vector<Record>;

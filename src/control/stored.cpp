@@ -7,7 +7,6 @@
 #include <tuple>
 
 #include "base/codec.hpp"
-#include "control/record_parts.hpp"
 #include "model/registry.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -126,14 +125,14 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
   JobId last_id = 0;
   ForgottenRecord setback;
   for (const auto& [key, value] : replaced) {
-    if ((key.starts_with(keys::spec) || key.starts_with(keys::result)) && !is_part(key))
+    if (key.starts_with(keys::spec) || key.starts_with(keys::result))
       setback.naming.insert(keys::id_in(key));
     if (key == keys::forgotten) forgotten = from_record<ForgottenRecord>({key, value});
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.naming.merge(forgotten.naming);
   for (const auto& [key, value] : restored) {
-    if (!key.starts_with(keys::spec) || is_part(key)) continue;
+    if (!key.starts_with(keys::spec)) continue;
     const JobId id = keys::id_in(key);
     if (id <= last_id && !setback.naming.contains(id) && !forgotten.contains(id))
       setback.removed.insert(id);

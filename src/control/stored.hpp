@@ -16,6 +16,7 @@
 //   state/spec/ID       SpecRecord  until the job ends
 //   state/token/ID      Token       for some minutes after the job was removed
 //   result/ID           ResultRecord
+//   body/...            the parts that a large job's spec and result share; see record_parts.hpp
 #pragma once
 
 #include <algorithm>
@@ -135,9 +136,12 @@ struct ResultRecord {
 struct PartsRecord {
   std::string set;
   std::uint64_t count = 0;
-  bool in_use = false;  ///< Whether a record points to them.
-  std::string key;      ///< Of that record.
-  ADHEX_FIELDS(set, count, in_use, key)
+  bool in_use = false;                   ///< Whether a record points to them.
+  std::string key;                       ///< Of that record.
+  std::vector<Hash> sums;                ///< Of each part.
+  std::string inherited;                 ///< The set of the spec that a result has replaced.
+  std::set<std::uint64_t> in_inherited;  ///< The parts that lie there.
+  ADHEX_FIELDS(set, count, in_use, key, sums, inherited, in_inherited)
 };
 
 namespace keys {
@@ -156,6 +160,7 @@ inline constexpr const char* save = "state/save/";
 inline constexpr const char* spec = "state/spec/";
 inline constexpr const char* token = "state/token/";
 inline constexpr const char* result = "result/";
+inline constexpr const char* body = "body/";
 
 /// Ids have one width, so that keys sort as ids do, and none is a prefix of another.
 std::string of(std::string_view prefix, JobId id);

@@ -230,11 +230,11 @@ Leader::Leader(Context context, const control::LeaderId& self, NodeName previous
 Leader::~Leader() = default;
 
 void Leader::load() {
-  context_.records.load(keys::state,
-                        lifetime_.bind([this](std::optional<std::vector<Record>> found) {
-                          found ? read(std::move(*found))
-                                : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
-                        }));
+  control::load_with_parts(context_.records, keys::state,
+                           lifetime_.bind([this](std::optional<std::vector<Record>> found) {
+                             found ? read(std::move(*found))
+                                   : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
+                           }));
 }
 
 /// Nothing is changed until all records have been read, and no part acts before all jobs are in.

@@ -157,7 +157,7 @@ SpecRecord JobTable::spec_of(const std::string& user, const Job& job) {
 
 std::shared_ptr<const control::Ahead> JobTable::write_ahead(const std::string& user, const Job& job,
                                                             const jobs::Tie& tie, Callback ready) {
-  Record spec = to_record(control::key_of_new_spec(), spec_of(user, job));
+  Record spec = to_record(keys::body, spec_of(user, job));
   if (tie.resumes == 0) room_.check(user, spec.value.size());
   return recorder_.write_ahead(std::move(spec), std::move(ready));
 }

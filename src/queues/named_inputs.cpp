@@ -74,9 +74,10 @@ void NamedInputs::read_from(JobId first) {
   const JobId page = next->first / 10 * 10;
   std::string prefix = control::keys::of(control::keys::result, page);
   prefix.pop_back();
-  records_.load(prefix, lifetime_.bind([this, page](std::optional<std::vector<Record>> found) {
-    found ? count(control::group_parts(std::move(*found)), page) : read_later(page, 5s);
-  }));
+  control::load_with_parts(
+      records_, prefix, lifetime_.bind([this, page](std::optional<std::vector<Record>> found) {
+        found ? count(control::group_parts(std::move(*found)), page) : read_later(page, 5s);
+      }));
 }
 
 void NamedInputs::read_later(JobId first, Duration delay) {

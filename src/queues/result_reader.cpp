@@ -30,12 +30,12 @@ void ResultReader::load_next() {
   ++loading_;
   const JobId id = to_load_.front();
   to_load_.pop_front();
-  records_.load(control::keys::of(control::keys::result, id),
-                lifetime_.bind([this, id](std::optional<std::vector<Record>> found) {
-                  backlog_.add([this, id, found = std::move(found)] {
-                    conclude(id, found.value_or(std::vector<Record>{}));
-                  });
-                }));
+  control::load_with_parts(records_, control::keys::of(control::keys::result, id),
+                           lifetime_.bind([this, id](std::optional<std::vector<Record>> found) {
+                             backlog_.add([this, id, found = std::move(found)] {
+                               conclude(id, found.value_or(std::vector<Record>{}));
+                             });
+                           }));
 }
 
 void ResultReader::conclude(JobId id, std::vector<Record> found) {

@@ -84,7 +84,7 @@ void Audit::committed(const Transaction& transaction) {
     for (const Record& put : transaction.puts) {
       if (!put.key.starts_with(prefix)) continue;
       // Of a part by itself, nothing is left.
-      std::vector<Record> loaded = cluster_.quorum().table.load(control::key_of_new_spec());
+      std::vector<Record> loaded = cluster_.quorum().table.load(keys::body);
       std::ranges::move(cluster_.quorum().table.load(put.key), std::back_inserter(loaded));
       for (const auto& parted : control::group_parts(std::move(loaded))) {
         const Record whole = control::join_parts(parted);

@@ -69,7 +69,7 @@ TEST_P(LargeRecords, OnASlowLinkHoldUpNoOtherCall) {
 TEST_P(LargeRecords, OfAResultThatIsCancelledAsItIsWrittenLeaveNothing) {
   records.bytes_per_second = 400'000;
   const JobId id = submit_it();
-  ASSERT_TRUE(world.run_until([&] { return records.table.load(keys::result).size() > 3; }, 60s));
+  ASSERT_TRUE(world.run_until([&] { return !records.table.load(keys::result).empty(); }, 60s));
   EXPECT_EQ(ask(alice, jobs::ChangeJob{id, Action::cancel}).state, JobState::cancelled);
   world.run_for(5s);
   EXPECT_LT(bytes_recorded(), 10'000U);
@@ -84,7 +84,7 @@ TEST(PartsAhead, ServeARecordThatHasChangedMeanwhile) {
       table.commit({.puts = change.puts, .erases = change.erases});
     };
     control::RecordParts record_parts(1);
-    const auto ahead = record_parts.plan_ahead({control::key_of_new_spec(), Bytes::copy(first)});
+    const auto ahead = record_parts.plan_ahead({keys::body, Bytes::copy(first)});
     while (const auto step = record_parts.step_ahead()) commit(step->first);
     ahead->is_ready = true;
     const std::string key = keys::of(keys::spec, 7);
@@ -92,9 +92,8 @@ TEST(PartsAhead, ServeARecordThatHasChangedMeanwhile) {
     const auto steps = record_parts.cut({{{key, Bytes::copy(value)}}});
     EXPECT_LE(steps.size(), parts > 5 ? 7U : 4U);
     std::ranges::for_each(steps, commit);
-    EXPECT_TRUE(
-        control::join_parts(control::group_parts(table.load(keys::spec)).at(0)).value.view() ==
-        value);
+    EXPECT_TRUE(control::join_parts(control::group_parts(table.load("")).back()).value.view() ==
+                value);
 
     control::RecordParts next_leaders(2);
     for (const Record& record : table.load(keys::parts)) next_leaders.load(record);
@@ -106,16 +105,16 @@ TEST(PartsAhead, ServeARecordThatHasChangedMeanwhile) {
 TEST_P(LargeRecords, StayWholeAndLeaveNothingWheneverLeadersDie) {
   records.bytes_per_second = 4'000'000;
   records.unknown = 0.1;
-  const auto interrupt = [&](const char* prefix) {
-    const std::size_t parts = 1 + world.random.below(24);
+  const auto interrupt = [&](const char* prefix, std::size_t most) {
+    const std::size_t parts = 1 + world.random.below(most);
     ASSERT_TRUE(world.run_until([&] { return records.table.load(prefix).size() >= parts; }, 60s));
     restart(holder().name);
   };
   world.call("n2", Service::jobs, alice, jobs::encode_request(call_), [](const auto&) {});
-  interrupt(keys::spec);
+  interrupt(keys::body, 24);
   const JobId id = submit_it();
   restart(leader());
-  interrupt(keys::result);
+  interrupt(keys::result, 2);
   ASSERT_TRUE(wait(id).released);
   EXPECT_TRUE(is_whole(start_of(id).assignment.job));
   restart(leader());
@@ -147,6 +146,24 @@ TEST_P(LargeRecords, AreLoadedOnceForAllWhoAsk) {
   ASSERT_TRUE(world.run_until([&] { return answers == 20; }, 60s));
   EXPECT_TRUE(gives_it(id));
   EXPECT_LE(records.loads[keys::of(keys::result, id)], 1);
+}
+
+TEST_P(LargeRecords, AreWrittenOnceForAJobAndItsResultAndNotLoadedToLead) {
+  const JobId id = wait(submit_it()).summary.id;
+  EXPECT_LE(records.table.load(keys::result).size(), 3U);
+  restart(leader());
+  records.loads.clear();
+  ask(alice, jobs::GetCluster{});
+  for (const auto& [prefix, count] : records.loads) EXPECT_FALSE(prefix.starts_with(keys::body));
+  EXPECT_TRUE(gives_it(id));
+}
+
+TEST_P(LargeRecords, ThatLackTheirJobsPartsAreNotRead) {
+  const JobId id = wait(submit_it()).summary.id;
+  for (const Record& part : records.table.load(keys::body))
+    records.table.commit({.erases = {part.key}});
+  restart(leader());
+  EXPECT_THAT([&] { gives_it(id); }, ThrowsMessage<Failure>(HasSubstr("is missing")));
 }
 
 TEST_P(LargeRecords, ThatLackAPartAreNotRead) {

@@ -1,0 +1,29 @@
+# Leads on the keepers and the records
+
+Models left these after testing and reading. A model settled them, by reading unless a run or a test is named.
+
+| lead | outcome |
+|---|---|
+| Two orders with no common witness | [orders-1](bug-orders-1.md) |
+| A stale node's word makes serving keepers give way | [orders-2](bug-orders-2.md) |
+| Any rival of the same life has "all the saves" of a lone keeper of 0.2.0 | [orders-3](bug-orders-3.md) |
+| The replaced machine of a cluster that lists no other | [orders-4](bug-orders-4.md) |
+| Four of five restart beside a `restore` that is cut off | [orders-5](bug-orders-5.md) |
+| "Accept the loss on a former keeper" is true only of the last leaver | So it is, and the manual now says that. A node that answers with a later copy already stops the command |
+| Three keepers' disks that are full to the last byte | Run on real nodes, with and without a power cut. Submissions failed meanwhile. Within 4 s of the room's return all was served, and nothing was lost |
+| `Table::load` calls a member damaged if the seed commits as it reads | It can't: a keeper takes calls only once its own member has shown the roster, which is in the seed's last batch |
+| A transaction may pass etcd's 2,048 operations | It has at most 501 keys, or one change, whose largest has about 470. Each key costs two |
+| An order's later refusals leave the records closed; keepers wait for a node whose order has ended | As after a power cut, which the manual says. Both end once the nodes answer |
+| After a setback, a moment of "lost" ends a job at once; `set_back` never ends | A fit that falls back holds its last save, and returns to it. Only a job that was removed before is refused |
+| The last keeper joins empty records if two or three are listed | Fixed with [keepers-5](bug-keepers-5.md): `Lines.NorOneThatWasAddedToThreeListedOnes` |
+| A `restore` brings back forgotten nodes | Fixed with [operator-7](bug-operator-7.md), if its node has a later copy |
+| Going back to an earlier life keeps no later nodes | They join again by themselves. A job that misses their pieces shows as refused until then |
+| A forgotten first machine unsaves the cluster when a newcomer has its machine | It can't now: forgotten nodes are not counted |
+| A first machine that boots without its disk during the catch-up counts as having copies | The warning ends early. But each submission, save and result is checked for its own two copies, so none is called saved. Not run |
+| A stray folder such as `records/member-old` stops a node | It is passed over |
+| Two restores give one id twice; a restore on a keeper that is cut off; a replaced first machine restarts alone | Fixed as leads-2, leads-4 and leads-6 |
+| A job id recurs on a first machine's old disk, and its `remove` frees the real job's pieces | Nodes of the real line obey none of that leader's notices, and the old disk has no later piece |
+| etcd is replaced in the upgrade, and its version's note has a flipped bit | Left: that node says why it does not start, and deleting the note cures it |
+| After a `restore`, `recoveries` says that nodes were restarted | Not settled. It is a matter of words |
+| The fork model has no rollback, and does not check "too much is lost" in a round with a fork | Not done. A rollback has one story |
+| etcd 3.5 and later; 1 GiB of records against `restore`'s time limit | Not run |
