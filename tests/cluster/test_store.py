@@ -29,6 +29,7 @@ def test_a_cluster_of_one_machine_saves_once_another_joins(job: Path, tmp_path: 
         adhex("cluster", "add-node", "--dir", cluster.folder)
         wait_until(lambda: not cluster.json("status")["single_machine"])
         wait_until(lambda: "second machine" in str(cluster.json("status", fit)["recoveries"]))
+        wait_until(lambda: "keeps the records" not in str(cluster.json("status")["warnings"]))
         cluster.run("stop", fit)
         assert cluster.result(fit, tmp_path / "fitted")["saved"]
         assert cluster.result(cluster.submit(job), tmp_path / "late")["saved"]
