@@ -112,6 +112,18 @@ def test_a_thin_wall_in_a_mask_is_tuned_as_a_sheet() -> None:
     assert notes(30) == notes(4) != []
 
 
+def test_a_narrow_mask_in_a_wide_sheet_is_tuned_within_it() -> None:
+    def notes(rows: int, depth: float) -> list[str]:
+        mask = np.zeros((40, rows, 1), bool)
+        mask[:, 9:34] = True
+        grid = {"shape": mask.shape, "spacing": [0.25, 0.25, depth], "mask": save(mask)}
+        job = sheet(grid=grid, tissue={"velocity_l": 0.6, "velocity_t": 0.22})
+        job |= {"time": {"duration": 60, "dt": 0.02}, "beat": [{"stimulus": [pace((1, 4, 0))]}]}
+        return [note for note in check(job)["notes"] if " is sigma_t" in note]
+
+    assert notes(256, 1) == notes(40, 0.25) != []
+
+
 def two_speeds() -> Array:
     velocity = np.full((96, 4, 1), 0.5)
     velocity[48:] = 0.3

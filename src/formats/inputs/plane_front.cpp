@@ -75,7 +75,9 @@ Point widest_across(const Point& fibre, const Grid& grid) {
     Point unit{};
     unit[axis] = 1;
     const Point across = fit::across(fibre, unit);
-    const double room = dot(across, across) * grid.shape[axis] * grid.spacing[axis];
+    // No front runs along an axis of one cell, whatever its spacing.
+    const double length = grid.shape[axis] > 1 ? grid.shape[axis] * grid.spacing[axis] : 1e-9;
+    const double room = dot(across, across) * length;
     if (room > most_room) std::tie(widest, most_room) = std::pair(across, room);
   }
   return normalised(widest);

@@ -20,6 +20,28 @@ TissueValues::TissueValues(const JobFile& file, ArrayShelf& shelf, const model::
   for (int rows = 16; cells_.empty() && rows < 16 * widest; rows *= 4) find_cells(rows);
 }
 
+Index TissueValues::extent() const {
+  if (!mask_) return problem_.grid.shape;
+  const Partition partition = problem_.partition();
+  std::array<Tally, 3> all;
+  parallel_for(partition.blocks().size(), threads_, [&](std::size_t id) {
+    const Box box = partition.box(id);
+    const Values tissue = mask_->read(box);
+    std::array<Spread, 3> places;
+    box.for_each([&](Index cell) {
+      if (!is_set(tissue[box.index(cell)])) return;
+      for (int axis = 0; axis < 3; ++axis) places[axis].add(cell[axis]);
+    });
+    for (int axis = 0; axis < 3; ++axis) all[axis].add(places[axis]);
+  });
+  Index cells{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const Spread places = all[axis].total();
+    cells[axis] = static_cast<int>(std::max(places.most - places.least, 0.0)) + 1;
+  }
+  return cells;
+}
+
 /// Along so many rows for each of the first two axes.
 void TissueValues::find_cells(int rows) {
   const Grid& grid = problem_.grid;
@@ -74,17 +96,6 @@ std::vector<Point> TissueValues::fibres(const FieldSpec& spec) const {
     if (const auto fibre = unit_fibre({f[0], f[1], f[2]})) fibres.push_back(*fibre);
   }
   return fibres;
-}
-
-double TissueValues::room_along(const Point& direction) const {
-  double room = INFINITY;
-  for (int axis = 0; axis < 3; ++axis) {
-    Spread places;
-    for (const Box& cell : cells_) places.add(cell.lo[axis]);
-    const double length = (places.most - places.least) * problem_.grid.spacing[axis];
-    if (std::abs(direction[axis]) > 1e-6) room = std::min(room, length / std::abs(direction[axis]));
-  }
-  return room;
 }
 
 }  // namespace adhex::formats

@@ -16,13 +16,14 @@ class TissueValues {
   /// Over every simulated cell. Values that `sign` forbids are refused when the field is cut.
   Spread extremes(const FieldSpec& spec, model::Sign sign) const;
 
+  /// The shape of the box about the tissue.
+  Index extent() const;
+
   // These read some hundred cells.
   /// 1 if it has no usable value.
   double typical(const FieldSpec& spec) const;
   /// Of length 1.
   std::vector<Point> fibres(const FieldSpec& spec) const;
-  /// mm: the longest line in a unit direction that fits the box about the tissue.
-  double room_along(const Point& direction) const;
 
  private:
   void find_cells(int rows);

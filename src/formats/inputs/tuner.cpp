@@ -28,6 +28,16 @@ constexpr double most_anisotropy = 25;
 /// mm. In thinner tissue no plane front forms.
 constexpr double least_room = 2;
 
+/// mm: the longest line in a unit direction that fits the grid.
+double room_along(const Point& direction, const Grid& grid) {
+  double room = INFINITY;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double length = (grid.shape[axis] - 1) * grid.spacing[axis];
+    if (std::abs(direction[axis]) > 1e-6) room = std::min(room, length / std::abs(direction[axis]));
+  }
+  return room;
+}
+
 void check_velocity(const std::string& key, double velocity) {
   if (velocity <= fastest) return;
   bad_input(
@@ -76,15 +86,11 @@ Tuner::Tuner(const JobFile& file, ArrayShelf& shelf, const model::Problem& probl
   converged_ = *converged;
   const Point fibre =
       fit::normalised({tissue_[at_fibre], tissue_[at_fibre + 1], tissue_[at_fibre + 2]});
-  const auto has_room = [&](const Point& way) { return values_.room_along(way) > least_room; };
   model::Problem within_mask = problem;
-  for (int axis = 0; file.grid.mask && axis < 3; ++axis) {
-    Point unit{};
-    unit[axis] = 1;
-    if (!has_room(unit)) within_mask.grid.shape[axis] = 1;
-  }
+  Grid& box = within_mask.grid;
+  box.shape = values_.extent();
   const bool both_sides =
-      uniform_fibres_ && has_room(heading_of(Course::aside, fibre, within_mask.grid));
+      uniform_fibres_ && room_along(heading_of(Course::aside, fibre, box), box) > least_room;
   fronts_.emplace(std::move(within_mask), tissue_, *converged,
                   uniform_fibres_ ? Aim::close : Aim::rough, both_sides, threads);
   if (!settle()) fronts_.reset();

@@ -81,6 +81,15 @@ bool is_given_alike(const EarlierSource& earlier, const JobFile& job, const Sour
 void follow_stimuli(JobFile& job) {
   auto left = std::exchange(job.fit.continued_sources, {});
   std::map<SourcePlace, EarlierSource>& placed = job.fit.continued_sources;
+  std::map<std::size_t, std::vector<std::optional<Point>>> centres;
+  for (const auto& [place, source] : left) centres[place.first].push_back(source.given);
+  const auto is_beat = [&](std::size_t earlier, std::size_t beat) {
+    return beat < job.beats.size() && std::ranges::all_of(centres[earlier], [&](const auto& given) {
+             return std::ranges::any_of(job.beats[beat].stimuli, [&](const auto& one) {
+               return given == one.stimulus.center;
+             });
+           });
+  };
   const auto place_where = [&](const auto& may_go) {
     for (std::size_t beat = 0; beat < job.beats.size(); ++beat) {
       for (SourcePlace place{beat, 0}; place.second < job.beats[beat].stimuli.size();
@@ -94,6 +103,10 @@ void follow_stimuli(JobFile& job) {
       }
     }
   };
+  place_where([&](const SourcePlace& from, const SourcePlace& to) {
+    return centres[from.first].size() == job.beats[to.first].stimuli.size() &&
+           !is_beat(from.first, from.first) && is_beat(from.first, to.first);
+  });
   place_where(std::equal_to<SourcePlace>());
   place_where(
       [](const SourcePlace& from, const SourcePlace& to) { return from.first == to.first; });
