@@ -236,6 +236,7 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   };
   const Roster& roster = life_.launch.roster;
   for (const Seat& seat : roster.seats) nodes.insert(seat.node);
+  nodes.insert(roster.past.noted_by.begin(), roster.past.noted_by.end());
   if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
     nodes.insert(origin.keepers.begin(), origin.keepers.end());
     add_one_of(candidates(roster, view_));
@@ -281,6 +282,11 @@ std::string Guard::warning(const Reports& reports) const {
         fmt::join(followers_of(standoff_.rival, all), ", "));
   }
   if (life_.state == State::serving) {
+    if (const auto unaware = unaware_keepers(life_.launch.roster, reports, view_); !unaware.empty())
+      return fmt::format(
+          "only {} keeps the records, and nothing is saved until {} can hear that they were "
+          "replaced. If those are gone for good, `adhex cluster forget` them",
+          host_.name(), fmt::join(unaware, ", "));
     return risk_of(life_.launch, reports, survey_.silent_for(short_silence));
   }
   const Verdict& verdict = life_.verdict;

@@ -56,6 +56,7 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
 /// But for what an order has dropped. Rosters without marks are rivals only of other lives. What an
 /// older release has saved is not in records that were taken over from an earlier generation.
 bool has_all_saves_of(const Roster& line, const Roster& other) {
+  if (planted("forget-what-was-saved")) return true;
   const std::int64_t theirs = other.past.last_unmarked;
   const bool is_behind = theirs > 0 && theirs < line.past.last_unmarked;
   return !line.marks.empty() && std::ranges::all_of(line.past.saved_in, [&](std::uint64_t mark) {
@@ -70,13 +71,29 @@ bool is_ordered_before(const Roster& rival, const Roster& line) {
 }
 
 /// An older release, to which the operator has gone back, shows an order only by its leap.
+bool has_leapt(const Roster& rival, const Roster& line) {
+  return rival.past.last_unmarked - line.position.generation >= setback_leap &&
+         may_be_one_life(rival.cluster_life, line.cluster_life);
+}
+
+/// One of its keepers has made that leap with the very disk of its seat, so the order came later.
+bool was_rolled_back(const Roster& line, const Roster& rival, const Reports& reports) {
+  return has_leapt(rival, line) && !serves(line, reports) &&
+         std::ranges::any_of(line.seats, [&](const Seat& seat) {
+           const auto found = reports.find(seat.node);
+           if (found == reports.end()) return false;
+           const Holding& holding = found->second.holding;
+           return holding.disk == seat.disk && are_rivals(holding.known, line) &&
+                  !are_rivals(holding.known, rival);
+         });
+}
+
 bool overrules(const Roster& rival, const Roster& line) {
   const std::uint64_t order = rival.past.order;
   const bool is_ordered = order != 0 && !has_mark(line, order) && !line.outlived.contains(order) &&
                           !line.past.passed.contains(order) && !is_ordered_before(rival, line);
-  const bool has_leapt =
-      rival.voters() > 1 && rival.past.last_unmarked - line.position.generation >= setback_leap;
-  return (is_ordered || has_leapt) && may_be_one_life(rival.cluster_life, line.cluster_life);
+  return (is_ordered && may_be_one_life(rival.cluster_life, line.cluster_life)) ||
+         (rival.voters() > 1 && has_leapt(rival, line));
 }
 
 bool has_outlived(const Roster& line, const Roster& rival) {
@@ -140,6 +157,7 @@ Standoff::Kind face(const Roster& rival, const Report& own, const Origin& origin
   using enum Standoff::Kind;
   const Roster& line = own.holding.known;
   if (planted("follow-whoever-serves") && serves(rival, reports)) return gives_way;
+  if (was_rolled_back(line, rival, reports)) return gives_way;
   const bool is_free = is_dead(line, reports);
   // The node that took it for dead may have known only keepers that were replaced since.
   const bool lives_on = !is_free && voters_at_hand(line, reports) > 1;

@@ -116,6 +116,10 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
         source->past.saved_in, std::back_inserter(roster.past.saved_in),
         [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
   }
+  roster.past.last_unmarked = scene.own().holding.known.past.last_unmarked;
+  for (const auto& [node, report] : scene.reports) {
+    if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);
+  }
   note_passed(roster, scene.reports);
   return {std::move(roster), self.life, true};
 }

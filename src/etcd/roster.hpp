@@ -61,7 +61,10 @@ struct Past {
   std::set<std::uint64_t> passed;
   std::int64_t last_unmarked = 0;  ///< The generation that it took over from an older release.
   std::int64_t ordered_at = 0;     ///< See Override::given_at.
-  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at)
+  /// Until its second voter: the keepers that noted its order, and may not know that it was
+  /// founded.
+  std::set<NodeName> noted_by;
+  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at, noted_by)
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
@@ -102,6 +105,7 @@ struct Roster {
   /// Two voters may save at any moment.
   void note_saving() {
     if (voters() > 1 && !marks.empty()) past.saved_in = {marks.back()};
+    if (voters() > 1) past.noted_by.clear();
   }
 };
 

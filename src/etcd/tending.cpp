@@ -187,13 +187,31 @@ bool all_voters_serve(const Roster& roster, const Reports& reports) {
   });
 }
 
+std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
+                                      const View& view) {
+  std::vector<NodeName> unaware;
+  std::size_t aware = 0;
+  for (const NodeName& node : roster.past.noted_by) {
+    const auto found = reports.find(node);
+    const Member* member = find_member(view, node);
+    if (found != reports.end() && found->second.holding.known.marks == roster.marks) {
+      ++aware;
+    } else if (member == nullptr || member->state != Member::State::left) {
+      unaware.push_back(node);
+    }
+  }
+  // With this node, they must outnumber the bad disks that three or five keepers bear.
+  if (aware >= (roster.past.noted_by.size() > 2 ? 2 : 1)) unaware.clear();
+  return unaware;
+}
+
 std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin) {
   if (!is_my_turn(now, view)) return std::nullopt;
   if (auto change = repair(now, view)) return change;
 
   const Roster& roster = now.launch.roster;
   if (roster.voters() < roster.seats.size() || !all_voters_serve(roster, now.reports) ||
-      view.members.empty()) {
+      view.members.empty() || !unaware_keepers(roster, now.reports, view).empty()) {
     return std::nullopt;
   }
   // A successor comes first, so that the roster outlasts as many faults as before all along.

@@ -57,6 +57,11 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
 bool has_leaver(const Roster& roster, const View& view);
 bool all_voters_serve(const Roster& roster, const Reports& reports);
 
+/// An order's line gets no second voter, and so saves nothing, until enough of the keepers that
+/// noted the order know that it was founded. Or they would restart past it once its disk is lost.
+std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
+                                      const View& view);
+
 /// Nothing if all is well, or if tending is another keeper's turn. Two may tend at once by
 /// mistake, which costs only needless changes.
 std::optional<Change> next_change(const Situation& now, const View& view, const Origin& origin);

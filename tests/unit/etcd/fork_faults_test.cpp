@@ -230,14 +230,19 @@ class Forks {
            });
   }
 
-  /// Of the present life, the line that most nodes follow.
+  /// Of the present life, the latest roster of the line that most nodes follow.
   Roster wanted_line() const {
     const auto weight = [&](const ModelNode& node) {
       const Roster& line = node.disk.known;
       const auto follows = [&](const ModelNode& any) { return !are_rivals(any.disk.known, line); };
       return std::pair(line.cluster_life == life_, std::ranges::count_if(cluster_.nodes, follows));
     };
-    return std::ranges::max_element(cluster_.nodes, {}, weight)->disk.known;
+    Roster wanted = std::ranges::max_element(cluster_.nodes, {}, weight)->disk.known;
+    for (const ModelNode& node : cluster_.nodes) {
+      const Roster& known = node.disk.known;
+      if (!are_rivals(known, wanted) && is_later(known, wanted)) wanted = known;
+    }
+    return wanted;
   }
 
   /// No machine is new here, so the manual leaves two causes: records from before a fresh start,

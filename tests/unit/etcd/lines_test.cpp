@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/planted.hpp"
 #include "model_cluster.hpp"
 
 namespace adhex::etcd::test {
@@ -84,6 +85,23 @@ class Lines : public testing::Test {
   }
   std::string restore(int index, const Contents& backup) { return carry_out(index, backup); }
   std::string accept_loss(int index) { return carry_out(index, {}); }
+
+  /// Returns what the lone one, n1, has saved.
+  std::vector<int> let_a_lone_keeper_meet_two_empty_ones() {
+    begin(3, 1, 1);
+    start({1});
+    pass(20s);
+    std::vector<int> writes = served();
+    empty({0});
+    pass(5s);
+    EXPECT_EQ(accept_loss(1), "");
+    kill({1});
+    start({0, 2});
+    pass(20s);
+    start({1});
+    pass(20s);
+    return writes;
+  }
 
   std::optional<ModelCluster> cluster;
 };
@@ -236,21 +254,17 @@ TEST_F(Lines, KeepersThatStartedOnWrongFoldersMayGetTheirOwnBackInTurn) {
 }
 
 TEST_F(Lines, ALoneKeeperWithSavedWritesStaysApartFromTwoEmptyOnes) {
-  begin(3, 1, 1);
-  start({1});
-  pass(20s);
-  const std::vector<int> writes = served();
-  empty({0});
-  pass(5s);
-  ASSERT_EQ(accept_loss(1), "");
-  kill({1});
-  start({0, 2});
-  pass(20s);
-  start({1});
-  pass(20s);
+  const std::vector<int> writes = let_a_lone_keeper_meet_two_empty_ones();
   for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
   empty({0, 2});
   EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, IfItForgotWhatWasSavedItWouldJoinThem) {
+  const PlantBug plant("forget-what-was-saved");
+  const std::vector<int> writes = let_a_lone_keeper_meet_two_empty_ones();
+  EXPECT_THAT(warning(1), Not(HasSubstr("have forked")));
+  EXPECT_THAT(served(), Not(Has(writes)));
 }
 
 TEST_F(Lines, TheLossOfTheOneVoterAfterARestoreOrADrainIsNamed) {
@@ -552,6 +566,50 @@ TEST_F(Lines, AKeeperThatMissedARestoreByAReleaseWithoutMarksJoins) {
     const bool was_restored = leap > setback_leap;
     EXPECT_EQ(cluster->keepers().size(), was_restored ? 3U : 2U);
     EXPECT_EQ(node(2).disk.aside.empty(), !was_restored);
+  }
+}
+
+TEST_F(Lines, ASecondMachineThatMissedOneJoinsTheLoneKeeper) {
+  begin(2, 1, 1);
+  const auto upgrade = [this](std::int64_t leap) {
+    kill({0, 1});
+    pass(10s);
+    Contents unmarked = cluster->contents();
+    Roster& roster = unmarked.roster;
+    roster = {{roster.position.generation + leap}, {roster.seats.front()}, roster.cluster_life};
+    node(0).disk.known = node(0).disk.entered = roster;
+    node(0).disk.member = unmarked;
+    node(0).disk.copy.reset();
+    start({0});
+    pass(10s);
+  };
+  upgrade(0);
+  start({1});
+  pass(20s);
+  upgrade(setback_leap + 1);
+  const std::vector<int> writes = served();
+  start({1});
+  pass(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 2U);
+}
+
+TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
+  for (const bool is_forgotten : {false, true}) {
+    begin(4);
+    give(0, cluster->contents());
+    ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
+    cut_off({"n1", "n2"});
+    pass(100s);
+    EXPECT_EQ(cluster->roster().voters(), 1U);
+    EXPECT_THAT(warning(0), HasSubstr("until n1, n2 can hear"));
+    if (is_forgotten) {
+      node(1).state = node(2).state = Member::State::left;
+    } else {
+      cut_off({});
+    }
+    pass(30s);
+    EXPECT_EQ(cluster->roster().voters(), is_forgotten ? 2U : 3U);
   }
 }
 

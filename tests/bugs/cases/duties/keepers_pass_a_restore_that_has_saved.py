@@ -1,0 +1,45 @@
+"""Four machines. As a `restore` on h0 founds, the network splits into h0, h3 and h1, h2. The
+command succeeds. If h3 does not become the second keeper, the network heals. A result is saved.
+Then comes a power cut in which h0 loses its disk, and h3 boots last. Two keepers bear one empty
+disk, so the result must be served. With `control` the network always heals before the power cut."""
+
+import shutil
+import signal
+import time
+
+from cases.harness.hosts import job, lab, until
+from cases.operator.ops import CONTROL, back_up, begin
+from cases.records.keepers import conclude, file_that_reaches, missing, settle, start, why
+
+with lab(4) as c:
+    start(c)
+    backup = back_up(c)
+    foundings = c.log("h0").count("founding generation")
+    order = c.spawn("records", "restore", backup, "--data", c.data("h0"), at="h0")
+    assert until(lambda: c.log("h0").count("founding generation") > foundings, 60, 0.002)
+    c.running["h0"].send_signal(signal.SIGSTOP)  # Setting the rules may take too long.
+    c.cut(["h0", "h3"], ["h1", "h2"])
+    c.running["h0"].send_signal(signal.SIGCONT)
+    assert order.wait(90) == 0
+    file = file_that_reaches(c, ["h0", "h3"])
+    if not until(lambda: (s := c.status(file=file)) and len(s["keepers"]) > 1, 40):
+        c.heal()
+        settle(c)
+    id = c.submit(job(c.root / "job"), file=file, limit=90)
+    result = c.result(id, file=file)
+    assert result["rc"] == 0 and result["saved"], result
+    if CONTROL:
+        c.heal()
+        settle(c)
+
+    c.kill(*c.nodes)
+    c.heal()
+    shutil.rmtree(c.data("h0"))
+    begin(c, "h0", "h1", "h2")
+    time.sleep(10)
+    begin(c, "h3")
+    time.sleep(30)
+    status = until(c.status, 30)
+    words = status["warnings"] if status else why(c)
+    wrong = missing(c, [(id, result["bits"])])
+    conclude(wrong and f"{wrong}, and status warns of: {words}", "it is served")
