@@ -27,3 +27,6 @@ Models left these after testing and reading. A model settled them, by reading un
 | After a `restore`, `recoveries` says that nodes were restarted | Not settled. It is a matter of words |
 | The fork model has no rollback, and does not check "too much is lost" in a round with a fork | Not done. A rollback has one story |
 | etcd 3.5 and later; 1 GiB of records against `restore`'s time limit | Not run |
+| Seed 1928 of `ForkFaults.FiveKeepersBearTwoBadDisks` fails | Not fixed. Two disks from before a fresh start are a whole roster of that time, so they restart it, and answer without the later writes. The others serve on, `status` warns of the fork, and nothing is dropped. Neither side can tell which is the later |
+| Seed 2009 of `ForkFaults.WhatIsAcknowledgedAfterARestoreStays` failed | The test's mistake: it took three keepers from a stale node's roster where two were left, which wait for the fork to be ended. It now takes the latest roster |
+| `check_witnesses` counts keepers that answer, not those that noted the order | Not settled. One that answers hears of the founding at once, so it takes a full disk and a cut together |
