@@ -248,6 +248,12 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   // Every node keeps up with the roster, to bear witness should the keepers forget it.
   if (host_.now() - gossiped_at_ >= gossip_period || holding_.known.seats.empty()) {
     gossiped_at_ = host_.now();
+    // Keepers that have all moved find each other through a node that has not.
+    if (life_.verdict.kind == Verdict::Kind::wait && !survey_.silent_for(short_silence).empty()) {
+      std::vector<NodeName> others = origin.nodes;
+      std::erase_if(others, [&](const NodeName& node) { return nodes.contains(node); });
+      add_one_of(others);
+    }
     add_one_of(nodes_of(holding_.known.seats));
     add_one_of(!view_.leader.empty() && host_.random() % 2 == 0 ? std::vector{view_.leader}
                                                                 : origin.keepers);

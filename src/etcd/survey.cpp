@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration freshness = 3s;
+/// A node that is silent for this long may have moved.
+constexpr Duration missed_after = 1s;
 
 struct Question {
   std::uint64_t round = 0;
@@ -16,14 +18,17 @@ struct Question {
   std::string address;
   Roster known;
   std::optional<std::uint64_t> order;  ///< The one that the asker obeys.
-  ADHEX_FIELDS(round, asked, address, known, order)
+  std::set<NodeName> missed;
+  std::uint64_t disk = 0;
+  ADHEX_FIELDS(round, asked, address, known, order, missed, disk)
 };
 
 struct SurveyAnswer {
   std::uint64_t round = 0;
   Duration asked{};
   Report report;
-  ADHEX_FIELDS(round, asked, report)
+  std::map<NodeName, std::string> addresses;  ///< Of those that the asker misses.
+  ADHEX_FIELDS(round, asked, report, addresses)
 };
 
 struct End {
@@ -51,6 +56,8 @@ void Survey::ask(const std::set<NodeName>& nodes, Duration period) {
   const Report own = hooks_.own();
   Question asked{round_, host_.now(), own.seat.address, line_of(own.holding)};
   if (own.orders.contains(host_.name())) asked.order = own.orders.at(host_.name());
+  asked.missed = silent_for(missed_after);
+  asked.disk = own.seat.disk;
   const Bytes question = encode(Message(asked));
   std::erase_if(silence_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (const NodeName& node : nodes) {
@@ -58,6 +65,19 @@ void Survey::ask(const std::set<NodeName>& nodes, Duration period) {
     silence_[node] += period;
     try_another_address(node);
     host_.send(node, Channel::records, question);
+  }
+  ask_where_seen(asked.known, question);
+}
+
+/// A leader that has lost its quorum still gives out the former addresses of keepers that have
+/// moved. Under that view they can be reached only as twins.
+void Survey::ask_where_seen(const Roster& roster, const Bytes& question) {
+  for (const auto& [node, address] : std::exchange(seen_, {})) {
+    const auto seat = std::ranges::find(roster.seats, node, &Seat::node);
+    if (!addressed_.contains(node) || seat == roster.seats.end() || seat->address == address)
+      continue;
+    host_.learn_address(twin_name(node, address), address);
+    host_.send(twin_name(node, address), Channel::records, question);
   }
 }
 
@@ -135,7 +155,27 @@ void Survey::address_is_known(const NodeName& node) {
 
 void Survey::heard_from(const NodeName& node, const std::string& address) {
   host_.learn_address(node, address);
+  told_[node] = address;
   address_is_known(node);
+}
+
+/// Keepers that chose differently between two processes of one name would never found together. So
+/// all prefer the one whose disk has the seat, once it has been heard to run beside the other.
+bool Survey::speaks_for(const NodeName& node, const Process& process) {
+  const Duration now = host_.now();
+  std::map<Process, Spoken>& processes = processes_[node];
+  std::erase_if(processes, [&](const auto& one) { return now - one.second.last > freshness; });
+  Spoken& spoken = processes.try_emplace(process, Spoken{now}).first->second;
+  spoken.last = now;
+  if (processes.size() == 1) return true;
+  const Roster roster = line_of(hooks_.own().holding);
+  const auto seat = std::ranges::find(roster.seats, node, &Seat::node);
+  const auto rank = [&](const Process& one) {
+    return std::pair(seat != roster.seats.end() && seat->disk == one.first, one);
+  };
+  return std::ranges::none_of(processes, [&](const auto& other) {
+    return other.second.last > spoken.first && rank(other.first) > rank(process);
+  });
 }
 
 /// At random, since a fixed turn could keep step with the dials that time out.
@@ -148,8 +188,11 @@ void Survey::try_another_address(const NodeName& node) {
 void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const Message message = decode<Message>(bytes);
   const auto answer_to = [&](const Question& question) {
-    host_.send(from, Channel::records,
-               encode(Message(SurveyAnswer{question.round, question.asked, hooks_.own()})));
+    SurveyAnswer answer{question.round, question.asked, hooks_.own()};
+    for (const NodeName& node : question.missed) {
+      if (const auto told = told_.find(node); told != told_.end()) answer.addresses.insert(*told);
+    }
+    host_.send(from, Channel::records, encode(Message(std::move(answer))));
   };
   // A twin has no say, but must learn that the records are served, or it might serve its own.
   if (from != without_twin_mark(from)) {
@@ -158,7 +201,7 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
     return;
   }
   const auto on_question = [&](const Question& question) {
-    heard_from(from, question.address);
+    if (speaks_for(from, {question.disk, question.address})) heard_from(from, question.address);
     hooks_.heard_of(from, question.known);
     asked_at_[from] = host_.now();
     shown_.erase(from);
@@ -166,7 +209,13 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
     answer_to(question);
   };
   const auto on_answer = [&](const SurveyAnswer& answer) {
-    if (answer.round == round_) take(from, {answer.asked, answer.report});
+    if (answer.round != round_) return;
+    const Seat& seat = answer.report.seat;
+    if (speaks_for(from, {seat.disk, seat.address})) take(from, {answer.asked, answer.report});
+    for (const auto& [node, address] : answer.addresses) {
+      suggest(node, address);
+      seen_[node] = address;
+    }
   };
   const auto on_end = [&](const End& end) { hooks_.told_to_end(from, end.life); };
   const auto on_await = [&](const Await& await) { hooks_.told_to_await(await.roster); };

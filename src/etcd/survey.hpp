@@ -42,7 +42,8 @@ class Survey {
   std::set<NodeName> silent_for(Duration span) const;
 
   /// Either cluster.toml or the records may be out of date. So a node is tried at each address that
-  /// is suggested for it, until the node itself or a view has told the right one.
+  /// is suggested for it, until the node itself or a view has told the right one. An answer
+  /// suggests addresses for the nodes that the asker misses, since both may have moved.
   void suggest(const NodeName& node, const std::string& address);
   void introduce(const Roster& roster);
   void address_is_known(const NodeName& node);
@@ -56,10 +57,18 @@ class Survey {
     Duration at{};
     std::uint64_t order = 0;
   };
+  /// A disk and an address. They tell apart the processes of a name that no leader has given yet.
+  using Process = std::pair<std::uint64_t, std::string>;
+  struct Spoken {
+    Duration first{};
+    Duration last{};
+  };
   void receive(const NodeName& from, const Bytes& bytes);
+  bool speaks_for(const NodeName& node, const Process& process);
   void take(const NodeName& from, Heard heard);
   void heard_from(const NodeName& node, const std::string& address);
   void try_another_address(const NodeName& node);
+  void ask_where_seen(const Roster& roster, const Bytes& question);
 
   Host& host_;
   Hooks hooks_;
@@ -68,6 +77,9 @@ class Survey {
   std::map<NodeName, Shown> shown_;
   std::map<NodeName, Duration> asked_at_;
   std::map<NodeName, Duration> silence_;
+  std::map<NodeName, std::map<Process, Spoken>> processes_;
+  std::map<NodeName, std::string> told_;  ///< The address that each has last given itself.
+  std::map<NodeName, std::string> seen_;  ///< By others, since the last round, of those missed.
   std::set<NodeName> addressed_;
   std::map<NodeName, std::vector<std::string>> suggested_;
   Lifetime lifetime_;

@@ -53,7 +53,11 @@ void Peers::listen(Channel channel, Host::Listener listener) {
 
 void Peers::learn_address(const NodeName& node, const std::string& address) {
   Peer& peer = peers_[node];
-  if (!peer.bound) peer.address = address;
+  if (peer.bound) return;
+  peer.address = address;
+  if (!namesake_ || namesake_->end->node != node) return;
+  peer.link = namesake_->link;
+  peer.end = namesake_->end;
 }
 
 void Peers::bind_name(const NodeName& node, const std::optional<Site>& site) {
@@ -104,7 +108,9 @@ void Peers::send(const NodeName& to, Channel channel, Bytes message) {
   if (channel == Channel::records && peer.stand_in)
     return send(*peer.stand_in, channel, std::move(message));
   Message framed{{Kind::Type::message, static_cast<std::uint8_t>(channel)}, std::move(message)};
-  if (const auto link = peer.link.lock()) {
+  if (namesake_ && namesake_->end->node == to) {
+    namesake_->link->send(std::move(framed));
+  } else if (const auto link = peer.link.lock()) {
     // The address has led to a twin. Dialling again would too, so the node must call.
     if (const auto end = peer.end.lock(); end && to == end->node && name_of(*end) != to) return;
     if (!link->send(std::move(framed))) spdlog::debug("dropped a message to {}: queue full", to);
@@ -173,7 +179,7 @@ std::shared_ptr<Peers::End> Peers::greet(const NodeName& node, Link& link) {
             const bool is_address = message.kind.stream == address_stream;
             if (is_address) end->site = site_in(message.bytes.view());
             hear(end, link, !is_address);
-            if (!is_address) receive(*end, Channel{message.kind.stream}, message.bytes);
+            if (!is_address) receive(end, link, Channel{message.kind.stream}, message.bytes);
           },
       .heard = [this, end, &link](std::uint64_t /*bytes*/) { hear(end, link, true); },
       .closed = [this, end, &link](const Failure& why) { lost(name_of(*end), link, why); },
@@ -199,15 +205,27 @@ void Peers::hear(const std::shared_ptr<End>& end, Link& link, bool speaks) {
   peer.end = end;
 }
 
+bool Peers::is_namesake(const End& end) const {
+  const Peer& peer = peers_.at(end.node);
+  const auto other = peer.end.lock();
+  return !peer.bound && end.site && other && other->site && end.site->differs_from(*other->site);
+}
+
 /// Keepers must find one that has moved, though no leader can give it its name until they have.
-void Peers::receive(const End& end, Channel channel, const Bytes& message) {
-  const NodeName from = name_of(end);
-  if (from == end.node || channel != Channel::records) return deliver(from, channel, message);
-  Peer& holder = peers_[end.node];
+void Peers::receive(const std::shared_ptr<End>& end, Link& link, Channel channel,
+                    const Bytes& message) {
+  const NodeName from = name_of(*end);
+  if (channel != Channel::records) return deliver(from, channel, message);
+  if (from == end->node) {
+    if (is_namesake(*end)) namesake_ = Namesake{end, link.shared_from_this()};
+    deliver(from, channel, message);
+    return namesake_.reset();
+  }
+  Peer& holder = peers_[end->node];
   if (holder.heard && monotonic_now() - *holder.heard < patience_)
     return deliver(from, channel, message);
   holder.stand_in = from;
-  deliver(end.node, channel, message);
+  deliver(end->node, channel, message);
 }
 
 void Peers::deliver(const NodeName& from, Channel channel, const Bytes& message) {

@@ -2,7 +2,9 @@
 // either end sends on it. What was queued for a link is lost when it breaks.
 //
 // Each end first says where it listens and on what machine, which tells apart two processes of one
-// name.
+// name. While the name is not bound, the listener of Channel::records chooses between them: what it
+// sends as it handles a message goes to the process that sent that, and if it learns the sender's
+// address meanwhile, so does all that follows.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -57,6 +59,11 @@ class Peers {
     Duration next_dial{};
     std::string complaint;  ///< The last one logged.
   };
+  /// A process of an unbound name whose messages go to another.
+  struct Namesake {
+    std::shared_ptr<End> end;
+    std::shared_ptr<Link> link;
+  };
 
   std::shared_ptr<End> greet(const NodeName& node, Link& link);
   void dial(const NodeName& node);
@@ -64,7 +71,8 @@ class Peers {
   void connect(const NodeName& node, const std::optional<Address>& resolved);
   NodeName name_of(const End& end) const;
   void hear(const std::shared_ptr<End>& end, Link& link, bool speaks);
-  void receive(const End& end, Channel channel, const Bytes& message);
+  bool is_namesake(const End& end) const;
+  void receive(const std::shared_ptr<End>& end, Link& link, Channel channel, const Bytes& message);
   void deliver(const NodeName& from, Channel channel, const Bytes& message);
   void lost(const NodeName& node, const Link& link, const Failure& why);
 
@@ -74,6 +82,7 @@ class Peers {
   Site site_;
   Duration patience_;
   std::map<NodeName, Peer> peers_;
+  std::optional<Namesake> namesake_;  ///< While its message on Channel::records is handled.
   std::map<Channel, Host::Listener> listeners_;
   std::map<NodeName, std::future<void>> lookups_;  ///< Last, so that their threads end first.
 };

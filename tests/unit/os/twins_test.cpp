@@ -71,5 +71,25 @@ TEST_F(Twins, KeepersHearOneAsATwinWhileTheOtherSpeaks) {
   EXPECT_EQ(name, twin_name("b", second.address()));
 }
 
+TEST_F(Twins, WithoutAHolderEachIsAnsweredAndTheKeeperChoosesOne) {
+  a.on_host([&](Host& host) {
+    host.bind_name("b", std::nullopt);
+    host.listen(Channel::records, [&host](const NodeName& from, const Bytes& address) {
+      if (address.view() != "none") host.learn_address(from, std::string(address.view()));
+      host.send(from, Channel::records, address);
+    });
+  });
+  const auto ask = [](TestNode& node, const std::string& text) {
+    node.on_host([&](Host& host) { host.send("a", Channel::records, Bytes::copy(text)); });
+    EXPECT_EQ(node.inbox().take().bytes.view(), text);
+  };
+  for (TestNode* node : {&first, &second, &first}) ask(*node, "none");
+  for (const auto& [chosen, other] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    ask(*chosen, chosen->address());
+    ask(*other, "none");
+    expect_to_reach("b", *chosen);
+  }
+}
+
 }  // namespace
 }  // namespace adhex::os
