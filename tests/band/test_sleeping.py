@@ -94,10 +94,8 @@ def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
         assert (run.share, error(truth.times, run.times)) == (1, 0)
         assert error(other.times, truth.times) <= 1e-12
         # The sum of the times has no small gradient, so the sleeping reverse pass is still tried.
-        summed = job | {"beat": [beat | {"cotangent": 1} for beat in heart.job["beat"]]}
-        if near_dense(tmp_path, summed).share != other.share:  # But by fibres it may have.
-            summed["differentiate"] = ["sigma_l", "sigma_t"]
-            assert near_dense(tmp_path, summed).share == other.share
+        summed = {"beat": [beat | {"cotangent": 1} for beat in heart.job["beat"]]}
+        assert near_dense(tmp_path, job | summed).share == other.share
 
     # The reference takes long over ten Tusscher's derivatives.
     reference = Run(tmp_path, heart.job if model == "ten-tusscher" else job, "--reference")
