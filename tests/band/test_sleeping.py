@@ -78,6 +78,24 @@ def test_so_does_one_with_nodal_quadrature(model: str, seed: int, tmp_path: Path
     check_heart(model, seed, tmp_path, "nodal")
 
 
+def check_sum_of_times(job: Keys, heart: Heart, folder: Path, share: float) -> None:
+    """It tries the sleeping reverse pass, unless its gradient is small too, as where no front
+    leaves the stimulus."""
+    job = job | {"beat": [beat | {"cotangent": 1} for beat in heart.job["beat"]]}
+    run = near_dense(folder, job)
+    if run.share == share:
+        return
+    sizes = {"fibres": abs(run.arrays["grad_fibres"]).sum()}
+    for name in "sigma_l", "sigma_t":
+        given = job["tissue"][name]
+        values = np.load(folder / given) if isinstance(given, str) else given
+        sizes[name] = np.nansum(abs(values * run.arrays[f"grad_{name}"]))
+    large = [name for name, size in sizes.items() if size > 2.3e-4 * np.nansum(run.times)]
+    assert len(large) < len(sizes), sizes
+    if large:
+        assert near_dense(folder, job | {"differentiate": large}).share == share
+
+
 def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
     heart = Heart(seed, model, SIZE // (6 if model == "ten-tusscher" else 1), tmp_path, quadrature)
     truth = Run(tmp_path, dense(heart.job))
@@ -93,9 +111,7 @@ def check_heart(model: str, seed: int, tmp_path: Path, quadrature: str) -> None:
     else:  # Only a gradient is run again for being small.
         assert (run.share, error(truth.times, run.times)) == (1, 0)
         assert error(other.times, truth.times) <= 1e-12
-        # The sum of the times has no small gradient, so the sleeping reverse pass is still tried.
-        summed = {"beat": [beat | {"cotangent": 1} for beat in heart.job["beat"]]}
-        assert near_dense(tmp_path, job | summed).share == other.share
+        check_sum_of_times(job, heart, tmp_path, other.share)
 
     # The reference takes long over ten Tusscher's derivatives.
     reference = Run(tmp_path, heart.job if model == "ten-tusscher" else job, "--reference")
