@@ -28,9 +28,9 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, bool when_empty) 
   for (const control::Offer* offer : offers) {
     const Capacity& capacity = offer->capacity;
     const std::uint64_t part = sharers.at(capacity.volume);
-    const std::uint64_t bytes =
-        when_empty ? capacity.disk / part : capacity.room / part + capacity.yieldable;
-    all += bytes;
+    const std::uint64_t bytes = (when_empty ? capacity.disk : capacity.room) / part;
+    // The largest machine's share of the third copies can be given up by the others in its place.
+    all += bytes + (when_empty ? 0 : capacity.yieldable);
     largest = std::max(largest, machines[offer->machine] += bytes);
   }
   if (machines.empty()) return std::nullopt;

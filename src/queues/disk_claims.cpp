@@ -124,9 +124,11 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
     const std::uint64_t running = claims_of_started(job_table, [](const LiveJob& other) {
       return holds_nodes(other) * other.demand.lasting.outputs;
     });
-    const bool is_short = own + job_table.fresh_bytes().sum() + running + next > sure;
-    const bool harms = running > 0 || (next > 0 && next <= sure);
-    if (is_short && (harms || locks_out(job_table, found->second, job, *size))) {
+    const std::uint64_t coming = own + job_table.fresh_bytes().sum();
+    const std::uint64_t claimed = running + (next <= sure ? next : 0);
+    const bool is_short = coming + running + next > sure;
+    const bool harms = claimed > 0 && coming + claimed > sure;
+    if (harms || (is_short && locks_out(job_table, found->second, job, *size))) {
       return fmt::format(
           "the disks have no room for its inputs of {} beside the results of the jobs before it; "
           "it is taken once those have ended, or once results are removed",

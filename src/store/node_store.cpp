@@ -86,7 +86,7 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
     if (ask.obtain && local.find(id) == nullptr) obtain(id, [] {});
     if (ask.top_up) repair.top_up(id);
     if (ask.hurry) repair.hurry(id);
-    if (ask.have_third) local.note_third(id, *ask.have_third);
+    if (ask.have_third) repair.hear_of_third(id, *ask.have_third);
   }
   if (ask.room_wanted > 0) repair.make_room(ask.room_wanted);
 }
@@ -99,6 +99,10 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
   if (offer.alone && ring.view().term != 0 && !ring.view().single_machine)
     return respond(Offer::Reply{"a second machine has joined"});
   const bool had = local.find(offer.id) != nullptr;
+  if (offer.spare && !had && repair.keeps_room_from(offer.size)) {
+    return respond(Offer::Reply{"its disk is nearly full", false, true,
+                                offer.size >= local.room_without_pieces(offer.worth)});
+  }
   const bool repairs = !offer.sum;
   holder.take(from, offer, [=, this, size = offer.size, worth = offer.worth](const auto& error) {
     // Repair would wait in vain for this one file. A job can write its piece under another name.

@@ -53,6 +53,7 @@ void Repair::follow_ring() {
   if (view.life != life_) {
     lack_second_.clear();
     lack_third_.clear();
+    without_room_.ids.clear();
   }
   std::tie(layout_, single_machine_, life_) = std::tie(now, view.single_machine, view.life);
   ++changes_;
@@ -122,14 +123,14 @@ void Repair::note_lack(const PieceId& id, Need need) {
 }
 
 void Repair::forget(const PieceId& id) {
+  without_room_.ids.erase(id);
   for (Queue& queue : queues_) queue.ids.erase(id);
   if (lack_second_.erase(id) + lack_third_.erase(id) > 0) changed_();
 }
 
 void Repair::top_up(const PieceId& id) {
   host_.after(top_up_after, lifetime_.bind([this, id] {
-    const auto has_it = [&](const Queue& queue) { return queue.ids.contains(id); };
-    if (local_.find(id) == nullptr || std::ranges::any_of(queues_, has_it)) return;
+    if (local_.find(id) == nullptr || is_queued(id)) return;
     if (const auto open = under_way_.find(id); open != under_way_.end() && open->second) return;
     enqueue(id, Need::third_copy);
     start_tasks();
@@ -141,6 +142,10 @@ void Repair::hurry(const PieceId& id) {
   if (entry == nullptr || under_way_.contains(id)) return;
   enqueue(id, entry->worth == Worth::precious ? Need::awaited : Need::checkpoint_copy);
   start_tasks();
+}
+
+bool Repair::is_queued(const PieceId& id) const {
+  return std::ranges::any_of(queues_, [&](const Queue& queue) { return queue.ids.contains(id); });
 }
 
 void Repair::enqueue(const PieceId& id, Need need) {
@@ -238,18 +243,25 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
     if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
     }
+    if (without_room_.ids.erase(id) > 0 && result.moved && !result.error) use_new_room();
+    if (has_second && has_all && result.error) await_room(id);
     local_.note_third(id, result.holders.size() > 2);
     if (result.moved && result.holders.size() > 2) tell_of_third(id, result.holders, true);
     if (partly && has_second && !under_way_.at(id)) enqueue(id, Need::third_copy);
     if (result.error && !(has_second && has_all)) {
       const bool presses = need == Need::rescue && !has_second && !result.lacks_room;
       survey_within(presses ? rescue_again_after : retry_after);
+      // Full disks have been asked for room. Those that stay full are left to the surveys.
+      if (need == Need::rescue && !has_second && result.lacks_room && result.may_make_room &&
+          host_.now() - survey_period < settled_at_)
+        host_.after(rescue_again_after, lifetime_.bind([this, id] { rescue_again(id); }));
     }
     // A drain does not wait for a third copy that no disk has room for.
     if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
     done(result.moved || surplus);
   };
-  const Offer offer{id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  Offer offer{id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  offer.spare = entry.worth == Worth::precious;
   const std::size_t wanted = partly ? 2 : holders.size();
   const auto replicated = [=, this](const Replicator::Result& result) {
     if (!result.met_silence) return ended(result);

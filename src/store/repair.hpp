@@ -30,6 +30,10 @@ class Repair {
   void hurry(const PieceId& id);
   /// Gives up copies that two other machines confirm, until a precious piece of this size fits.
   void make_room(std::uint64_t bytes);
+  /// Whether a third copy of this size would take room that was lately asked for.
+  bool keeps_room_from(std::uint64_t bytes) const;
+  /// Another node has made the piece's third copy, or given it up.
+  void hear_of_third(const PieceId& id, bool has_third);
   /// Serves an offer that has `in_all`.
   void stand_in(const Offer& offer, const std::function<void(Offer::Reply)>& respond);
   /// The piece is no longer held here.
@@ -66,6 +70,7 @@ class Repair {
   void judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally);
   void end_batch();
   void note_lack(const PieceId& id, Need need);
+  bool is_queued(const PieceId& id) const;
   void enqueue(const PieceId& id, Need need);
   std::optional<std::pair<PieceId, Need>> take_next();
   void start_tasks();
@@ -75,6 +80,10 @@ class Repair {
                 const Replicator::Done& done);
 
   // In repair_room.cpp.
+  void await_room(const PieceId& id);
+  void probe_for_room();
+  void use_new_room();
+  void rescue_again(const PieceId& id);
   void give_up(const PieceId& id, const Done& done);
   void tell_of_third(const PieceId& id, const std::vector<Member>& holders, bool has_third);
 
@@ -88,6 +97,10 @@ class Repair {
   Survey precious_;
   Lap for_room_{local_};
   std::size_t giving_up_ = 0;
+  std::uint64_t room_kept_ = 0;
+  Duration room_kept_until_{};
+  Queue without_room_;  ///< For their third copies. They are no shortfall until there is some.
+  bool probing_ = false;
   std::uint64_t layout_ = 0;
   bool single_machine_ = false;
   ClusterLife life_;

@@ -77,6 +77,11 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (copies >= attempt->copies)
     return std::exchange(attempt->done, {})({std::nullopt, attempt->confirmed, attempt->moved});
   if (copies < attempt->machines.size()) return;
+  if (copies < copies_needed(ring_.view()) && std::exchange(attempt->offer.spare, false)) {
+    for (const NodeName& name : std::exchange(attempt->full_of_pieces, {}))
+      attempt->tried.erase(name);
+    return advance(attempt);
+  }
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
   }

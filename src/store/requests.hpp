@@ -47,7 +47,8 @@ struct Offer {
   /// If not 0: you hold it, and I can't reach all its other holders. Reply once so many machines
   /// have confirmed it to you.
   std::size_t in_all = 0;
-  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone, in_all)
+  bool spare = false;  ///< It may have two copies, so don't give it room that was made for others.
+  ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone, in_all, spare)
   struct Reply {
     std::optional<std::string> error;
     bool had = false;    ///< I held it already.

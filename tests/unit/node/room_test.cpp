@@ -205,6 +205,15 @@ TEST(Disks, OfferTheRoomOfThirdCopies) {
   EXPECT_TRUE(cluster.wait(cluster.submit(alice, with_result_of(40)), 20s).released);
 }
 
+TEST(Disks, OfferAllOfThatRoomBesideOneThatIsLarge) {
+  FakeCluster cluster({.nodes = 3});
+  for (const char* node : {"n0", "n1", "n2"}) cluster.services(node).yieldable = 20 * mebibyte;
+  set_disks(cluster, {1000, 100, 100}, {900, 10, 10});
+  EXPECT_TRUE(cluster.wait(cluster.submit(alice, with_result_of(76)), 20s).released);
+  EXPECT_THAT(cluster.wait(cluster.submit(alice, with_result_of(96)), 20s).waits_for,
+              HasSubstr("room on the disks"));
+}
+
 TEST(Disks, OfNodesThatAreDownOrDrainingOfferNoRoom) {
   FakeCluster cluster({.nodes = 5});
   set_disks(cluster, {100, 100, 100, 100, 100}, {20, 20, 20, 80, 80});
@@ -305,6 +314,14 @@ TEST_F(FillingDisks, InputsWaitForNoRemovalUnlessThatCouldNotHelpAfterThem) {
   int taken = 0;
   while (taken < 20 && brings_input()) ++taken;
   EXPECT_THAT(taken, AllOf(Ge(12), Le(16)));
+}
+
+TEST_F(FillingDisks, InputsWaitForNoRemovalBecauseASmallJobRunsElsewhere) {
+  inputs_ = 50;
+  start_of(submit(bob, with_result_of(2, 1000), "/other"));
+  pass(12s);
+  submit(alice, with_result_of(64));
+  EXPECT_TRUE(brings_input());
 }
 
 class Cramped : public ::testing::Test {

@@ -63,6 +63,42 @@ TEST(ThirdCopies, MakeWayForFirstAndSecondOnesAndComeBack) {
   for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 3U);
 }
 
+TEST(ThirdCopies, AreInTheShortfallAsSoonAsThereIsRoomAgain) {
+  for (const Duration full_for : {15s, 35s, 75s}) {
+    SmallDisks cluster("abc", 1);
+    cluster.write(28, "n0");
+    cluster.run_with_two_copies(10s);
+    cluster.write(14, "n0");
+    cluster.run_with_two_copies(full_for);
+    const auto warns = [&] {
+      return std::ranges::any_of(cluster.stores,
+                                 [](const auto& node) { return node.second->shortfall().pieces; });
+    };
+    ASSERT_FALSE(warns());
+    for (const auto& [name, store] : cluster.stores) store->limit_to(UINT64_MAX);
+    EXPECT_TRUE(cluster.world.run_until(warns, 2s));
+    cluster.run_with_two_copies(3s);
+    EXPECT_FALSE(warns());
+    for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 3U);
+  }
+}
+
+TEST(ThirdCopies, LeaveTheRoomThatWasMadeToLastCopies) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SmallDisks cluster("abcdef", seed);
+    for (int round = 0; round < 11; ++round) {
+      for (const Member& member : cluster.view.members) cluster.write(1, member.name);
+      cluster.run_with_two_copies(4s);
+    }
+    ASSERT_EQ(cluster.stored.size(), 66U);
+    cluster.cut_power("n5");
+    cluster.disk("n5").files.clear();
+    cluster.announce("n5", Member::State::down);
+    cluster.world.run_for(15s);
+    for (const PieceId& id : cluster.stored) EXPECT_GE(cluster.holders(id).size(), 2U) << seed;
+  }
+}
+
 TEST(ThirdCopies, StayWhileTwoDisksHaveRoom) {
   SmallDisks cluster("abc", 1);
   for (const char* name : {"n1", "n2"}) cluster.stores.at(name)->limit_to(UINT64_MAX);
