@@ -164,7 +164,9 @@ def _edge_of(coordinate: Any, name: str) -> tuple[int, tuple[int | slice, ...]] 
         return (0, lines[0]) if coordinate.dtype.kind in "OUSTbiufmM" else None
     if _core.axis_meaning(name) != "place" or coordinate.dtype.kind not in "iuf":
         return None
-    edges = [(i, line) for i, line in enumerate(lines) if np.ptp(numbers(coordinate[line])) != 0]
+    spans = [np.ptp(numbers(coordinate[line])) for line in lines]
+    rounding = 1e-5 * max(spans)
+    edges = [(i, line) for i, line in enumerate(lines) if not spans[i] <= rounding]
     return edges[0] if len(edges) == 1 else None
 
 

@@ -1,6 +1,9 @@
 #include "formats/arrays/axis_names.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <functional>
 #include <sstream>
 
 #include "formats/arrays/columns.hpp"
@@ -34,34 +37,49 @@ bool is_length_or_time(const std::string& word) {
   return is_unit_of(word, "mm") || is_unit_of(word, "ms");
 }
 
-/// "cm" from "cm, L-R" or "in cm", and none from "L-R". What may hide a unit is kept whole, and so
-/// is refused.
+bool may_be_unit(const std::string& word) {
+  return is_among(word, {"inch", "inches", "ft", "feet", "mil", "min", "minutes", "hours", "cms",
+                         "mms"}) ||
+         is_length_or_time(word.size() > 1 ? lowercase(word) : word);
+}
+
+/// Without directions such as "m-l" and "s-i", whose letters are no units.
+Words words_beside_directions(const std::string& text) {
+  Words words = words_of(replaced(replaced(replaced(text, ":", " "), "=", " "), ".", " "));
+  std::erase_if(words, [](const std::string& word) { return word.size() == 3 && word[1] == '-'; });
+  return words_of(replaced(fmt::format("{}", fmt::join(words, " ")), "-", " "));
+}
+
+/// "cm" from "cm, L-R", "in cm" or "cm from apex", and none from "L-R". What may hide a unit is
+/// kept whole, and so is refused.
 std::string unit_among_remarks(const std::string& brackets) {
   if (is_unit(brackets)) return brackets;
   Words units;
   std::istringstream parts(replaced(brackets, ";", ","));
   for (std::string part; std::getline(parts, part, ',');) {
-    Words words = words_of(replaced(replaced(part, "-", " "), ":", " "));
+    Words words = words_beside_directions(part);
     if (words.size() == 2 && words.front() == "in") words.erase(words.begin());
-    if (words.size() == 1 && is_length_or_time(words.front())) {
+    const bool is_alone = words.size() == 1;
+    if ((is_alone || (words.size() > 2 && words[1] == "from")) && is_length_or_time(words[0])) {
       units.push_back(words.front());
       continue;
     }
-    const auto may_be_unit = [&](const std::string& word) {
-      const bool foreign = is_among(word, {"inch", "inches", "ft", "feet", "mil", "min", "minutes",
-                                           "hours", "deg", "cms", "mms"});
-      if (words.size() == 1 && is_among(word, {"in", "h", "m"})) return true;
-      return foreign || is_length_or_time(word.size() > 1 ? lowercase(word) : word);
-    };
+    if (is_alone && is_among(words.front(), {"in", "h", "m", "deg"})) return brackets;
     if (std::ranges::any_of(words, may_be_unit)) return brackets;
   }
   return units.empty() ? "" : units.size() == 1 ? units.front() : brackets;
 }
 
 std::string unit_of(const std::string& name, const Words& words) {
-  if (const std::string brackets = in_brackets(name); !brackets.empty())
-    return unit_among_remarks(brackets);
-  return is_length_or_time(words.back()) ? words.back() : "";
+  const std::string brackets = in_brackets(name);
+  if (std::string unit = brackets.empty() ? "" : unit_among_remarks(brackets); !unit.empty())
+    return unit;
+  if (brackets.empty() && is_length_or_time(words.back())) return words.back();
+  // It may stand before a remark. Several, or one that is not understood, are refused.
+  Words units = words_beside_directions(name);
+  if (!units.empty()) units.erase(units.begin());
+  std::erase_if(units, std::not_fn(may_be_unit));
+  return fmt::format("{}", fmt::join(units, ", "));
 }
 
 }  // namespace

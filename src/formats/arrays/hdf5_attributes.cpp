@@ -143,6 +143,8 @@ std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<Stor
   std::vector<hsize_t> extents(rank);
   H5Sget_simple_extent_dims(*all, extents.data(), nullptr);
   const std::vector<StoredAxis> own = axes_of(mesh, Shape(rank, 1));
+  double widest = 0;
+  double next_widest = 0;
   for (int axis = 0; axis < std::ssize(own); ++axis) {
     const auto same = std::ranges::find(axes, own[axis].scale, &StoredAxis::scale);
     if (own[axis].scale.empty() || same == axes.end()) return {};
@@ -156,11 +158,15 @@ std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<Stor
                 H5P_DEFAULT, edge.data()) < 0) {
       return {};
     }
-    if (std::ranges::adjacent_find(edge, std::not_equal_to()) == edge.end()) continue;
-    if (std::exchange(found.along, same - axes.begin())) return {};
+    const double span = edge.empty() ? 0 : std::ranges::max(edge) - std::ranges::min(edge);
+    next_widest = std::max(next_widest, std::min(span, widest));
+    if (!(span > widest)) continue;
+    widest = span;
+    found.along = same - axes.begin();
     found.coordinates = std::move(edge);
   }
-  return found.along ? std::optional(found) : std::nullopt;
+  constexpr double rounding = 1e-5;
+  return found.along && next_widest <= rounding * widest ? std::optional(found) : std::nullopt;
 }
 
 /// Of the datasets beside it that its attribute "coordinates" lists, those with one number, and

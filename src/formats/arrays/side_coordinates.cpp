@@ -80,6 +80,22 @@ const StoredAxis* one_place(Sides places) {
   return places.size() == 1 ? places.front() : nullptr;
 }
 
+/// The places along an axis with no meaning, if another axis has one too, as in an image.
+Sides places_in_image(const Metadata& metadata, int number) {
+  const auto is_place = [](const StoredAxis& axis) {
+    return axis.labels.empty() && spatial_axis(role_of(axis));
+  };
+  bool is_image = std::ranges::any_of(metadata.axes, is_place);
+  Sides places;
+  for (const StoredAxis& other : metadata.others) {
+    if (!other.along || !is_place(other)) continue;
+    is_image |= other.along != number;
+    const bool is_free = std::ranges::count(metadata.axes, role_of(other), role_of) == 0;
+    if (other.along == number && is_free) places.push_back(&other);
+  }
+  return is_image && role_of(metadata.axes[number]).empty() ? places : Sides();
+}
+
 }  // namespace
 
 Axis named_axis(const StoredAxis& stored) {
@@ -96,12 +112,16 @@ bool lists_points(const Metadata& metadata, int number) {
   if (metadata.axes.size() != 2 || is_place(metadata.axes[0]) || is_place(metadata.axes[1]))
     return false;
   if (number == 1 && role_of(metadata.axes[1]) == "time") return false;
-  return !point_columns(metadata.axes[1 - number].labels).empty();
+  return !point_columns(telling_axis(metadata, 1 - number).labels).empty();
 }
 
 StoredAxis telling_axis(const Metadata& metadata, int number) {
   const StoredAxis& own = metadata.axes[number];
   const std::string own_role = role_of(own);
+  if (const Sides places = places_in_image(metadata, number); !places.empty()) {
+    if (const StoredAxis* place = one_place(places)) return *place;
+    bad_input("several of x, y and z change along one of its axes; keep the one that places it");
+  }
   if (!own.labels.empty()) return own;
   std::map<std::string, Sides> sides;
   for (const StoredAxis& other : metadata.others) {

@@ -184,7 +184,7 @@ std::optional<Places> places_by_any(const PointNames& names, const Words& headin
   return places ? places : places_of_other_names(names, headings);
 }
 
-/// By the headings, or by another list of text. Text counts for more than numbers.
+/// By the headings, or by another list of text. Headings of text count for most.
 std::optional<Places> places_by_labels(const PointNames& names, const Words& headings,
                                        const std::vector<Words>& others) {
   if (!are_numbers(headings)) {
@@ -193,6 +193,9 @@ std::optional<Places> places_by_labels(const PointNames& names, const Words& hea
   std::set<Places> found;
   for (const Words& other : others | std::views::filter(std::not_fn(are_numbers))) {
     if (const auto places = places_by_any(names, other)) found.insert(*places);
+  }
+  if (!found.empty() && !headings.empty()) {
+    if (const auto places = places_by_any(names, headings)) found.insert(*places);
   }
   if (found.size() > 1) bad_input("it has the receivers' names in two orders; drop one list");
   if (!found.empty()) return *found.begin();
