@@ -165,7 +165,7 @@ def _edge_of(coordinate: Any, name: str) -> tuple[int, tuple[int | slice, ...]] 
     if _core.axis_meaning(name) != "place" or coordinate.dtype.kind not in "iuf":
         return None
     spans = [np.ptp(numbers(coordinate[line])) for line in lines]
-    rounding = 1e-5 * max(spans)
+    rounding = 1e-5 * max(spans, default=0)
     edges = [(i, line) for i, line in enumerate(lines) if not spans[i] <= rounding]
     return edges[0] if len(edges) == 1 else None
 

@@ -122,22 +122,33 @@ bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
   return unheaded && std::ranges::any_of(rows, [](const Row& row) { return !cell_value(row[0]); });
 }
 
-/// The unused columns that have another text or whole number in each row.
+/// The unused columns that have another text or whole number in each row, and the neighbours that
+/// do so together, as a catheter's name and a pole's number.
 std::vector<Words> other_names(const Words& headings, const std::vector<Row>& rows,
                                const Columns& columns, const SideColumns& side) {
+  const auto are_different = [](const Words& names) {
+    return std::set(names.begin(), names.end()).size() == names.size();
+  };
   std::vector<Words> found;
+  Words groups;
   for (std::size_t i = 0; i < headings.size() && rows.size() <= limits::receivers_per_beat; ++i) {
     const auto is_here = [i](const auto& column) { return column.second.place == i; };
     if (i == side.name || std::ranges::any_of(columns, is_here)) continue;
     Words names;
-    std::set<std::string_view> seen;
     for (const Row& row : rows) {
       const std::string_view cell = cell_in(row, i);
       const double number = parse_number(cell).value_or(0);
-      if (cell.empty() || number > std::floor(number) || !seen.insert(cell).second) break;
+      if (cell.empty() || number > std::floor(number)) break;
       names.emplace_back(cell);
     }
-    if (names.size() == rows.size()) found.push_back(std::move(names));
+    if (names.size() != rows.size()) continue;
+    if (are_different(names)) {
+      found.push_back(std::move(names));
+      continue;
+    }
+    for (std::size_t row = 0; row < groups.size(); ++row) groups[row] += ' ' + names[row];
+    if (!groups.empty() && are_different(groups)) found.push_back(groups);
+    groups = std::move(names);
   }
   return found;
 }

@@ -163,6 +163,17 @@ std::vector<Words> lists_of_names(const Metadata& metadata, int number, std::siz
   if (lists.empty() || metadata.axes.size() != 2) return {};
   add(metadata.axes[number]);
   if (std::ranges::none_of(lists, are_different)) {  // As a catheter's name and a pole's number.
+    for (const StoredAxis& other : metadata.others) {
+      const auto is_whole = [](double number) { return number == std::floor(number); };
+      if (other.along != number || !role_of(other).empty() || other.coordinates.size() < extent ||
+          !std::ranges::all_of(other.coordinates, is_whole)) {
+        continue;
+      }
+      Words poles;
+      for (std::size_t i = 0; i < extent; ++i)
+        poles.push_back(fmt::to_string(other.coordinates[i]));
+      if (!are_different(poles)) lists.push_back(std::move(poles));
+    }
     Words spaced = lists.front();
     Words joined = lists.front();
     for (std::size_t list = 1; list < lists.size(); ++list) {

@@ -64,10 +64,20 @@ Array with_columns(const Array& table, const Places& places) {
   return moved;
 }
 
+/// "CS 1-2" and "cs_1_2" are one name. A number keeps its sign.
+Words squeezed(Words names) {
+  for (std::string& name : names) {
+    if (parse_number(name)) continue;
+    std::erase_if(name, [](char c) { return c == ' ' || c == '-' || c == '_'; });
+  }
+  return names;
+}
+
 /// The column of each name, if the headings are the names and a part that they all share, such as
 /// "V_" or " (mV)". A number after such a part may be a channel's, and not a name.
 std::optional<Places> places_of_names(const Words& names, const Words& headings) {
   if (const auto places = places_of(names, headings)) return places;
+  if (const auto places = places_of(squeezed(names), squeezed(headings))) return places;
   if (names.size() != headings.size()) return std::nullopt;
   const auto places = places_of(differing_parts(names), differing_parts(headings));
   for (std::size_t i = 0; places && i < names.size(); ++i) {
@@ -140,11 +150,16 @@ void refuse_shuffled_numbers(const Words& headings) {
       excerpt(headings[*later]), excerpt(headings[*(later - 1)]));
 }
 
+Words as_text(const std::vector<double>& numbers) {
+  Words words;
+  for (const double number : numbers) words.push_back(fmt::to_string(number));
+  return words;
+}
+
 /// pandas numbers rows and columns that have no names, so these need not be the receivers'.
 void refuse_default_numbers(const std::vector<double>& given, const Words& names) {
   if (given.size() != names.size()) return;
-  Words numbers;
-  for (const double number : given) numbers.push_back(fmt::to_string(number));
+  const Words numbers = as_text(given);
   const auto places = places_of(names, numbers);
   if (!places || std::ranges::is_sorted(*places)) return;
   bad_input(
@@ -159,24 +174,34 @@ bool are_numbers(const Words& names) {
                              [](const auto& name) { return parse_number(name).has_value(); });
 }
 
+[[noreturn]] void refuse_other_column() {
+  bad_input(
+      "its headings are in a column of the receivers' table, but in another order; if they name "
+      "the receivers, call that column \"name\", and otherwise remove it");
+}
+
+/// They may be the numbers of that column, or count something else.
+void refuse_other_numbers(const Words& numbers, const PointNames& names) {
+  for (const Words& other : names.others) {
+    const auto places = are_numbers(other) ? places_of(other, numbers) : std::nullopt;
+    if (places && !std::ranges::is_sorted(*places)) refuse_other_column();
+  }
+}
+
 /// By another column of the receivers' table, whatever it is called. Numbers there may as well
 /// count something else.
 std::optional<Places> places_of_other_names(const PointNames& names, const Words& headings) {
+  refuse_other_numbers(headings, names);
   std::set<Places> by_text;
-  bool by_numbers = false;
   for (const Words& other : names.others) {
     const bool numbers = are_numbers(other);
     const auto places = numbers ? places_of(other, headings) : places_of_names(other, headings);
     if (!places) continue;
     if (std::ranges::is_sorted(*places)) return places;
-    by_numbers |= numbers;
-    if (!numbers) by_text.insert(*places);
+    by_text.insert(*places);
   }
-  if (by_text.size() == 1) return *by_text.begin();
-  if (by_text.empty() && !by_numbers) return std::nullopt;
-  bad_input(
-      "its headings are in a column of the receivers' table, but in another order; if they name "
-      "the receivers, call that column \"name\", and otherwise remove it");
+  if (by_text.size() > 1) refuse_other_column();
+  return by_text.empty() ? std::nullopt : std::optional(*by_text.begin());
 }
 
 std::optional<Places> places_by_any(const PointNames& names, const Words& headings) {
@@ -226,12 +251,25 @@ ArrayPtr rows_by_name(const Array& array, const PointNames& names) {
   for (const Words& other : others) {
     if (!are_numbers(other) || places_of(names.own, other))
       refuse_misplaced_names(other, names.own);
+    refuse_other_numbers(other, names);
   }
   std::vector<double> numbers(array.numbered_columns);
   std::iota(numbers.begin(), numbers.end(), 0.0);
   refuse_default_numbers(numbers, names.own);
   for (const Axis& axis : axes) {
-    if (!is_time_axis(axis.name)) refuse_default_numbers(axis.coordinates, names.own);
+    if (is_time_axis(axis.name)) continue;
+    refuse_default_numbers(axis.coordinates, names.own);
+    refuse_other_numbers(as_text(axis.coordinates), names);
+  }
+  if (!array.headings.empty()) {
+    const Words parts = differing_parts(array.headings);
+    refuse_other_numbers(parts, names);
+    const auto places = are_numbers(parts) ? places_of(names.own, parts) : std::nullopt;
+    if (places && !std::ranges::is_sorted(*places)) {
+      bad_input(
+          "the numbers in its headings are the receivers' names, in another order; head each "
+          "column with its receiver's name alone, or remove the header");
+    }
   }
   if (array.headings.empty() && others.empty()) return nullptr;
   refuse_misplaced_names(array.headings, names.own);
