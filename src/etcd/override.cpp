@@ -117,6 +117,8 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
         [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
   }
   roster.past.last_unmarked = scene.own().holding.known.past.last_unmarked;
+  // An order that has no second keeper yet may be given again.
+  roster.past.noted_by = scene.own().holding.known.past.noted_by;
   for (const auto& [node, report] : scene.reports) {
     if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);
   }

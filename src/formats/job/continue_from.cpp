@@ -104,8 +104,11 @@ void follow_stimuli(JobFile& job) {
     }
   };
   place_where([&](const SourcePlace& from, const SourcePlace& to) {
-    return centres[from.first].size() == job.beats[to.first].stimuli.size() &&
-           !is_beat(from.first, from.first) && is_beat(from.first, to.first);
+    const auto is_whole = [&](std::size_t earlier) {
+      return centres[earlier].size() == job.beats[to.first].stimuli.size() &&
+             is_beat(earlier, to.first);
+    };
+    return is_whole(from.first) && !is_whole(to.first) && !is_beat(from.first, from.first);
   });
   place_where(std::equal_to<SourcePlace>());
   place_where(

@@ -613,6 +613,23 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   }
 }
 
+TEST_F(Lines, NorIfItIsGivenAgain) {
+  begin(4);
+  const auto backup = cluster->contents();
+  give(0, backup);
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
+  cut_off({"n1", "n2"});
+  pass(30s);
+  const auto first = cluster->roster().past.order;
+  give(0, backup);
+  pass(100s);
+  ASSERT_NE(cluster->roster().past.order, first);
+  EXPECT_EQ(cluster->roster().voters(), 1U);
+  cut_off({});
+  pass(30s);
+  EXPECT_EQ(cluster->roster().voters(), 3U);
+}
+
 TEST_F(Lines, ANodeThatIsCutOffRestoresNothing) {
   for (const int index : {0, 4}) {
     begin(5);
