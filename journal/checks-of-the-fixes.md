@@ -35,8 +35,17 @@ The fixes were checked with the long cases' first form. `./run test cases` has n
 | the fixes of premises-* and values-* | 6e6c07c | axes-1 to -10, five caused by a fix |
 | the fixes of ledger-* | 6e6c07c | copies-1 to -3, the first caused by a fix |
 | the fixes of the leader's loop, memory and disks | bde6328 | bounds-1 to -3 |
+| the record against the promises, with fits, lost disks and 16 nodes | 165cf51 | tally-1, and tally-2 as a lead |
+| saves, and the fixes of saves and large records | 165cf51 | stages-1 to -4, two or three caused by a fix |
+| plain use, plug-ins, and the fixes of axes-* and guesses-* | 165cf51 | usage-1 to -9, eight caused by a fix at least in part |
+| the operator's tools, and the fixes of lines-* and keepers-9 | 7450e3c | duties-1 to -6 |
+| the fixes of late-1 and stages-* | 549cc7b | slots-1 to -4, three caused or brought back by a fix |
+| the fixes of copies and of room on the disks | bd2194b | spare-1 to -4, two caused or widened by a fix |
+| the fixes of labels, velocities and starts | bd2194b | headings-1 to -11, three caused by a fix |
+| the fixes of judge-1 and orders-* | 644bb1c | parts-1. The stories of orders-* were not run |
+| the fixes of duties-1, -3 and -6, and of headings-11 | a3aeee2 | returns-1 and -2, the second caused by a fix |
 
-No tester has tried the fixes of saves (13928c7), of large records (judge-1, -3, -4), or of axes-*, guesses-*, lines-* and keepers-9. Those of the leader's loop, of memory, and of upkeep-3 and -4 were only read.
+No tester has tried the fixes of duties-2 and -4, spare-*, slots-*, headings-1 to -10, returns-*, queues-*, scale-2, starts-4 and -5, or the later labels-*.
 
 ## The promises under faults
 
@@ -48,6 +57,9 @@ No tester has tried the fixes of saves (13928c7), of large records (judge-1, -3,
 | 1f7ee2f | 11102 | 263 jobs, 39 faults | 6, from ledger-5, audit-6 and such causes. One `submit` exited with 1 in a power cut, untraced. All 512 comparisons held |
 | 6e6c07c | 1616 | | cut off, with no verdict |
 | 7a967a1, on 8 cores beside the full checks | 12201 | 326 jobs, 60 faults, 383 recoveries | **40, and results were lost**: see below. 61 held |
+| 165cf51, without the trials at rest | 21003 | 199 jobs, 35 faults | 2, from tally-1, once the checker knew of two starts and of the new causes |
+| 165cf51, 16 nodes on four cores, likewise | 21007 | 134 jobs, 11 faults | 6: commands gave up or had no answer, at a load of 500. Starvation is likely, and not shown. All 297 comparisons held |
+| 4bdc089 | 31001 | 517 jobs, 52 faults, 208 recoveries | 4, from two checks: see below. 93 held, all bits among them, and 8 had no case |
 
 Of seed 9101:
 
