@@ -63,28 +63,34 @@ No tester has tried the fixes of duties-2 and -4, spare-*, slots-*, headings-1 t
 
 Of seed 9101:
 
-- A preview's fibres were crossed once: audit-6, which is open.
+- A preview's fibres were crossed once: audit-6.
 - Five jobs left a node that "can't reach the disks that it needs". That cause is new with network-4's fix, and the checker does not know it. Whether each had a fault behind it was not traced.
 - Of 843 shown steps, one had no pieces on the disks when it was first shown, just after its node's disk had hung. That is ledger-5.
 
-Of seed 12201, **only the loss is traced**, in [repair-1](bug-repair-1.md). The checker failed on a recovery whose `step` is null, which is new, and was run again with the saved step in its place.
+Of seed 12201:
 
-- Several finished results and inputs had no copy in the end, and one fit was stranded. Three disks were lost, at 282, 321 and 334 s, and the pieces that were looked at went with the third.
-  `status` had warned since the second that up to 20,000 pieces lacked copies. The harness waits for second copies itself, but after 10 s it excuses each piece that ever had a failed write, and it went on at 10.8 s. So this may be the manual's limit of two lost disks. It may as well be that second copies came too late behind third ones, or were not made again after failed writes.
-- 658 of 659 downloads had the undisturbed bits. The other had the digest and arrays of that job's earlier downloads, but no table of residuals, since its inputs were among those lost. One Python caller ended without a result.
-- 24 of 3,648 looks at `status` showed less than an earlier one; those that were printed had lost an iteration. 49 of 153 unfinished fits were not the beginning of the whole fit. A preview's last row now has `sources`, and a fit may have two starts, which may explain both.
-- One recovery redid 1,150 steps for 512, and one job went 21 s without a save.
-- `held_out_0` has other values outside the tissue than the checker expects. It does not know the cause "stands still for most of the time" either.
+- Results and inputs were lost with the third of three disks, while `status` warned that copies were lacking. That is the manual's limit, and the harness went on too early. But last copies were also slow: see [repair-1](bug-repair-1.md).
+- `status` lost iterations, and previews were not the whole fit's beginning, because those fits have two starts. `held_out_0` is no map. The checker was wrong in all three.
+- One recovery redid 1,150 steps for 512, one job went 21 s without a save, and one Python caller ended without a result. They are not traced.
+
+Of seed 31001:
+
+- One recovery reported 2,619 steps as redone, where the checker allows 880. The figure is true: the job computed about that much more than undisturbed. It had moved seven times between single nodes, so a plan for less memory is the likely cause, and is not shown.
+- Two checkpoints seemed to stay without a second copy. Their job had ended, and the harness had just been changed to wait for pieces with no copy too. For that reason it also lost fewer disks than it should.
 
 ## Tests that were changed
 Models that had not written them read the changes to old tests.
 
-- The simulator's audit, the tests of sleeping hearts and those of sources had become looser, and are strict again. The audit still does not check the inputs of shown steps and results.
+- The simulator's audit, the tests of sleeping hearts and those of sources had become looser, and are strict again.
 - `cluster/test_trust.py` asks for a least trust of 0.65. Its 0.85 came from fits-8.
-- `tests/audit` puts its end off while every running job advances. Its first form had no cap, and was found looser; the cap by the machine's load has not been read by another.
+- `tests/audit` puts its end off while every running job advances. Its first form had no cap, and was found looser. It still is on a loaded machine, by the highest load for each core, and is as strict on a calm one.
 - The search for the planted `name-is-trusted` waited for a symptom that one seed in 200 has, and failed once the seeds told other stories. It now takes the usual symptom too, and a scene shows the wrong bits.
 - The model of forks is stricter on the whole, but allows more forks, as the manual now does: one was added after seed 9685 had failed. A disk of an earlier life now stays apart, where its test had it join.
-- `sharing_test` and `lab_day_test` no longer reach the scheduler's refusal for memory. `believed_copies_test` hurries the repair that it watches. `test_sites.py` no longer checks `speed`.
+- `believed_copies_test` hurries the repair that it watches.
+- `Keeper.WithoutTheSecondWriteItWould` no longer has a race. Nothing shows now that `APowerCutWithOneEmptiedDiskLosesNothing` can fail.
+- Two tests of large records no longer interrupt a result with many parts of its own, since it inherits them.
+- `test_a_cluster_of_one_machine_saves_once_another_joins` raced the second keeper, and now waits for it. The case of duties-6 now heals its network before it submits.
+- Not read by another: the case of stages-3, and the sum of times in `tests/band`, which now checks why it ran densely.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. The simulator passed some 3,500 new seeds on successive builds, not 10,000.
 
@@ -95,10 +101,12 @@ The guard's five models each passed 10,000 seeds before its last changes, and tw
 - On 842c9c6, at a load of over 200, `Keeper.WithoutTheSecondWriteItWould` failed under the thread sanitizer. It must win a race in one of 20 tries, and can so fail by chance.
 - On 6ee7f06, a job gave up its saved step on disks that other files had filled: see recovery-4.
 - On 7a967a1, no seed of 300 caught the planted `name-is-trusted`.
-- On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two, once on a calm machine: 20.7% and 20.9% redone, from a save 500 steps back. That is late-1. Its limit stays, and passing it is an expected failure. The larger footprint and the new account of redone work are the suspects.
+- On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two: [late-1](bug-late-1.md).
+- On bd2194b, only the test of a cluster that grows from one machine failed, by the race above.
+- Two merges each added a kind of repair, and left one without its queue, so nodes ended. The simulator showed it within minutes (62b4dd0).
 
 ## Forty users
-With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown.
+With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another.
 
 ## Not yet measured
 What the fixes cost the main job, and the real ventricles with a node killed in the reverse pass. The manual's figures are of 0.2.0.
