@@ -5,6 +5,7 @@
 
 #include <set>
 #include <shared_mutex>
+#include <utility>
 
 namespace adhex {
 namespace {
@@ -41,6 +42,19 @@ struct ParentsDescriptors {
   std::set<int> numbers;
 };
 
+/// The next child's gate. Only the holder of the present one uses it.
+std::shared_mutex*& spare_gate() {
+  static constinit std::shared_mutex* gate = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+  return gate;
+}
+
+/// The child allocates nothing, since another thread may have held a lock of a sanitizer's.
+void before_fork() {
+  ParentsDescriptors::all();
+  keep_other_threads_out();
+  if (spare_gate() == nullptr) spare_gate() = new std::shared_mutex;
+}
+
 void after_fork_in_parent() {
   --gate_depth();
   fork_gate().unlock();
@@ -52,11 +66,11 @@ void after_fork_in_child() {
   numbers.clear();
   --gate_depth();
   // The old one stays locked: its holder is known by a thread id, which has changed.
-  gate_in_use() = new std::shared_mutex;
+  gate_in_use() = std::exchange(spare_gate(), nullptr);
 }
 
 [[maybe_unused]] const int fork_handlers =
-    ::pthread_atfork(keep_other_threads_out, after_fork_in_parent, after_fork_in_child);
+    ::pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
 
 }  // namespace
 
