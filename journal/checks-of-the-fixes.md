@@ -92,7 +92,9 @@ Models that had not written them read the changes to old tests.
 - `test_a_cluster_of_one_machine_saves_once_another_joins` raced the second keeper, and now waits for it. The case of duties-6 now heals its network before it submits.
 - Not read by another: the case of stages-3, and the sum of times in `tests/band`, which now checks why it ran densely.
 
-The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. The simulator passed some 3,500 new seeds on successive builds, not 10,000.
+The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
+
+On a0028b3 the simulator ran some 9,600 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. Neither is mended or excused.
 
 ## Full runs of the checks
 - The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.
@@ -104,9 +106,19 @@ The guard's five models each passed 10,000 seeds before its last changes, and tw
 - On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two: [late-1](bug-late-1.md).
 - On bd2194b, only the test of a cluster that grows from one machine failed, by the race above.
 - Two merges each added a kind of repair, and left one without its queue, so nodes ended. The simulator showed it within minutes (62b4dd0).
+- On a0028b3, a keepers' test hung under the thread sanitizer, and did so again in 6 of some 300 runs. There `vfork` is a fork, and our handler allocated in the child, where another thread had held a lock of the sanitizer's. It no longer allocates, and 555 runs passed.
 
 ## Forty users
 With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another.
 
-## Not yet measured
-What the fixes cost the main job, and the real ventricles with a node killed in the reverse pass. The manual's figures are of 0.2.0.
+## The main job
+A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (fa372c8). A default fit at 1 mm ended undisturbed, but its run with a kill was cut off, and was not compared.
+
+`adhex bench larchmont --shape 384 384 128 --nodes 4 --threads 8` ran by turns on an idle 32-core EPYC guest. All six runs had one digest. No cost shows beside the spread.
+
+| build | seconds |
+|---|---|
+| 1d86bb1 | 90.7, 94.5, 83.9 |
+| a0028b3 | 89.5, 86.8, 82.7 |
+
+The manual's times are of 0.2.0.
