@@ -112,7 +112,7 @@ On a0028b3 the simulator ran some 9,600 new seeds, and two failed: 408000 and 40
 With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another.
 
 ## The main job
-A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (fa372c8). A default fit at 1 mm ended undisturbed, but its run with a kill was cut off, and was not compared.
+A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (549cc7b). A default fit at 1 mm ended undisturbed, but its run with a kill was cut off, and was not compared.
 
 `adhex bench larchmont --shape 384 384 128 --nodes 4 --threads 8` ran by turns on an idle 32-core EPYC guest. All six runs had one digest. No cost shows beside the spread.
 
