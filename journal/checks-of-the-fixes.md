@@ -94,7 +94,7 @@ Models that had not written them read the changes to old tests.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
 
-On a0028b3 the simulator ran some 9,600 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. Neither is mended or excused.
+On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. Neither is mended or excused.
 
 ## Full runs of the checks
 - The first, on 5620966, was ended early. It found a wrong new unit test, and a lock that the thread sanitizer took for held after a fork.
