@@ -106,7 +106,7 @@ On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525
 - On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two: [late-1](bug-late-1.md).
 - On bd2194b, only the test of a cluster that grows from one machine failed, by the race above.
 - Two merges each added a kind of repair, and left one without its queue, so nodes ended. The simulator showed it within minutes (62b4dd0).
-- On a0028b3, a keepers' test hung under the thread sanitizer, and did so again in 6 of some 300 runs. There `vfork` is a fork, and our handler allocated in the child, where another thread had held a lock of the sanitizer's. It no longer allocates, and 555 runs passed.
+- On a0028b3, a keepers' test hung under the thread sanitizer, and did so again in 6 of some 300 runs. There `vfork` is a fork, and our handler allocated in the child, where another thread had held a lock of the sanitizer's. It no longer allocates, and 555 runs passed. The other parts passed.
 
 ## Forty users
 With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another.
