@@ -131,7 +131,7 @@ void Guard::set_view(const View& view) {
     const auto was = std::ranges::find(before.members, seat.node, &Member::name);
     const auto is = std::ranges::find(view.members, seat.node, &Member::name);
     if (was == before.members.end() || is == view.members.end()) continue;
-    if (was->incarnation == is->incarnation || life_.state != State::serving) continue;
+    if (was->incarnation == is->incarnation || !life_.has_served) continue;
     await(seat.node);
     tick_after({}, std::min(host_.now() - ticked_at_, calm_period));
   }
@@ -143,8 +143,9 @@ void Guard::await(const NodeName& keeper) {
   life_.seats_changed = host_.now();
 }
 
+/// Also after a call to its own member has failed: it then shows a warning that lacks this.
 std::optional<NodeName> Guard::first_awaited() const {
-  if (life_.state != State::serving) return std::nullopt;
+  if (!life_.has_served) return std::nullopt;
   for (const Seat& seat : holding_.known.seats) {
     if (seat.learner || !life_.launch.roster.has(seat.life)) return seat.node;
     if (life_.awaited.contains(seat.node) && state_of(seat, survey_.reports()) != State::serving)
