@@ -16,16 +16,14 @@ class GuardStory : public testing::Test {
  protected:
   void begin(int size, int keepers = 3) {
     spdlog::set_level(spdlog::level::off);
-    cluster.emplace(1, size, keepers);
-    ASSERT_TRUE(cluster->takes_a_write());
-    pass(10s);
+    cluster.emplace(story_seed(), size, keepers);
+    ASSERT_TRUE(cluster->begin());
   }
   void begin_on_one_machine() {
     spdlog::set_level(spdlog::level::off);
-    cluster.emplace(1, 2, 1);
+    cluster.emplace(story_seed(), 2, 1);
     node(1).machine = "n0";
-    ASSERT_TRUE(cluster->takes_a_write());
-    pass(10s);
+    ASSERT_TRUE(cluster->begin());
   }
   void TearDown() override { EXPECT_EQ(cluster->wrong_answers, losses_accepted); }
 
@@ -50,7 +48,7 @@ class GuardStory : public testing::Test {
 TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
   begin(6);
   EXPECT_THAT(node(5).guard->health().keepers, UnorderedElementsAre("n0", "n1", "n2"));
-  EXPECT_THAT(warning(5), IsEmpty());
+  EXPECT_THAT(cluster->calm_warning(node(5)), IsEmpty());
   EXPECT_FALSE(node(5).guard->is_keeper());
 }
 
@@ -66,6 +64,7 @@ TEST_F(GuardStory, ALeaderOfEtcdThatGetsNothingConfirmedMakesWay) {
 
 TEST_F(GuardStory, AKeeperThatAnswersButDoesNotServeGivesUpItsSeat) {
   begin(4);
+  cluster->set_lucky(true);
   sim::World& world = cluster->world;
   world.network.mute = {"n1"};
   world.network.tap = [&](const sim::Message& message) {  // Only its etcd is cut off.
@@ -90,7 +89,7 @@ TEST_F(GuardStory, ThreeKeepersServeWhileACutMovesFromOneToAnother) {
 
 TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
   begin_on_one_machine();
-  EXPECT_THAT(warning(1), HasSubstr("only n0 keeps the records"));
+  EXPECT_THAT(cluster->calm_warning(node(1)), HasSubstr("only n0 keeps the records"));
   kill({0, 1});
   start({0});
   EXPECT_TRUE(cluster->takes_a_write());
@@ -112,6 +111,7 @@ TEST_F(GuardStory, RecordsThatNameNoLifeGetTheSameAtEachUpgrade) {
   std::set<std::uint64_t> ids;
   for (int upgrade = 0; upgrade < 2; ++upgrade) {
     kill({0, 1, 2});
+    pass(1s);  // Messages on their way name the life.
     for (ModelNode& each : cluster->nodes) {
       ModelDisk& disk = each.disk;
       disk.entered.cluster_life = disk.known.cluster_life = {};
@@ -152,6 +152,30 @@ TEST_F(GuardStory, TwoOfFiveMayBeCutOffAsSoonAsARestartedKeeperIsSaidToServe) {
     cluster->world.network.mute = cluster->world.network.deaf = {"n0", "n3"};
     EXPECT_TRUE(cluster->takes_a_write(5s));
     EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
+TEST_F(GuardStory, ARestartedKeeperIsNamedAlsoByOneWhoseOwnCallHasFailed) {
+  for (const bool fails_first : {false, true}) {
+    begin(7, 5);
+    cluster->set_lucky(true);
+    sim::World& world = cluster->world;
+    const auto fail_a_call = [&] {
+      world.network.mute = {"n2"};
+      world.network.tap = [&](const sim::Message& message) {  // Only its etcd is cut off.
+        world.deliver(message);
+        return false;
+      };
+      pass(1s);
+    };
+    pass(2s);
+    if (fails_first) fail_a_call();
+    kill({1});
+    start({1});
+    node(1).host.pause();
+    cluster->announce("n0");
+    if (!fails_first) fail_a_call();
+    EXPECT_THAT(warning(2), testing::Not(IsEmpty()));
   }
 }
 
@@ -209,7 +233,7 @@ TEST_F(GuardStory, DrainingNeverLeavesTheRecordsOnOneDisk) {
   node(0).state = node(1).state = Member::State::draining;
   pass(40s);
   EXPECT_THAT(cluster->keepers(), UnorderedElementsAre(testing::_, "n2"));
-  EXPECT_THAT(warning(2), HasSubstr("only 2 keepers are left"));
+  EXPECT_THAT(cluster->calm_warning(node(2)), HasSubstr("only 2 keepers are left"));
 }
 
 TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {
@@ -231,6 +255,7 @@ TEST_F(GuardStory, WithoutAQuorumAllMustReturn) {
   EXPECT_FALSE(cluster->takes_a_write());
   EXPECT_THAT(warning(1), HasSubstr("n2"));
   start({2});
+  cluster->set_lucky(true);
   EXPECT_TRUE(cluster->takes_a_write());
   EXPECT_EQ(cluster->generation(), 2);
 }
@@ -283,6 +308,7 @@ TEST_F(GuardStory, OnlyTheOperatorAcceptsALoss) {
   EXPECT_THAT(warning(0), HasSubstr("n0, n1 are gone"));
   EXPECT_THAT(node(0).guard->obey({}).value().what(), HasSubstr("n2 has a newer copy"));
   EXPECT_FALSE(node(2).guard->obey({}));
+  node(2).replica->is_lucky = true;
   pass(20s);
   EXPECT_EQ(cluster->keepers().size(), 3);
   EXPECT_LE(losses_accepted = cluster->wrong_answers, 1);

@@ -4,7 +4,7 @@
 //   - a later `restore` had a backup without it, or
 //   - `accept-loss` was given while keepers were merely away, on a node without it.
 //
-// It must then be set aside.
+// It must then be set aside. Records from before a fresh start are another cluster's.
 #pragma once
 
 #include "model_cluster.hpp"
@@ -19,6 +19,9 @@ class Ledger {
 
   /// The `accept-loss` with this mark was given with all nodes up, so it may drop nothing.
   void vouch_for(std::uint64_t mark) { vouched_.insert(mark); }
+
+  /// Two disks of that life may be back in this round, and two of three keepers restart.
+  void let_serve(const std::optional<ClusterLife>& former) { former_ = former; }
 
   /// Whether `line` has gone on by an `accept-loss` that `other` was away for.
   bool has_rashly_left(const Marks& line, const Marks& other) const {
@@ -58,6 +61,7 @@ class Ledger {
       return !std::ranges::binary_search(served.writes, write.value);
     });
     aside_.clear();
+    former_.reset();
   }
 
   void forget_all() { due_.clear(); }
@@ -114,6 +118,7 @@ class Ledger {
   }
 
   void answered(const ModelNode& keeper, const Contents& held) {
+    if (held.roster.voters() > 1 && held.roster.cluster_life == former_) return;
     const Marks& line = held.roster.marks;
     const bool is_whole = std::ranges::all_of(lacked_by(held), [&](const Saved* write) {
       return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line);
@@ -136,6 +141,7 @@ class Ledger {
   std::vector<Saved> due_;  ///< By value.
   std::set<int> aside_;
   std::set<std::uint64_t> vouched_;
+  std::optional<ClusterLife> former_;
 };
 
 }  // namespace adhex::etcd::test

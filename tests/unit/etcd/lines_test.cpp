@@ -22,9 +22,8 @@ class Lines : public testing::Test {
 
   void begin(int size, int keepers = 3, int listed = 0) {
     spdlog::set_level(spdlog::level::off);
-    cluster.emplace(1, size, keepers, listed);
-    ASSERT_TRUE(cluster->takes_a_write());
-    pass(10s);
+    cluster.emplace(story_seed(), size, keepers, listed);
+    ASSERT_TRUE(cluster->begin());
   }
   /// Returns the first machine's disk from its time alone.
   ModelDisk grow_from_one() {
@@ -56,6 +55,19 @@ class Lines : public testing::Test {
   std::vector<int> served() {
     EXPECT_TRUE(cluster->takes_a_write());
     return cluster->contents().writes;
+  }
+  /// As served(), and waits until this keeper has it too. Only a majority has a write at first.
+  std::vector<int> served_and_held_by(int index) {
+    std::vector<int> writes = served();
+    const auto& member = node(index).disk.member;
+    const auto holds = [&] { return member && std::ranges::includes(member->writes, writes); };
+    EXPECT_TRUE(cluster->world.run_until(holds, 10s));
+    return writes;
+  }
+  /// All keepers serve, and no write fails by chance from now on.
+  void calm_down() {
+    cluster->set_lucky(true);
+    pass(5s);
   }
 
   /// The outcome is empty text if it is carried out, and else the refusal.
@@ -127,6 +139,7 @@ TEST_F(Lines, ADiskFromItsTimeAloneLosesHoweverOftenItRestarts) {
   const ModelDisk alone = grow_from_one();
   const std::vector<int> writes = served();
   kill({0, 1, 2});
+  pass(1s);  // A message on its way would tell it better.
   node(0).disk = alone;
   for (int restart = 0; restart < 3; ++restart) {
     kill({0});
@@ -146,6 +159,7 @@ TEST_F(Lines, ASecondKeeperThatHadNoTimeToNoteItsVoteStillHasTheRecords) {
   pass(20s);
   const std::vector<int> writes = served();
   kill({0, 1});
+  pass(1s);  // A message on its way would tell it better.
   node(0).disk = alone;
   node(1).disk.known = alone.known;
   start({0});
@@ -166,7 +180,7 @@ TEST_F(Lines, ASleeperJoinsAClusterThatWasMadeAfresh) {
   pass(10s);
   EXPECT_FALSE(node(0).guard->follows(old));
   EXPECT_TRUE(node(3).guard->follows(node(0).guard->line()));
-  EXPECT_THAT(warning(0), IsEmpty());
+  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
 }
 
 TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
@@ -177,6 +191,7 @@ TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
   empty({0});
   start({0, 3, 4});
   pass(20s);
+  calm_down();  // Or the first side may restart too, while n0 does not serve for a moment.
   const std::vector<int> writes = served();
   const Marks first = node(1).disk.known.marks;
   start({1, 2});
@@ -250,7 +265,7 @@ TEST_F(Lines, KeepersThatStartedOnWrongFoldersMayGetTheirOwnBackInTurn) {
   }
   pass(20s);
   EXPECT_THAT(served(), Has(writes));
-  EXPECT_THAT(warning(0), IsEmpty());
+  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
 }
 
 TEST_F(Lines, ALoneKeeperWithSavedWritesStaysApartFromTwoEmptyOnes) {
@@ -347,6 +362,7 @@ TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
 
 TEST_F(Lines, NorIsItEndedByOneThatIsThenRefused) {
   begin(3);
+  calm_down();
   kill({2});
   node(0).replica->backup = cluster->contents();
   ASSERT_FALSE(node(0).guard->obey({.seed = Seed::backup, .backup = cluster->roster(), .id = 2}));
@@ -417,6 +433,7 @@ TEST_F(Lines, ARestoreThatNobodyHeardOfDoesNotReturnWithItsDisk) {
 
 TEST_F(Lines, NorDoesItOverruleTheLastCopyOfTheRecordsThatPassedIt) {
   begin(3);
+  calm_down();
   give(0, cluster->contents());
   const auto is_seeded = [&] {
     const auto& member = node(0).disk.member;
@@ -427,7 +444,7 @@ TEST_F(Lines, NorDoesItOverruleTheLastCopyOfTheRecordsThatPassedIt) {
   const ModelDisk own = std::exchange(node(0).disk, {});
   start({0});
   pass(20s);
-  const std::vector<int> writes = served();
+  const std::vector<int> writes = served_and_held_by(2);
   kill({2});
   empty({0, 1});
   pass(10s);
@@ -457,7 +474,7 @@ TEST_F(Lines, NorOfALaterOrderThatNeverHeardOfIt) {
   ASSERT_EQ(accept_loss(2), "");
   start({0, 1});
   pass(20s);
-  const std::vector<int> writes = served();
+  const std::vector<int> writes = served_and_held_by(2);
   const Marks marks = node(2).disk.known.marks;
   kill({2});
   empty({0, 1});
@@ -525,6 +542,7 @@ TEST_F(Lines, OfTwoLoneKeepersOfAnOlderReleaseTheLaterStays) {
 
 TEST_F(Lines, ARestoreThatIsCutOffOnceItHasClosedTheRecordsFoundsNothing) {
   begin(3);
+  calm_down();
   const Outcome outcome = give(0, cluster->contents());
   const auto is_closed = [](const auto& generation) { return generation.second.closed; };
   ASSERT_TRUE(cluster->world.run_until(
@@ -597,6 +615,7 @@ TEST_F(Lines, ASecondMachineThatMissedOneJoinsTheLoneKeeper) {
 TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   for (const bool is_forgotten : {false, true}) {
     begin(4);
+    calm_down();
     give(0, cluster->contents());
     ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
     cut_off({"n1", "n2"});
@@ -615,6 +634,7 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
 
 TEST_F(Lines, NorIfItIsGivenAgain) {
   begin(4);
+  calm_down();
   const auto backup = cluster->contents();
   give(0, backup);
   ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
@@ -644,6 +664,7 @@ TEST_F(Lines, ANodeThatIsCutOffRestoresNothing) {
 
 TEST_F(Lines, OfRestoresAtOnceOneIsCarriedOut) {
   begin(3);
+  calm_down();
   const Contents backup = cluster->contents();
   const std::vector<Outcome> outcomes{give(0, backup), give(1, backup), give(2, backup)};
   const auto worked = [&](const Outcome& outcome) { return wait_for(outcome).empty(); };
@@ -656,6 +677,7 @@ TEST_F(Lines, OfRestoresAtOnceOneIsCarriedOut) {
 
 TEST_F(Lines, KeepersWaitForANodeThatIsCutOffAsItRestores) {
   begin(4);
+  calm_down();
   const Contents backup = cluster->contents();
   kill({0, 1, 2});
   pass(5s);
@@ -755,6 +777,7 @@ TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
 
 TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
   begin(5, 5);
+  calm_down();
   give(0, cluster->contents());
   ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
   cut_off({"n0"});
@@ -781,6 +804,41 @@ TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {
   EXPECT_THAT(served(), Has(writes));
   pass(10s);
   EXPECT_THAT(warning(0), HasSubstr("one side has n0, n1, n2, and the other has n3, n4."));
+}
+
+// They can't tell whether it is they that are wanted, as after a start on wrong folders.
+TEST_F(Lines, TwoDisksOfThreeFromBeforeAFreshStartRestartTheirRecordsAndDropNothing) {
+  begin(5);
+  const std::vector<int> former_writes = served();
+  kill({0, 1, 2, 3, 4});
+  const std::map<int, ModelDisk> former{{1, node(1).disk}, {2, node(2).disk}};
+  empty({0, 1, 2, 3, 4});
+  pass(1s);
+  start({0, 1, 2, 3, 4});
+  pass(20s);
+  node(1).state = node(2).state = Member::State::draining;
+  pass(60s);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2, 3, 4});
+  for (const auto& [index, disk] : former) node(index).disk = disk;
+  std::map<NodeName, std::vector<int>> answers;
+  cluster->on_answer = [&](const ModelNode& keeper, const Contents& held) {
+    answers[keeper.host.name()] = held.writes;
+  };
+  node(1).state = node(2).state = Member::State::up;
+  start({0, 1, 2});
+  pass(20s);
+  start({3, 4});
+  pass(40s);
+  cluster->on_answer = {};
+  EXPECT_THAT(answers["n0"], Has(writes));
+  EXPECT_THAT(answers["n1"], testing::AllOf(Has(former_writes), Not(Has(writes))));
+  for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+  empty({1, 2});
+  start({1, 2});
+  pass(20s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
 }
 
 TEST(Strays, HoldUpNoRestartOfThreeThoughOneWasAboutToLoseItsSeat) {

@@ -13,16 +13,19 @@
 
 namespace adhex::etcd::test {
 
-/// So many from 0, unless ADHEX_GUARD_SEEDS or ADHEX_GUARD_FIRST_SEED says otherwise.
-inline std::vector<std::uint64_t> seeds(std::uint64_t count) {
+/// So many from `first`, unless ADHEX_GUARD_SEEDS or ADHEX_GUARD_FIRST_SEED says otherwise.
+inline std::vector<std::uint64_t> seeds(std::uint64_t count, std::uint64_t first = 0) {
   const auto number = [](const char* name, std::uint64_t otherwise) -> std::uint64_t {
     const char* wanted = std::getenv(name);
     return wanted != nullptr ? std::stoull(wanted) : otherwise;
   };
   std::vector<std::uint64_t> all(number("ADHEX_GUARD_SEEDS", count));
-  std::iota(all.begin(), all.end(), number("ADHEX_GUARD_FIRST_SEED", 0));
+  std::iota(all.begin(), all.end(), number("ADHEX_GUARD_FIRST_SEED", first));
   return all;
 }
+
+/// A story must hold on any seed.
+inline std::uint64_t story_seed() { return seeds(1, 1).at(0); }
 
 struct ModelNode {
   sim::SimHost& host;
@@ -70,6 +73,30 @@ class ModelCluster {
   bool takes_a_write(Duration limit = std::chrono::seconds(60)) {
     const int before = answers_;
     return world.run_until([&] { return answers_ > before; }, limit);
+  }
+
+  /// For a story that needs certain steps to work. It ends for a node that is killed.
+  void set_lucky(bool is_lucky) {
+    for (ModelNode& node : nodes) {
+      if (node.replica) node.replica->is_lucky = is_lucky;
+    }
+  }
+
+  /// The first founding works, so the seats are in the listed order and in generation 1.
+  bool begin() {
+    set_lucky(true);
+    const bool serves = takes_a_write();
+    set_lucky(false);
+    world.run_for(std::chrono::seconds(10));
+    return serves;
+  }
+
+  /// A keeper whose write has failed by chance counts as lost until its next. This outlasts that.
+  std::string calm_warning(const ModelNode& node) {
+    set_lucky(true);
+    world.run_for(std::chrono::seconds(5));
+    set_lucky(false);
+    return node.guard->health().warning;
   }
 
   std::vector<NodeName> keepers() const {

@@ -115,7 +115,7 @@ bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
   if (holders.empty() || generation_->closed ||
       generation_->running.contains(generation_->stuck_leader))
     return false;
-  const bool confirmed = !world_.random.chance(0.03);
+  const bool confirmed = !world_.random.chance(0.03) || is_lucky;
   const std::size_t count =
       confirmed ? generation_->members.size() / 2 + 1 : world_.random.below(holders.size());
   edit(*generation_);
