@@ -483,6 +483,16 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   if (2 * ended >= seats.size()) return "too many of the other members have ended";
   const bool others_serve = anyone_is(State::serving, reports);
   if (launch.founding && ended > 0 && !others_serve) return "one of the founders has ended";
+  // Four of five restart only once they are idle. The founder knows whether it has seeded yet, so
+  // the others leave this to it while it answers.
+  if (launch.founding && !others_serve && !anyone_is(State::seeding, reports)) {
+    const std::set<NodeName> silent = survey_.silent_for(stall_limit);
+    for (const Seat& seat : seats) {
+      const bool matters = launch.founder == life_.id || launch.founder == seat.life;
+      if (matters && silent.contains(seat.node) && life_.unserved > stall_limit)
+        return "one of the founders is silent";
+    }
+  }
 
   // Its heartbeats keep the others from an election, while its entries do not reach them.
   if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)

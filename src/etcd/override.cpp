@@ -116,9 +116,11 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
         source->past.saved_in, std::back_inserter(roster.past.saved_in),
         [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
   }
-  roster.past.last_unmarked = scene.own().holding.known.past.last_unmarked;
+  const Roster& known = scene.own().holding.known;
+  roster.past.last_unmarked =
+      known.marks.empty() ? known.position.generation : known.past.last_unmarked;
   // An order that has no second keeper yet may be given again.
-  roster.past.noted_by = scene.own().holding.known.past.noted_by;
+  roster.past.noted_by = known.past.noted_by;
   for (const auto& [node, report] : scene.reports) {
     if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);
   }

@@ -612,6 +612,22 @@ TEST_F(Lines, ASecondMachineThatMissedOneJoinsTheLoneKeeper) {
   EXPECT_EQ(cluster->keepers().size(), 2U);
 }
 
+TEST_F(Lines, AnOrderOnRecordsWithoutMarksNotesTheirGeneration) {
+  begin(3);
+  kill({0, 1, 2});
+  pass(1s);
+  Contents unmarked = cluster->contents();
+  Roster& roster = unmarked.roster;
+  roster = {{2 + setback_leap}, roster.seats, roster.cluster_life};
+  node(0).disk.known = node(0).disk.entered = roster;
+  node(0).disk.member = unmarked;
+  start({0});
+  calm_down();
+  ASSERT_EQ(accept_loss(0), "");
+  served();
+  EXPECT_EQ(cluster->roster().past.last_unmarked, 2 + setback_leap);
+}
+
 TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   for (const bool is_forgotten : {false, true}) {
     begin(4);
@@ -773,6 +789,23 @@ TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
   EXPECT_EQ(cluster->keepers().size(), 5U);
   EXPECT_THAT(node(4).disk.aside, Not(IsEmpty()));
   EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, AlsoIfTheFifthDiesAsTheyRestart) {
+  for (const int dead : {0, 1, 2, 3, 4}) {
+    begin(5, 5);
+    const std::vector<int> writes = served();
+    kill({0, 1, 2, 3, 4});
+    start({0, 1, 2, 3, 4});
+    const std::size_t generations = cluster->etcd().size();
+    ASSERT_TRUE(
+        cluster->world.run_until([&] { return cluster->etcd().size() > generations; }, 20s));
+    kill({dead});
+    pass(40s);
+    EXPECT_THAT(warning((dead + 1) % 5), HasSubstr(fmt::format("wait for n{}", dead)));
+    EXPECT_THAT(served(), Has(writes));
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
 }
 
 TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
