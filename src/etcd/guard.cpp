@@ -131,7 +131,7 @@ void Guard::set_view(const View& view) {
     const auto was = std::ranges::find(before.members, seat.node, &Member::name);
     const auto is = std::ranges::find(view.members, seat.node, &Member::name);
     if (was == before.members.end() || is == view.members.end()) continue;
-    if (was->incarnation == is->incarnation || life_.state != State::serving) continue;
+    if (was->incarnation == is->incarnation || !life_.has_served) continue;
     await(seat.node);
     tick_after({}, std::min(host_.now() - ticked_at_, calm_period));
   }
@@ -143,8 +143,9 @@ void Guard::await(const NodeName& keeper) {
   life_.seats_changed = host_.now();
 }
 
+/// Also after a call to its own member has failed: it then shows a warning that lacks this.
 std::optional<NodeName> Guard::first_awaited() const {
-  if (life_.state != State::serving) return std::nullopt;
+  if (!life_.has_served) return std::nullopt;
   for (const Seat& seat : holding_.known.seats) {
     if (seat.learner || !life_.launch.roster.has(seat.life)) return seat.node;
     if (life_.awaited.contains(seat.node) && state_of(seat, survey_.reports()) != State::serving)
@@ -482,6 +483,16 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   if (2 * ended >= seats.size()) return "too many of the other members have ended";
   const bool others_serve = anyone_is(State::serving, reports);
   if (launch.founding && ended > 0 && !others_serve) return "one of the founders has ended";
+  // Four of five restart only once they are idle. The founder knows whether it has seeded yet, so
+  // the others leave this to it while it answers.
+  if (launch.founding && !others_serve && !anyone_is(State::seeding, reports)) {
+    const std::set<NodeName> silent = survey_.silent_for(stall_limit);
+    for (const Seat& seat : seats) {
+      const bool matters = launch.founder == life_.id || launch.founder == seat.life;
+      if (matters && silent.contains(seat.node) && life_.unserved > stall_limit)
+        return "one of the founders is silent";
+    }
+  }
 
   // Its heartbeats keep the others from an election, while its entries do not reach them.
   if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)
