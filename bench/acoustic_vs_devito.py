@@ -43,6 +43,9 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--threads", type=int, default=1)
+    # These gain nothing, and are off to time the usual job. The first three each take an advantage
+    # from adhex, and the last gives Devito one. Turn them on for a harder comparison. See
+    # journal/acoustic-retuning.md, and journal/acoustic-speed.md for the figures.
     parser.add_argument("--rough", action="store_true", help="no two planes have one damping")
     parser.add_argument("--spread", action="store_true", help="receivers all over the grid")
     parser.add_argument("--dense", action="store_true", help="adhex too computes every cell")

@@ -72,6 +72,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=2, help="fits at a time")
     parser.add_argument("--members", type=int, default=12)
     parser.add_argument("--tissue", choices=list(TISSUES), default="sheet")
+    # For tracing one fit. It only prints more, which is why it is off, and has no journal entry.
     parser.add_argument("--each", action="store_true", help="print each fit's scores")
     options = parser.parse_args()
     with ThreadPoolExecutor(options.jobs) as pool:

@@ -55,6 +55,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=2, help="fits at a time")
     parser.add_argument("--fit", type=json.loads, default={}, help="keys of [fit], as JSON")
     parser.add_argument("--beat", type=json.loads, default={}, help="keys of [[beat]], as JSON")
+    # For tracing one fit. It only prints more, which is why it is off, and has no journal entry.
     parser.add_argument("--verdicts", action="store_true", help="print each in full")
     parser.add_argument(
         "--ventricles", type=Path, help="has mask_1.0mm.nii.gz and fibres_rulebased_1.0mm.nii.gz"

@@ -66,6 +66,8 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=800)
     parser.add_argument("--beats", type=int, default=1)
     parser.add_argument("--batch", type=int, default=4, help="fields under vmap")
+    # It gains nothing, and is off to time the loop alone. Turn it on to time a job that reads
+    # files. See journal/python-loops.md.
     parser.add_argument("--files", action="store_true", help="a mask and fibres from files")
     parser.add_argument("--ways", nargs="+", default=["value_and_grad", "jax", "vmap"])
     parser.add_argument("--nodes", type=int, default=1)

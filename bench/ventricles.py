@@ -115,6 +115,8 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--steps", type=int, default=4000)
     parser.add_argument("--memory", default="1850MiB", help="for each node")
+    # It saves the runs that check the result; that gain was not measured. It is off because a time
+    # counts only for a right result. Turn it on to repeat a timing. It has no journal entry.
     parser.add_argument("--no-checks", action="store_true")
     options = parser.parse_args()
     options.work.mkdir(parents=True, exist_ok=True)

@@ -240,6 +240,8 @@ int main(int argc, char** argv) {
   app.add_option("--repeats", settings.repeats)->check(CLI::PositiveNumber);
   app.add_option("--wall", settings.wall, "Tissue is only a curved wall, this many cells thick");
   app.add_option("--band", settings.band, "Only a travelling band is awake, this many cells wide");
+  // Planar fibres need shorter tensors, so the kernel is faster. It is off to time the general
+  // case. Turn it on for the Larchmont run's. See journal/row-kernel.md for the figures.
   app.add_flag("--planar", settings.planar, "Fibres lie in the xy plane");
   app.add_option("--sharers", settings.sharers, "The threads that share each thread's blocks")
       ->check(CLI::PositiveNumber);

@@ -52,6 +52,9 @@ class Future:
         self._wait(None if self._released else timeout)
         self._released = True
 
+    # `even_if_doubted` gives a result that was held back, with no second run; that gain was not
+    # measured. It is off because such a result is likely wrong. Turn it on once you have weighed
+    # the doubt. See journal/doubts.md.
     def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
         """Waits, then downloads the result. Raises RefusedError if the job gives none."""
         self.wait(timeout)

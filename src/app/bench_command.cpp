@@ -133,6 +133,8 @@ void add_problem_options(CLI::App& command, BenchOptions& options) {
       ->check(from_one_to(limits::cells_per_axis));
   command.add_option("--round-steps", options.round_steps, "Steps between two ghost fills")
       ->check(from_one_to(limits::round_steps));
+  // For comparing with programs that compute every cell. It gains nothing here, and is off because
+  // sleeping computes about 0.42 of the cell-steps. See journal/sleeping-tiles.md.
   command.add_flag("--dense", options.dense, "Compute every cell at every step");
   command.add_option("--seed", options.seed, "Of the inputs")->capture_default_str();
   command.add_option("--kind", options.kind, "The kind of job")
@@ -143,6 +145,8 @@ void add_problem_options(CLI::App& command, BenchOptions& options) {
                   "Of a fit: 1 for \"scale\", 2 for both conductivities")
       ->check(from_one_to(2))
       ->capture_default_str();
+  // For measuring what the coarse grid saves. It is off because it found no better field here, for
+  // 20 times the cell-steps. See journal/coarse-fits.md.
   command.add_flag("--exact", options.exact, "Fit with exact gradients alone");
   command.add_option("--iterations", options.iterations, "Of a fit")
       ->check(from_one_to(limits::iterations))
@@ -162,6 +166,8 @@ void add_bench_command(CLI::App& app) {
   add_node_options(command, options);
   add_client_options(command, options);
   add_output_options(command, options.output);
+  // For loading a cluster with many jobs. It is off because a benchmark waits for its time. No gain
+  // was measured, and it has no journal entry.
   command.add_flag("--detach", options.detach, "Print the job's id, and leave it on the cluster")
       ->excludes("--nodes", "--threads", "--out");
 }

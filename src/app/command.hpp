@@ -35,6 +35,8 @@ Command<Options> add_command(CLI::App& parent, const std::string& name, const st
                              void (*run)(const Options&)) {
   auto options = std::make_shared<Options>();
   CLI::App* command = parent.add_subcommand(name, summary);
+  // For scripts. It is off because people read the output. No gain was measured, and it has no
+  // journal entry.
   command->add_flag("--json", options->json, "Print JSON");
   command->callback([command, options, run] {
     if (command->get_subcommands().empty()) run(*options);

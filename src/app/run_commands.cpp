@@ -145,6 +145,9 @@ Command<Options> add_job_command(CLI::App& app, const std::string& name, const s
 void add_run_commands(CLI::App& app) {
   auto [command, options] = add_job_command(app, "run", "Run one job on this machine", run);
   add_output_options(command, options.output)->required();
+  // A second opinion that shares no kernel or exchange with the engine; the two were at most
+  // 7.1e-15 apart in the audits. It is off because it is slow: a gradient on 96 x 96 x 48 cells
+  // took over ten minutes. Turn it on to check a small job. See journal/independent-check.md.
   command.add_flag("--reference", options.reference, "One block, plain loops, and no exchange")
       ->excludes("--nodes", "--threads");
 

@@ -1,5 +1,6 @@
 // Deliberate bugs, which tests switch on to show that their checks can fail. Nothing outside the
-// tests can reach the switch.
+// tests can reach the switch. They are off because they break promises, and have no gain to
+// measure. See journal/simulator.md.
 #pragma once
 
 #include <string_view>

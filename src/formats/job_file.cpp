@@ -36,11 +36,17 @@ GridSpec read_grid(const Entry& entry) {
   if (table["spacing"]) grid.spacing = read_spacing(table["spacing"]);
   if (table["origin"]) grid.origin = table["origin"].point();
   if (table["blocks"]) grid.blocks = read_counts(table["blocks"]);
+  // A periodic axis joins its two faces, as in a ring. That changes the problem, so there is no
+  // gain to measure. It is off because real tissue ends. Turn it on for a medium that repeats. See
+  // journal/random-combinations.md.
   if (table["periodic"]) {
     const auto parts = table["periodic"].three();
     grid.periodic = {parts[0].boolean(), parts[1].boolean(), parts[2].boolean()};
   }
   if (table["mask"]) grid.mask = table["mask"].array_name();
+  // "nodal" is more accurate for oblique fronts: the Niederer slab's far corner is 4.8% late at 0.1
+  // mm, not 15%. It is off because it needs a shorter step, and would refuse the main job's. Turn
+  // it on where the cells, not the diffusion, set the step. See journal/quadrature.md.
   if (const Entry rule = table["quadrature"])
     grid.quadrature = static_cast<model::Quadrature>(rule.choice({"gauss", "nodal"}));
   return grid;
@@ -55,6 +61,9 @@ TimeSpec read_time(const Entry& entry) {
   if (table["duration"]) time.duration = table["duration"].positive();
   if (table["round_steps"]) time.round_steps = table["round_steps"].whole(1, limits::round_steps);
   if (table["trace_interval"]) time.trace_interval = table["trace_interval"].positive();
+  // A dense job saves its sleeping pass where that would be run again densely; the gain was not
+  // measured. It is off because sleeping computes only 0.19 to 0.56 of the cell-steps. Turn it on
+  // if a job reports reruns, or to compare with. See journal/sleeping-tiles.md.
   if (table["dense"]) time.dense = table["dense"].boolean();
   if ((time.dt && time.steps) == time.duration.has_value()) {
     bad_input("[time] needs dt and steps, or else a duration with at most one of them");

@@ -17,6 +17,8 @@ Vectors widest_vectors() {
 }  // namespace
 
 Vectors usable_vectors() {
+  // A cap gains nothing, since all sets give the same bits, and is off because narrower ones are
+  // slower. Set it to test or time those. See journal/kernel-avx2.md.
   const char* cap = std::getenv("ADHEX_VECTORS");
   if (cap == nullptr || *cap == '\0') return widest_vectors();
   const auto* const found = std::ranges::find(vectors_names, cap);

@@ -40,6 +40,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--machines", scenario.machines, "By default each seed picks 1 to 9")
       ->check(CLI::Range(1, 1000));
   app.add_option("--bug", scenario.bug, "A bug to plant");
+  // For tracing one seed. It only prints more, which is why it is off. See journal/simulator.md.
   app.add_flag("-v,--verbose", verbosity, "Show the faults and the logs; twice, every message");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(std::array{spdlog::level::off, spdlog::level::debug, spdlog::level::trace}.at(

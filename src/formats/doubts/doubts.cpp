@@ -26,6 +26,9 @@ Accepted accepted_by_environment() {
 }
 
 Accepted read_accepted(const Entry& accept) {
+  // Accepting a doubt lets a job through that only looks like a slip; there is no figure for that.
+  // It is off because such jobs mostly give wrong results, such as a front at 0.23 m/s for 0.59.
+  // Accept one when you have weighed it, and all for synthetic benchmarks. See journal/doubts.md.
   const Accepted everywhere = accepted_by_environment();
   std::set<std::string> names(everywhere.begin(), everywhere.end());
   for (const Entry& name : accept.list(doubt_names().size())) names.insert(known(name));

@@ -49,6 +49,10 @@ void read_course(const Section& table, StimulusSpec& spec) {
 
 /// A fit sets the default: see unpin_sites().
 void read_freedom(const Section& table, StimulusSpec& spec) {
+  // Outside a fit, `pinned = false` makes a sphere a smooth source, which has a gradient by its
+  // place and time; there is no figure for that gain. It is off so that a sphere paces just the
+  // cells that it covers. Turn it on to repeat a fit's beat. See journal/fitted-sources.md, and
+  // read_pinned() for a fit.
   const Entry pinned = table["pinned"];
   if (const Entry speed = table["speed"]) {
     if (pinned && pinned.boolean())

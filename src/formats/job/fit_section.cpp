@@ -94,6 +94,9 @@ Names read_unknowns(const Section& table, JobFile& job) {
 /// Which recorded points are fitted.
 void read_points(const Section& table, FitSpec& fit) {
   fit.recording.screened = table["screen"] ? table["screen"].boolean() : !fit.first_defaults;
+  // Held-out points show overfitting. They are off because the fit loses them; neither that cost
+  // nor the gain was measured. Turn them on to compare fits of real recordings. See
+  // journal/screening.md.
   if (table["held_out"]) fit.held_out = table["held_out"].between(0, 0.9);
   if (const Entry seed = table["held_out_seed"]) {
     fit.recording.held_out_seed = seed.whole(0, std::numeric_limits<int>::max());
@@ -127,6 +130,9 @@ void read_pinned(const Section& table, JobFile& job) {
     fit.pinned_as_in = R"(0.1.0, which regulariser = "smoothness" and screen = false stand for)";
   const std::vector<StimulusSpec*> sites = movable_sites(job);
   if (table["pinned"] || sites.empty()) fit.pinned_as_in.clear();
+  // Pinning a true site gives a closer field: 0.16% off, not 0.74%, on a noise-free sheet. It is
+  // off because a pinned site that is 3 mm wrong gave a true field in only 3 of 10 sheets. Turn it
+  // on where the sites are known exactly, as in synthetic data. See journal/fitted-sources.md.
   if (table["pinned"] ? table["pinned"].boolean() : !fit.pinned_as_in.empty()) return;
   for (StimulusSpec* spec : sites) {
     spec->pinned = false;
@@ -194,6 +200,9 @@ void read_fit(const Section& root, JobFile& job) {
   read_points(table, job.fit);
   read_pinned(table, job);
   hold_earlier_sites(job);
+  // Error bars are 90% intervals, which held the truth in 0.89 to 0.94 of the cells. They are off
+  // because they take 12 more fits. Turn them on for a fit that you will report. See
+  // journal/error-bars.md.
   if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }
