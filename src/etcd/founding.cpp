@@ -78,11 +78,19 @@ std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   return needed;
 }
 
+/// Whether `entered` only began a restart of `roster` with four seats or more. That saves nothing
+/// until three of them have its copy.
+bool began_a_restart(const Roster& entered, const Roster& roster) {
+  return entered.is_for_saving() && entered.voters() >= 4 && entered.position.revision == 0 &&
+         entered.marks.size() == roster.marks.size() + 1 && entered.past.order == roster.past.order;
+}
+
 /// As by an order. It may serve that line by now, and save with nodes that have joined it.
 bool was_about_to_found(const NodeName& node, const Roster& roster, const Reports& reports) {
   return std::ranges::any_of(reports, [&](const auto& one) {
     const Roster& entered = one.second.holding.entered;
-    return kin_of(entered, roster) == Kin::later && entered.has(node);
+    return kin_of(entered, roster) == Kin::later && entered.has(node) &&
+           !began_a_restart(entered, roster);
   });
 }
 

@@ -421,6 +421,8 @@ void Guard::enter(const Launch& launch) {
   if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
   const Kin kin = kin_of(launch.roster, line_of(holding_));
   if (launch.founder != life_.id && (kin == Kin::rival || kin == Kin::earlier)) return;
+  if (launch.founding && launch.founder != life_.id && has_missed_a_note(launch.roster, holding_))
+    return;
   spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
   life_.state = State::waiting;

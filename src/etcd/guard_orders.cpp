@@ -71,7 +71,7 @@ void Guard::be_awaited(const Scene& scene) {
 void Guard::await_order(Roster roster) {
   const Roster& entered = holding_.entered;
   if (life_.state != State::idle || life_.busy || roster.seats.empty() ||
-      entered.has(roster.seats.front().life) || !is_later(roster, holding_.known))
+      entered.notes_order_of(roster.seats.front().life) || !is_later(roster, holding_.known))
     return;
   if (is_later(entered, holding_.known) && !are_rivals(entered, holding_.known)) {
     roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());

@@ -260,6 +260,13 @@ void note_passed(Roster& founded, const Reports& reports) {
   std::erase_if(passed, [&](std::uint64_t mark) { return has_mark(founded, mark); });
 }
 
+bool has_missed_a_note(const Roster& founded, const Holding& holding) {
+  const Roster& entered = holding.entered;
+  if (entered.is_for_saving() || kin_of(entered, line_of(holding)) != Kin::later) return false;
+  const std::uint64_t order = entered.marks.back();
+  return !has_mark(founded, order) && !founded.past.passed.contains(order);
+}
+
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports) {
   std::vector<NodeName> nodes;
   for (const auto& [node, report] : reports) {

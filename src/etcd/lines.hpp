@@ -52,6 +52,9 @@ Reports seen_from(const Roster& line, Reports reports);
 /// Fills in Past::passed of a roster that is about to be founded, or to replace `entered`.
 void note_passed(Roster& founded, const Reports& reports);
 
+/// Whether `founded` was planned before this disk noted an order. To enter it would erase the note.
+bool has_missed_a_note(const Roster& founded, const Holding& holding);
+
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports);
 
 /// What a node does about the nodes of other lines that it has met.

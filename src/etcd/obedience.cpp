@@ -32,7 +32,7 @@ bool is_awaited(const Scene& scene, Duration waited) {
            const auto found = scene.reports.find(node);
            return node != scene.self && found != scene.reports.end() &&
                   found->second.state != State::apart &&
-                  !found->second.holding.entered.has(scene.own().seat.life);
+                  !found->second.holding.entered.notes_order_of(scene.own().seat.life);
          });
 }
 

@@ -107,6 +107,14 @@ struct Roster {
     if (voters() > 1 && !marks.empty()) past.saved_in = {marks.back()};
     if (voters() > 1) past.noted_by.clear();
   }
+
+  /// Whether it was made for two voters or more. The note of an order was not, whatever its seats.
+  bool is_for_saving() const {
+    return voters() > 1 && !marks.empty() && past.saved_in == Marks{marks.back()};
+  }
+
+  /// Of an `entered`. A restart may have given that life a seat just before it got its order.
+  bool notes_order_of(Life life) const { return has(life) && !is_for_saving(); }
 };
 
 /// What a node's disk says. Any of it may be older than what the node once wrote.

@@ -98,6 +98,19 @@ class Lines : public testing::Test {
   std::string restore(int index, const Contents& backup) { return carry_out(index, backup); }
   std::string accept_loss(int index) { return carry_out(index, {}); }
 
+  /// Gives the order to n0 or n1 while the founder's word is on its way there. Returns which.
+  int restore_as_a_restart_begins() {
+    const auto founds = [](const ModelNode& any) {
+      return any.guard && !any.guard->line().marks.empty();
+    };
+    cluster->set_lucky(true);
+    EXPECT_TRUE(
+        cluster->world.run_until([&] { return std::ranges::any_of(cluster->nodes, founds); }, 80s));
+    const int index = founds(node(0)) ? 1 : 0;
+    give(index, cluster->contents());
+    return index;
+  }
+
   /// Returns what the lone one, n1, has saved.
   std::vector<int> let_a_lone_keeper_meet_two_empty_ones() {
     begin(3, 1, 1);
@@ -426,6 +439,28 @@ TEST_F(Lines, ARestoreThatNobodyHeardOfDoesNotReturnWithItsDisk) {
   const std::vector<int> writes = served();
   kill({0, 1, 2});
   node(0).disk = own;
+  start({0, 1, 2});
+  pass(30s);
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, NorIfItCameJustAsARestartGaveItsNodeASeat) {
+  begin(3);
+  kill({0, 1, 2});
+  start({0, 1, 2});
+  const int index = restore_as_a_restart_begins();
+  const auto is_seeded = [&] {
+    const auto& member = node(index).disk.member;
+    return member && member->roster.voters() == 1;
+  };
+  ASSERT_TRUE(cluster->world.run_until(is_seeded, 20s));
+  kill({index});
+  const ModelDisk own = std::exchange(node(index).disk, {});
+  start({index});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  node(index).disk = own;
   start({0, 1, 2});
   pass(30s);
   EXPECT_THAT(served(), Has(writes));
@@ -808,6 +843,27 @@ TEST_F(Lines, AlsoIfTheFifthDiesAsTheyRestart) {
   }
 }
 
+TEST_F(Lines, AlsoIfOneOfTheFourDiesAsTheyGoOnAndTheFifthThenComes) {
+  for (const int dead : {0, 1, 2, 3}) {
+    begin(5, 5);
+    const std::vector<int> writes = served();
+    kill({0, 1, 2, 3, 4});
+    start({0, 1, 2, 3});
+    const std::size_t generations = cluster->etcd().size();
+    ASSERT_TRUE(
+        cluster->world.run_until([&] { return cluster->etcd().size() > generations; }, 80s));
+    kill({dead});
+    pass(5s);
+    start({4});
+    EXPECT_TRUE(cluster->takes_a_write(100s));
+    start({dead});
+    pass(20s);
+    EXPECT_THAT(served(), Has(writes));
+    EXPECT_EQ(cluster->keepers().size(), 5U);
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
 TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
   begin(5, 5);
   calm_down();
@@ -821,6 +877,40 @@ TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
   pass(30s);
   served();
   EXPECT_EQ(cluster->keepers().size(), 5U);
+}
+
+TEST_F(Lines, NorIfThatRestoreCameJustAsTheyBeganToRestart) {
+  for (const bool fifth_is_late : {false, true}) {
+    begin(5, 5);
+    kill({0, 1, 2, 3, 4});
+    start({0, 1, 2, 3});
+    if (!fifth_is_late) start({4});
+    const int index = restore_as_a_restart_begins();
+    ASSERT_TRUE(
+        cluster->world.run_until([&] { return node(index).disk.entered.voters() == 1; }, 30s));
+    cut_off({node(index).host.name()});
+    start({4});
+    pass(200s);
+    for (const int other : {0, 1, 2, 3, 4}) EXPECT_EQ(node(other).serves(), other == index);
+  }
+}
+
+TEST_F(Lines, NorIfAFounderThatMissedItReturns) {
+  begin(5, 5);
+  kill({0, 1, 2, 3, 4});
+  for (ModelNode& each : cluster->nodes) each.disk.member = cluster->contents();
+  start({0, 1, 2, 3});
+  cluster->set_lucky(true);
+  pass(59s);
+  cut_off({"n0"});
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 4; }, 3s));
+  give(1, cluster->contents());
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(1).disk.entered.voters() == 1; }, 10s));
+  cut_off({"n1"});
+  pass(5s);
+  start({4});
+  pass(200s);
+  for (const int index : {0, 2, 3, 4}) EXPECT_FALSE(node(index).serves());
 }
 
 TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {
