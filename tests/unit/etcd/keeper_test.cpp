@@ -57,12 +57,23 @@ int raft_leader(const RealCluster& cluster) {
 }
 
 /// Cuts the power just after a write, and empties the one disk that knew it to be committed.
-bool last_write_outlasts_a_power_cut() {
+/// `others_lose_it`: the other two then are as before the write.
+bool last_write_outlasts_a_power_cut(bool others_lose_it = false) {
   RealCluster cluster(3);
+  const auto image = [&](int index) { return cluster.folder.path() / fmt::format("old{}", index); };
+  if (others_lose_it) {
+    cluster.put(0, "first", "1");
+    for (int index = 0; index < 3; ++index) cluster.contents(index);
+    for (int index = 0; index < 3; ++index) cluster.kill(index);
+    for (int index = 0; index < 3; ++index)
+      fs::copy(cluster.data(index), image(index), fs::copy_options::recursive);
+    for (int index = 0; index < 3; ++index) cluster.start(index);
+  }
   for (int index = 0; index < 3; ++index) cluster.contents(index);
   const int leader = raft_leader(cluster);
   cluster.put(leader, "last", "1");
   for (int step = 1; step <= 3; ++step) cluster.kill((leader + step) % 3);
+  for (int index = 0; others_lose_it && index < 3; ++index) roll_back(cluster, index, image(index));
   fs::remove_all(cluster.data(leader));
   for (int index = 0; index < 3; ++index) cluster.start(index);
   return cluster.contents(leader).contains("last");
@@ -217,6 +228,10 @@ TEST(Keeper, NorIfTheOtherDiskHasOnlyWhatItHadSynced) {
 TEST(Keeper, WithoutTheSecondWriteItWould) {
   const PlantBug plant("answer-unconfirmed");
   EXPECT_FALSE(last_write_is_in_a_log_as_committed(1));
+}
+
+TEST(Keeper, AsWouldTwoOldDisksBesideTheEmptiedOne) {
+  EXPECT_FALSE(last_write_outlasts_a_power_cut(true));
 }
 
 TEST(Keeper, ADiskThatIsEmptiedWhileItsNodeWaitsSeedsNothing) {
