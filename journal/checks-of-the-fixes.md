@@ -87,7 +87,8 @@ Models that had not written them read the changes to old tests.
 - The search for the planted `name-is-trusted` waited for a symptom that one seed in 200 has, and failed once the seeds told other stories. It now takes the usual symptom too, and a scene shows the wrong bits.
 - The model of forks is stricter on the whole, but allows more forks, as the manual now does: one was added after seed 9685 had failed. A disk of an earlier life now stays apart, where its test had it join.
 - `believed_copies_test` hurries the repair that it watches.
-- `Keeper.WithoutTheSecondWriteItWould` no longer has a race. Nothing shows now that `APowerCutWithOneEmptiedDiskLosesNothing` can fail.
+- `Keeper.WithoutTheSecondWriteItWould` no longer has a race. `AsWouldTwoOldDisksBesideTheEmptiedOne` shows that the check of `APowerCutWithOneEmptiedDiskLosesNothing` can fail, by a worse fault and not by a planted bug.
+- The keepers' stories had given warnings 5 s more, and the model of forks had excused too many answers of a former life. Both are strict again.
 - Two tests of large records no longer interrupt a result with many parts of its own, since it inherits them.
 - `test_a_cluster_of_one_machine_saves_once_another_joins` raced the second keeper, and now waits for it. The case of duties-6 now heals its network before it submits.
 - Not read by another: the case of stages-3, and the sum of times in `tests/band`, which now checks why it ran densely.

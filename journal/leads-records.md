@@ -27,10 +27,10 @@ Models left these after testing and reading. A model settled them, by reading un
 | After a `restore`, `recoveries` says that nodes were restarted | Not settled. It is a matter of words |
 | The fork model has no rollback, and does not check "too much is lost" in a round with a fork | Not done. A rollback has one story |
 | etcd 3.5 and later; 1 GiB of records against `restore`'s time limit | Not run |
-| Seed 1928 of `ForkFaults.FiveKeepersBearTwoBadDisks` fails | A fork that the manual lists, and the model asked too much. Two disks from before a fresh start were two of three keepers then. They restart as they must after a start on wrong folders, which they can't tell from this. The others serve on, `status` warns, and nothing is dropped. The manual now says that both sides may serve. The model lets the former life answer in a round with two bad disks; with that, the seed passes on the guard on which it failed. `Lines.TwoDisksOfThree...` |
+| Seed 1928 of `ForkFaults.FiveKeepersBearTwoBadDisks` fails | A fork that the manual lists, and the model asked too much. Two disks from before a fresh start were two of three keepers then. They restart as they must after a start on wrong folders, which they can't tell from this. The others serve on, `status` warns, and nothing is dropped. The manual now says that both sides may serve. The model lets the former life answer in a round in which two of its three keepers' disks are back, and what it acknowledges must be set aside; with that, the seed passes on the guard on which it failed. `Lines.TwoDisksOfThree...` |
 | `Lines.NorOfALaterOrder...` loses a write on 8 of 30 seeds | The story's mistake. On just those 8, the write was only on the two disks that it then empties. It now waits until the third has it, as does `NorDoesItOverrule...` |
 | `GuardStory.TwoOfFiveMayBeCutOff...` fails on 18 of 30 | [orders-7](bug-orders-7.md) |
 | `GuardStory.RecordsThatNameNoLife...` fails on 12 of 30 | The story's mistake: a message on its way still named the life that it had wiped from the disks. Two stories of a lone keeper's old disk had the same |
-| `Lines.KeepersThatStartedOnWrongFolders...` fails on 2 of 30, and other stories more rarely | The model fails 3% of its writes. A warning is then true for a moment, or a founding or an order fails, which the story needed to work. Such stories now turn that off for those steps; the seeded fault tests never do |
+| `Lines.KeepersThatStartedOnWrongFolders...` fails on 2 of 30, and other stories more rarely | The model fails 3% of its writes. A warning is then true for a moment, or a founding or an order fails, which the story needed to work. Such stories now turn that off for those steps, or on the node of the order; the seeded fault tests never do |
 | Seed 2009 of `ForkFaults.WhatIsAcknowledgedAfterARestoreStays` failed | The test's mistake: it took three keepers from a stale node's roster where two were left, which wait for the fork to be ended. It now takes the latest roster |
 | `check_witnesses` counts keepers that answer, not those that noted the order | Not settled. One that answers hears of the founding at once, so it takes a full disk and a cut together |

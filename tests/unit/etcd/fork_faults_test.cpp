@@ -153,9 +153,9 @@ class Forks {
   void spoil_two() {
     if (cluster_.roster().voters() < 5) return;
     may_spoil_ = false;
-    ledger_.let_serve(former_life_);
     for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
     for (int count = 0; count < 2; ++count) spoil(cluster_.nodes[random_.below(5)]);
+    ledger_.let_serve(former_life_);
     end_faults();
   }
 

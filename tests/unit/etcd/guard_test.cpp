@@ -48,7 +48,7 @@ class GuardStory : public testing::Test {
 TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
   begin(6);
   EXPECT_THAT(node(5).guard->health().keepers, UnorderedElementsAre("n0", "n1", "n2"));
-  EXPECT_THAT(cluster->calm_warning(node(5)), IsEmpty());
+  EXPECT_THAT(warning(5), IsEmpty());
   EXPECT_FALSE(node(5).guard->is_keeper());
 }
 
@@ -89,7 +89,7 @@ TEST_F(GuardStory, ThreeKeepersServeWhileACutMovesFromOneToAnother) {
 
 TEST_F(GuardStory, ALoneKeeperSaysWhatItRisksAndRestartsAlone) {
   begin_on_one_machine();
-  EXPECT_THAT(cluster->calm_warning(node(1)), HasSubstr("only n0 keeps the records"));
+  EXPECT_THAT(warning(1), HasSubstr("only n0 keeps the records"));
   kill({0, 1});
   start({0});
   EXPECT_TRUE(cluster->takes_a_write());
@@ -175,7 +175,8 @@ TEST_F(GuardStory, ARestartedKeeperIsNamedAlsoByOneWhoseOwnCallHasFailed) {
     node(1).host.pause();
     cluster->announce("n0");
     if (!fails_first) fail_a_call();
-    EXPECT_THAT(warning(2), testing::Not(IsEmpty()));
+    EXPECT_THAT(warning(2), testing::AnyOf(HasSubstr("n1 is becoming a keeper"),
+                                           HasSubstr("only 3 keepers are left")));
   }
 }
 
@@ -231,9 +232,9 @@ TEST_F(GuardStory, TwoRemovalsAtOnceLeaveTwoVoters) {
 TEST_F(GuardStory, DrainingNeverLeavesTheRecordsOnOneDisk) {
   begin(3);
   node(0).state = node(1).state = Member::State::draining;
-  pass(40s);
+  cluster->pass_to_calm(40s);
   EXPECT_THAT(cluster->keepers(), UnorderedElementsAre(testing::_, "n2"));
-  EXPECT_THAT(cluster->calm_warning(node(2)), HasSubstr("only 2 keepers are left"));
+  EXPECT_THAT(warning(2), HasSubstr("only 2 keepers are left"));
 }
 
 TEST_F(GuardStory, TheRosterFollowsTheNumberOfMachines) {

@@ -20,8 +20,16 @@ class Ledger {
   /// The `accept-loss` with this mark was given with all nodes up, so it may drop nothing.
   void vouch_for(std::uint64_t mark) { vouched_.insert(mark); }
 
-  /// Two disks of that life may be back in this round, and two of three keepers restart.
-  void let_serve(const std::optional<ClusterLife>& former) { former_ = former; }
+  /// If the disks of two of that life's three keepers are back, they restart in this round.
+  void let_serve(const std::optional<ClusterLife>& former) {
+    const auto is_one_of_three = [&](const ModelNode& node) {
+      const ModelDisk& disk = node.disk;
+      const auto& held = disk.member ? disk.member : disk.copy;
+      return held && held->roster.cluster_life == former && held->roster.voters() <= 3 &&
+             std::ranges::count(held->roster.seats, disk.identity, &Seat::disk) > 0;
+    };
+    if (std::ranges::count_if(cluster_.nodes, is_one_of_three) == 2) former_ = former;
+  }
 
   /// Whether `line` has gone on by an `accept-loss` that `other` was away for.
   bool has_rashly_left(const Marks& line, const Marks& other) const {
@@ -118,8 +126,9 @@ class Ledger {
   }
 
   void answered(const ModelNode& keeper, const Contents& held) {
-    if (held.roster.voters() > 1 && held.roster.cluster_life == former_) return;
     const Marks& line = held.roster.marks;
+    if (held.roster.voters() > 1 && held.roster.cluster_life == former_)
+      return due_.push_back({held.writes.back(), line, cluster_.world.now(), true});
     const bool is_whole = std::ranges::all_of(lacked_by(held), [&](const Saved* write) {
       return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line);
     });

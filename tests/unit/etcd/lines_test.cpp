@@ -64,10 +64,10 @@ class Lines : public testing::Test {
     EXPECT_TRUE(cluster->world.run_until(holds, 10s));
     return writes;
   }
-  /// All keepers serve, and no write fails by chance from now on.
-  void calm_down() {
-    cluster->set_lucky(true);
-    pass(5s);
+  /// All keepers serve, and the orders of these nodes will not fail by chance.
+  void calm_down(Indices ordering) {
+    cluster->pass_to_calm(5s);
+    for (const int index : ordering) node(index).replica->is_lucky = true;
   }
 
   /// The outcome is empty text if it is carried out, and else the refusal.
@@ -190,10 +190,10 @@ TEST_F(Lines, ASleeperJoinsAClusterThatWasMadeAfresh) {
   start({0, 1, 2});
   pass(10s);
   node(3).host.resume();
-  pass(10s);
+  cluster->pass_to_calm(10s);
   EXPECT_FALSE(node(0).guard->follows(old));
   EXPECT_TRUE(node(3).guard->follows(node(0).guard->line()));
-  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
+  EXPECT_THAT(warning(0), IsEmpty());
 }
 
 TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
@@ -204,12 +204,19 @@ TEST_F(Lines, TwoThatHaveBothSavedStayApartAndSaySo) {
   empty({0});
   start({0, 3, 4});
   pass(20s);
-  calm_down();  // Or the first side may restart too, while n0 does not serve for a moment.
   const std::vector<int> writes = served();
   const Marks first = node(1).disk.known.marks;
+  // The first side may restart too, while n0 does not serve for a moment.
+  int answers = 0;
+  cluster->on_answer = [&](const ModelNode& keeper, const Contents& held) {
+    if (&keeper == &node(1) || &keeper == &node(2)) return;
+    ++answers;
+    EXPECT_THAT(held.writes, Has(writes));
+  };
   start({1, 2});
   pass(30s);
-  EXPECT_THAT(served(), Has(writes));
+  answers = 0;
+  EXPECT_TRUE(cluster->world.run_until([&] { return answers > 0; }, 60s));
   EXPECT_EQ(node(1).disk.known.marks, first);
   for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
 }
@@ -276,9 +283,9 @@ TEST_F(Lines, KeepersThatStartedOnWrongFoldersMayGetTheirOwnBackInTurn) {
     node(index).disk = own[index];
     start({index});
   }
-  pass(20s);
+  cluster->pass_to_calm(20s);
+  EXPECT_THAT(warning(0), IsEmpty());
   EXPECT_THAT(served(), Has(writes));
-  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
 }
 
 TEST_F(Lines, ALoneKeeperWithSavedWritesStaysApartFromTwoEmptyOnes) {
@@ -375,7 +382,7 @@ TEST_F(Lines, AnOrderThatHasClosedTheRecordsIsCarriedThrough) {
 
 TEST_F(Lines, NorIsItEndedByOneThatIsThenRefused) {
   begin(3);
-  calm_down();
+  calm_down({0});
   kill({2});
   node(0).replica->backup = cluster->contents();
   ASSERT_FALSE(node(0).guard->obey({.seed = Seed::backup, .backup = cluster->roster(), .id = 2}));
@@ -468,7 +475,7 @@ TEST_F(Lines, NorIfItCameJustAsARestartGaveItsNodeASeat) {
 
 TEST_F(Lines, NorDoesItOverruleTheLastCopyOfTheRecordsThatPassedIt) {
   begin(3);
-  calm_down();
+  calm_down({0});
   give(0, cluster->contents());
   const auto is_seeded = [&] {
     const auto& member = node(0).disk.member;
@@ -577,7 +584,7 @@ TEST_F(Lines, OfTwoLoneKeepersOfAnOlderReleaseTheLaterStays) {
 
 TEST_F(Lines, ARestoreThatIsCutOffOnceItHasClosedTheRecordsFoundsNothing) {
   begin(3);
-  calm_down();
+  calm_down({0});
   const Outcome outcome = give(0, cluster->contents());
   const auto is_closed = [](const auto& generation) { return generation.second.closed; };
   ASSERT_TRUE(cluster->world.run_until(
@@ -657,7 +664,7 @@ TEST_F(Lines, AnOrderOnRecordsWithoutMarksNotesTheirGeneration) {
   node(0).disk.known = node(0).disk.entered = roster;
   node(0).disk.member = unmarked;
   start({0});
-  calm_down();
+  calm_down({0});
   ASSERT_EQ(accept_loss(0), "");
   served();
   EXPECT_EQ(cluster->roster().past.last_unmarked, 2 + setback_leap);
@@ -666,7 +673,7 @@ TEST_F(Lines, AnOrderOnRecordsWithoutMarksNotesTheirGeneration) {
 TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   for (const bool is_forgotten : {false, true}) {
     begin(4);
-    calm_down();
+    calm_down({0});
     give(0, cluster->contents());
     ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
     cut_off({"n1", "n2"});
@@ -685,7 +692,7 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
 
 TEST_F(Lines, NorIfItIsGivenAgain) {
   begin(4);
-  calm_down();
+  calm_down({0});
   const auto backup = cluster->contents();
   give(0, backup);
   ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
@@ -715,7 +722,7 @@ TEST_F(Lines, ANodeThatIsCutOffRestoresNothing) {
 
 TEST_F(Lines, OfRestoresAtOnceOneIsCarriedOut) {
   begin(3);
-  calm_down();
+  calm_down({0, 1, 2});
   const Contents backup = cluster->contents();
   const std::vector<Outcome> outcomes{give(0, backup), give(1, backup), give(2, backup)};
   const auto worked = [&](const Outcome& outcome) { return wait_for(outcome).empty(); };
@@ -728,7 +735,7 @@ TEST_F(Lines, OfRestoresAtOnceOneIsCarriedOut) {
 
 TEST_F(Lines, KeepersWaitForANodeThatIsCutOffAsItRestores) {
   begin(4);
-  calm_down();
+  calm_down({3});
   const Contents backup = cluster->contents();
   kill({0, 1, 2});
   pass(5s);
@@ -843,6 +850,23 @@ TEST_F(Lines, AlsoIfTheFifthDiesAsTheyRestart) {
   }
 }
 
+TEST_F(Lines, OrAtAnyLaterMomentOfThatRestart) {
+  for (Duration delay = 50ms; delay < 600ms; delay += 50ms) {
+    begin(5, 5);
+    const std::vector<int> writes = served();
+    kill({0, 1, 2, 3, 4});
+    for (ModelNode& each : cluster->nodes) each.disk.member = cluster->contents();
+    start({0, 1, 2, 3, 4});
+    ASSERT_TRUE(cluster->world.run_until(
+        [&] { return node(0).disk.entered.position.generation == 2; }, 20s));
+    pass(delay);
+    kill({delay % 100ms == 0ms ? 0 : 1});  // The founder, or another.
+    EXPECT_TRUE(cluster->takes_a_write(200s));
+    EXPECT_THAT(served(), Has(writes));
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
 TEST_F(Lines, AlsoIfOneOfTheFourDiesAsTheyGoOnAndTheFifthThenComes) {
   for (const int dead : {0, 1, 2, 3}) {
     begin(5, 5);
@@ -866,7 +890,7 @@ TEST_F(Lines, AlsoIfOneOfTheFourDiesAsTheyGoOnAndTheFifthThenComes) {
 
 TEST_F(Lines, ButNotWithoutOneThatWasCutOffAsItRestored) {
   begin(5, 5);
-  calm_down();
+  calm_down({0});
   give(0, cluster->contents());
   ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
   cut_off({"n0"});
@@ -959,9 +983,9 @@ TEST_F(Lines, TwoDisksOfThreeFromBeforeAFreshStartRestartTheirRecordsAndDropNoth
   for (const int index : {0, 1}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
   empty({1, 2});
   start({1, 2});
-  pass(20s);
+  cluster->pass_to_calm(20s);
+  EXPECT_THAT(warning(0), IsEmpty());
   EXPECT_THAT(served(), Has(writes));
-  EXPECT_THAT(cluster->calm_warning(node(0)), IsEmpty());
 }
 
 TEST(Strays, HoldUpNoRestartOfThreeThoughOneWasAboutToLoseItsSeat) {

@@ -87,16 +87,17 @@ class ModelCluster {
     set_lucky(true);
     const bool serves = takes_a_write();
     set_lucky(false);
-    world.run_for(std::chrono::seconds(10));
+    pass_to_calm(std::chrono::seconds(10));
     return serves;
   }
 
-  /// A keeper whose write has failed by chance counts as lost until its next. This outlasts that.
-  std::string calm_warning(const ModelNode& node) {
+  /// A keeper whose write has failed by chance counts as lost until its next. So none fails in the
+  /// last 5 s of `span`.
+  void pass_to_calm(Duration span) {
+    world.run_for(span - std::chrono::seconds(5));
     set_lucky(true);
     world.run_for(std::chrono::seconds(5));
     set_lucky(false);
-    return node.guard->health().warning;
   }
 
   std::vector<NodeName> keepers() const {
