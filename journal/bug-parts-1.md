@@ -20,6 +20,6 @@
 
 **Fix.** It passes a founding that only began a restart with four seats. Had that one saved, three of its disks would show it. An order's note never looks so: see [orders-9](bug-orders-9.md).
 
-**Test.** `Lines.AlsoIfOneOfTheFourDies...` and the case `parts/keeper_dies_as_four_go_on`. Both failed before.
+**Test.** `Lines.AlsoIfOneOfTheFourDies...` and the case `parts/keeper_dies_as_four_go_on`. Both failed before. A tester showed the same on its own, as chores-2.
 
 **Left.** By reading: if the dead one alone had got the copy of the four, and comes back, it stays apart, and `status` warns of a fork. Once the four have served, they are the keepers, and a restart waits for all of them.

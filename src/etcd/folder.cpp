@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int records_format = 1;
+constexpr int most_trash_folders = 100;
 constexpr std::string_view member_prefix = "member-";
 
 struct Envelope {
@@ -42,12 +43,24 @@ int format_of(const fs::path& file) {
   }
 }
 
+/// Also if that can't be told, as with a damaged inode.
+bool may_exist(const fs::path& file) {
+  std::error_code error;
+  return fs::exists(file, error) || error;
+}
+
+/// 0 if it can't be read.
 std::uint64_t identity(const fs::path& file) {
-  if (!fs::exists(file)) {
+  if (!may_exist(file)) {
     std::random_device random;
     os::write_file(file, fmt::format("{:08x}{:08x}", random(), random()));
   }
-  return checksum(os::read_file(file).view()).low;
+  try {
+    return checksum(os::read_file(file).view()).low;
+  } catch (const std::exception& error) {
+    spdlog::error("records: {}", error.what());
+    return 0;
+  }
 }
 
 void describe(const Copy& copy, Holding& holding) {
@@ -91,7 +104,7 @@ std::vector<Folder::Leftover> Folder::members() const {
   for (const auto& entry : fs::directory_iterator(path_)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(member_prefix)) continue;
-    Leftover leftover{entry.path(), 0, fs::exists(keeping_note(entry.path()))};
+    Leftover leftover{entry.path(), 0, may_exist(keeping_note(entry.path()))};
     const std::string_view rest = std::string_view(name).substr(member_prefix.size());
     if (std::from_chars(rest.begin(), rest.end(), leftover.generation).ec == std::errc{}) {
       found.push_back(std::move(leftover));
@@ -118,8 +131,8 @@ std::optional<Copy> Folder::read_own(const std::string& name, Holding& holding) 
   try {
     const fs::path own = own_file(name);
     return read_copy(fs::exists(own) ? own : file(name));
-  } catch (const Failure& failure) {
-    spdlog::error("records: {}", failure.what());
+  } catch (const std::exception& error) {
+    spdlog::error("records: {}", error.what());
     holding.damaged = true;
     return std::nullopt;
   }
@@ -128,6 +141,7 @@ std::optional<Copy> Folder::read_own(const std::string& name, Holding& holding) 
 Holding Folder::read_line() const {
   Holding holding;
   holding.disk = identity(file("identity"));
+  holding.damaged = holding.disk == 0;
   holding.known = read_own("known", holding).value_or(Copy{}).roster;
   return holding;
 }
@@ -188,11 +202,17 @@ void Folder::write_roster(const std::string& name, const Roster& roster) const {
 
 void Folder::remove(const fs::path& member) const {
   os::exit_if_folder_is_lost();
-  const fs::path trash = file("trash");
-  fs::remove_all(trash);
+  // A damaged inode can't be deleted, so its folder stays, and another name is taken.
+  std::error_code error;
+  fs::path trash = file("trash");
+  for (int number = 1; number < most_trash_folders; ++number) {
+    fs::remove_all(trash, error);
+    if (!error) break;
+    trash = file(fmt::format("trash-{}", number));
+  }
   fs::rename(member, trash);
-  fs::remove(keeping_note(member));
-  fs::remove_all(trash);
+  fs::remove(keeping_note(member), error);
+  fs::remove_all(trash, error);
 }
 
 }  // namespace adhex::etcd

@@ -117,6 +117,7 @@ RecordsHealth Guard::health() const {
                        lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
   health.with_set_aside = with_set_aside_;
   health.lone = life_.launch.roster.voters() < 2;
+  health.replaced = life_.launch.roster.past.noted_by;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
     health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
   }

@@ -105,8 +105,8 @@ Holding RealReplica::read_disk() {
       remove_own_copy();
       holding.forget_copy();
     }
-  } catch (const Failure& failure) {
-    spdlog::warn("records: cannot set a copy aside yet: {}", failure.what());
+  } catch (const std::exception& error) {
+    spdlog::warn("records: cannot set a copy aside yet: {}", error.what());
   }
   return holding;
 }
@@ -116,9 +116,9 @@ bool RealReplica::salvage(const Folder::Leftover& leftover, Holding& holding) {
   try {
     if (const auto copy = server_.salvage(leftover, stopping_))
       folder_.keep_if_better(*copy, holding);
-  } catch (const Failure& failure) {
+  } catch (const std::exception& error) {
     if (stopping_) throw;
-    spdlog::warn("records: cannot read {}: {}", leftover.path.native(), failure.what());
+    spdlog::warn("records: cannot read {}: {}", leftover.path.native(), error.what());
     return false;
   }
   folder_.remove(leftover.path);

@@ -86,8 +86,9 @@ Server::Server(Folder folder, os::Address address)
   for (const Folder::Leftover& leftover : folder_.members()) {
     // Release 0.2.0 has noted it once for all its members.
     const fs::path own = leftover.path / version_file;
-    const fs::path note = fs::exists(own) ? own : folder_.file(version_file);
-    if (!fs::exists(note)) continue;
+    std::error_code error;  // The disk is damaged, and the node must start to say so.
+    const fs::path note = fs::exists(own, error) ? own : folder_.file(version_file);
+    if (error || !fs::exists(note, error)) continue;
     const Bytes noted = os::read_file(note);
     if (!is_same_build(noted.view(), printed))
       check_can_read(version_, noted.view(), leftover.path);

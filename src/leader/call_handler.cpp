@@ -414,7 +414,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeNode& call) {
   if (!open.user.is_operator) bad_input("only the operator can drain or forget a node");
-  context_.members.change(call);
+  context_.members.change(call, context_.records.health().replaced.contains(call.node));
   return jobs::Done{};
 }
 

@@ -198,8 +198,13 @@ void MemberTable::mark_down(const NodeName& name, Duration silent, Absence absen
   store(name, node);
 }
 
-void MemberTable::change(const jobs::ChangeNode& change) {
+void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   using Action = jobs::ChangeNode::Action;
+  if (was_keeper && change.action == Action::forget && !nodes_.contains(change.node)) {
+    const auto slot = static_cast<std::uint32_t>(nodes_.size());
+    MemberEntry& unknown = nodes_[change.node] = {{.slot = slot, .down = true, .left = true}};
+    return store(change.node, unknown);
+  }
   if (!nodes_.contains(change.node)) bad_input("there is no node '{}'", change.node);
   MemberEntry& node = nodes_.at(change.node);
   if (change.after.value_or(node.record.changes) != node.record.changes) {

@@ -54,8 +54,9 @@ class MemberTable {
   void note_challenge(const NodeName& name);
   void set_defect(const NodeName& name, const std::optional<Defect>& defect);
   void mark_down(const NodeName& name, Duration silent, Absence absence);
-  /// Throws a bad-input Failure if the change does not apply.
-  void change(const jobs::ChangeNode& change);
+  /// Throws a bad-input Failure if the change does not apply. `was_keeper`: it may be forgotten
+  /// though it has no record, as after the restore of a backup from before it joined.
+  void change(const jobs::ChangeNode& change, bool was_keeper);
   NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
   /// Tells every node of the disks and links whose verdicts have changed.
   void publish_health();

@@ -54,7 +54,7 @@ void Peers::listen(Channel channel, Host::Listener listener) {
 void Peers::learn_address(const NodeName& node, const std::string& address) {
   Peer& peer = peers_[node];
   if (peer.bound) return;
-  peer.address = address;
+  if (!address.empty()) peer.address = address;  // A forgotten node's record may have none.
   if (!namesake_ || namesake_->end->node != node) return;
   peer.link = namesake_->link;
   peer.end = namesake_->end;

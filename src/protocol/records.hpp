@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,9 @@ struct RecordsHealth {
   bool lagging = false;  ///< This node's member has lately failed to serve while others did.
   bool lone = false;  ///< On a keeper: a write may be on only one disk, so nothing counts as saved.
   std::vector<NodeName> with_set_aside;  ///< Keepers that hold records which have lost to these.
-  ADHEX_FIELDS(keepers, warning, lagging, lone, with_set_aside)
+  /// On a keeper: former keepers that an order may wait for. Its records need not name them.
+  std::set<NodeName> replaced;
+  ADHEX_FIELDS(keepers, warning, lagging, lone, with_set_aside, replaced)
 };
 
 /// Used on the event thread. Every call is answered, within a few seconds.

@@ -82,6 +82,29 @@ TEST(Damage, ALoneKeeperMendsItsLogAndItsCopy) {
   EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}, {"b", "2"}}));
 }
 
+/// As with a damaged inode, even asking whether it is there fails.
+void make_unreachable(const fs::path& path) {
+  fs::remove_all(path);
+  fs::create_symlink(path, path);
+}
+
+TEST(Damage, OneFileThatCannotBeReachedHoldsUpNoRestart) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  const Folder folder(cluster.data(1));
+  for (const std::string name : {"known", "copy", "member", "identity"}) {
+    for (const int index : {0, 1, 2}) cluster.contents(index);
+    for (const int index : {0, 1, 2}) cluster.kill(index);
+    make_unreachable(name == "member" ? member_of(cluster, 1) : folder.file(name));
+    for (const int index : {0, 1, 2}) cluster.start(index);
+    EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}})) << name;
+  }
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  make_unreachable(folder.file("etcd.log"));
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
+}
+
 /// Stops a lone keeper with all its writes in its database, and flips a bit wherever that has
 /// `text`.
 bool is_noticed(const std::string& text, std::size_t offset) {

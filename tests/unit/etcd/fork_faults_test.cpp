@@ -265,6 +265,11 @@ class Forks {
     for (const ModelNode& node : cluster_.nodes) {
       const Roster& line = node.disk.known;
       if (are_rivals(line, wanted) && line.cluster_life != former_life_) return;
+      // It may have stopped before it noted that only two are left.
+      const auto& copy = node.disk.copy;
+      if (copy && !are_rivals(copy->roster, wanted) && is_later(copy->roster, wanted) &&
+          copy->roster.seats.size() < 3)
+        return;
       const auto seat = std::ranges::find(wanted.seats, node.host.name(), &Seat::node);
       bad += seat != wanted.seats.end() && seat->disk != node.disk.identity;
     }

@@ -680,6 +680,7 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
     pass(100s);
     EXPECT_EQ(cluster->roster().voters(), 1U);
     EXPECT_THAT(warning(0), HasSubstr("until n1, n2 can hear"));
+    EXPECT_THAT(node(0).guard->health().replaced, testing::IsSupersetOf({"n1", "n2"}));
     if (is_forgotten) {
       node(1).state = node(2).state = Member::State::left;
     } else {

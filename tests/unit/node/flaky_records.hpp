@@ -19,6 +19,7 @@ struct SharedTable {
   /// Until then only peeks are answered, as while etcd elects. Waiting commits then race.
   Duration stalled_until{};
   bool lone = false;
+  std::set<NodeName> replaced;
   std::map<NodeName, Line> lines;  ///< That each node knows of.
 };
 
@@ -58,7 +59,7 @@ class FlakyRecords final : public Records {
   }
   void set_view(const View& /*view*/) override {}
   RecordsHealth health() const override {
-    return {.keepers = shared_.keepers, .lone = shared_.lone};
+    return {.keepers = shared_.keepers, .lone = shared_.lone, .replaced = shared_.replaced};
   }
 
  private:

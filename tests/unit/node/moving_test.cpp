@@ -67,6 +67,20 @@ TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
   EXPECT_EQ(view("n1").members[2].state, Member::State::up);
 }
 
+TEST_F(Moving, AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord) {
+  using Action = jobs::ChangeNode::Action;
+  records.replaced = {"n4"};
+  EXPECT_THROW(ask(admin, jobs::ChangeNode{"n5", Action::forget}), Failure);
+  EXPECT_THROW(ask(admin, jobs::ChangeNode{"n4", Action::drain}), Failure);
+  ask(admin, jobs::ChangeNode{"n4", Action::forget});
+  restart("n0");
+  world.run_for(30s);
+  EXPECT_EQ(view("n1").members.at(4).state, Member::State::left);
+  add("n4");
+  world.run_for(5s);
+  EXPECT_EQ(view("n1").members.at(4).state, Member::State::up);
+}
+
 TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
   FakeCluster cluster({.nodes = 4, .keepers = 1});
   cluster.world.host("n2").slowness = 1.8;
