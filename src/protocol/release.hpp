@@ -2,7 +2,7 @@
 
 namespace adhex {
 
-/// Such as "0.2.0".
+/// Such as "0.3.0".
 const char* release_number();
 
 }  // namespace adhex
