@@ -1,5 +1,6 @@
 // Forks of the records and the operator's orders, one story each, on the model of etcd.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
@@ -533,6 +534,34 @@ TEST_F(Lines, NorOfALaterOrderThatNeverHeardOfIt) {
   pass(10s);
   ASSERT_EQ(accept_loss(2), "");
   EXPECT_THAT(served(), Has(writes));
+}
+
+// The open bug orders-10, so the check is expected to fail.
+TEST_F(Lines, ARestoreThatNoOtherKeeperCouldNoteReturnsWithItsDisk) {
+  begin(3);
+  calm_down({0});
+  for (const int index : {1, 2}) node(index).replica->notes_fail = true;
+  give(0, cluster->contents());
+  const auto is_seeded = [&] {
+    const auto& member = node(0).disk.member;
+    return member && member->roster.voters() == 1;
+  };
+  ASSERT_TRUE(cluster->world.run_until(is_seeded, 20s));
+  kill({0});
+  const ModelDisk own = std::exchange(node(0).disk, {});
+  start({0});
+  pass(20s);
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  node(0).disk = own;
+  start({0, 1, 2});
+  pass(30s);
+  const std::vector<int> later = served();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(later, Has(writes)), "later");
+  const auto keeps_them = [&](const ModelNode& any) {
+    return !any.disk.aside.empty() && std::ranges::includes(any.disk.aside.back().writes, writes);
+  };
+  EXPECT_TRUE(std::ranges::any_of(cluster->nodes, keeps_them));
 }
 
 TEST_F(Lines, KeepersThatServeStayThoughANodeHasTakenThemForDead) {

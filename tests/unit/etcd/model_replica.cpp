@@ -197,8 +197,8 @@ void ModelReplica::take_steps(const Seat& seat, std::vector<Step> steps, Roster 
 
 void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
   later([this, roster, done = std::move(done)] {
-    disk_.entered = roster;
-    done(true);
+    if (!notes_fail) disk_.entered = roster;
+    done(!notes_fail);
   });
 }
 
