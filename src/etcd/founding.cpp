@@ -217,7 +217,16 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   const bool passes_a_line = std::ranges::any_of(reports, [&](const auto& one) {
     return kin_of(one.second.holding.entered, verdict.roster) == Kin::later;
   });
-  if (is_unmarked || grows || sets_back || passes_a_line) roster.marks.push_back(founder);
+  // The disk that is gone may hold the line of an order that nobody could note.
+  const bool lacks_a_disk = std::ranges::any_of(holders(verdict.roster), [&](const Seat& seat) {
+    const auto now = std::ranges::find(roster.seats, seat.node, &Seat::node);
+    return now != roster.seats.end() && now->disk != seat.disk;
+  });
+  if (is_unmarked || grows || sets_back || passes_a_line) {
+    roster.marks.push_back(founder);
+  } else if (lacks_a_disk) {
+    roster.marks.push_back(roster.past.harmless = founder);
+  }
   // An older release saved with one voter too.
   if (is_unmarked && !verdict.roster.seats.empty()) roster.past.saved_in = {roster.cluster_life.id};
   if (is_unmarked) roster.past.last_unmarked = verdict.roster.position.generation;

@@ -197,6 +197,9 @@ bool is_later(const Roster& one, const Roster& other) {
 }
 
 bool is_set_back(const Roster& winner, const Roster& loser) {
+  if (kin_of(winner, loser) == Kin::later && winner.marks.size() == loser.marks.size() + 1 &&
+      winner.marks.back() == winner.past.harmless)
+    return false;
   return kin_of(winner, loser) != Kin::same ||
          (!are_marked(winner, loser) &&
           winner.position.generation - loser.position.generation >= setback_leap);

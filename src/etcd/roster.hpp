@@ -64,7 +64,9 @@ struct Past {
   /// Until its second voter: the keepers that noted its order, and may not know that it was
   /// founded.
   std::set<NodeName> noted_by;
-  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at, noted_by)
+  /// The last mark that a restart has added only since a disk was replaced. It dropped nothing.
+  std::uint64_t harmless = 0;
+  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at, noted_by, harmless)
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before

@@ -1,6 +1,5 @@
 // Forks of the records and the operator's orders, one story each, on the model of etcd.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
@@ -536,8 +535,7 @@ TEST_F(Lines, NorOfALaterOrderThatNeverHeardOfIt) {
   EXPECT_THAT(served(), Has(writes));
 }
 
-// The open bug orders-10, so the check is expected to fail.
-TEST_F(Lines, ARestoreThatNoOtherKeeperCouldNoteReturnsWithItsDisk) {
+TEST_F(Lines, ARestoreThatNoOtherKeeperCouldNoteDoesNotReturnEither) {
   begin(3);
   calm_down({0});
   for (const int index : {1, 2}) node(index).replica->notes_fail = true;
@@ -556,12 +554,20 @@ TEST_F(Lines, ARestoreThatNoOtherKeeperCouldNoteReturnsWithItsDisk) {
   node(0).disk = own;
   start({0, 1, 2});
   pass(30s);
-  const std::vector<int> later = served();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(later, Has(writes)), "later");
-  const auto keeps_them = [&](const ModelNode& any) {
-    return !any.disk.aside.empty() && std::ranges::includes(any.disk.aside.back().writes, writes);
-  };
-  EXPECT_TRUE(std::ranges::any_of(cluster->nodes, keeps_them));
+  EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, ARestartWithAnEmptiedDiskSetsNothingAside) {
+  begin(3);
+  for (const int emptied : {-1, 0, 1, -1}) {
+    kill({0, 1, 2});
+    if (emptied >= 0) empty({emptied});
+    start({0, 1, 2});
+    cluster->set_lucky(true);
+    pass(10s);
+    served();
+  }
+  for (const int index : {0, 1, 2}) EXPECT_THAT(node(index).disk.aside, IsEmpty());
 }
 
 TEST_F(Lines, KeepersThatServeStayThoughANodeHasTakenThemForDead) {
