@@ -1,11 +1,15 @@
-# orders-10: a `restore` that no other keeper could note returns with its disk
+# orders-10: a `restore` that no other keeper could note returned with its disk
 
-**Open.** A model found it by reading. It was shown on the model of etcd only.
+**Found** as a lead by a model that read the code. It was then shown on real nodes.
 
-**Seen.** Neither other keeper can write the note of a `restore`. Its node founds all the same, and dies before it has told anyone. An empty node takes its place, and jobs are saved. If the first disk then returns at a restart, its records replace those jobs, which are set aside.
+**Seen.** `restore` is given while one keeper is off and the other can't write. Its disk is then replaced by an empty one, the three restart, and a job is saved. When the first disk returned at a later restart, its records replaced the others, and the job was gone.
 
-**Cause.** An order waits only 10 s for its notes, and `check_witnesses` counts those that answer. With no note, the restart adds no mark, so the order's line is the later one. By reading, keepers that take over 10 s to read their disks are as bad as full ones.
+**Cause.** An order waits only 10 s for its notes. With no note, the restart added no mark, so the order's line was the later one. To refuse such an order would leave no way out for keepers with broken disks.
 
-**Tried.** `launch_of` can add a mark whenever a keeper answers from another disk than its seat's. The story then holds, as did the other stories and the usual seeds of five models. But by reading, each restart with a replaced disk then sets sound copies aside, and `status` offers to restore them. It was not run on real nodes, and is not in. To refuse such an order would leave no way out for keepers with broken disks.
+**Fix.** A restart adds a mark whenever a keeper has another disk than its seat's. The returning line is then a rival, and gives way or stays apart. That mark sets no copy aside.
 
-**Test.** `Lines.ARestoreThatNoOtherKeeperCouldNoteReturnsWithItsDisk` expects the failure.
+**Test.** `Lines.ARestoreThatNoOtherKeeperCouldNoteDoesNotReturnEither` and the case `chores/unnoted_restore_returns`. Both failed before. `Lines.ARestartWithAnEmptiedDiskSetsNothingAside` watches the cost.
+
+**Cost.** A field is appended to the roster. If such a restart must begin again, or a former keeper's copy is from before two of them, a sound copy may be set aside.
+
+**Left.** The unnoted `restore` itself is undone by that restart. By reading, no mark is added if the stand-in is an older image of the same disk.

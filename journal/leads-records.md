@@ -33,7 +33,7 @@ Models left these after testing and reading. A model settled them, by reading un
 | `GuardStory.RecordsThatNameNoLife...` fails on 12 of 30 | The story's mistake: a message on its way still named the life that it had wiped from the disks. Two stories of a lone keeper's old disk had the same |
 | `Lines.KeepersThatStartedOnWrongFolders...` fails on 2 of 30, and other stories more rarely | The model fails 3% of its writes. A warning is then true for a moment, or a founding or an order fails, which the story needed to work. Such stories now turn that off for those steps, or on the node of the order; the seeded fault tests never do |
 | Seed 2009 of `ForkFaults.WhatIsAcknowledgedAfterARestoreStays` failed | The test's mistake: it took three keepers from a stale node's roster where two were left, which wait for the fork to be ended. It now takes the latest roster |
-| `check_witnesses` counts keepers that answer, not those that noted the order | Open, as [orders-10](bug-orders-10.md) |
+| `check_witnesses` counts keepers that answer, not those that noted the order | Fixed as [orders-10](bug-orders-10.md) |
 | Seed 5530 of `ForkFaults.OneOldOrEmptyDisk...` failed | The test's mistake, as with seed 2009. Two keepers were left, and only the copy showed that. They wait for the fork to be ended, as the manual says. It now reads the copies too |
 | Seed 2759 of `ForkFaults.WhatAnOrderDropsIsSetAside` fails | Open, and not excused. The write that gives a second keeper its vote reaches only that keeper's disk, and both stop. The first restarts alone, and takes another second. The former one stays apart, since its disk looks as it would had the two saved and the first then got an old disk. Nothing is lost, and the others serve. A fix needs a step before the vote that makes a restart wait for that learner. Not tried, nor shown on real etcd |
 | An order on another node counts that node as its own witness | It takes an earlier order, whose founder knows of its line too. So as many disks know. By reading |
