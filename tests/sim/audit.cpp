@@ -312,9 +312,16 @@ std::set<PieceId> Audit::kept_pieces() const {
   return kept;
 }
 
-// A new piece gets its third copy unannounced, and a damaged one counts until it has been read.
-void Audit::saw_calm() {
+// A new piece gets its third copy unannounced, and a damaged one counts until it has been read and
+// the news has come. A sound copy that was removed never counts.
+void Audit::saw_calm(Duration known) {
   Copies held = copies(false);
+  for (SimNode& node : cluster_.nodes()) {
+    for (const auto& [name, file] : node.host.disk().removed_since(known)) {
+      const PieceId id = store::FileName::parse(name).value().id;
+      if (!store::from_file(id, file)) held[id].insert(node.machine);
+    }
+  }
   for (const PieceId& id : kept_pieces()) {
     expect(held[id].size() >= 2, "nothing was warned of, with {} on {} machines", name_of(id),
            held[id].size());

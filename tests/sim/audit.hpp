@@ -32,8 +32,9 @@ class Audit {
   /// `queue` is empty for the list of all queues.
   void saw_released(const std::string& queue, JobId after, const std::vector<JobSummary>& jobs);
 
-  /// `status` shows every node as up and sound, and warns of nothing.
-  void saw_calm();
+  /// `status` shows every node as up and sound, and warns of nothing. The leader had heard of
+  /// all that the nodes found before `known`.
+  void saw_calm(Duration known);
 
   /// What is amiss on the disks of a cluster at rest: garbage, damage, or too few copies.
   std::string untidiness(bool inputs_too);

@@ -153,6 +153,14 @@ void SimDisk::lose_power() {
   }
 }
 
+SimDisk::Files SimDisk::removed_since(Duration time) const {
+  Files found;
+  for (const Removed& removed : removed_) {
+    if (removed.time >= time) found.insert_or_assign(removed.name, removed.bytes);
+  }
+  return found;
+}
+
 void SimDisk::replace(Files others) {
   files = std::move(others);
   unsynced.clear();

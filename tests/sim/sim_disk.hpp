@@ -42,6 +42,8 @@ class SimDisk final : public Disk {
   void cache(const std::string& name) { cached_.emplace(name, files.at(name)); }
 
   using Files = std::map<std::string, Bytes>;
+  /// Those that were removed since `time`, which is at most some seconds ago.
+  Files removed_since(Duration time) const;
   /// Another disk takes its place.
   void replace(Files others);
   Files files;  ///< What is synced.

@@ -162,6 +162,12 @@ class Story {
     world_.run_for(2s);  // The last machines come back from a blackout.
   }
 
+  /// The gap between two reports of a node's copies, and a report's way through its parent.
+  Duration time_for_news() {
+    return 20ms + std::ssize(cluster_.nodes()) * 2ms +
+           2 * (world_.network.delay + world_.network.jitter);
+  }
+
   /// The leader's word is checked once it has had time to hear of the last fault.
   void watch_warnings() {
     if (plan_.shape.machines >= many_machines) return;
@@ -173,7 +179,7 @@ class Story {
                (listed.member.state == Member::State::up) == (node.node != nullptr);
       };
       const bool calm = status.warnings.empty() && std::ranges::all_of(status.nodes, sound);
-      if (calm && faults_.none_since(asked - 1s)) audit_.saw_calm();
+      if (calm && faults_.none_since(asked - 1s)) audit_.saw_calm(asked - time_for_news());
       world_.after(calm ? 5s : 500ms, [this] { watch_warnings(); });
     });
   }
