@@ -80,6 +80,7 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (copies < copies_needed(ring_.view()) && std::exchange(attempt->offer.spare, false)) {
     for (const NodeName& name : std::exchange(attempt->full_of_pieces, {}))
       attempt->tried.erase(name);
+    attempt->defects = 0;  // Or no full disk might be asked again.
     return advance(attempt);
   }
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {

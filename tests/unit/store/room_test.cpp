@@ -99,6 +99,21 @@ TEST(ThirdCopies, LeaveTheRoomThatWasMadeToLastCopies) {
   }
 }
 
+TEST(ThirdCopies, MakeWayForLastCopiesOnMoreFullDisksThanAWriteTries) {
+  SmallDisks cluster("abcdefghijklmnopqrst", 1);
+  for (int round = 0; round < 12; ++round) {
+    for (const Member& member : cluster.view.members) cluster.write(1, member.name);
+    cluster.world.run_for(4s);
+  }
+  ASSERT_EQ(cluster.stored.size(), 240U);
+  for (Member& member : cluster.view.members) member.defect = Defect::Kind::disk;
+  cluster.cut_power("n5");
+  cluster.disk("n5").files.clear();
+  cluster.announce("n5", Member::State::down);
+  cluster.world.run_for(15s);
+  for (const PieceId& id : cluster.stored) EXPECT_GE(cluster.holders(id).size(), 2U);
+}
+
 TEST(ThirdCopies, StayWhileTwoDisksHaveRoom) {
   SmallDisks cluster("abc", 1);
   for (const char* name : {"n1", "n2"}) cluster.stores.at(name)->limit_to(UINT64_MAX);
