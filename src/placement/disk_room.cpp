@@ -8,15 +8,24 @@
 namespace adhex::placement {
 namespace {
 
+enum class When : std::uint8_t { now, without_pieces, empty };
+
+/// A node's share of a disk that `part` nodes use.
+std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) {
+  if (when == When::now) return capacity.room / part;
+  if (when == When::empty || !capacity.removable) return capacity.disk / part;
+  return capacity.room / part + *capacity.removable;
+}
+
 /// What the members' disks hold with a copy on each of two machines, or on the only one. Nothing if
 /// a member has not said.
-std::optional<std::uint64_t> holds(const Occupancy& occupancy, bool when_empty) {
+std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when) {
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
   std::vector<const control::Offer*> offers;
   std::map<std::uint64_t, std::uint64_t> sharers;
   for (const auto& [name, use] : occupancy.uses()) {
     const bool takes_pieces = use.node->state() == Member::State::up && !use.node->disk_fails();
-    if (when_empty ? use.node->record.left : !takes_pieces) continue;
+    if (when == When::now ? !takes_pieces : use.node->record.left) continue;
     if (use.capacity().disk == 0) return std::nullopt;
     offers.push_back(&use.node->record.offer);
     ++sharers[use.capacity().volume];
@@ -27,10 +36,9 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, bool when_empty) 
   std::uint64_t largest = 0;
   for (const control::Offer* offer : offers) {
     const Capacity& capacity = offer->capacity;
-    const std::uint64_t part = sharers.at(capacity.volume);
-    const std::uint64_t bytes = (when_empty ? capacity.disk : capacity.room) / part;
+    const std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
     // The largest machine's share of the third copies can be given up by the others in its place.
-    all += bytes + (when_empty ? 0 : capacity.yieldable);
+    all += bytes + (when == When::now ? capacity.yieldable : 0);
     largest = std::max(largest, machines[offer->machine] += bytes);
   }
   if (machines.empty()) return std::nullopt;
@@ -39,18 +47,18 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, bool when_empty) 
 
 }  // namespace
 
-std::optional<std::uint64_t> size_of_disks(const Occupancy& occupancy) {
-  return holds(occupancy, true);
+std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy) {
+  return holds(occupancy, When::without_pieces);
 }
 
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy) {
-  return holds(occupancy, false);
+  return holds(occupancy, When::now);
 }
 
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy) {
   const std::uint64_t needed = demand.lasting.inputs + demand.lasting.outputs;
-  const std::uint64_t most = size_of_disks(occupancy).value_or(needed);
+  const std::uint64_t most = holds(occupancy, When::empty).value_or(needed);
   if (needed <= most) return std::nullopt;
   return fmt::format(
       "it does not fit on the disks: its inputs and its result take {}, and even empty they hold "

@@ -13,8 +13,9 @@ namespace adhex::placement {
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy);
 
-/// The bytes of inputs and results that those disks hold. Nothing if it is not known.
-std::optional<std::uint64_t> size_of_disks(const Occupancy& occupancy);
+/// The bytes of inputs and results that those disks hold beside their other files, once all pieces
+/// are removed. Nothing if it is not known.
+std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy);
 /// Those for which the disks that take pieces had room when their nodes last said, if third copies
 /// make way.
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy);

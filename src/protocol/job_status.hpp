@@ -77,7 +77,9 @@ struct Capacity {
   static constexpr std::uint64_t precision = 32;
   std::uint64_t yieldable = 0;  ///< The room that third copies would give up beside that.
   std::uint64_t volume = 0;     ///< Equal for nodes that share one disk's room, or else 0.
-  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume)
+  /// What removing all its pieces would add to `room`. Other files keep the rest of `disk`.
+  std::optional<std::uint64_t> removable;
+  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume, removable)
 };
 
 struct NodeStatus {

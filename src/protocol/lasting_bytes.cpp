@@ -1,9 +1,13 @@
 #include "protocol/lasting_bytes.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <utility>
 
 #include "fit/curvature.hpp"
+#include "fit/starts.hpp"
+#include "protocol/piece.hpp"
 
 namespace adhex {
 namespace {
@@ -32,21 +36,70 @@ std::uint64_t output_bytes(const Job& job) {
   return wanted * field + std::max(readouts, iterates * field);
 }
 
+/// For each block that has receivers, the bytes of their traces.
+std::map<BlockId, std::uint64_t> bytes_of_traces(const model::Problem& problem,
+                                                 const model::Beat& beat) {
+  const Partition partition = problem.partition();
+  std::map<BlockId, std::uint64_t> bytes;
+  for (const model::Receiver& receiver : beat.receivers)
+    bytes[partition.block_at(partition.place_of(receiver.element))] +=
+        problem.steps * sizeof(double);
+  return bytes;
+}
+
+/// Only the sum of a block's lists is known, so each that does not count is taken for its longest.
+std::uint64_t bytes_of_lists(const Job& job, const std::set<std::string>& names,
+                             const std::function<bool(const Hash&)>& counts) {
+  const Hash empty = content_hash(Bytes());
+  std::vector<ListSizes> left = job.lists;
+  std::vector<bool> is_counted(left.size());
+  for (const auto& [name, pieces] : job.inputs) {
+    if (!names.contains(name)) continue;
+    for (std::size_t block = 0; block < std::min(pieces.size(), left.size()); ++block) {
+      if (pieces[block] == empty) continue;
+      if (counts(pieces[block])) {
+        is_counted[block] = true;
+      } else {
+        left[block].all -= std::min(left[block].all, left[block].longest);
+      }
+    }
+  }
+  std::uint64_t bytes = 0;
+  for (std::size_t block = 0; block < left.size(); ++block)
+    bytes += is_counted[block] ? left[block].all : 0;
+  return bytes;
+}
+
 }  // namespace
 
 std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>& counts) {
   const model::Problem& problem = job.problem;
-  std::set<std::string> not_fields{model::mask_name};
+  std::set<std::string> lists;
+  std::map<std::string, const model::Beat*> traced;
   for (int number = 0; const model::Beat& beat : problem.beats) {
-    if (beat.listed()) not_fields.insert(model::recorded_name(beat, number));
-    if (beat.traced()) not_fields.insert(model::observed_traces_name(beat, number));
+    const std::string recorded = model::recorded_name(beat, number);
+    if (beat.listed()) lists.insert({recorded, fit::inside_name(recorded)});
+    if (beat.traced()) traced[model::observed_traces_name(beat, number)] = &beat;
     ++number;
   }
-  std::uint64_t bytes = 0;
+  const Hash empty = content_hash(Bytes());
+  std::uint64_t bytes = bytes_of_lists(job, lists, counts);
+  const model::Receiver* receivers = nullptr;  // Beats often share them.
+  std::map<BlockId, std::uint64_t> traces;
   for (const auto& [name, pieces] : job.inputs) {
-    if (not_fields.contains(name)) continue;
-    for (std::size_t block = 0; block < pieces.size(); ++block) {
-      if (counts(pieces[block])) bytes += problem.blocks[block].cells * sizeof(double);
+    if (lists.contains(name)) continue;
+    const model::Beat* beat = traced.contains(name) ? traced.at(name) : nullptr;
+    const bool is_mask = name == model::mask_name;
+    for (std::size_t place = 0; place < pieces.size(); ++place) {
+      if (pieces[place] == empty || !counts(pieces[place])) continue;
+      const model::BlockInfo& block = problem.blocks[place];
+      if (beat == nullptr) {
+        bytes += is_mask ? block.padded / 8 : block.cells * sizeof(double);
+        continue;
+      }
+      if (std::exchange(receivers, beat->receivers.data()) != beat->receivers.data())
+        traces = bytes_of_traces(problem, *beat);
+      bytes += traces[block.id];
     }
   }
   return bytes;

@@ -17,8 +17,8 @@ struct LastingBytes {
 
 LastingBytes lasting_bytes(const Job& job);
 
-/// Of the pieces for which `counts` says so: those of one content are stored once. Only fields are
-/// asked about, whose pieces' sizes are known.
+/// Of the pieces for which `counts` says so: those of one content are stored once. Masks and lists
+/// may take more.
 std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>& counts);
 
 }  // namespace adhex

@@ -36,6 +36,20 @@ std::uint64_t largest_before(const JobTable& job_table, const JobTable::Queue& q
   return largest;
 }
 
+/// The largest result of the queue's waiting jobs that need no removal, nor wait for one that does.
+std::uint64_t largest_with_room(const JobTable& job_table, const JobTable::Queue& queue,
+                                std::uint64_t room) {
+  std::uint64_t largest = 0;
+  for (const JobId id : queue.live) {
+    count_work(200ns);
+    const LiveJob& other = job_table.live().at(id);
+    if (holds_nodes(other)) continue;
+    if (other.demand.lasting.outputs > at_most(room)) break;
+    largest = std::max(largest, other.demand.lasting.outputs);
+  }
+  return largest;
+}
+
 /// A paused job writes nothing until its caller says so, who may be waiting for the newcomer.
 template <class Claim>
 std::uint64_t claims_of_started(JobTable& job_table, Claim claim) {
@@ -116,7 +130,7 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
   count_work(missing.size() * 400ns);
   const auto found = job_table.queues().find(queue);
   const std::optional<std::uint64_t> room = room_on_disks(occupancy);
-  const std::optional<std::uint64_t> size = size_of_disks(occupancy);
+  const std::optional<std::uint64_t> size = room_after_removals(occupancy);
   if (own > 0 && room && size && found != job_table.queues().end() && !found->second.live.empty()) {
     const std::uint64_t sure = at_least(*room);
     const std::uint64_t next = largest_before(job_table, found->second, job_table.last_id() + 1,
@@ -125,7 +139,7 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
       return holds_nodes(other) * other.demand.lasting.outputs;
     });
     const std::uint64_t coming = own + job_table.fresh_bytes().sum();
-    const std::uint64_t claimed = running + (next <= sure ? next : 0);
+    const std::uint64_t claimed = running + largest_with_room(job_table, found->second, *room);
     const bool is_short = coming + running + next > sure;
     const bool harms = claimed > 0 && coming + claimed > sure;
     if (harms || (is_short && locks_out(job_table, found->second, job, *size))) {

@@ -240,6 +240,11 @@ std::uint64_t NodeStore::room_for_results() const { return parts_->local.room(Wo
 
 std::uint64_t NodeStore::yieldable() const { return parts_->local.yieldable(); }
 
+std::uint64_t NodeStore::removable() const {
+  const std::uint64_t without = parts_->local.room_without_pieces(Worth::precious);
+  return without - std::min(without, room_for_results());
+}
+
 std::uint64_t NodeStore::most_room() const { return parts_->local.most_room(); }
 
 std::uint64_t NodeStore::damaged() const { return parts_->damaged; }

@@ -89,6 +89,8 @@ class NodeStore final : public Pieces {
   std::uint64_t most_room() const;
   /// What third copies would add to the room for those.
   std::uint64_t yieldable() const;
+  /// What removing all pieces would add to it.
+  std::uint64_t removable() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.
   std::uint64_t damaged() const;
 

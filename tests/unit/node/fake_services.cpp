@@ -45,6 +45,7 @@ void FakeServices::describe(control::Offer& offer) const {
   offer.capacity.disk = disk;
   offer.capacity.room = room;
   offer.capacity.yieldable = yieldable;
+  offer.capacity.removable = removable;
   offer.copies = copies;
   for (const model::Equation* equation : model::equations()) {
     offer.equations[equation->info().name] =

@@ -82,6 +82,7 @@ class FakeServices final : public control::LocalServices {
   std::uint64_t disk = 0;
   std::uint64_t room = 0;
   std::uint64_t yieldable = 0;
+  std::optional<std::uint64_t> removable;
   control::Copies copies = control::Copies::two;
   std::map<JobId, control::JobNotice> notices;
   int times_forgotten = 0;

@@ -245,7 +245,8 @@ class FillingDisks : public ::testing::Test, public FakeCluster {
   void pass(Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; world.run_for(1s)) {
       for (const char* node : {"n0", "n1", "n2"}) {
-        services(node).disk = 64 * mebibyte;
+        services(node).disk = (64 + other_files_) * mebibyte;
+        services(node).removable = (2 * done() + inputs_) * mebibyte * 2 / 3;
         services(node).room = (96 - 2 * done() - inputs_) * mebibyte * 2 / 3;
       }
       if (world.host("n3").alive()) services("n3").disk = 1;
@@ -271,6 +272,7 @@ class FillingDisks : public ::testing::Test, public FakeCluster {
 
   std::vector<JobId> later_;
   int inputs_ = 0;
+  int other_files_ = 0;  ///< MiB on each disk.
 };
 
 TEST_F(FillingDisks, ASweepLeavesARunningJobItsRoom) {
@@ -322,6 +324,56 @@ TEST_F(FillingDisks, InputsWaitForNoRemovalBecauseASmallJobRunsElsewhere) {
   pass(12s);
   submit(alice, with_result_of(64));
   EXPECT_TRUE(brings_input());
+}
+
+TEST_F(FillingDisks, InputsWaitWhereOtherFilesLeaveNoRemovalThatCouldHelp) {
+  inputs_ = 50;
+  other_files_ = 500;
+  pass(12s);
+  submit(alice, with_result_of(64));
+  int taken = 0;
+  while (taken < 20 && brings_input()) ++taken;
+  EXPECT_THAT(taken, AllOf(Ge(12), Le(16)));
+}
+
+TEST_F(FillingDisks, InputsLeaveItToAQueuedJobThatOnlyJustFits) {
+  inputs_ = 30;
+  pass(12s);
+  start_of(submit(alice, with_result_of(2, 1000)));
+  submit(alice, with_result_of(64));
+  EXPECT_FALSE(brings_input());
+}
+
+TEST_F(FillingDisks, InputsWaitForNoJobThatIsBehindOneThatWaitsForARemoval) {
+  inputs_ = 50;
+  pass(12s);
+  submit(alice, with_result_of(64));
+  submit(alice, with_result_of(44));
+  EXPECT_TRUE(brings_input());
+}
+
+TEST(InputBytes, CountTracesListsAndMasksAndEqualPiecesOnce) {
+  Job job = job_of({2, 1, 1}, {16, 8, 8}, 100);
+  const auto bytes_of = [&](const std::string& name, std::vector<Hash> pieces) {
+    job.inputs = {{name, std::move(pieces)}};
+    return lasting_bytes(job).inputs;
+  };
+  const Hash one{1, 1};
+  const Hash other{2, 2};
+  const Hash empty = content_hash(Bytes());
+  EXPECT_EQ(bytes_of(model::mask_name, {one, empty}), job.problem.blocks[0].padded / 8);
+
+  model::Beat& beat = job.problem.beats[0];
+  beat.observation = model::Observation::electrodes;
+  job.lists = {{.all = 480, .longest = 480}, {.all = 48, .longest = 48}};
+  EXPECT_EQ(bytes_of("observed_0", {one, other}), 528U);
+
+  const model::Receiver last{.element = {job.problem.grid.shape[0] - 2, 0, 0}};
+  beat.observation = model::Observation::traces;
+  beat.receivers = {{}, {}, last, last};
+  const std::uint64_t row = job.problem.steps * sizeof(double);
+  EXPECT_EQ(bytes_of("observed_0", {one, other}), 4 * row);
+  EXPECT_EQ(bytes_of("observed_0", {one, one}), 2 * row);
 }
 
 class Cramped : public ::testing::Test {
