@@ -8,6 +8,6 @@
 
 **Fix.** The check is replaced. A damaged copy counted until it was removed. Now it counts until its report can have reached the leader before the question was asked: the gap between two reports (20 ms, and 2 ms for each node), and two hops. A sound copy that was removed never counts.
 
-**Test.** None of its own, since the system is unchanged. Seeds change their meaning with the code.
+**Test.** None of its own, since the system is unchanged. At 17bafdaa both seeds fail with the old check, and pass with the new one. Seeds change their meaning with the code.
 
 **Cost.** None. For that time, `status` can miss a damaged copy, as it does for as long as nobody has read it.
