@@ -25,6 +25,6 @@ With the first two alone, `status` took 0.2 to 0.5 s once the crowd had connecte
 
 **Left.** The operator's `status` lists every unreleased job in one reply, which takes 0.2 s for 40,000.
 
-**Test.** `Crowds.ANewLeaderAnswersNothingFromHalfALoad`, `Crowds.ThousandsOfWaitersShareOneForecast`, `Glances.*`, and the cases `new_leader_with_long_queues` and `waiters_depose_the_leader`.
+**Test.** `Crowds.ANewLeaderAnswersNothingFromHalfALoad`, `Crowds.ThousandsOfWaitersShareOneForecast`, `Glances.*`, `Backlog.*`, and the cases `new_leader_with_long_queues` and `waiters_depose_the_leader`.
 
 **Cost.** Loading takes half as long again. With 40,000 waiting jobs, a place in line may be two seconds old. A waiter whose leader is busy may take 5 s longer to notice that its node has paused, and shows progress less often. Ctrl-C takes up to 0.25 s in a long wait.
