@@ -94,6 +94,8 @@ Models that had not written them read the changes to old tests.
 - Not read by another: the case of stages-3, and the sum of times in `tests/band`, which now checks why it ran densely.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
+Before the fix of orders-10, all seven ran seeds 0 to 9,999, on the guard of 1f3b4cb or ce11d9e, which decide alike. Two runs failed: seed 5530 by the test's mistake, and seed 2759, which is open. [Both are traced](leads-records.md).
+With that fix (ecf00ae), all seven ran seeds 0 to 4,999, and only 2759 failed.
 
 On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. Neither is mended or excused.
 
