@@ -74,7 +74,8 @@ int FixedSaves::saves_in(double pass_seconds, bool is_long, const Report& report
 std::vector<int> FixedSaves::begin_beat(Duration now, const Report& report,
                                         const CheckpointPlan::Schedule& schedule, bool reverse) {
   began_ = now;
-  cell_steps_before_ = report.effort.dense_cell_steps;
+  before_ = report.effort;
+  saves_ = 0;
   if (adrift_ == 0) return {};
   const SavePacer::Beat beat{schedule.shape.segments, 0, schedule.work};
   const int rounds = beat.segments.rounds;
@@ -96,13 +97,20 @@ std::vector<int> FixedSaves::begin_beat(Duration now, const Report& report,
   const int first = schedule.from.tick;
   spread(first, rounds, seconds_of(false));
   if (reverse) spread(std::max(first, rounds), 2 * rounds, seconds_of(true) - seconds_of(false));
+  saves_ = static_cast<double>(ticks.size());
   return ticks;
 }
 
+/// Blocks may have waited for their saves. Counted as work, that would earn the next beat as many.
 void FixedSaves::end_beat(Duration now, const Report& report) {
-  if (report.effort.dense_cell_steps <= cell_steps_before_) return;
-  seconds_per_cell_step_ = seconds(now - began_) /
-                           static_cast<double>(report.effort.dense_cell_steps - cell_steps_before_);
+  const Effort& effort = report.effort;
+  if (effort.dense_cell_steps <= before_.dense_cell_steps) return;
+  const double took = seconds(now - began_);
+  const double busy =
+      effort.computing + effort.recomputing - before_.computing - before_.recomputing;
+  const double for_saves = saves_ * interval_per_save_second * save_seconds(report);
+  seconds_per_cell_step_ = std::max(took - for_saves, std::clamp(busy, 0.0, took)) /
+                           static_cast<double>(effort.dense_cell_steps - before_.dense_cell_steps);
   measured_ = true;
 }
 

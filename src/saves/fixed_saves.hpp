@@ -41,7 +41,8 @@ class FixedSaves {
   double seconds_per_cell_step_ = 0;
   bool measured_ = false;
   Duration began_{};
-  std::uint64_t cell_steps_before_ = 0;
+  Effort before_;
+  double saves_ = 0;  ///< Those that were fixed for this beat.
 };
 
 }  // namespace adhex::saves

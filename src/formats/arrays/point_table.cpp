@@ -122,18 +122,19 @@ bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
   return unheaded && std::ranges::any_of(rows, [](const Row& row) { return !cell_value(row[0]); });
 }
 
-/// The unused columns that have another text or whole number in each row, and the neighbours that
+/// The unused columns that have another text or whole number in each row, and the pairs that
 /// do so together, as a catheter's name and a pole's number.
 std::vector<Words> other_names(const Words& headings, const std::vector<Row>& rows,
                                const Columns& columns, const SideColumns& side) {
   const auto are_different = [](const Words& names) {
     return std::set(names.begin(), names.end()).size() == names.size();
   };
+  constexpr std::size_t most_groups = 16;
   std::vector<Words> found;
-  Words groups;
+  std::vector<Words> groups;
   for (std::size_t i = 0; i < headings.size() && rows.size() <= limits::receivers_per_beat; ++i) {
     const auto is_here = [i](const auto& column) { return column.second.place == i; };
-    if (i == side.name || std::ranges::any_of(columns, is_here)) continue;
+    if (std::ranges::any_of(columns, is_here)) continue;
     Words names;
     for (const Row& row : rows) {
       const std::string_view cell = cell_in(row, i);
@@ -143,12 +144,18 @@ std::vector<Words> other_names(const Words& headings, const std::vector<Row>& ro
     }
     if (names.size() != rows.size()) continue;
     if (are_different(names)) {
-      found.push_back(std::move(names));
-      continue;
+      if (i != side.name) found.push_back(std::move(names));
+    } else if (groups.size() < most_groups) {
+      groups.push_back(std::move(names));
     }
-    for (std::size_t row = 0; row < groups.size(); ++row) groups[row] += ' ' + names[row];
-    if (!groups.empty() && are_different(groups)) found.push_back(groups);
-    groups = std::move(names);
+  }
+  std::ranges::stable_partition(groups, [](const Words& names) { return !parse_number(names[0]); });
+  for (auto first = groups.begin(); first != groups.end(); ++first) {
+    for (auto second = first + 1; second != groups.end(); ++second) {
+      Words pairs = *first;
+      for (std::size_t row = 0; row < pairs.size(); ++row) pairs[row] += ' ' + (*second)[row];
+      if (are_different(pairs)) found.push_back(std::move(pairs));
+    }
   }
   return found;
 }

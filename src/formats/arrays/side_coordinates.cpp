@@ -162,7 +162,9 @@ std::vector<Words> lists_of_names(const Metadata& metadata, int number, std::siz
   }
   if (lists.empty() || metadata.axes.size() != 2) return {};
   add(metadata.axes[number]);
-  if (std::ranges::none_of(lists, are_different)) {  // As a catheter's name and a pole's number.
+  std::vector<Words> groups;  // As a catheter's name and a pole's number.
+  std::ranges::copy_if(lists, std::back_inserter(groups), std::not_fn(are_different));
+  if (!groups.empty()) {
     for (const StoredAxis& other : metadata.others) {
       const auto is_whole = [](double number) { return number == std::floor(number); };
       if (other.along != number || !role_of(other).empty() || other.coordinates.size() < extent ||
@@ -172,17 +174,17 @@ std::vector<Words> lists_of_names(const Metadata& metadata, int number, std::siz
       Words poles;
       for (std::size_t i = 0; i < extent; ++i)
         poles.push_back(fmt::to_string(other.coordinates[i]));
-      if (!are_different(poles)) lists.push_back(std::move(poles));
+      if (!are_different(poles)) groups.push_back(std::move(poles));
     }
-    Words spaced = lists.front();
-    Words joined = lists.front();
-    for (std::size_t list = 1; list < lists.size(); ++list) {
+    Words spaced = groups.front();
+    Words joined = groups.front();
+    for (std::size_t list = 1; list < groups.size(); ++list) {
       for (std::size_t i = 0; i < extent; ++i) {
-        spaced[i] += ' ' + lists[list][i];
-        joined[i] += lists[list][i];
+        spaced[i] += ' ' + groups[list][i];
+        joined[i] += groups[list][i];
       }
     }
-    lists = {spaced, joined};
+    lists.insert(lists.end(), {spaced, joined});
   }
   std::erase_if(lists, std::not_fn(are_different));
   return lists;

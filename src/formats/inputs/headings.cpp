@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/spellings.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -73,12 +74,31 @@ Words squeezed(Words names) {
   return names;
 }
 
+bool are_numbers(const Words& names) {
+  return std::ranges::all_of(names,
+                             [](const auto& name) { return parse_number(name).has_value(); });
+}
+
+/// As a row and a column are. Labels may have either first.
+bool are_pairs_of_numbers(const Words& names) {
+  return std::ranges::all_of(names, [](const std::string& name) {
+    const std::size_t space = name.find(' ');
+    return space != std::string::npos &&
+           are_numbers({name.substr(0, space), name.substr(space + 1)});
+  });
+}
+
 /// The column of each name, if the headings are the names and a part that they all share, such as
 /// "V_" or " (mV)". A number after such a part may be a channel's, and not a name.
 std::optional<Places> places_of_names(const Words& names, const Words& headings) {
   if (const auto places = places_of(names, headings)) return places;
   if (const auto places = places_of(squeezed(names), squeezed(headings))) return places;
   if (names.size() != headings.size()) return std::nullopt;
+  if (are_numbers(names) == are_numbers(headings)) {
+    for (const Words& spelling : plain_spellings(headings, Omit::shared_parts)) {
+      if (const auto places = places_of(plainly_spelled(names), spelling)) return places;
+    }
+  }
   const auto places = places_of(differing_parts(names), differing_parts(headings));
   for (std::size_t i = 0; places && i < names.size(); ++i) {
     const std::size_t at = lowercase(headings[(*places)[i]]).find(lowercase(names[i]));
@@ -169,15 +189,33 @@ void refuse_default_numbers(const std::vector<double>& given, const Words& names
       numbers[0], numbers[1]);
 }
 
-bool are_numbers(const Words& names) {
-  return std::ranges::all_of(names,
-                             [](const auto& name) { return parse_number(name).has_value(); });
-}
-
 [[noreturn]] void refuse_other_column() {
   bad_input(
       "its headings are in a column of the receivers' table, but in another order; if they name "
       "the receivers, call that column \"name\", and otherwise remove it");
+}
+
+[[noreturn]] void refuse_likely_names() {
+  bad_input(
+      "its headings or labels look like the receivers' names, in another order; give the table of "
+      "receivers a column \"name\" with just these headings, or remove them");
+}
+
+/// Labels that name no receiver leave the traces in their order, so they must not suggest another.
+void refuse_other_order(const std::vector<Words>& lists, const PointNames& names) {
+  std::vector<Words> known{plainly_spelled(names.own)};
+  std::ranges::transform(names.others, std::back_inserter(known), plainly_spelled);
+  bool suggested = false;
+  for (const Words& labels : lists) {
+    if (labels.empty()) continue;
+    for (const Words& spelling : plain_spellings(labels, Omit::any_parts)) {
+      for (const Words& listed : known) {
+        if (listed == spelling) return;
+        suggested |= listed.size() == spelling.size() && places_of(listed, spelling);
+      }
+    }
+  }
+  if (suggested) refuse_likely_names();
 }
 
 /// They may be the numbers of that column, or count something else.
@@ -193,14 +231,20 @@ void refuse_other_numbers(const Words& numbers, const PointNames& names) {
 std::optional<Places> places_of_other_names(const PointNames& names, const Words& headings) {
   refuse_other_numbers(headings, names);
   std::set<Places> by_text;
+  bool by_pairs = false;
   for (const Words& other : names.others) {
     const bool numbers = are_numbers(other);
     const auto places = numbers ? places_of(other, headings) : places_of_names(other, headings);
     if (!places) continue;
     if (std::ranges::is_sorted(*places)) return places;
-    by_text.insert(*places);
+    if (are_pairs_of_numbers(other)) {
+      by_pairs = true;
+    } else {
+      by_text.insert(*places);
+    }
   }
   if (by_text.size() > 1) refuse_other_column();
+  if (by_text.empty() && by_pairs) refuse_likely_names();
   return by_text.empty() ? std::nullopt : std::optional(*by_text.begin());
 }
 
@@ -219,7 +263,10 @@ std::optional<Places> places_by_labels(const PointNames& names, const Words& hea
   for (const Words& other : others | std::views::filter(std::not_fn(are_numbers))) {
     if (const auto places = places_by_any(names, other)) found.insert(*places);
   }
-  if (!found.empty() && !headings.empty()) {
+  const auto agrees = [&](const Words& other) {
+    return places_of(other, headings) == *found.begin();
+  };
+  if (!found.empty() && !headings.empty() && std::ranges::none_of(names.others, agrees)) {
     if (const auto places = places_by_any(names, headings)) found.insert(*places);
   }
   if (found.size() > 1) bad_input("it has the receivers' names in two orders; drop one list");
@@ -273,9 +320,13 @@ ArrayPtr rows_by_name(const Array& array, const PointNames& names) {
   }
   if (array.headings.empty() && others.empty()) return nullptr;
   refuse_misplaced_names(array.headings, names.own);
-  auto texts = names.others | std::views::filter(std::not_fn(are_numbers));
+  auto texts = names.others | std::views::filter(std::not_fn(are_numbers)) |
+               std::views::filter(std::not_fn(are_pairs_of_numbers));
   if (std::ranges::distance(texts) == 1) refuse_misplaced_names(array.headings, texts.front());
   if (!array.headings.empty()) refuse_shuffled_numbers(array.headings);
+  std::vector<Words> lists{array.headings};
+  std::ranges::copy_if(others, std::back_inserter(lists), std::not_fn(are_numbers));
+  refuse_other_order(lists, names);
   if (has_time_axis(array)) return transposed(array);
   if (array.view.shape[0] == array.view.shape[1] && array.view.shape[1] > 1) {
     bad_input(
