@@ -10,4 +10,4 @@
 
 **Test.** `Lines.ARestoreThatNobodyHeardOf...`, and the case `earlier_order_overrules_the_last_keeper`, which held once.
 
-**Cost and what is left.** One more round trip for an order. In the model, the bug remains if the node is cut off before the keepers have noted its mark: see lines-1 in open-finds.md.
+**Cost and what is left.** One more round trip for an order. In the model, the bug remains if the node is cut off before the keepers have noted its mark: see [lines-1](bug-lines-1.md).

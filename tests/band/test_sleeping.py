@@ -85,6 +85,7 @@ def check_sum_of_times(job: Keys, heart: Heart, folder: Path, share: float) -> N
     run = near_dense(folder, job)
     if run.share == share:
         return
+    assert run.share == 1
     sizes = {"fibres": abs(run.arrays["grad_fibres"]).sum()}
     for name in "sigma_l", "sigma_t":
         given = job["tissue"][name]

@@ -225,8 +225,12 @@ std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) con
 void BeatCutter::drop_idle_weights(const ForEachBlock& blocks) {
   constexpr double idle_share = 2e-6;
   if (!beat_.recording || !has_times(beat_) || (observed_ && !weights_)) return;
-  const Values weights = values_of(sample_times(blocks), &TimedPoint::weight);
-  if (!weights.empty()) times_.drop_weights_below(idle_share * heavy_weight(weights));
+  Values weights = values_of(sample_times(blocks), &TimedPoint::weight);
+  // So few points settle no fit, so the others matter, however light they are.
+  constexpr std::ptrdiff_t few = 10;
+  if (std::ssize(weights) <= few) return;
+  std::ranges::nth_element(weights, weights.begin() + few, std::greater());
+  times_.drop_weights_below(idle_share * weights[few]);
 }
 
 void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {

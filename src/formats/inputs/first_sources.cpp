@@ -107,6 +107,13 @@ std::vector<std::vector<TimedPoint>> shares_of(const BeatSpec& beat,
   return shares;
 }
 
+/// The heaviest but for a few, which a user may stress by any amount. There must be one.
+double heavy_weight(Values weights) {
+  const auto place = weights.end() - 1 - std::min<std::ptrdiff_t>(std::ssize(weights) / 20, 10);
+  std::ranges::nth_element(weights, place);
+  return *place;
+}
+
 /// The least weight that is left without the lightest points, which together weigh next to nothing.
 /// A few heavy points don't make the others that light.
 double least_telling_weight(Values weights) {
@@ -343,12 +350,6 @@ class Placer {
 };
 
 }  // namespace
-
-double heavy_weight(Values weights) {
-  const auto place = weights.end() - 1 - std::min<std::ptrdiff_t>(std::ssize(weights) / 20, 10);
-  std::ranges::nth_element(weights, place);
-  return *place;
-}
 
 void make_sources(BeatSpec& beat, const Grid& grid, bool masked) {
   for (StimulusSpec& spec : beat.stimuli) {

@@ -6,9 +6,6 @@
 
 namespace adhex::formats {
 
-/// The heaviest but for a few, which a user may stress by any amount. There must be one.
-double heavy_weight(Values weights);
-
 /// Makes each stimulus of the beat that is not pinned smooth.
 void make_sources(BeatSpec& beat, const Grid& grid, bool masked);
 

@@ -25,21 +25,22 @@ Index TissueValues::extent() const {
   const Partition partition = problem_.partition();
   std::array<Tally, 3> all;
   parallel_for(partition.blocks().size(), threads_, [&](std::size_t id) {
-    const Box box = partition.box(id);
-    const Values tissue = mask_->read(box);
+    const Bytes bits = cut_mask(problem_, id, *mask_);
+    if (bits.empty()) return;
+    const Cells cells = block_cells(problem_, id, bits);
     std::array<Spread, 3> places;
-    box.for_each([&](Index cell) {
-      if (!is_set(tissue[box.index(cell)])) return;
+    cells.owned().for_each([&](Index cell) {
+      if (!cells.simulated(cell)) return;
       for (int axis = 0; axis < 3; ++axis) places[axis].add(cell[axis]);
     });
     for (int axis = 0; axis < 3; ++axis) all[axis].add(places[axis]);
   });
-  Index cells{};
+  Index extent{};
   for (int axis = 0; axis < 3; ++axis) {
     const Spread places = all[axis].total();
-    cells[axis] = static_cast<int>(std::max(places.most - places.least, 0.0)) + 1;
+    extent[axis] = static_cast<int>(std::max(places.most - places.least, 0.0)) + 1;
   }
-  return cells;
+  return extent;
 }
 
 /// Along so many rows for each of the first two axes.

@@ -90,6 +90,9 @@ void follow_stimuli(JobFile& job) {
              });
            });
   };
+  const auto is_whole = [&](std::size_t earlier, std::size_t beat) {
+    return centres[earlier].size() == job.beats[beat].stimuli.size() && is_beat(earlier, beat);
+  };
   const auto place_where = [&](const auto& may_go) {
     for (std::size_t beat = 0; beat < job.beats.size(); ++beat) {
       for (SourcePlace place{beat, 0}; place.second < job.beats[beat].stimuli.size();
@@ -104,15 +107,15 @@ void follow_stimuli(JobFile& job) {
     }
   };
   place_where([&](const SourcePlace& from, const SourcePlace& to) {
-    const auto is_whole = [&](std::size_t earlier) {
-      return centres[earlier].size() == job.beats[to.first].stimuli.size() &&
-             is_beat(earlier, to.first);
-    };
-    return is_whole(from.first) && !is_whole(to.first) && !is_beat(from.first, from.first);
+    return is_whole(from.first, to.first) && !is_whole(to.first, to.first) &&
+           !is_beat(from.first, from.first);
   });
   place_where(std::equal_to<SourcePlace>());
   place_where(
       [](const SourcePlace& from, const SourcePlace& to) { return from.first == to.first; });
+  place_where([&](const SourcePlace& from, const SourcePlace& to) {
+    return is_whole(from.first, to.first);
+  });
   place_where([&](const SourcePlace& /*from*/, const SourcePlace& to) {
     return job.beats[to.first].stimuli.size() == 1;
   });

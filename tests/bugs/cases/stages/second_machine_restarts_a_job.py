@@ -14,6 +14,7 @@ with cluster_of(1, threads=2) as c:
     c.one("cluster", "add-node", "--dir", c.dir)
     while (s := wait(c, id, lambda s: True, 20))["epoch"] == first["epoch"]:
         if s["state"] == "done":
+            assert "control" not in sys.argv, "without a speck it must not wait for its beat's end"
             verdict(not s["recoveries"], f"it ended in its first epoch, with {s['recoveries']}")
         assert s["state"] in ("running", "queued"), s
         last = s if s["step"] > last["step"] else last
