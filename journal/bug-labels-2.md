@@ -10,4 +10,4 @@
 
 **Test.** `test_coordinates_along_points_are_columns` in `tests/python/test_side_columns.py`.
 
-**Cost and what is left.** An array whose columns have no labels is not known to list points, so it is refused if `valid(n)` has a 0 at a row with a time. It still ignores flags of text, and `weight(n)`.
+**Cost and what is left.** An array whose columns have no labels is not known to list points, so it is refused if `valid(n)` has a 0 at a row with a time. For flags of text and `weight(n)`, see sheets-8.

@@ -14,6 +14,7 @@ Attributes = Mapping[str, tuple[list[float], bool, str]]
 _MOST_ENTRIES = 64
 _MOST_MARKS = 4
 _MOST_SAMPLED = 100_000
+_ROUNDING = 1e-5  # Of a mesh's places, as a share of their span.
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
 
 
@@ -27,6 +28,15 @@ class Axis(NamedTuple):
     scale: str = ""
     attributes: Attributes | None = None
     along: int | None = None
+
+
+class _Edge(NamedTuple):
+    axis: int
+    line: tuple[int | slice, ...]
+    places: Sequence[float] = ()  # In place of the line's, if a mask hides some of those.
+
+    def placed(self, axis: Axis, along: int) -> Axis:
+        return axis._replace(along=along, coordinates=self.places or axis.coordinates)
 
 
 def attributes_of(value: Any) -> Attributes:
@@ -142,32 +152,56 @@ def others_of(value: Any) -> list[Axis]:
         found = [one for name in names if _is_h5py(one := value.parent.get(name))]
         dims = [_scale_of(dimension) for dimension in value.dims]
         return [_axis_of_dataset("", one) for one in found if one.size == 1] + [
-            _axis_of_dataset("", one, line)._replace(along=dims.index(scale))
+            edge.placed(_axis_of_dataset("", one, edge.line), dims.index(scale))
             for one in found
             if one.size > 1 and (edge := _edge_of(one, one.name.rpartition("/")[2]))
-            for axis, line in [edge]
-            if (scale := _scale_of(one.dims[axis])) and scale in dims
+            if (scale := _scale_of(one.dims[edge.axis])) and scale in dims
         ]
     coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
     return [_axis(str(name), one) for name, one in coords.items() if one.ndim == 0] + [
-        _axis(str(name), one[edge[1]])._replace(along=value.dims.index(one.dims[edge[0]]))
+        edge.placed(_axis(str(name), one[edge.line]), value.dims.index(one.dims[edge.axis]))
         for name, one in coords.items()
         if name not in value.dims and (edge := _edge_of(one, str(name)))
     ]
 
 
-def _edge_of(coordinate: Any, name: str) -> tuple[int, tuple[int | slice, ...]] | None:
+def _edge_of(coordinate: Any, name: str) -> _Edge | None:
     """The one axis along which it runs, as a place from `meshgrid` does too, and that line."""
     rank = coordinate.ndim
     lines = [tuple(slice(None) if i == axis else 0 for i in range(rank)) for axis in range(rank)]
     if rank == 1:
-        return (0, lines[0]) if coordinate.dtype.kind in "OUSTbiufmM" else None
+        return _Edge(0, lines[0]) if coordinate.dtype.kind in "OUSTbiufmM" else None
     if _core.axis_meaning(name) != "place" or coordinate.dtype.kind not in "iuf":
         return None
-    spans = [np.ptp(numbers(coordinate[line])) for line in lines]
-    rounding = 1e-5 * max(spans, default=0)
-    edges = [(i, line) for i, line in enumerate(lines) if not spans[i] <= rounding]
+    given = _known_attributes(coordinate)
+    marks = [mark for key in {"_FillValue", "missing_value"} & {*given} for mark in given[key][0]]
+
+    def seen(part: Any) -> NDArray[Any]:
+        places = numbers(coordinate[part]).astype(float)
+        return np.where(np.isin(places, marks), np.nan, places)
+
+    spans = [np.ptp(seen(line)) for line in lines]
+    if np.isnan(spans).any():
+        mesh = seen(...)
+        edges = [
+            _Edge(i, line, at) for i, line in enumerate(lines) if (at := _seen_places(mesh, i))
+        ]
+    else:
+        rounding = _ROUNDING * max(spans, default=0)
+        edges = [_Edge(i, line) for i, line in enumerate(lines) if not spans[i] <= rounding]
     return edges[0] if len(edges) == 1 else None
+
+
+def _seen_places(mesh: NDArray[Any], axis: int) -> list[float]:
+    """Along that axis, or none if they change across it. Wholly hidden ones are evenly spaced."""
+    others = tuple(i for i in range(mesh.ndim) if i != axis)
+    places, least = np.fmax.reduce(mesh, others), np.fmin.reduce(mesh, others)
+    seen = np.flatnonzero(~np.isnan(places))
+    span = places[seen[-1]] - places[seen[0]] if seen.size else 0
+    if not (places - least)[seen].max(initial=0) < _ROUNDING * abs(span):
+        return []
+    even = places[seen[0]] + span / (seen[-1] - seen[0]) * (np.arange(len(places)) - seen[0])
+    return [float(place) for place in np.where(np.isnan(places), even, places)]
 
 
 def _scale_of(dimension: Any) -> str:

@@ -201,6 +201,37 @@ def test_coordinates_from_meshgrid_place_a_field(local: adhex.Cluster, tmp_path:
         assert loss(local, job) == right
 
 
+@pytest.mark.parametrize("mark", [np.nan, -9999.0])
+def test_a_masked_meshgrid_places_a_map(local: adhex.Cluster, tmp_path: Path, mark: float) -> None:
+    meshes = np.meshgrid(PLACES, PLACES, PLACES, indexing="ij")
+    seen = (meshes[0] > PLACES[0]) & (meshes[1] + meshes[2] > PLACES[1])
+    times = np.where(seen, 10 * SIGMA, np.nan)
+    places = {
+        name: (list("ijk"), np.where(seen, mesh, mark), {"_FillValue": mark})
+        for name, mesh in zip("xyz", meshes, strict=True)
+    }
+    field = xr.DataArray(times, places, list("ijk")).isel(j=slice(None, None, -1)).T
+    file, right = with_coordinates(field, tmp_path / "map.h5"), local.run(observing(times)).loss
+    with h5py.File(tmp_path / "map.h5") as opened:
+        for form in field, file, opened["data"]:
+            assert loss(local, observing(form)) == right
+
+
+def test_unlabelled_points_refuse_only_what_would_count(local: adhex.Cluster) -> None:
+    def beside(rows: Any, **sides: Any) -> adhex.Job:
+        return observing(xr.DataArray(rows, {k: ("n", v) for k, v in sides.items()}, ["n", "c"]))
+
+    rows, uneven = POINTS.to_numpy(), [1.0, 2, 0, 1, 1]
+    right = local.run(observing(rows)).loss
+    for sides in {"valid": ["yes"] * 5}, {"valid": [np.nan] * 5}, {"weight": [2.0] * 5}:
+        assert local.run(beside(rows, **sides)).loss == right
+    assert local.run(observing(np.c_[rows, [2.0] * 5])).loss == pytest.approx(right, rel=1e-12)
+    beside(np.c_[rows, uneven], weight=uneven).check()
+    for sides in {"valid": [*"yynyy"]}, {"valid": [1, 1, np.nan, 1, 1]}, {"weight": uneven}:
+        with pytest.raises(adhex.BadInputError, match="label them"):
+            beside(rows, **sides).check()
+
+
 def test_what_xarray_leaves_of_a_packing_is_used_or_refused(local: adhex.Cluster) -> None:
     stored = (640 * SIGMA).astype("i2")
     stored[2, 3] = -32767

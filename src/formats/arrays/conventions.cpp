@@ -6,6 +6,7 @@
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
+#include "formats/arrays/point_rows.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/side_coordinates.hpp"
 #include "formats/arrays/unit.hpp"
@@ -177,6 +178,25 @@ Axis axis_of(const Metadata& metadata, int number, std::int64_t extent) {
   return axis;
 }
 
+/// Whether a flag or a weight beside rows of x, y, z and time would change how they count.
+bool changes_points(const StoredAxis& side, bool are_flags, const Numbers& values,
+                    std::size_t width) {
+  Numbers said = side.coordinates;
+  for (const std::string& label : side.labels) {
+    const std::optional<bool> flag = are_flags ? flag_in(label) : std::nullopt;
+    said.push_back(flag ? static_cast<double>(*flag) : cell_value(label).value_or(0));
+  }
+  if (std::ranges::all_of(said, [](double one) { return std::isnan(one); })) return false;
+  std::optional<double> common;  // Equal weights change nothing.
+  for (std::size_t row = 0; row < std::min(said.size(), values.size() / width); ++row) {
+    const double own = are_flags || width == 4 ? 1 : values[row * width + 4];
+    if (is_missing_time(values[row * width + 3]) || (own == 0 && said[row] == 0)) continue;
+    if (!are_flags && width == 4 && !common) common = said[row];
+    if (said[row] != common.value_or(own) || said[row] <= 0) return true;
+  }
+  return false;
+}
+
 /// Without labels, rows of four or five numbers may be electrodes or not, so no flag can apply.
 void refuse_unused_flags(const Array& array, const Metadata& metadata) {
   const Shape& shape = array.view.shape;
@@ -188,17 +208,16 @@ void refuse_unused_flags(const Array& array, const Metadata& metadata) {
       std::ranges::any_of(axes, has_meaning)) {
     return;
   }
-  for (const StoredAxis& flags : metadata.others) {
-    const std::string name = named_axis(flags).name;
-    if (flags.along != 0 || !heads_flags(name)) continue;
-    const Numbers values = all_values(array);
-    for (std::int64_t row = 0; row < std::min(std::ssize(flags.coordinates), shape[0]); ++row) {
-      if (flags.coordinates[row] != 0 || is_missing_time(values[row * shape[1] + 3])) continue;
-      bad_input(
-          "its coordinate {} counts only if its columns are labelled x, y, z and lat; label them, "
-          "or leave out those rows",
-          excerpt(name));
-    }
+  for (const StoredAxis& side : metadata.others) {
+    const std::string name = named_axis(side).name;
+    if (side.along != 0) continue;
+    const bool are_flags = heads_flags(name);
+    if (!are_flags && role_of_heading(name) != Role::weight) continue;
+    if (!changes_points(side, are_flags, all_values(array), shape[1])) continue;
+    bad_input(
+        "its coordinate {} counts only if its columns are labelled x, y, z and lat; label them, "
+        "or {}",
+        excerpt(name), are_flags ? "leave out those rows" : "drop it");
   }
 }
 

@@ -1,8 +1,10 @@
 #include "formats/arrays/hdf5_attributes.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <sstream>
 #include <utility>
 #include <vector>
@@ -15,6 +17,7 @@
 namespace adhex::formats {
 namespace {
 
+constexpr double rounding = 1e-5;  ///< Of a mesh's places, as a share of their span.
 constexpr hssize_t most_entries = 64;
 constexpr std::size_t most_text_bytes = std::size_t{1} << 26;
 
@@ -132,6 +135,66 @@ std::optional<int> axis_followed(const Hdf5Id& dataset, const std::vector<Stored
   return same == axes.end() ? std::nullopt : std::optional<int>(same - axes.begin());
 }
 
+bool is_hidden(double place, const Attributes& attributes) {
+  return std::isnan(place) ||
+         std::ranges::any_of(std::array{"_FillValue", "missing_value"}, [&](const char* name) {
+           return attributes.contains(name) &&
+                  std::ranges::count(attributes.at(name).numbers, place) > 0;
+         });
+}
+
+/// The places of a partly hidden mesh along one axis, or none if they change across it. Those that
+/// are wholly hidden are evenly spaced.
+std::vector<double> seen_places(const std::vector<double>& mesh, std::size_t extent,
+                                std::size_t stride) {
+  std::vector<double> places(extent, NAN);
+  std::vector<double> least(extent, NAN);
+  double across = 0;
+  for (std::size_t at = 0; at < mesh.size(); ++at) {
+    const std::size_t i = at / stride % extent;
+    places[i] = std::fmax(places[i], mesh[at]);
+    least[i] = std::fmin(least[i], mesh[at]);
+    across = std::fmax(across, places[i] - least[i]);
+  }
+  std::vector<std::int64_t> seen;
+  for (std::int64_t i = 0; i < std::ssize(places); ++i) {
+    if (!std::isnan(places[i])) seen.push_back(i);
+  }
+  if (seen.empty()) return {};
+  const double span = places[seen.back()] - places[seen.front()];
+  if (!(across < rounding * std::abs(span))) return {};
+  const double step = span / static_cast<double>(seen.back() - seen.front());
+  for (std::int64_t i = 0; i < std::ssize(places); ++i) {
+    if (std::isnan(places[i]))
+      places[i] = places[seen.front()] + step * static_cast<double>(i - seen.front());
+  }
+  return places;
+}
+
+/// `alongs` has the array's axis for each of the mesh's.
+std::optional<StoredAxis> masked_axis(const Hdf5Id& mesh, StoredAxis found,
+                                      const std::vector<int>& alongs, const Shape& shape) {
+  std::size_t stride = 1;
+  for (const int along : alongs) stride *= shape[along];
+  std::vector<double> all(stride);
+  if (all.empty() ||
+      H5Dread(*mesh, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, all.data()) < 0) {
+    return {};
+  }
+  std::ranges::replace_if(
+      all, [&](double one) { return is_hidden(one, found.attributes); }, NAN);
+  int count = 0;
+  for (const int along : alongs) {
+    stride /= shape[along];
+    std::vector<double> places = seen_places(all, shape[along], stride);
+    if (places.empty()) continue;
+    ++count;
+    found.along = along;
+    found.coordinates = std::move(places);
+  }
+  return count == 1 ? std::optional(found) : std::nullopt;
+}
+
 /// A place for each value, as `meshgrid` gives it, if that changes along one axis only.
 std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<StoredAxis>& axes,
                                       const Shape& shape) {
@@ -143,6 +206,8 @@ std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<Stor
   std::vector<hsize_t> extents(rank);
   H5Sget_simple_extent_dims(*all, extents.data(), nullptr);
   const std::vector<StoredAxis> own = axes_of(mesh, Shape(rank, 1));
+  std::vector<int> alongs;
+  bool is_masked = false;
   double widest = 0;
   double next_widest = 0;
   for (int axis = 0; axis < std::ssize(own); ++axis) {
@@ -158,6 +223,8 @@ std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<Stor
                 H5P_DEFAULT, edge.data()) < 0) {
       return {};
     }
+    alongs.push_back(static_cast<int>(same - axes.begin()));
+    for (const double place : edge) is_masked |= is_hidden(place, found.attributes);
     const double span = edge.empty() ? 0 : std::ranges::max(edge) - std::ranges::min(edge);
     next_widest = std::max(next_widest, std::min(span, widest));
     if (!(span > widest)) continue;
@@ -165,7 +232,11 @@ std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<Stor
     found.along = same - axes.begin();
     found.coordinates = std::move(edge);
   }
-  constexpr double rounding = 1e-5;
+  if (is_masked) {
+    // Each of its axes must be another of the array's, so that it is no larger.
+    if (std::set(alongs.begin(), alongs.end()).size() != extents.size()) return {};
+    return masked_axis(mesh, std::move(found), alongs, shape);
+  }
   return found.along && next_widest <= rounding * widest ? std::optional(found) : std::nullopt;
 }
 

@@ -262,14 +262,19 @@ std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const
   return rows;
 }
 
-bool is_flagged_true(const Row& row, std::size_t column) {
+std::optional<bool> flag_in(std::string_view cell) {
   static const WordSet yes{"true",     "t",        "yes",  "y",  "on",   "ok", "valid",
                            "accepted", "included", "wahr", "ja", "vrai", "oui"};
   static const WordSet no{"false",    "f",        "no",     "n",    "off",  "invalid",
                           "rejected", "excluded", "falsch", "nein", "faux", "non"};
-  const std::string_view cell = cell_in(row, column);
   if (yes.contains(lowercase(cell)) || cell_value(cell) == 1.0) return true;
   if (no.contains(lowercase(cell)) || cell_value(cell) == 0.0) return false;
+  return std::nullopt;
+}
+
+bool is_flagged_true(const Row& row, std::size_t column) {
+  const std::string_view cell = cell_in(row, column);
+  if (const auto flag = flag_in(cell)) return *flag;
   bad_input("line {}, column {}: \"{}\" does not say whether the point is valid; write 1 or 0",
             row.line, column + 1, excerpt(cell));
 }

@@ -14,6 +14,9 @@ namespace adhex::formats {
 std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
                                 std::optional<std::size_t> name_column);
 
+/// What "yes", "no", 1, 0 or the like says.
+std::optional<bool> flag_in(std::string_view cell);
+
 /// By a column such as "valid".
 bool is_flagged_true(const Row& row, std::size_t column);
 
