@@ -11,7 +11,7 @@ All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two o
 | `old_submit_brings_a_job_back`, `inputs_are_never_freed` | They need over the 600 s that they were given |
 | `pip_command_in_a_folder_with_a_space` | There was no wheel |
 
-The fixes were checked with the long cases' first form. `./run test cases` has not yet run as a whole.
+The fixes were checked with the long cases' first form. All 250 long cases ran on 17bafda, at a load of up to 100. 246 held, and values-11 failed as expected. One had no wheel to install. `coarse_trust_is_never_saved` needed a fourth round, and held when it ran again; that is not traced. The last is [backlog-1](bug-backlog-1.md).
 `leads/job_finishes_beside_a_fallback` gave no verdict once second copies were made at once. It now takes those away, and still fails on 0.2.0.
 
 ## Testers
@@ -44,8 +44,11 @@ The fixes were checked with the long cases' first form. `./run test cases` has n
 | the fixes of labels, velocities and starts | bd2194b | headings-1 to -11, three caused by a fix |
 | the fixes of judge-1 and orders-* | 644bb1c | parts-1. The stories of orders-* were not run |
 | the fixes of duties-1, -3 and -6, and of headings-11 | a3aeee2 | returns-1 and -2, the second caused by a fix |
+| the fixes of headings-*, labels-* and starts-* | 17bafda | sheets-1 to -10, five caused by a fix |
+| the operator's tools, and the fixes of parts-1, duties-* and returns-1 | 17bafda | chores-1 to -3, the last caused by a fix |
+| the fixes of spare-*, slots-* and large records | 17bafda | rooms-1 to -4, three caused by a fix |
 
-No tester has tried the fixes of duties-2 and -4, spare-*, slots-*, headings-1 to -10, returns-*, queues-*, scale-2, starts-4 and -5, or the later labels-*.
+No tester has tried the fixes of sheets-*, chores-*, rooms-*, orders-9 and -10, scale-2 or queues-*.
 
 ## The promises under faults
 
@@ -60,6 +63,7 @@ No tester has tried the fixes of duties-2 and -4, spare-*, slots-*, headings-1 t
 | 165cf51, without the trials at rest | 21003 | 199 jobs, 35 faults | 2, from tally-1, once the checker knew of two starts and of the new causes |
 | 165cf51, 16 nodes on four cores, likewise | 21007 | 134 jobs, 11 faults | 6: commands gave up or had no answer, at a load of 500. Starvation is likely, and not shown. All 297 comparisons held |
 | 4bdc089 | 31001 | 517 jobs, 52 faults, 208 recoveries | 4, from two checks: see below. 93 held, all bits among them, and 8 had no case |
+| 7563676 | 41001 | 337 jobs, 59 faults, 437 recoveries | none. 100 held, and 5 had no case. Five were first judged broken, since the checker misread one status of a `verify` job |
 
 Of seed 9101:
 
@@ -91,11 +95,12 @@ Models that had not written them read the changes to old tests.
 - The keepers' stories had given warnings 5 s more, and the model of forks had excused too many answers of a former life. Both are strict again.
 - Two tests of large records no longer interrupt a result with many parts of its own, since it inherits them.
 - `test_a_cluster_of_one_machine_saves_once_another_joins` raced the second keeper, and now waits for it. The case of duties-6 now heals its network before it submits.
-- Not read by another: the case of stages-3, and the sum of times in `tests/band`, which now checks why it ran densely.
+- The case of stages-3 is looser than its first form: it lets the job end in its first epoch, though no longer in its control. The sum of times in `tests/band` is a little looser too, and now checks why it ran densely.
+- Not read by another: those two last changes, the audit's allowance for a scrub's report (cb0ae83), and `expect_the_others_to_restart`.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
 Before the fix of orders-10, all seven ran seeds 0 to 9,999, on the guard of 1f3b4cb or ce11d9e, which decide alike. Two runs failed: seed 5530 by the test's mistake, and seed 2759, which is open. [Both are traced](leads-records.md).
-With that fix (ecf00ae), all seven ran seeds 0 to 4,999, and only 2759 failed.
+With that fix (ecf00ae), all seven ran seeds 0 to 9,999, and only 2759 failed: [orders-11](bug-orders-11.md).
 
 On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. Neither is mended or excused.
 
@@ -112,10 +117,10 @@ On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525
 - On a0028b3, a keepers' test hung under the thread sanitizer, and did so again in 6 of some 300 runs. There `vfork` is a fork, and our handler allocated in the child, where another thread had held a lock of the sanitizer's. It no longer allocates, and 555 runs passed. The other parts passed.
 
 ## Forty users
-With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another.
+With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another. The full 15 minutes have not run on calm cores.
 
 ## The main job
-A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (549cc7b). A default fit at 1 mm ended undisturbed, but its run with a kill was cut off, and was not compared.
+A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (549cc7b). A default fit at 1 mm, of 50 iterations, kept its digest through two such kills (17bafda).
 
 `adhex bench larchmont --shape 384 384 128 --nodes 4 --threads 8` ran by turns on an idle 32-core EPYC guest. All six runs had one digest. No cost shows beside the spread.
 
