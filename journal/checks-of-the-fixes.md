@@ -64,6 +64,8 @@ No tester has tried the fixes of sheets-*, chores-*, rooms-*, orders-9 and -10, 
 | 165cf51, 16 nodes on four cores, likewise | 21007 | 134 jobs, 11 faults | 6: commands gave up or had no answer, at a load of 500. Starvation is likely, and not shown. All 297 comparisons held |
 | 4bdc089 | 31001 | 517 jobs, 52 faults, 208 recoveries | 4, from two checks: see below. 93 held, all bits among them, and 8 had no case |
 | 7563676 | 41001 | 337 jobs, 59 faults, 437 recoveries | none. 100 held, and 5 had no case. Five were first judged broken, since the checker misread one status of a `verify` job |
+| 7563676, `--memory 1024` with `two-away` | 41002 | 414 jobs, 39 faults, 172 recoveries | 1: [leftovers-1](bug-leftovers-1.md). 97 held, and 7 had no case. The checker misread `verify` likewise |
+| 81ea4d2, 16 nodes | 41003 | 386 jobs, 45 faults, 102 recoveries | none. 101 held, and 4 had no case. Six were first judged broken, by the checker's new rules on stopped fits and on a null `step` |
 
 Of seed 9101:
 
