@@ -98,7 +98,9 @@ Models that had not written them read the changes to old tests.
 - Two tests of large records no longer interrupt a result with many parts of its own, since it inherits them.
 - `test_a_cluster_of_one_machine_saves_once_another_joins` raced the second keeper, and now waits for it. The case of duties-6 now heals its network before it submits.
 - The case of stages-3 is looser than its first form: it lets the job end in its first epoch, though no longer in its control. The sum of times in `tests/band` is a little looser too, and now checks why it ran densely.
-- Not read by another: those two last changes, the audit's allowance for a scrub's report (cb0ae83), and `expect_the_others_to_restart`.
+- The audit's allowance for a scrub's report (cb0ae83) is slightly looser, since no warning can come before the report.
+- `expect_the_others_to_restart` is looser: it checks nothing where a later roster has under three seats.
+- Not read by another: the last changes to the case of stages-3 and to `tests/band`.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
 Before the fix of orders-10, all seven ran seeds 0 to 9,999, on the guard of 1f3b4cb or ce11d9e, which decide alike. Two runs failed: seed 5530 by the test's mistake, and seed 2759, which is open. [Both are traced](leads-records.md).

@@ -39,3 +39,5 @@ Models left these after testing and reading. A model settled them, by reading un
 | An order on another node counts that node as its own witness | It takes an earlier order, whose founder knows of its line too. So as many disks know. By reading |
 | `unaware_keepers` asks for one witness if only two of five keepers noted the order | Not settled |
 | One of five keepers whose disk hangs answers as `opening`, and is never passed over | Not run. Stopping that node lets the four go on |
+| The fix of orders-10 adds no mark if the lost disk's keeper has no seat in the new roster, so its unnoted order might still replace later saves | Not settled, and not tried |
+| A keeper that is away for two replaced disks counts as set back; an unreadable `identity` looks like a replaced disk | Not settled, and not tried |
