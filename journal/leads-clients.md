@@ -38,3 +38,5 @@ Models that tested these parts saw each once, or read it in the code. A model th
 | an unnamed index 4, 2, 1, 3 beside receivers `E1` to `E4` keeps its order | kept so: `sort_values` on both frames gives the same (axes-2) |
 | unnamed columns in seconds; a coordinate with bytes that are not UTF-8 | labels-5 and -3 |
 | an interrupt comes out as a `TypeError`; a refusal for 2 GiB of unanswered requests ends the call | not settled |
+| since sheets-6, a joined pair is a second list of text, which switches off the check for one misplaced name; an array with three repeating lists has them all joined | not settled, and not tried |
+| the check of sheets-7 may refuse labels whose numbers permute an unrelated column; one list that agrees ends it; `A'1` is spelled like `A1` | not settled, and not tried |

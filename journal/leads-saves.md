@@ -14,3 +14,4 @@ Models raised them, by reading. They were settled by reading too, unless a row s
 | A command that no node has answered gives up after 10 s, though the cluster is only starved | True, at a load of 500 on 32 cores, and as the manual says. It has sent nothing, and exits with 1 |
 | With syncs of 60 ms, 64 short beats with `save_every = 512` had their first save after 33 s | Seen once, and left. Each dropped save writes all unrecorded maps again, so saves seem dear |
 | A sleeping gradient computes three times as much with 12 MiB as with 11, also before the fixes | Seen once, and not traced. Only time is lost |
+| Since rooms-4, a beat that mostly waits for the network may save too rarely on slow disks | Not settled, and not tried |
