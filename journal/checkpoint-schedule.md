@@ -24,7 +24,7 @@ the same memory, a tape saves a third of the forward work.
 - **Segments are counted from the end.** The last segment is recorded in the first sweep and never
   recomputed, so it should be full. The first is recomputed most often, so it should be the short one.
   Among the optimal places for a checkpoint the cursor takes the latest, which gives the first
-  segment the most repeats, and makes the cost a closed formula. A beat with no slack for a loss spreads them instead ([late-1](bug-late-1.md)).
+  segment the most repeats, and makes the cost a closed formula. A beat with no slack for a loss spreads them instead ([late-1](bugs/late-1.md)).
 - **The last segment needs no stored state, and a single segment needs none at all.** The checker
   rejects a store that is never read and a restore that changes nothing. It also rejects each
   schedule with any one action dropped.

@@ -11,7 +11,7 @@ All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two o
 | `old_submit_brings_a_job_back`, `inputs_are_never_freed` | They need over the 600 s that they were given |
 | `pip_command_in_a_folder_with_a_space` | There was no wheel |
 
-The fixes were checked with the long cases' first form. All 250 long cases ran on 17bafda, at a load of up to 100. 246 held, and values-11 failed as expected. One had no wheel to install, and held once it had. `coarse_trust_is_never_saved` needed a fourth round, and held when it ran again; that is not traced. The last is [backlog-1](bug-backlog-1.md).
+The fixes were checked with the long cases' first form. All 250 long cases ran on 17bafda, at a load of up to 100. 246 held, and values-11 failed as expected. One had no wheel to install, and held once it had. `coarse_trust_is_never_saved` needed a fourth round, and held when it ran again; that is not traced. The last is [backlog-1](bugs/backlog-1.md).
 `leads/job_finishes_beside_a_fallback` gave no verdict once second copies were made at once. It now takes those away, and still fails on 0.2.0.
 
 ## Testers
@@ -64,7 +64,7 @@ No tester has tried the fixes of sheets-*, chores-*, rooms-*, orders-9 and -10, 
 | 165cf51, 16 nodes on four cores, likewise | 21007 | 134 jobs, 11 faults | 6: commands gave up or had no answer, at a load of 500. Starvation is likely, and not shown. All 297 comparisons held |
 | 4bdc089 | 31001 | 517 jobs, 52 faults, 208 recoveries | 4, from two checks: see below. 93 held, all bits among them, and 8 had no case |
 | 7563676 | 41001 | 337 jobs, 59 faults, 437 recoveries | none. 100 held, and 5 had no case. Five were first judged broken, since the checker misread one status of a `verify` job |
-| 7563676, `--memory 1024` with `two-away` | 41002 | 414 jobs, 39 faults, 172 recoveries | 1: [leftovers-1](bug-leftovers-1.md). 97 held, and 7 had no case. The checker misread `verify` likewise |
+| 7563676, `--memory 1024` with `two-away` | 41002 | 414 jobs, 39 faults, 172 recoveries | 1: [leftovers-1](bugs/leftovers-1.md). 97 held, and 7 had no case. The checker misread `verify` likewise |
 | 81ea4d2, 16 nodes | 41003 | 386 jobs, 45 faults, 102 recoveries | none. 101 held, and 4 had no case. Six were first judged broken, by the checker's new rules on stopped fits and on a null `step` |
 
 Of seed 9101:
@@ -75,7 +75,7 @@ Of seed 9101:
 
 Of seed 12201:
 
-- Results and inputs were lost with the third of three disks, while `status` warned that copies were lacking. That is the manual's limit, and the harness went on too early. But last copies were also slow: see [repair-1](bug-repair-1.md).
+- Results and inputs were lost with the third of three disks, while `status` warned that copies were lacking. That is the manual's limit, and the harness went on too early. But last copies were also slow: see [repair-1](bugs/repair-1.md).
 - `status` lost iterations, and previews were not the whole fit's beginning, because those fits have two starts. `held_out_0` is no map. The checker was wrong in all three.
 - One recovery redid 1,150 steps for 512, one job went 21 s without a save, and one Python caller ended without a result. They are not traced.
 
@@ -104,7 +104,7 @@ Models that had not written them read the changes to old tests.
 
 The guard's five models each passed 10,000 seeds before its last changes, and two of them 4,400 after one; seed 2197 then failed. All seven passed seeds 0 to 1,499 on a3aeee2.
 Before the fix of orders-10, all seven ran seeds 0 to 9,999, on the guard of 1f3b4cb or ce11d9e, which decide alike. Two runs failed: seed 5530 by the test's mistake, and seed 2759, which is open. [Both are traced](leads-records.md).
-With that fix (ecf00ae), all seven ran seeds 0 to 9,999, and only 2759 failed: [orders-11](bug-orders-11.md).
+With that fix (ecf00ae), all seven ran seeds 0 to 9,999, and only 2759 failed: [orders-11](bugs/orders-11.md).
 
 On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525. In both, `status` had no warning under a second after a scrub had found a damaged copy. Nothing was lost. The audit had asked for the warning before the report could reach the leader, and was changed (cb0ae83). With that, 3,374 new seeds passed on 673094c, where two long fits were cut off with no verdict, and 320 with the fix of rooms-4.
 
@@ -115,13 +115,13 @@ On a0028b3 the simulator ran 10,000 new seeds, and two failed: 408000 and 408525
 - On 842c9c6, at a load of over 200, `Keeper.WithoutTheSecondWriteItWould` failed under the thread sanitizer. It must win a race in one of 20 tries, and can so fail by chance.
 - On 6ee7f06, a job gave up its saved step on disks that other files had filled: see recovery-4.
 - On 7a967a1, no seed of 300 caught the planted `name-is-trusted`.
-- On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two: [late-1](bug-late-1.md).
+- On the same code, `test_with_memory_full_the_survivors_plan_anew` failed twice of two: [late-1](bugs/late-1.md).
 - On bd2194b, only the test of a cluster that grows from one machine failed, by the race above.
 - Two merges each added a kind of repair, and left one without its queue, so nodes ended. The simulator showed it within minutes (62b4dd0).
 - On a0028b3, a keepers' test hung under the thread sanitizer, and did so again in 6 of some 300 runs. There `vfork` is a fork, and our handler allocated in the child, where another thread had held a lock of the sanitizer's. It no longer allocates, and 555 runs passed. The other parts passed.
 
 ## Forty users
-With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bug-queues-1.md) may be another. The full 15 minutes have not run on calm cores.
+With jobs of 512 blocks and a kill a minute, on four cores: six nodes gave 69 right results of 69, but changed their leader three times without its death. Ten nodes, beside the simulator, ended no job in six minutes. The nodes were starved, which is the likely cause and is not shown. [queues-1](bugs/queues-1.md) may be another. The full 15 minutes have not run on calm cores.
 
 ## The main job
 A gradient of the real ventricles at 0.5 mm, with three beats on four lasting nodes, kept its digest when a node was killed in the reverse pass (549cc7b). A default fit at 1 mm, of 50 iterations, kept its digest through two such kills (17bafda).

@@ -10,7 +10,7 @@ Models raised them, by reading. They were settled by reading too, unless a row s
 | A left-over beat's pieces may have one copy while a later step shows as saved, and their loss also gives up the save of the beat before | True, and left. It takes a second lost disk before the first is repaired, and costs one beat's time |
 | A dense rerun of unconnected tissue takes the pace of its sleeping pass, and may fix no save | Probably true, and left. One try did not show it. It takes a sleeping pass of under 3 s |
 | A paused gradient that deletes its saves for room records none in its reverse pass | True, and left. Its disks are full, and only time is lost |
-| `status` shows evaluation 0 as an epoch starts | [tally-2](bug-tally-2.md) |
+| `status` shows evaluation 0 as an epoch starts | [tally-2](bugs/tally-2.md) |
 | A command that no node has answered gives up after 10 s, though the cluster is only starved | True, at a load of 500 on 32 cores, and as the manual says. It has sent nothing, and exits with 1 |
 | With syncs of 60 ms, 64 short beats with `save_every = 512` had their first save after 33 s | Seen once, and left. Each dropped save writes all unrecorded maps again, so saves seem dear |
 | A sleeping gradient computes three times as much with 12 MiB as with 11, also before the fixes | Seen once, and not traced. Only time is lost |

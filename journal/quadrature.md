@@ -21,7 +21,7 @@ the error along the axes, which no `q` changes: P2, across the fibres, is 30.54 
 
 ## Its price
 An element's modes of two axes have eigenvalues up to `q` times the trace of its tensor, and that of three axes has `q^2` times it. With
-q = 1/3 neither exceeds the tensor's largest eigenvalue; with q = 1 the trace sets the limit, or [up to 4/3 of it](bug-numerics-2.md). For a ratio of 4 between the
+q = 1/3 neither exceeds the tensor's largest eigenvalue; with q = 1 the trace sets the limit, or [up to 4/3 of it](bugs/numerics-2.md). For a ratio of 4 between the
 conductivities the diffusion's rate is then 1.5 times as high, so the main job's step of 0.025 ms would be refused. That is why
 the default stays. The Niederer example's step is set by its cells, and there the rule is free.
 

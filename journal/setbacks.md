@@ -27,5 +27,5 @@ but loses nothing, and leaves the ids alone.
 
 An ended job's fence was the highest epoch there is. It is now the job's last epoch plus one, or the job could not come back.
 
-**Left open then,** and [since mended](bug-known-4.md). The fence of a removed job is still the highest. If a node was still running the job when it heard that, and a restore
+**Left open then,** and [since mended](bugs/known-4.md). The fence of a removed job is still the highest. If a node was still running the job when it heard that, and a restore
 brings the job back, that node ignores it for up to an hour or until it restarts.

@@ -27,4 +27,4 @@ Measured with the engine's own fronts: within 1% along and across, on axes and d
 
 A parameter that is a field and sets the speed, such as `tau_in`, would need a curve for each of its values. Velocities are refused there. Whether
 it sets the speed is measured, by a quarter more of it, so `tau_close` may vary and plug-ins need say nothing.
-That test missed too much: see [bug-models-1](bug-models-1.md). One curve for each direction became a table in [bug-fits-1](bug-fits-1.md).
+That test missed too much: see [models-1](bugs/models-1.md). One curve for each direction became a table in [fits-1](bugs/fits-1.md).

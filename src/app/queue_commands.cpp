@@ -138,7 +138,7 @@ void add_result(CLI::App& app) {
   add_job_id(command, options.id)->required();
   add_output_options(command, options.output)->required();
   // For looking at a long fit early, or saving a refused one. It is off because an unfinished fit
-  // must not pass for the result. No gain was measured. See journal/bug-clients-17.md.
+  // must not pass for the result. No gain was measured. See journal/bugs/clients-17.md.
   command.add_flag("--preview", options.preview, "Take a running fit's last finished iteration");
   add_client_options(command, options);
 }
@@ -156,7 +156,7 @@ void add_results(CLI::App& app) {
   command.add_option("--queue", options.queue, "One queue; by default all that you may read");
   command.add_option("--after", options.after, "Start after this sequence")->check(at_least(0));
   // For a script that takes results as they come. It is off because the command then never ends. No
-  // gain was measured. See journal/bug-clients-14.md.
+  // gain was measured. See journal/bugs/clients-14.md.
   command.add_flag("--follow", options.follow, "Go on waiting for more");
   add_client_options(command, options);
 }

@@ -105,7 +105,7 @@ void add_records_commands(CLI::App& app) {
       on_a_node(add_command(records, "restore", "Replace the records by a backup", restore)));
   // It brings back jobs that are otherwise lost; there is no figure for that. It is off because
   // another cluster's job ids name other pieces. Turn it on when a refusal names it, and you know
-  // the backup to be this cluster's. See journal/bug-operator-3.md.
+  // the backup to be this cluster's. See journal/bugs/operator-3.md.
   restorer.command.add_flag("--assume-ours", restorer.options.assume_ours,
                             "Take a backup that names no cluster, or is from before a fresh start");
   on_a_node(add_command(records, "accept-loss",

@@ -123,7 +123,7 @@ void add_status_command(CLI::App& app) {
   auto [command, options] = add_command(app, "status", "Show a cluster, or one job", status);
   add_job_id(command, options.id);
   // For a browser or Prometheus. It is off because it opens a port, and never ends. No gain was
-  // measured. See journal/bug-operator-9.md.
+  // measured. See journal/bugs/operator-9.md.
   command.add_flag("--serve", options.serve, "Serve a status page and /metrics on loopback")
       ->excludes("id");
   command.add_option("--port", options.port, "The page's port; by default a free one")

@@ -17,7 +17,7 @@ using fit::Combine;
 using fit::Map;
 using fit::Pair;
 
-// The figures behind these are in journal/bug-lab-10.md.
+// The figures behind these are in journal/bugs/lab-10.md.
 
 constexpr double rim_width = 0.5;  // mm
 constexpr double further_in = 3;   // mm

@@ -7,7 +7,7 @@
 namespace adhex::fit {
 namespace {
 
-/// Of a beat's part of the loss. See journal/bug-fits-5.md.
+/// Of a beat's part of the loss. See journal/bugs/fits-5.md.
 constexpr double least_gain_of_entering = 0.02;
 
 InsideBeats starts_where(const Settings& settings, const auto& test) {

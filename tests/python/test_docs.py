@@ -63,7 +63,7 @@ def anchors(page: Path) -> set[str]:
 
 
 def test_links_lead_somewhere() -> None:
-    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")]
     links = [
         (page.name, page.parent / (file or page.name), anchor)
         for page in pages
@@ -74,13 +74,18 @@ def test_links_lead_somewhere() -> None:
     assert [link for link in links if link[2] and link[2] not in anchors(link[1])] == []
 
 
+def test_the_journal_lists_every_entry() -> None:
+    listed = set(re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text()))
+    assert listed == {entry.name for entry in ROOT.glob("journal/*.md")} - {"README.md"}
+
+
 def test_the_pages_that_the_code_names_exist() -> None:
     named = {
         page
         for folder in ("bench", "examples", "python", "src", "tests", "tools")
         for file in (ROOT / folder).rglob("*")
         if file.suffix in {".cpp", ".hpp", ".py"}
-        for page in re.findall(r"\bdocs/[\w-]+\.md", file.read_text())
+        for page in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", file.read_text())
     }
     assert len(named) > 5
     assert [page for page in named if not (ROOT / page).exists()] == []

@@ -62,7 +62,7 @@ double dense_bound(const Problem& problem, double loss) {
 }
 
 /// A time's slope by the conductivities' scale is half that time. A residual is off by the time's
-/// last bit, and a slope by some of its own. See journal/bug-numerics-5.md for the margins.
+/// last bit, and a slope by some of its own. See journal/bugs/numerics-5.md for the margins.
 bool may_pass_bound(const Problem& problem, double loss, const Rounding& rounding) {
   constexpr double last_bit = 0x1p-53;
   constexpr double bits_of_a_slope = 4;

@@ -1,0 +1,135 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and what failed.
+A file tells of the code as it was then; [the manual](../README.md#the-manual) tells of today's. [`bugs/`](bugs) has a file for each fixed bug.
+
+## The kernels
+
+- [Pencils: a layout in which empty space costs nothing](kernel-layout.md)
+- [Rows: a kernel that steps only the band](row-kernel.md)
+- [The kernel's loops have little left to give](kernel-loops.md)
+- [The kernel is bound by the lines that it reads](kernel-traffic.md)
+- [AVX2: three short loops](kernel-avx2.md)
+- [Derivatives of a cell model: duals whose type lists their inputs](cell-model-derivatives.md)
+- [Several threads on one block](shared-blocks.md)
+- [A race that changed the gradient, and why no test saw it](fold-race.md)
+- [Three times Devito on one machine: not reached](single-machine-speed.md)
+- [Four gaps against dd6227b that stayed open](cardiac-gaps.md)
+- [Ten Tusscher: fewer exponentials and divisions](ten-tusscher-speed.md)
+- [Ten Tusscher: a table that is exact to near rounding](voltage-tables.md)
+- [The stencil kernel](stencil-kernel.md)
+- [The acoustic gradient against Devito](acoustic-speed.md)
+- [The acoustic gradient, tuned again](acoustic-retuning.md)
+
+## Models and numerics
+
+- [Which tiles sleep](sleeping-tiles.md)
+- [Nodal quadrature: more accuracy from a cell](quadrature.md)
+- [The step of a job that gives only a duration](default-step.md)
+- [Steps, sources and gains for stencil models](stencil-accuracy.md)
+- [Losses on traces](traces.md)
+- [Velocities in m/s](velocities.md)
+- [Models as plug-ins](plug-ins.md)
+
+## Ghosts, checkpoints and saves
+
+- [The ledger is checked parcel by parcel](ledger.md)
+- [Ghost depth, predicted ghosts, and the cache](ghost-bytes.md)
+- [Small blocks: cheap to pass on, dear to fetch](small-blocks.md)
+- [What the machines wait for](overlap.md)
+- [The order of a node's tasks does not matter](task-order.md)
+- [The checkpoint schedule](checkpoint-schedule.md)
+- [What a save weighs, and planning for it](save-bytes.md)
+- [Every recovery is a new epoch, and no saved item's name is used twice](epochs-and-saves.md)
+- [The process's own memory comes out of the spare part of the limit](memory-overhead.md)
+- [Beats side by side](beats-side-by-side.md)
+
+## Recovery
+
+- [One way to recover, and saves that hold the whole schedule](one-recovery.md)
+- [Only the lost blocks replay, and a stalled node races them](local-recovery.md)
+- [A new epoch is cheap once saves are close and the heir is ready](quick-epoch.md)
+- [After a crash in reverse, memory goes to the tape](recovery-schedule.md)
+- [Rolling everything back can stand still, and saves are what slows a weak network](fault-costs.md)
+- [Saves cost network bytes, and repeated deaths found three faults](fault-table.md)
+- [A job waits for a saved step's holders before it falls back](unreachable-saves.md)
+- [A hung computation costs a thread and an epoch](hung-computations.md)
+- [A machine that answers but can't work must find that out itself](sick-machines.md)
+- [Neighbours judge a link, and a node judges its own disk](slow-machines.md)
+- [An error is not a loss](errors-and-loss.md)
+
+## The cluster
+
+- [The leader writes behind its memory, and every answer waits for a write](leader.md)
+- [Heartbeats go through a tree, and the leader probes before it blames](heartbeats.md)
+- [A greedy deal finds the amounts, and bisection deals them again](placement.md)
+- [A job moves once staying has lost it what a move costs](moves.md)
+- [A user below their share starts at once, on shared nodes](sharing.md)
+- [One TLS connection for each pair, with fragments that take turns](transport.md)
+- [Nodes issue their own certificates](credentials.md)
+- [Where a piece's copies go](store-placement.md)
+- [Moving pieces between nodes](store-transfers.md)
+- [No piece or job is taken for another](piece-identity.md)
+- [No etcd member ever restarts](records-guard.md)
+- [The records: old etcd, long fits and damage](records-size-and-damage.md)
+- [What `restore` and `accept-loss` keep](repair-commands.md)
+- [Ids after the records are set back](setbacks.md)
+- [A job is settled once](settled-jobs.md)
+- [An earlier release's unfinished jobs are upgraded by the leader](upgrading-jobs.md)
+
+## Fits
+
+- [The optimiser](optimiser.md)
+- [A fit's default objective, and its minimisation](default-objective.md)
+- [The regulariser and its default weight](regulariser-weight.md)
+- [A fit's steps on a coarse grid](coarse-fits.md)
+- [Wrong annotations, and when a fit has converged](screening.md)
+- [Which way to move a guess that is too slow](slow-guess.md)
+- [Fitting the pacing sites](fitted-sources.md)
+- [Fitting the fibres](fibres.md)
+- [A fit's trust](trust.md)
+- [Error bars](error-bars.md)
+
+## Files, the command and Python
+
+- [One strided view for every format](array-files.md)
+- [One reader of arrays and tables](one-reader.md)
+- [Read a table only where it has one meaning](tables.md)
+- [Images are sampled by the nearest voxel](resampling.md)
+- [Meshes in, and results back on them](meshes.md)
+- [Doubts of cardiac jobs](doubts.md)
+- [The time that `check` estimates](estimates.md)
+- [A report that a cardiologist reads](report.md)
+- [Check first, then ask, then upload](client-upload.md)
+- [How long a client waits for a node](client-waiting.md)
+- [The Python binding](python-binding.md)
+- [A researcher's own loop](python-loops.md)
+
+## Runs of the main job
+
+- [The baseline](baseline.md)
+- [Inputs for the Larchmont run and its stand-ins](larchmont-inputs.md)
+- [The Larchmont run against its budget](larchmont-budget.md)
+- [The banded run on real machines: where its time goes](banded-larchmont.md)
+- [Runs before release 0.2.0](earlier-runs.md)
+
+## Building and checking
+
+- [The first build's time](build-time.md)
+- [What the checks run, and what running them whole found](checks.md)
+- [The simulator, and what it found](simulator.md)
+- [Random jobs against the manual's equations](random-combinations.md)
+- [An independent check of the promises](independent-check.md)
+- [What was run against the fixes of 0.2.0's bugs](checks-of-the-fixes.md)
+- [What we assumed of etcd, the formats and the libraries](assumptions.md)
+- [Folders, names and the size of the control plane](folders.md)
+- [A manual of 15 pages](short-manual.md)
+
+## Suspicions that nobody has settled
+
+- [Leads on fits, models and numerics](leads-answers.md)
+- [Leads on the readers, the Python package and the client](leads-clients.md)
+- [Leads on the cluster, and what became of them](leads-cluster.md)
+- [Leads on copies, disks and saves](leads-copies.md)
+- [Leads on the keepers and the records](leads-records.md)
+- [Leads on saves](leads-saves.md)
