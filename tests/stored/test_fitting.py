@@ -1,4 +1,4 @@
-"""A lab's cluster of 0.2.0 is upgraded in mid-run. Its jobs are those of fitting.py."""
+"""A lab's cluster of 0.2.0 or 0.3.0 is upgraded in mid-run. Its jobs are those of fitting.py."""
 
 from pathlib import Path
 
@@ -8,9 +8,9 @@ from harness import LastingCluster, lasting_cluster, read_result
 from old_results import assert_close_result, assert_same_result
 
 
-@pytest.fixture
-def archive() -> str:
-    return "fitting-3.tar.xz"
+@pytest.fixture(params=["fitting-3.tar.xz", "fitting-4.tar.xz"])
+def archive(request: pytest.FixtureRequest) -> str:
+    return request.param
 
 
 def old_and_new(cluster: LastingCluster, job: Job, stored: Path) -> tuple[Path, Path]:

@@ -15,9 +15,9 @@ def replace_in(file: Path, old: bytes, new: bytes) -> None:
     file.write_bytes(content.replace(old, new, 1))
 
 
-@pytest.mark.parametrize("archive", ["format-1.tar.xz", "format-2.tar.xz", "format-3.tar.xz"])
+@pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in (1, 2, 3, 4)])
 def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path) -> None:
-    old_defaults = archive != "format-3.tar.xz"
+    old_defaults = archive in {"format-1.tar.xz", "format-2.tar.xz"}
     fit = with_first_defaults(stored / "fit") if old_defaults else stored / "fit/job.toml"
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         for job_id in (1, 2):
@@ -30,9 +30,8 @@ def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path
         assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
     recovery = resumed["recoveries"][0]
     # A gradient of other numerics starts again.
-    upgraded = any("An earlier release stored" in note for note in resumed["notes"])
-    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0 if upgraded else 16_000)
-    assert upgraded or archive == "format-3.tar.xz"
+    assert any("An earlier release stored" in note for note in resumed["notes"])
+    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0)
 
 
 def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:
