@@ -32,7 +32,10 @@ set(CMAKE_JOB_POOL_COMPILE compilers)
 
 find_program(ADHEX_CCACHE ccache)
 if(ADHEX_CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${ADHEX_CCACHE})
+  # With no absolute path in an object or in its key, clones share what they have compiled.
+  add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+  set(CMAKE_CXX_COMPILER_LAUNCHER
+      env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${ADHEX_CCACHE})
 endif()
 
 find_package(PkgConfig REQUIRED)

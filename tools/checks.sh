@@ -7,7 +7,6 @@ python_jobs=$(((jobs + 3) / 4))
 prepare_checks() {
   need_packages packages.txt packages-dev.txt
   need_python requirements-dev.txt
-  configure build -DADHEX_TESTS=ON
 }
 
 # The project's files, committed or not, among PATH... whose names match the pattern.
@@ -16,17 +15,16 @@ files_like() {
     while read -r file; do [[ ! -f $file ]] || echo "$file"; done
 }
 
-compiled_files() {
-  files_like '\.cpp$' "$@" | while read -r file; do
-    if grep -qF "\"file\": \"$PWD/$file\"" build-lint/compile_commands.json; then echo "$file"; fi
-  done
+# In build-edit each source is compiled alone. So an edit recompiles little, and clang-tidy and
+# editors find each source's flags there.
+configure_for_edits() {
+  configure build-edit -DADHEX_TESTS=ON -DADHEX_UNITY=OFF
 }
 
 # It goes on after a finding, to show them all.
 check_lint() {
   local failed=0 folder
-  # Nothing is built there. It gives clang-tidy each source alone, which a unity build does not.
-  configure build-lint -DADHEX_TESTS=ON -DADHEX_UNITY=OFF
+  configure_for_edits
   python tools/check_layers.py || failed=1
   python tools/check_names.py || failed=1
   files_like '\.[ch]pp$' "$@" | xargs -r clang-format --dry-run --Werror || failed=1
@@ -36,8 +34,8 @@ check_lint() {
   for folder in bench examples python tools; do
     files_like "^$folder/.*\.py$" "$@" | xargs -r mypy --no-error-summary || failed=1
   done
-  compiled_files "$@" | xargs -r -P "$jobs" -n 1 clang-tidy-16 -p build-lint --quiet 2>&1 |
-    sed '/^[0-9]* warnings\? generated\.$/d' || failed=1
+  files_like '\.cpp$' "$@" | xargs -r python tools/tidy.py --build build-edit --jobs "$jobs" ||
+    failed=1
   return $failed
 }
 
@@ -48,10 +46,29 @@ run_ctest() {
 
 check_release() {
   local failed=0
+  configure build -DADHEX_TESTS=ON
   compile build
   run_ctest build || failed=1
   pytest -n "$python_jobs" --dist worksteal --durations 10 tests || failed=1
   return $failed
+}
+
+# The quick loop. It builds only what the C++ tests of one layer need, and runs them.
+test_layer() {
+  local layer=$1
+  [[ -d tests/unit/$layer || $layer =~ ^(sim|promises)$ ]] ||
+    die "There is no check named $layer, and no such folder in tests/unit"
+  configure_for_edits
+  compile build-edit "test_$layer"
+  run_ctest build-edit -R "^$layer\\." "${@:2}"
+}
+
+# The quick loop for Python's tests. The arguments are pytest's.
+test_python() {
+  configure_for_edits
+  compile build-edit adhex adhex_python
+  ADHEX_PROGRAM=$PWD/build-edit/bin/adhex pytest -n "$python_jobs" --dist worksteal \
+    -o pythonpath="tests/support build-edit/python" "$@"
 }
 
 # A gradient on three node processes, by the program of FOLDER.
@@ -88,6 +105,7 @@ check_cases() {
   local commit old
   ((EUID == 0)) || die "The cases make network namespaces and disks, so they need root"
   need_packages packages-cases.txt
+  configure build -DADHEX_TESTS=ON
   compile build
   (build_wheel)
   for commit in dd6227b 1d86bb1; do
@@ -126,7 +144,7 @@ run_checks() {
   for part in "${parts[@]}"; do
     [[ $part =~ ^(lint|release|address|thread|cases)$ ]] || die "There is no check named $part"
   done
-  rm -rf build/logs && mkdir build/logs
+  rm -rf build/logs && mkdir -p build/logs
   ((!side_by_side)) || ((${#parts[@]} == 1)) || jobs=$((jobs / 2))
   for part in "${parts[@]}"; do
     in_background run_part "$part"

@@ -42,6 +42,10 @@ need_packages() {
   say "Installing with apt: ${missing[*]}"
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
+  # That package has just enabled a service of its own. adhex needs only the program.
+  if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+    "${as_root[@]}" systemctl disable --now etcd
+  fi
 }
 
 # need_python LIST puts an environment with those packages first on PATH: ADHEX_VENV, or else .venv.

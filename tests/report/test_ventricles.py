@@ -6,11 +6,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import adhex as adhex_package
 import numpy as np
 import pytest
 from adhex._mesh_files import read_mesh
 from browser import show
-from harness import PATIENCE, ROOT, adhex
+from harness import PATIENCE, adhex
 from selenium.webdriver import Chrome
 from surfaces import write_surface
 
@@ -19,7 +20,7 @@ SCAR = np.array([4, 12, 13])
 
 
 def mesh(*arguments: object) -> None:
-    environment = os.environ | {"PYTHONPATH": str(ROOT / "build/python")}
+    environment = os.environ | {"PYTHONPATH": str(Path(adhex_package.__file__).parents[1])}
     command = [sys.executable, "-m", "adhex.mesh", *map(str, arguments)]
     subprocess.run(command, check=True, env=environment, timeout=PATIENCE)
 
