@@ -10,7 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "model/equation.hpp"
+#include "model/stepper.hpp"
 #include "model/tissue.hpp"
 #include "os/compute_pool.hpp"
 
@@ -184,18 +184,22 @@ class Benchmark {
       b.stepper->set_parameters(fields_);
       b.stepper->set_mask(settings_.band > 0 ? &mask_ : nullptr);
       b.stepper->start(0, {});
-      b.stepper->reserve_tape(problem_.rounds());
+      b.stepper->tape().reserve(problem_.rounds());
       b.stepper->start_adjoint();
       for (const auto& [name, values] : fields_) b.gradient[name].resize(values.size());
     });
-    time(forward, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, {}, &b.samples); });
-    time(taped, blocks, [&](Block& b, int r) { b.stepper->advance({r * k, k}, r, nullptr); });
+    time(forward, blocks, [&](Block& b, int r) {
+      b.stepper->advance({r * k, k}, Taped::no, &b.samples);
+    });
+    time(taped, blocks, [&](Block& b, int r) {
+      b.stepper->advance({r * k, k}, Taped::yes, nullptr);
+    });
     time(reverse, blocks, [&](Block& b, int done) {
       const int r = problem_.rounds() - 1 - done;
       const auto first = [&](int step) {
         return std::ranges::lower_bound(b.samples, step, {}, &Sample::step);
       };
-      b.stepper->reverse({r * k, k}, r, {first(r * k), first(r * k + k)});
+      b.stepper->reverse({r * k, k}, {first(r * k), first(r * k + k)});
     });
     time(fold, blocks, [&](Block& b, int) { b.stepper->fold(b.gradient); });
     for (Block& block : blocks) block.samples.clear();

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::halo {
 namespace {

@@ -85,8 +85,7 @@ void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
     }
   }
   for (const Routes& link : links_) {
-    for (const Array& array : payload.arrays)
-      link.incoming(pass).of(array).fetch_cells(array.values);
+    for (const Array& array : payload.arrays) array.field.fetch(link.incoming(pass).of(array));
   }
 }
 
@@ -110,10 +109,10 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
     for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
       const Route& route = side.of(payload.arrays[s]);
       if (route.part_count() == 0) continue;
-      double* field = payload.arrays[s].values;
+      const Field& field = payload.arrays[s].field;
       const std::uint64_t key = salt(occasion, -link.direction, s);
-      message.tally.add(transposed(occasion.pass) ? route.take(field, next, key, payload.tiles)
-                                                  : route.read(field, next, key, payload.tiles));
+      message.tally.add(transposed(occasion.pass) ? field.take(route, payload.tiles, key, next)
+                                                  : field.pack(route, payload.tiles, key, next));
       next += route.size(payload.tiles);
     }
     message.values = buffer.slice(used, side.size(payload) * sizeof(double));
@@ -150,11 +149,11 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes&
   for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
     const Route& route = link.incoming(occasion.pass).of(payload.arrays[s]);
     if (route.part_count() == 0) continue;
-    double* field = payload.arrays[s].values;
+    const Field& field = payload.arrays[s].field;
     const std::uint64_t key = salt(occasion, link.direction, s);
-    applied.add(transposed(occasion.pass) ? route.add(field, next, key, is_exposed(link.direction),
-                                                      payload.tiles, payload.arrays[s].errors)
-                                          : route.write(field, next, key, payload.tiles));
+    applied.add(transposed(occasion.pass)
+                    ? field.add(route, payload.tiles, key, next, is_exposed(link.direction))
+                    : field.unpack(route, payload.tiles, key, next));
     next += route.size(payload.tiles);
   }
   return applied;

@@ -8,18 +8,14 @@
 
 #include <optional>
 #include <span>
-#include <stdexcept>
 #include <vector>
 
+#include "halo/field.hpp"
 #include "halo/message.hpp"
 #include "halo/plan.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::halo {
-
-/// What was computed can't be trusted: a tally or a recomputed state does not agree.
-struct Unsound : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
 
 /// What the plan expects a block to send and apply, and what its loops did.
 struct Ledger {
@@ -40,11 +36,9 @@ struct Ledger {
 
 /// An array that takes part in an exchange.
 struct Array {
-  double* values;
+  Field field;
   /// If not, its ghosts are filled only to the shallow depth.
   bool deep = true;
-  /// If there is one, an array of the same layout that takes a scatter-add's rounding errors.
-  double* errors = nullptr;
 };
 
 /// What one exchange copies.

@@ -1,9 +1,9 @@
-// A box of cells, compiled to runs of memory, and the loops that move values along it. Each loop
-// tallies what it really moved, with the global cell that its own side worked out.
+// A box of cells, compiled to runs of memory. A Field moves its values along it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "band/mask.hpp"
@@ -53,6 +53,22 @@ struct Part {
 /// block's.
 class Route {
  public:
+  /// Values that follow each other in memory, of cells that do so in the grid.
+  struct Run {
+    std::uint32_t offset;
+    std::uint32_t count;
+    std::uint64_t cell;  ///< The first one's global index.
+  };
+  /// A tile's runs, or else those of up to `part_values` cells.
+  struct Runs {
+    std::uint32_t tile;  ///< Its place in the mask.
+    std::uint32_t count;
+    std::uint32_t begin;
+    std::uint32_t end;
+  };
+  /// So many are worth a thread's while.
+  static constexpr std::size_t part_values = 1 << 16;
+
   Route() = default;
   Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled = false);
 
@@ -64,46 +80,13 @@ class Route {
   /// Of the selected tiles' places in the grid.
   std::uint64_t tiles_hash(const Selection& selection, std::uint64_t salt) const;
 
-  /// For a short route that is about to be walked: its own tables, and then the field's cells.
+  std::span<const Run> runs() const { return runs_; }
+  std::span<const Runs> parts() const { return parts_; }
+  /// Fetches those two into the cache, for a short route that is about to be walked.
   void fetch_tables() const;
-  void fetch_cells(const double* field) const;
-
-  Tally hash(const double* field, std::uint64_t salt, const Selection& selection = {}) const;
-  /// values = field
-  Tally read(const double* field, double* values, std::uint64_t salt,
-             const Selection& selection = {}) const;
-  /// field = values
-  Tally write(double* field, const double* values, std::uint64_t salt,
-              const Selection& selection = {}) const;
-  /// values = field, field = 0: the transpose of write().
-  Tally take(double* field, double* values, std::uint64_t salt,
-             const Selection& selection = {}) const;
-  /// field += values: the transpose of read(). Tests can plant a bug in it where `exposed`.
-  /// What the additions round away goes to `errors`, if it is given.
-  Tally add(double* field, const double* values, std::uint64_t salt, bool exposed,
-            const Selection& selection = {}, double* errors = nullptr) const;
 
  private:
-  struct Run {
-    std::uint32_t offset;
-    std::uint32_t count;
-    std::uint64_t cell;
-  };
-  /// A tile's runs, or else as many as are worth a thread's while.
-  struct Runs {
-    std::uint32_t tile;  ///< Its place in the mask.
-    std::uint32_t count;
-    std::uint32_t begin;
-    std::uint32_t end;
-  };
-
   void append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile);
-  template <class Field, class Move>
-  Tally walk(Field* field, const double* values, std::uint64_t salt, const Selection& selection,
-             Move move) const;
-  template <class Field, class Move>
-  Tally walk_runs(const Runs& part, std::size_t place, Field* field, const double* values,
-                  std::uint64_t salt, Move move) const;
 
   std::vector<Run> runs_;
   std::vector<Runs> parts_;

@@ -1,5 +1,5 @@
 pkg_check_modules(sleef REQUIRED IMPORTED_TARGET GLOBAL sleef)
-adhex_layer(model adhex_band PkgConfig::sleef)
+adhex_layer(model adhex_halo PkgConfig::sleef)
 
 include(${PROJECT_SOURCE_DIR}/cmake/Vectors.cmake)
 file(GLOB cell_models CONFIGURE_DEPENDS cell_models/*.cpp stencil_models/*.cpp)

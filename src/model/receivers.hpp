@@ -19,7 +19,7 @@ class Receivers {
     std::ptrdiff_t offset;
     /// The cells that a stepper finishes together have consecutive ranks.
     std::ptrdiff_t rank;
-    double adjoint_scale = 1;  ///< See Stepper::offset().
+    double adjoint_scale = 1;  ///< See block_state.hpp.
   };
   struct Ranks {
     std::ptrdiff_t begin = 0;

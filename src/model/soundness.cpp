@@ -2,9 +2,9 @@
 // arithmetic, and a change of the arithmetic that forgot to raise numerics_version.
 #include "base/hash.hpp"
 #include "base/numerics.hpp"
-#include "model/equation.hpp"
 #include "model/numbers/math.hpp"
 #include "model/parameter_names.hpp"
+#include "model/stepper.hpp"
 
 namespace adhex::model {
 namespace {
@@ -52,11 +52,11 @@ std::uint64_t digest_of_known_gradient() {
   const auto stepper = equation.stepper(problem, cells);
   stepper->set_parameters(known_fields(problem, cells));
   stepper->start(0, {});
-  stepper->reserve_tape(problem.rounds());
+  stepper->tape().reserve(problem.rounds());
   std::vector<std::vector<Sample>> samples(problem.rounds());
-  for (int r = 0; r < problem.rounds(); ++r) stepper->advance({r * k, k}, r, &samples[r]);
+  for (int r = 0; r < problem.rounds(); ++r) stepper->advance({r * k, k}, Taped::yes, &samples[r]);
   stepper->start_adjoint();
-  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->reverse({r * k, k}, r, samples[r]);
+  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->reverse({r * k, k}, samples[r]);
   Fields gradient;
   stepper->fold(gradient);
 

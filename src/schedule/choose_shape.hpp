@@ -1,6 +1,7 @@
 // Fits a schedule to the nodes' memory and disks.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -15,6 +16,11 @@ struct Budget {
   std::uint64_t per_slot;
   std::uint64_t per_taped_round;
   ADHEX_FIELDS(bytes, per_slot, per_taped_round)
+
+  /// What is left when all its blocks have reserved so many rounds of tape.
+  std::uint64_t beside_tape(int rounds) const {
+    return bytes - std::min(bytes, rounds * per_taped_round);
+  }
 };
 
 struct Limits {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+#include <functional>
 
 #include "base/planted.hpp"
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::sweep {
 
@@ -47,11 +47,10 @@ std::uint64_t Band::awake_cells(int step) const {
 }
 
 void Band::poison(int step) {
-  double* voltage = stepper_.values(model::Vector::state, 0);
   cells_.for_each(cells_.padded(), [&](Index cell, std::size_t /*i*/) {
     if (cells_.owned().contains(cell) && (*mask_)[band::tile_of(cell)].awake(period_of(step)))
       return;
-    voltage[stepper_.offset(cell)] = NAN;
+    stepper_.state().set(model::Vector::state, 0, cell, NAN);
   });
 }
 
@@ -62,27 +61,12 @@ void Band::wake(int step) {
   for (const Tile& tile : tiles_) {
     if (mask_->lives[tile.in_mask].wakes != period_of(step) || planted("tile-wakes-stale"))
       continue;
-    for (int field = 0; field < std::ssize(rest); ++field) {
-      double* values = stepper_.values(model::Vector::state, field);
-      cells_.for_each_run(band::cells_of(tile.place), [&](const CellRun& run) {
-        std::fill_n(values + stepper_.offset(run.first), run.count, rest[field]);
-      });
-    }
+    stepper_.state().fill(band::cells_of(tile.place), rest);
   }
 }
 
-/// Within a tile, a run along z is contiguous in the stepper's arrays.
-double Band::departure(const Box& cells, double rest) const {
-  const double* voltage = stepper_.values(model::Vector::state, 0);
-  double most = 0;
-  bool finite = true;
-  cells_.for_each_run(cells, [&](const CellRun& run) {
-    for (const double v : std::span(voltage + stepper_.offset(run.first), run.count)) {
-      most = std::max(most, std::abs(v - rest));
-      finite &= !std::isnan(v);
-    }
-  });
-  return finite ? most : std::numeric_limits<double>::infinity();
+model::Departure Band::departure() const {
+  return std::bind_front(&model::BlockState::departure, &stepper_.state());
 }
 
 void Band::note(std::span<const model::Sample> samples) {
@@ -92,7 +76,7 @@ void Band::note(std::span<const model::Sample> samples) {
 void Band::observe(int step, std::span<const model::Sample> samples) {
   if (!changes_at(step)) return;
   note(samples);
-  rule_.value().observe(period_of(step), std::bind_front(&Band::departure, this));
+  rule_.value().observe(period_of(step), departure());
 }
 
 Bytes Band::signals(int step, const Box& tiles) const {
@@ -107,8 +91,7 @@ void Band::take(int step, const Box& tiles, const Bytes& signals) {
 }
 
 void Band::decide(int step) {
-  if (changes_at(step))
-    rule_.value().decide(period_of(step), std::bind_front(&Band::departure, this));
+  if (changes_at(step)) rule_.value().decide(period_of(step), departure());
 }
 
 Bytes Band::save(std::span<const model::Sample> samples) {

@@ -6,6 +6,7 @@
 
 #include "halo/route.hpp"
 #include "model/band/rule.hpp"
+#include "model/stepper.hpp"
 
 namespace adhex::sweep {
 
@@ -57,7 +58,7 @@ class Band {
   /// For tests: NaN in every ghost and every sleeper, none of which a round may use as it is.
   void poison(int step);
   void note(std::span<const model::Sample> samples);
-  double departure(const Box& cells, double rest) const;
+  model::Departure departure() const;
 
   const Cells& cells_;
   model::Stepper& stepper_;

@@ -95,9 +95,9 @@ void Block::build(const Bytes& mask, const Hosts& hosts) {
   if (own_context_) check_cells();
   stepper_ = equation_.stepper(*problem_, *cells_);
   band_.emplace(*problem_, *cells_, *stepper_);
-  ghosts_.emplace(*problem_, info_.id, *cells_, equation, *stepper_, *band_, context_, hosts);
-  passes_.emplace(*problem_, *cells_, static_cast<int>(equation.states.size()), *stepper_, *band_,
-                  *ghosts_, context_, registers_);
+  ghosts_.emplace(*problem_, info_.id, *cells_, equation, stepper_->state(), *band_, context_,
+                  hosts);
+  passes_.emplace(*problem_, *cells_, *stepper_, *band_, *ghosts_, context_, registers_);
 }
 
 void Block::check_size(const std::string& input, const Values& values) const {

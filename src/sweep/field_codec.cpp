@@ -6,7 +6,7 @@
 #include "base/codec.hpp"
 #include "base/pipeline.hpp"
 #include "halo/bit_packing.hpp"
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::sweep {
 namespace {

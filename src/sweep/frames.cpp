@@ -3,7 +3,7 @@
 #include <set>
 
 #include "fit/transfer.hpp"
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::sweep {
 namespace {

@@ -41,18 +41,15 @@ bool holds(std::span<const Rounds> held, int round) {
 }  // namespace
 
 Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
-               const model::EquationInfo& equation, model::Stepper& stepper, Band& band,
+               const model::EquationInfo& equation, model::BlockState& state, Band& band,
                Context& context, const Hosts& hosts)
     : problem_(problem),
-      equation_(equation),
-      stepper_(stepper),
+      state_(state),
       band_(band),
       context_(context),
       coarse_(!hosts.empty()),
-      of_stepper_(
-          problem.partition(), block, cells, cells.depth() - equation.radius,
-          [&](Index cell) { return stepper.offset(cell); },
-          address_of(problem, context.team.number, hosts), problem.sleeps),
+      of_stepper_(problem.partition(), block, cells, cells.depth() - equation.radius,
+                  state.layout(), address_of(problem, context.team.number, hosts), problem.sleeps),
       of_vectors_(
           problem.partition(), block, cells, 1,
           [&](Index cell) { return cells.padded_index(cell); },
@@ -86,19 +83,8 @@ bool Ghosts::carries_signals(const halo::Occasion& occasion) const {
 void Ghosts::begin(Pass pass, int round) {
   const int step = round * problem_.round_steps;
   halo::Payload payload{.tiles = band_.awake_at(step)};
-  const auto add = [&](Vector vector) {
-    for (int field = 0; field < std::ssize(equation_.states); ++field) {
-      payload.arrays.push_back({stepper_.values(vector, field), equation_.states[field].coupled});
-    }
-  };
-  add(pass == Pass::reverse ? Vector::adjoint : Vector::state);
-  if (pass == Pass::tangent) add(Vector::tangent);
-  const int states = static_cast<int>(equation_.states.size());
-  for (int field = states; pass == Pass::reverse && field < equation_.adjoint_fields(); ++field) {
-    halo::Array& first = payload.arrays[field - states];
-    first.errors = stepper_.values(Vector::adjoint, field);
-    payload.arrays.push_back({first.errors, first.deep});
-  }
+  state_.append_to(payload, pass == Pass::reverse ? Vector::adjoint : Vector::state);
+  if (pass == Pass::tangent) state_.append_to(payload, Vector::tangent);
   begin(of_stepper_, {.pass = pass, .step = step}, std::move(payload));
 }
 
@@ -116,7 +102,7 @@ Routine Ghosts::scatter_add(std::string_view name, Values& padded) {
 
 Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded, bool deep) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
-  begin(of_vectors_, {.pass = pass, .field = field}, {{{padded.data(), deep}}});
+  begin(of_vectors_, {.pass = pass, .field = field}, {{{halo::Field(padded.data()), deep}}});
   return finish(pass);
 }
 

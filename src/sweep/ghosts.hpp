@@ -18,8 +18,8 @@ class Ghosts {
  public:
   /// A block of a fit's coarse grid is given that grid's `hosts`.
   Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
-         const model::EquationInfo& equation, model::Stepper& stepper, Band& band, Context& context,
-         const Hosts& hosts = {});
+         const model::EquationInfo& equation, model::BlockState& state, Band& band,
+         Context& context, const Hosts& hosts = {});
 
   std::set<BlockId> neighbours() const;
 
@@ -94,8 +94,7 @@ class Ghosts {
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;
-  const model::EquationInfo& equation_;
-  model::Stepper& stepper_;
+  model::BlockState& state_;
   Band& band_;
   Context& context_;
   bool coarse_;

@@ -33,12 +33,12 @@ const halo::Route& GradientParts::route() {
   return route_ ? *route_ : route_.emplace(cells_, cells_.padded(), layout, problem_.sleeps);
 }
 
-GradientParts::Coded GradientParts::read(const Fields& gradient, const halo::Selection& tiles) {
+GradientParts::Coded GradientParts::read(Fields& gradient, const halo::Selection& tiles) {
   Coded coded;
   const std::size_t size = route().size(tiles);
   const auto [room, values] = Bytes::allocate<double>(size);
-  for (const auto& [name, field] : gradient) {
-    route().read(field.data(), values, 0, tiles);
+  for (auto& [name, field] : gradient) {
+    halo::Field(field.data()).pack(route(), tiles, 0, values);
     coded[name] = encode_field({values, size}, strides_of(problem_, cells_));
   }
   return coded;
@@ -48,7 +48,7 @@ void GradientParts::write(const Coded& coded, const halo::Selection& tiles, Fiel
   Values values(route().size(tiles));
   for (const auto& [name, bytes] : coded) {
     decode_field(bytes, values, strides_of(problem_, cells_));
-    route().write(gradient.at(name).data(), values.data(), 0, tiles);
+    halo::Field(gradient.at(name).data()).unpack(route(), tiles, 0, values.data());
   }
 }
 

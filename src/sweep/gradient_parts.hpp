@@ -19,7 +19,7 @@ class GradientParts {
   halo::Selection finished_at(int round) const;
   halo::Selection unfinished_at(int round) const;
 
-  Coded read(const Fields& gradient, const halo::Selection& tiles);
+  Coded read(Fields& gradient, const halo::Selection& tiles);
   void write(const Coded& coded, const halo::Selection& tiles, Fields& gradient);
 
   /// Of all its cells, whatever the sign of a zero.

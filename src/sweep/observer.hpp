@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "halo/message.hpp"
+#include "model/guarded.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::sweep {
@@ -18,6 +19,8 @@ struct ComputedRound {
   halo::Pass pass;
   int round;
   int tick;  ///< The block's, before the round.
+  /// The block's arrays as they are now, for a test to flip a bit in.
+  std::function<std::vector<model::Guarded>()> arrays;
 };
 
 /// Called after each round, on its thread. Only tests set it, and only while no block runs.

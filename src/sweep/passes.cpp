@@ -1,7 +1,6 @@
 #include "sweep/passes.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/planted.hpp"
 #include "sweep/observer.hpp"
@@ -12,16 +11,15 @@ using halo::Pass;
 using model::Sample;
 using Kind = schedule::Action::Kind;
 
-Passes::Passes(const model::Problem& problem, const Cells& cells, int fields,
-               model::Stepper& stepper, Band& band, Ghosts& ghosts, Context& context,
-               const Fields& registers)
+Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
+               Band& band, Ghosts& ghosts, Context& context, const Fields& registers)
     : problem_(problem),
       cells_(cells),
       stepper_(stepper),
       band_(band),
       ghosts_(ghosts),
       context_(context),
-      snapshots_(problem, cells, fields, stepper, band),
+      snapshots_(problem, cells, stepper.state(), band),
       saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, context,
              registers) {}
 
@@ -40,8 +38,16 @@ void Passes::count(Pass pass, int round) {
   context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
     observe({context_.job, context_.epoch, op_, ghosts_.evaluation(), context_.team.number, cells_,
-             pass, round, context_.tick});
+             pass, round, context_.tick, [this] { return guarded(); }});
   }
+}
+
+std::vector<model::Guarded> Passes::guarded() const {
+  std::vector<model::Guarded> all = stepper_.guarded();
+  all.emplace_back(model::Guarded{"samples"}).add(beat_.samples);
+  all.push_back({"gradient"});
+  for (const auto& [name, values] : beat_.gradient) all.back().add(values);
+  return all;
 }
 
 BandTotals Passes::band_totals(BlockId block) const {
@@ -83,11 +89,7 @@ void Passes::start_beat(Forward op) {
   in_reverse_ = false;
   share_memory();
   cursor_.emplace(op_.shape, op_.from);
-  const int length = op_.shape.segments.length;
-  if (std::exchange(tape_rounds_, length) != length) stepper_.reserve_tape(length);
-  taped_.clear();
-  free_tape_.resize(length);
-  std::iota(free_tape_.begin(), free_tape_.end(), 0);
+  stepper_.tape().reserve(op_.shape.segments.length);
 }
 
 /// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
@@ -96,8 +98,7 @@ void Passes::share_memory() {
   if (op_.coarse) return;  // A coarse block caches nothing, and its checkpoints are small.
   const schedule::Budget& node = context_.budget;
   const schedule::Shape& shape = op_.shape;
-  const std::uint64_t bytes =
-      node.bytes - std::min(node.bytes, shape.segments.length * node.per_taped_round);
+  const std::uint64_t bytes = node.beside_tape(shape.segments.length);
   const std::uint64_t dense = snapshots_.dense_bytes();
   const auto room = static_cast<std::uint64_t>(__uint128_t{bytes} * dense / node.per_slot);
   std::uint64_t stored = 0;
@@ -188,14 +189,9 @@ Routine Passes::first_sweep() {
 void Passes::advance(std::vector<Sample>* samples) {
   const int round = action_.value().first++;
   const model::Round steps = steps_of(round);
-  std::optional<std::size_t> place;
-  if (action_->kind == Kind::record) {
-    ADHEX_CHECK(!free_tape_.empty());
-    place = taped_[round] = free_tape_.back();
-    free_tape_.pop_back();
-  }
+  const auto taped = action_->kind == Kind::record ? model::Taped::yes : model::Taped::no;
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
-    stepper_.advance(steps, place, samples);
+    stepper_.advance(steps, taped, samples);
     // Segments may move when a recovery plans anew, so the folds have a hash too.
     const int end = round + 1;
     if (!op_.reversed || (end % schedule::fold_rounds != 0 && !op_.shape.segments.begins_at(end)))
@@ -240,10 +236,8 @@ void Passes::reverse_round(int round, std::span<const Sample> seeds) {
   const auto from = [&](int step) {
     return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
   };
-  free_tape_.push_back(taped_.extract(round).mapped());
   context_.timed(&Spent::computing, [&] {
-    stepper_.reverse(steps, free_tape_.back(),
-                     {from(steps.first_step), from(steps.first_step + steps.steps)});
+    stepper_.reverse(steps, {from(steps.first_step), from(steps.first_step + steps.steps)});
     if (round % schedule::fold_rounds == 0) stepper_.fold(beat_.gradient);
   });
   count(Pass::reverse, round);

@@ -16,8 +16,8 @@ namespace adhex::sweep {
 
 class Passes {
  public:
-  Passes(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
-         Band& band, Ghosts& ghosts, Context& context, const Fields& registers);
+  Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
+         Ghosts& ghosts, Context& context, const Fields& registers);
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
@@ -27,9 +27,7 @@ class Passes {
   Routine reverse(std::vector<model::Sample> seeds, Fields& gradient);
 
   /// Between beats, for a coarse grid to use its memory.
-  void release_tape() {
-    if (std::exchange(tape_rounds_, 0) != 0) stepper_.reserve_tape(0);
-  }
+  void release_tape() { stepper_.tape().reserve(0); }
 
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
@@ -39,6 +37,7 @@ class Passes {
  private:
   void start_beat(Forward op);
   void share_memory();
+  std::vector<model::Guarded> guarded() const;
   model::Round steps_of(int round) const;
   void count(halo::Pass pass, int round);
   /// Follows the cursor as far as its next action that computes or reverses.
@@ -69,9 +68,6 @@ class Passes {
   std::optional<schedule::Action> action_;  ///< What is left of it.
   bool stores_in_reverse_ = false;
   bool in_reverse_ = false;
-  int tape_rounds_ = 0;
-  std::map<int, std::size_t> taped_;  ///< The place on the tape of each recorded round.
-  std::vector<std::size_t> free_tape_;
 };
 
 }  // namespace adhex::sweep

@@ -3,22 +3,18 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/hash.hpp"
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::sweep {
 
 using model::Vector;
 
-Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, int fields,
-                     model::Stepper& stepper, const Band& band)
+Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, model::BlockState& state,
+                     const Band& band)
     : problem_(problem),
-      stepper_(stepper),
+      state_(state),
       band_(band),
-      fields_(fields),
-      adjoint_fields_(equation_of(problem).info().adjoint_fields()),
-      route_(
-          cells, cells.owned(), [&](Index cell) { return stepper.offset(cell); }, problem.sleeps),
+      route_(cells, cells.owned(), state.layout(), problem.sleeps),
       strides_(problem.sleeps ? Strides() : Strides::of(cells.owned())) {}
 
 void Snapshots::hold_to(int round, std::uint64_t hash) const {
@@ -28,11 +24,7 @@ void Snapshots::hold_to(int round, std::uint64_t hash) const {
 }
 
 std::uint64_t Snapshots::hash(int round) {
-  std::uint64_t hash = 0;
-  for (int f = 0; f < fields_; ++f) {
-    hash += route_.hash(stepper_.values(Vector::state, f), mix(f), state_at(round)).hash;
-  }
-  return hash;
+  return state_.hash(Vector::state, route_, state_at(round));
 }
 
 void Snapshots::check(int round) {
@@ -40,26 +32,16 @@ void Snapshots::check(int round) {
 }
 
 Snapshots::Copy Snapshots::read(Vector vector, const halo::Selection& tiles) {
-  const int fields = fields_of(vector);
-  const std::size_t size = route_.size(tiles);
-  const auto [room, values] = Bytes::allocate<double>(size * fields);
-  std::uint64_t hash = 0;
-  for (int f = 0; f < fields; ++f) {
-    hash += route_.read(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
-  }
-  return {room, {values, size * fields}, hash};
+  const std::size_t size = route_.size(tiles) * state_.fields(vector);
+  const auto [room, values] = Bytes::allocate<double>(size);
+  return {room, {values, size}, state_.pack(vector, route_, tiles, {values, size})};
 }
 
 std::uint64_t Snapshots::write(Vector vector, const halo::Selection& tiles, const Bytes& from) {
-  const int fields = fields_of(vector);
-  const std::size_t size = route_.size(tiles);
-  const auto [room, values] = Bytes::allocate<double>(size * fields);
-  decode_field(from, {values, size * fields}, strides_);
-  std::uint64_t hash = 0;
-  for (int f = 0; f < fields; ++f) {
-    hash += route_.write(stepper_.values(vector, f), values + f * size, mix(f), tiles).hash;
-  }
-  return hash;
+  const std::size_t size = route_.size(tiles) * state_.fields(vector);
+  const auto [room, values] = Bytes::allocate<double>(size);
+  decode_field(from, {values, size}, strides_);
+  return state_.unpack(vector, route_, tiles, {values, size});
 }
 
 Bytes Snapshots::read_state(int round) {

@@ -1,4 +1,4 @@
-// Coded copies of a stepper's owned cells, in the one layout that is stored: field by field, along
+// Coded copies of a block's owned cells, in the one layout that is stored: field by field, along
 // a halo::Route, without the tiles that sleep. Every state that passes through here is held to the
 // hash that it had in the forward pass.
 #pragma once
@@ -11,7 +11,7 @@ namespace adhex::sweep {
 
 class Snapshots {
  public:
-  Snapshots(const model::Problem& problem, const Cells& cells, int fields, model::Stepper& stepper,
+  Snapshots(const model::Problem& problem, const Cells& cells, model::BlockState& state,
             const Band& band);
 
   /// The state is that before `round`. The forward pass notes its hash, and the others throw
@@ -29,7 +29,9 @@ class Snapshots {
   void write_adjoint(int round, const Bytes& from);
 
   /// Of a state with every tile awake, before it is coded.
-  std::uint64_t dense_bytes() const { return route_.size() * fields_ * sizeof(double); }
+  std::uint64_t dense_bytes() const {
+    return route_.size() * state_.fields(model::Vector::state) * sizeof(double);
+  }
 
   StateHashes& hashes() { return hashes_; }
 
@@ -46,19 +48,14 @@ class Snapshots {
   halo::Selection adjoint_at(int round) const {
     return band_.awake_at(round * problem_.round_steps - 1);
   }
-  int fields_of(model::Vector vector) const {
-    return vector == model::Vector::adjoint ? adjoint_fields_ : fields_;
-  }
   std::uint64_t hash(int round);
   Copy read(model::Vector vector, const halo::Selection& tiles);
   std::uint64_t write(model::Vector vector, const halo::Selection& tiles, const Bytes& from);
   void hold_to(int round, std::uint64_t hash) const;
 
   const model::Problem& problem_;
-  model::Stepper& stepper_;
+  model::BlockState& state_;
   const Band& band_;
-  int fields_;
-  int adjoint_fields_;
   halo::Route route_;
   Strides strides_;
   StateHashes hashes_;

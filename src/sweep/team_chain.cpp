@@ -1,6 +1,6 @@
 #include "sweep/team_chain.hpp"
 
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::sweep {
 

@@ -94,7 +94,7 @@ class TapedVoltage {
   }
 
  private:
-  Tape tape_;
+  TapePlace tape_;
   const Corners* taped_;
   std::ptrdiff_t last_;
 };

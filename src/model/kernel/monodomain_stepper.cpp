@@ -57,6 +57,8 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       parameters_(problem, rows_),
       stimuli_(problem, rows_),
       forward_(vector_size() + tensor_fields(problem) * rows_.size()),
+      state_(info, cells, [this](Index cell) { return rows_.offset(rows_.local(cell)); }),
+      tape_(taped_fields(info, kernels.rewinds, problem) * rows_.size(), Tape::Use::part),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .states = states(),
               .dt = problem.dt,
@@ -65,7 +67,9 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
               .coefficients = forward_.data() + vector_size(),
-              .parameters = parameters_.cell().data()} {}
+              .parameters = parameters_.cell().data()} {
+  place(Vector::state, forward_);
+}
 
 StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
                                         const Problem& problem, const BlockInfo& block) {
@@ -79,16 +83,15 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
   return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
           .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)),
-          .taped_round = taped_fields(info, rewinds, problem) * block.stored * sizeof(double),
+          .taped_round = Tape::bytes_of_round(taped_fields(info, rewinds, problem) * block.stored),
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
 }
 
-double* MonodomainStepper::values(Vector vector, int field) {
-  Pages& pages = vector == Vector::state     ? forward_
-                 : vector == Vector::tangent ? tangent_
-                                             : reverse_;
-  ADHEX_CHECK(pages.size() > 0 && field < states());
-  return pages.data() + field * rows_.size();
+void MonodomainStepper::place(Vector vector, Pages& pages) {
+  std::vector<double*> fields(states());
+  for (int field = 0; field < states(); ++field)
+    fields[field] = pages.data() + field * rows_.size();
+  state_.place(vector, fields, rows_.size());
 }
 
 void MonodomainStepper::set_parameters(const Fields& padded) {
@@ -102,23 +105,15 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
 
 void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   for (int field = 0; field < states(); ++field) {
-    std::fill_n(values(Vector::state, field), rows_.size(), info_.states[field].initial);
+    std::fill_n(arrays_.state + field * rows_.size(), rows_.size(), info_.states[field].initial);
   }
   stimuli_.start(beat);
   probes_.start(problem_.beats[beat]);
   crossings_.start(rows_.cells().owned(), sampled);
 }
 
-void MonodomainStepper::reserve_tape(std::size_t rounds) {
-  if (rounds * slot_size() == tape_.size()) return;
-  tape_ = Pages::for_overwrite(rounds * slot_size());
-  expected_tape_ = 0;
-}
-
-void MonodomainStepper::advance(Round round, std::optional<std::size_t> tape_slot,
-                                std::vector<Sample>* samples) {
-  run_forward(tape_slot ? Pass::taped : Pass::forward, round, tape_slot.value_or(0), samples,
-              nullptr);
+void MonodomainStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
+  run_forward(taped == Taped::yes ? Pass::taped : Pass::forward, round, samples, nullptr);
 }
 
 void MonodomainStepper::start_tangent(const Fields& padded_direction) {
@@ -128,20 +123,24 @@ void MonodomainStepper::start_tangent(const Fields& padded_direction) {
                              changes);
   const auto sources = padded_direction.find(sources_name);
   stimuli_.set_direction(sources == padded_direction.end() ? Values() : sources->second);
+  place(Vector::tangent, tangent_);
   arrays_.tangent = tangent_.data();
   arrays_.coefficient_changes = changes;
 }
 
 void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                         std::vector<Sample>& tangents) {
-  run_forward(Pass::tangent, round, 0, &samples, &tangents);
+  run_forward(Pass::tangent, round, &samples, &tangents);
 }
 
-void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slot,
-                                    std::vector<Sample>* samples, std::vector<Sample>* tangents) {
+void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>* samples,
+                                    std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
   select(awake_, round);
-  if (pass == Pass::forward) expect_tape();
+  // What is awake now will be recorded later, and a band that grows may soon be recorded larger.
+  if (pass == Pass::forward) tape_.expect(taped_size(awake_) * 9 / 8);
+  const auto slot =
+      pass == Pass::taped ? tape_.record(round, taped_size(awake_)) : std::span<double>();
   const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
   std::vector<StripCrossings> strips;
   for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
@@ -149,7 +148,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::size_t tape_slo
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step, pass == Pass::tangent);
-    if (pass == Pass::taped) slice.tape = tape(awake_, tape_slot, slice);
+    if (pass == Pass::taped) slice.tape = tape_place(awake_, slot, slice);
     const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
     if (samples == nullptr) return;
     probes_.note(slice);
@@ -165,19 +164,22 @@ void MonodomainStepper::start_adjoint() {
                      Parameters::differentiated_in_cell(problem_) * rows_.size());
   accumulated_ = TileSet(rows_, false);
   stimuli_.start_adjoint();
+  place(Vector::adjoint, reverse_);
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
 }
 
-void MonodomainStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
+void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   select(awake_in_reverse_, round);
+  const std::span<double> slot = tape_.release(round);
+  ADHEX_CHECK(slot.size() == taped_size(awake_in_reverse_));
   accumulated_.add(awake_in_reverse_.tiles());
   const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
   for (int x = 0; x < rows_.planes(); ++x) filed.add(round.steps, x, {0, rows_.rows()});
   Wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form, states())
       .for_each([&](Slice& slice) {
-        slice.tape = tape(awake_in_reverse_, tape_slot, slice);
+        slice.tape = tape_place(awake_in_reverse_, slot, slice);
         stimuli_.gather(slice, round.first_step + slice.step, arrays_.adjoint);
         kernels_.reverse(arrays_, slice);
         filed.add(slice.step, slice.x, slice.rows);
@@ -268,26 +270,21 @@ void MonodomainStepper::select(Selection& awake, Round round) const {
   awake.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
 }
 
-std::size_t MonodomainStepper::slot_size() const {
-  return taped_fields(info_, kernels_.rewinds, problem_) * rows_.size();
+std::vector<Guarded> MonodomainStepper::guarded() const {
+  std::vector<Guarded> all{tape_.guarded(), {"coefficients"}};
+  all.back().add(forward_.span().subspan(vector_size(), tensors_size()));
+  if (reverse_.size() > 0) all.emplace_back(Guarded{"accumulators"}).add(sums());
+  state_.list(all);
+  return all;
 }
 
-// What is awake now will be recorded later, and a band that grows may soon be recorded larger.
-void MonodomainStepper::expect_tape() {
-  const std::size_t fields = slot_size() / rows_.size();
-  const std::size_t size = std::min(fields * awake_.packed_size() * 9 / 8, slot_size());
-  if (size <= expected_tape_) return;
-  const std::size_t more = std::min(size + size / 8, slot_size()) - expected_tape_;
-  for (std::size_t slot = 0; slot < tape_.size(); slot += slot_size())
-    tape_.expect(slot + expected_tape_, more);
-  expected_tape_ += more;
+std::size_t MonodomainStepper::taped_size(const Selection& awake) const {
+  return taped_fields(info_, kernels_.rewinds, problem_) * Rows::staggered(awake.packed_size());
 }
 
-// A slot has room for all lines, but only as much of it is touched as the awake ones need.
-Tape MonodomainStepper::tape(const Selection& awake, std::size_t slot, const Slice& slice) {
-  const std::size_t size = slot_size();
-  ADHEX_CHECK((slot + 1) * size <= tape_.size());
-  double* first = tape_.data() + slot * size + awake.packed_start(slice.x);
+TapePlace MonodomainStepper::tape_place(const Selection& awake, std::span<double> slot,
+                                        const Slice& slice) const {
+  double* first = slot.data() + awake.packed_start(slice.x);
   const std::ptrdiff_t stride = Rows::staggered(awake.packed_size());
   const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : slice.step * (states() - 1));
   const auto row_start = [&](int ahead) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/pages.hpp"
-#include "model/equation.hpp"
 #include "model/kernel/crossings.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/inflows.hpp"
@@ -11,6 +10,7 @@
 #include "model/kernel/rates.hpp"
 #include "model/kernel/stimuli.hpp"
 #include "model/kernel/wavefront.hpp"
+#include "model/stepper.hpp"
 
 namespace adhex::model {
 
@@ -31,26 +31,25 @@ class MonodomainStepper final : public Stepper {
   static StepperMemory memory(const EquationInfo& info, bool rewinds, const Problem& problem,
                               const BlockInfo& block);
 
-  std::size_t offset(Index cell) const override { return rows_.offset(rows_.local(cell)); }
-  double* values(Vector vector, int field) override;
+  BlockState& state() override { return state_; }
+  Tape& tape() override { return tape_; }
   void set_parameters(const Fields& padded) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
   void choose_beat(int beat) override { stimuli_.start(beat); }
   void start(int beat, std::span<const Sample> sampled) override;
-  void reserve_tape(std::size_t rounds) override;
-  void advance(Round round, std::optional<std::size_t> tape_slot,
-               std::vector<Sample>* samples) override;
+  void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
   void start_tangent(const Fields& padded_direction) override;
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
-  void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
+  void reverse(Round round, std::span<const Sample> seeds) override;
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
   std::span<double> source_sums() override { return stimuli_.sums(); }
   Values source_gradient() const override { return stimuli_.gradient(rates_); }
   std::uint64_t computed_cells() const override { return rows_.computed_cells(); }
+  std::vector<Guarded> guarded() const override;
 
  private:
   int states() const { return static_cast<int>(info_.states.size()); }
@@ -59,10 +58,11 @@ class MonodomainStepper final : public Stepper {
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
-  std::size_t slot_size() const;
-  void expect_tape();
-  Tape tape(const Selection& awake, std::size_t slot, const Slice& slice);
-  void run_forward(Pass pass, Round round, std::size_t tape_slot, std::vector<Sample>* samples,
+  void place(Vector vector, Pages& pages);
+  /// The doubles that a round with these lines takes on the tape.
+  std::size_t taped_size(const Selection& awake) const;
+  TapePlace tape_place(const Selection& awake, std::span<double> slot, const Slice& slice) const;
+  void run_forward(Pass pass, Round round, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
   void for_each_accumulator(const TileSet& tiles, const auto& visit) const;
 
@@ -86,8 +86,8 @@ class MonodomainStepper final : public Stepper {
   Pages forward_;  ///< The state, then the coefficients.
   Pages tangent_;  ///< Their changes.
   Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
-  Pages tape_;
-  std::size_t expected_tape_ = 0;  ///< Of each slot: see Pages::expect().
+  BlockState state_;
+  Tape tape_;
   Arrays arrays_;
 };
 

@@ -50,7 +50,7 @@ class Prefetcher {
 
   /// All that a step needs of that line. The coupled field is read one plane further on.
   template <bool reverse>
-  ADHEX_INLINE void fetch(const Arrays& arrays, const Tape& tape, Form form) const {
+  ADHEX_INLINE void fetch(const Arrays& arrays, const TapePlace& tape, Form form) const {
     const double* fields = reverse ? arrays.adjoint : arrays.state;
     prefetch_later(fields, lookahead_->start + at().next_x);
     for (int i = 1; i < arrays.states; ++i) prefetch_later(fields, offset() + i * arrays.stride);

@@ -82,7 +82,7 @@ struct Lookahead {
 /// One step's place on the tape, at the slice's plane. "Gates" are all states but the voltage.
 /// Where they are rewound, the round's steps share one copy of them: it is recorded after a line's
 /// last step, and is taken back.
-struct Tape {
+struct TapePlace {
   double* voltage = nullptr;  ///< Before the step.
   double* gates = nullptr;
   int rewound_gates = 0;
@@ -115,7 +115,7 @@ struct Slice {
   Lookahead lookahead;
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
-  Tape tape;
+  TapePlace tape;
 
   [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {
     return {lines + range.begin, lines + range.end};

@@ -73,7 +73,7 @@ ADHEX_INLINE Group sums_at(const Taps& taps, const double* cells) {
 }
 
 /// The lines of the group that is `along` cells into a stretch.
-ADHEX_INLINE double* tape_at(const Tape& tape, std::ptrdiff_t along) {
+ADHEX_INLINE double* tape_at(const TapePlace& tape, std::ptrdiff_t along) {
   return tape.values + along * tape.lines;
 }
 

@@ -24,24 +24,13 @@ std::vector<std::ptrdiff_t> tape_starts(const Layout& layout, int steps, std::pt
   return starts;
 }
 
-/// Calls visit(span) for parts of `values`, which idle threads may take.
-void share_out(std::span<double> values, std::ptrdiff_t part, const auto& visit) {
+/// Idle threads may take parts of it.
+void fill(std::span<double> values, double value) {
+  constexpr std::ptrdiff_t part = 1 << 16;
   const std::ptrdiff_t size = std::ssize(values);
   Pipeline::run(static_cast<int>(round_up(size, part) / part), [&](Pipeline& /*all*/, int number) {
-    visit(values.subspan(number * part, std::min(part, size - number * part)));
+    std::ranges::fill(values.subspan(number * part, std::min(part, size - number * part)), value);
   });
-}
-
-/// A wavefront's first tile would meet each fresh page first, and the other threads would wait.
-void touch_on_all_threads(std::span<double> values) {
-  if (Pipeline::runners() == 1) return;
-  share_out(values, 1 << 19, [](std::span<double> part) {
-    for (std::size_t i = 0; i < part.size(); i += page) part[i] = 0;
-  });
-}
-
-void fill(std::span<double> values, double value) {
-  share_out(values, 1 << 16, [=](std::span<double> part) { std::ranges::fill(part, value); });
 }
 
 }  // namespace
@@ -57,7 +46,9 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
       wanted_(wanted_parameters(problem)),
       tape_lines_(kernels.tape_lines(wanted_)),
       tape_starts_(tape_starts(layout_, problem.round_steps, tape_lines_)),
-      sources_(problem, cells, layout_, info.radius) {
+      sources_(problem, cells, layout_, info.radius),
+      state_(info, cells, [this](Index cell) { return layout_.offset(cell); }),
+      tape_(tape_starts_.back(), Tape::Use::all) {
   for (const Tap& tap : taps_) {
     weights_.push_back(tap.weight);
     distances_.push_back(
@@ -86,7 +77,7 @@ StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& ke
           .reverse = array * (info.adjoint_fields() + 2 * wanted) +
                      Windows::bytes(layout, problem.round_steps),
           .tangent = array * (states + wanted + 1),
-          .taped_round = std::max<std::uint64_t>(tape, 1) * sizeof(double),
+          .taped_round = Tape::bytes_of_round(tape),
           .accumulators = 2 * block.padded * wanted * sizeof(double)};
 }
 
@@ -107,6 +98,13 @@ void StencilStepper::clear(Vector vector) {
   arrays.fields.resize(vector == Vector::adjoint ? info_.adjoint_fields() : info_.states.size());
   for (double*& field : arrays.fields) field = add_array(arrays.pages);
   if (vector != Vector::adjoint) arrays.next = add_array(arrays.pages);
+  place(vector);
+}
+
+void StencilStepper::place(Vector vector) {
+  std::vector<double*> arrays = of(vector).fields;
+  if (vector != Vector::adjoint) arrays.push_back(of(vector).next);
+  state_.place(vector, arrays, layout_.size());
 }
 
 void StencilStepper::lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform) {
@@ -157,7 +155,7 @@ void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   }
   for (int field = 1; field < std::ssize(info_.states); ++field) {
     const double initial = info_.states[field].initial;
-    double* array = values(Vector::state, field);
+    double* array = of(Vector::state).fields[field];
     if (initial != 0) layout_.for_each(cells_, [&](auto at, auto /*i*/) { array[at] = initial; });
   }
 }
@@ -168,12 +166,6 @@ void StencilStepper::start_tangent(const Fields& padded_direction) {
           [](const Parameter& p) { return p.differentiate ? std::nullopt : std::optional(0.0); });
 }
 
-void StencilStepper::reserve_tape(std::size_t rounds) {
-  tape_ = {};
-  tape_ = Pages::for_overwrite(rounds * tape_starts_.back());
-  touch_on_all_threads(tape_.span());
-}
-
 Interval StencilStepper::cells_in(int left, std::ptrdiff_t plane, Interval line) const {
   const Extent& extent = layout_.extent(left);
   line = line.within(extent.line);
@@ -181,14 +173,13 @@ Interval StencilStepper::cells_in(int left, std::ptrdiff_t plane, Interval line)
   return line.shifted(layout_.offset(plane, 0));
 }
 
-Tape StencilStepper::tape_at(std::optional<std::size_t> slot, int left, Interval cells) {
-  if (!slot || cells.size() == 0) return {};
+TapePlace StencilStepper::tape_at(std::span<double> slot, int left, Interval cells) const {
+  if (slot.empty() || cells.size() == 0) return {};
   const auto [planes, line] = layout_.extent(left);
   const std::ptrdiff_t plane = layout_.plane_of(cells.begin);
   const std::ptrdiff_t earlier =
       (plane - planes.begin) * line.size() + cells.begin - layout_.offset(plane, line.begin);
-  return {tape_.data() + *slot * tape_starts_.back() + tape_starts_[left] + earlier * tape_lines_,
-          tape_lines_, wanted_};
+  return {slot.data() + tape_starts_[left] + earlier * tape_lines_, tape_lines_, wanted_};
 }
 
 void StencilStepper::clear_after_jump(Round round) {
@@ -202,14 +193,15 @@ int StencilStepper::clearing_steps() const {
   return problem_.round_steps % 2 == 0 ? problem_.round_steps + 1 : INT_MAX;
 }
 
-void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slot,
-                                std::span<const Vector> vectors) {
+void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector> vectors) {
   const auto note = [&](int stage, Receivers::Ranks offsets) {
     for (const Vector v : vectors) {
       receivers_.note(stage, of(v).before(stage, 0).first, offsets, of(v).noted);
     }
   };
   const bool with_tangent = vectors.back() == Vector::tangent;
+  const auto slot =
+      taped == Taped::yes ? tape_.record(round, tape_starts_.back()) : std::span<double>();
   clear_after_jump(round);
   sources_.set_round(beat_, round);
   note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
@@ -228,7 +220,7 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
         .taps = {distances_.data(), weights_.data(), weights_.size()},
         .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
         .lines = of(Vector::state).before(visit.stage, visit.plane),
-        .tape = tape_at(tape_slot, left, cells)};
+        .tape = tape_at(slot, left, cells)};
     if (with_tangent) {
       kernels_.advance_tangent(stretch, of(Vector::tangent).before(visit.stage, visit.plane));
     }
@@ -236,21 +228,31 @@ void StencilStepper::take_round(Round round, std::optional<std::size_t> tape_slo
     if (left > 0) note(visit.stage + 1, {cells.begin, cells.end});
   });
   for (const Vector vector : vectors) {
-    if (round.steps % 2 == 1) std::swap(of(vector).fields[0], of(vector).next);
+    if (round.steps % 2 == 0) continue;
+    std::swap(of(vector).fields[0], of(vector).next);
+    place(vector);
   }
 }
 
-void StencilStepper::advance(Round round, std::optional<std::size_t> tape_slot,
-                             std::vector<Sample>* samples) {
-  take_round(round, tape_slot, std::array{Vector::state});
+void StencilStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
+  take_round(round, taped, std::array{Vector::state});
   if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples, rest());
 }
 
 void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                      std::vector<Sample>& tangents) {
-  take_round(round, std::nullopt, std::array{Vector::state, Vector::tangent});
+  take_round(round, Taped::no, std::array{Vector::state, Vector::tangent});
   receivers_.read(round, of(Vector::state).noted, samples, rest());
   receivers_.read(round, of(Vector::tangent).noted, tangents);
+}
+
+std::vector<Guarded> StencilStepper::guarded() const {
+  std::vector<Guarded> all{tape_.guarded(), {"parameters"}};
+  for (const Pages& pages : arrays_[0].parameter_pages) all.back().add(pages.span());
+  all.push_back({"accumulators"});
+  for (const Pages& pages : arrays_[2].parameter_pages) all.back().add(pages.span());
+  state_.list(all);
+  return all;
 }
 
 }  // namespace adhex::model::stencil

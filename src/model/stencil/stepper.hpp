@@ -10,6 +10,7 @@
 #include "model/stencil/wavefront.hpp"
 #include "model/stencil/windows.hpp"
 #include "model/stencil_equation.hpp"
+#include "model/stepper.hpp"
 
 namespace adhex::model::stencil {
 
@@ -21,24 +22,23 @@ class StencilStepper final : public Stepper {
   static StepperMemory memory(const EquationInfo& info, const Kernels& kernels,
                               const Problem& problem, const BlockInfo& block);
 
-  std::size_t offset(Index cell) const override { return layout_.offset(cell); }
-  double* values(Vector vector, int field) override { return of(vector).fields[field]; }
+  BlockState& state() override { return state_; }
+  Tape& tape() override { return tape_; }
   void set_parameters(const Fields& padded) override;
   void choose_beat(int beat) override;
   std::optional<std::uint64_t> awake_cells(int step) const override;
   void start(int beat, std::span<const Sample> sampled) override;
-  void reserve_tape(std::size_t rounds) override;
-  void advance(Round round, std::optional<std::size_t> tape_slot,
-               std::vector<Sample>* samples) override;
+  void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
   void start_tangent(const Fields& padded_direction) override;
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
-  void reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) override;
+  void reverse(Round round, std::span<const Sample> seeds) override;
   void fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
   std::uint64_t computed_cells() const override { return layout_.extent(0).size(); }
+  std::vector<Guarded> guarded() const override;
 
  private:
   /// The arrays of one Vector.
@@ -60,21 +60,22 @@ class StencilStepper final : public Stepper {
   /// A zeroed array for the block, which `owner` keeps.
   double* add_array(std::vector<Pages>& owner);
   void clear(Vector vector);
+  /// Tells `state_` where the arrays are.
+  void place(Vector vector);
   /// `fields` has those parameters for which `uniform` gives nothing.
   void lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform);
   /// The offsets in a line of a plane that are in extent(left).
   Interval cells_in(int left, std::ptrdiff_t plane, Interval line) const;
-  Tape tape_at(std::optional<std::size_t> slot, int left, Interval cells);
+  TapePlace tape_at(std::span<double> slot, int left, Interval cells) const;
   Moment moment(int step) const { return {cones_ ? cones_->lives() : nullptr, step}; }
   /// Groups that are left out must find 0 in both arrays of the first state.
   void clear_after_jump(Round round);
   int clearing_steps() const;
   /// Takes the state, and the tangent if it is among `vectors`, through a round.
-  void take_round(Round round, std::optional<std::size_t> tape_slot,
-                  std::span<const Vector> vectors);
+  void take_round(Round round, Taped taped, std::span<const Vector> vectors);
 
   // In stepper_reverse.cpp.
-  Reverse reverse_at(int step, std::size_t slot, const Windows& windows, const Visit& visit);
+  Reverse reverse_at(int step, std::span<double> slot, const Windows& windows, const Visit& visit);
 
   const EquationInfo& info_;
   const Kernels& kernels_;
@@ -96,7 +97,8 @@ class StencilStepper final : public Stepper {
   Sources sources_;
   Receivers receivers_;
   std::array<Arrays, 3> arrays_;
-  Pages tape_;
+  BlockState state_;
+  Tape tape_;
   std::vector<double*> gradients_;        ///< The accumulators: null unless a parameter is wanted.
   std::vector<double*> gradient_errors_;  ///< Their rounding errors, and those of the folds.
   Pages seams_;

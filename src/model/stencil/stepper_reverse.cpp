@@ -19,7 +19,7 @@ void StencilStepper::start_adjoint() {
   if (seams_.size() == 0) seams_ = Pages(Windows::seams(layout_, problem_.round_steps));
 }
 
-Reverse StencilStepper::reverse_at(int step, std::size_t slot, const Windows& windows,
+Reverse StencilStepper::reverse_at(int step, std::span<double> slot, const Windows& windows,
                                    const Visit& visit) {
   const auto part = [&](int left, std::ptrdiff_t plane, Interval line, int awake_in) {
     return Reverse::Part{layout_.offset(plane, line.begin), cells_in(left, plane, line),
@@ -42,12 +42,13 @@ Reverse StencilStepper::reverse_at(int step, std::size_t slot, const Windows& wi
           .tape = tape_at(slot, visit.stage, pointwise.cells)};
 }
 
-void StencilStepper::reverse(Round round, std::size_t tape_slot, std::span<const Sample> seeds) {
+void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
+  const std::span<double> slot = tape_.release(round);
   const Wavefront wavefront(layout_, round.steps);
   const Windows windows(layout_, wavefront, taps_, seams_.data());
   wavefront.sweep([&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
-    const Reverse reverse = reverse_at(round.first_step + stage, tape_slot, windows, visit);
+    const Reverse reverse = reverse_at(round.first_step + stage, slot, windows, visit);
     windows.take_seam(visit);
     kernels_.reverse(reverse);
     windows.leave_seam(visit);

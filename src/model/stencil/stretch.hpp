@@ -50,7 +50,7 @@ struct Lines {
 
 /// For each group of a stretch's cells, `lines` groups of values: the step's inputs unless it is
 /// linear, then its derivatives by each wanted parameter.
-struct Tape {
+struct TapePlace {
   double* values;  ///< Of the first group, or null if the step is not recorded.
   std::ptrdiff_t lines;
   std::uint64_t wanted;  ///< A bit for each parameter that is differentiated.
@@ -76,7 +76,7 @@ struct Stretch {
   Taps taps;
   Line source;
   Lines lines;
-  Tape tape;
+  TapePlace tape;
 };
 
 /// A step's transpose has two parts. The pointwise one gives the adjoint of each cell's stencil
@@ -103,7 +103,7 @@ struct Reverse {
   double* const* errors;     ///< Theirs.
   double* const* gradients;  ///< For each parameter.
   double* const* gradient_errors;
-  Tape tape;
+  TapePlace tape;
 };
 
 struct Kernels {

@@ -46,7 +46,7 @@ struct Blocks {
     const Occasion occasion{.pass = pass, .step = 8};
     std::map<std::pair<BlockId, Index>, Message> wire;
     for (BlockId id = 0; id < cells.size(); ++id) {
-      const Array array{values[id].data(), deep};
+      const Array array{Field(values[id].data()), deep};
       std::vector<Message> out;
       exchanges[id].send(occasion, all_links(exchanges[id]), {{array}}, ledger, out);
       for (Message& message : out) {
@@ -56,7 +56,7 @@ struct Blocks {
       }
     }
     for (BlockId id = 0; id < cells.size(); ++id) {
-      const Array array{values[id].data(), deep};
+      const Array array{Field(values[id].data()), deep};
       for (const std::size_t link : all_links(exchanges[id])) {
         const Index direction = exchanges[id].name_from(link, occasion).direction;
         exchanges[id].receive(occasion, link, wire.extract({id, direction}).mapped(), {{array}},
@@ -155,7 +155,7 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
     Blocks blocks = cube(3, 1);
     blocks.set([](BlockId, Index) { return 0.0; });
     Ledger unused;
-    const Array array{blocks.values[13].data()};
+    const Array array{Field(blocks.values[13].data())};
     std::vector<Message> stale;
     blocks.exchanges[13].send({.step = other_step ? 4 : 8}, all_links(blocks.exchanges[13]),
                               {{array}}, unused, stale);

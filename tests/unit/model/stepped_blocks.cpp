@@ -20,13 +20,12 @@ SteppedBlocks::SteppedBlocks(const TissueCase& given) : case_(given) {
 Samples SteppedBlocks::forward(bool taped) {
   for (Block& block : blocks_) {
     block.stepper->start(0, {});
-    block.stepper->reserve_tape(taped ? case_.problem.rounds() : 0);
+    block.stepper->tape().reserve(taped ? case_.problem.rounds() : 0);
     block.samples.clear();
   }
   for (int r = 0; r < case_.problem.rounds(); ++r) {
     fill(Vector::state, r);
-    const auto slot = taped ? std::optional<std::size_t>(r) : std::nullopt;
-    for (Block& block : blocks_) block.stepper->advance(round(r), slot, &block.samples);
+    for (Block& block : blocks_) block.stepper->advance(round(r), Taped{taped}, &block.samples);
   }
   return all_samples();
 }
@@ -57,7 +56,7 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
         own.push_back(seeds.at(grid_.global_index(block.cells.owned().cell(sample.cell))));
         own.back().cell = sample.cell;
       }
-      block.stepper->reverse(round(r), r, own);
+      block.stepper->reverse(round(r), own);
       if (restart) block.stepper->set_accumulators(block.stepper->accumulators());
     }
     for_each_ghost(Vector::adjoint, r, [&](double& ghost, double& owner) {
@@ -84,8 +83,7 @@ Values SteppedBlocks::gather(Vector vector, int field) {
   Values values(grid_.box().size());
   for (Block& block : blocks_) {
     block.cells.for_each(block.cells.owned(), [&](Index cell, std::size_t) {
-      values[grid_.global_index(cell)] =
-          block.stepper->values(vector, field)[block.stepper->offset(cell)];
+      values[grid_.global_index(cell)] = block.stepper->state().get(vector, field, cell);
     });
   }
   return values;
@@ -130,9 +128,10 @@ void SteppedBlocks::poison_sleepers(Vector vector, int r) {
       const bool goes_on = before < 0 || case_.awake(cell, round(before).first_step);
       const bool filled = vector != Vector::adjoint && !block.cells.owned().contains(cell);
       for (int field = 0; field < std::ssize(states); ++field) {
-        double& value = block.stepper->values(vector, field)[block.stepper->offset(cell)];
-        if (!goes_on) value = vector == Vector::state ? states[field].initial : 0;
-        if (!awake || filled) value = NAN;
+        BlockState& state = block.stepper->state();
+        if (!goes_on)
+          state.set(vector, field, cell, vector == Vector::state ? states[field].initial : 0);
+        if (!awake || filled) state.set(vector, field, cell, NAN);
       }
     });
   }
@@ -146,11 +145,14 @@ void SteppedBlocks::for_each_ghost(Vector vector, int r,
     const Box inner = grid_.pad(block.cells.owned(), block.cells.depth() - 1);
     block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
       if (block.cells.owned().contains(cell) || !case_.awake(cell, round(r).first_step)) return;
-      Stepper& owner = *blocks_[partition.block_at(partition.place_of(cell))].stepper;
-      const std::size_t ghost = block.stepper->offset(cell);
-      const std::size_t owned = owner.offset(grid_.wrap(cell));
+      BlockState& here = block.stepper->state();
+      BlockState& owner = blocks_[partition.block_at(partition.place_of(cell))].stepper->state();
       for (int field = 0; field < (inner.contains(cell) ? states : 1); ++field) {
-        visit(block.stepper->values(vector, field)[ghost], owner.values(vector, field)[owned]);
+        double ghost = here.get(vector, field, cell);
+        double owned = owner.get(vector, field, grid_.wrap(cell));
+        visit(ghost, owned);
+        here.set(vector, field, cell, ghost);
+        owner.set(vector, field, grid_.wrap(cell), owned);
       }
     });
   }

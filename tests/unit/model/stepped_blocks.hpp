@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/numerics.hpp"
+#include "model/stepper.hpp"
 #include "unit/model/tissue_case.hpp"
 
 namespace adhex::model {

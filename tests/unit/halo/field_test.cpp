@@ -1,4 +1,4 @@
-#include "halo/route.hpp"
+#include "halo/field.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace adhex::halo {
 namespace {
 
-TEST(Route, ALongOneMovesAndTalliesWhatItsPlanesDo) {
+TEST(Field, ALongRouteMovesAndTalliesWhatItsPlanesDo) {
   const Grid grid{{7, 150, 131}, {1, 1, 1}};
   const Cells cells(grid, grid.box(), 0, {});
   const Layout layout = [&](Index cell) { return cells.owned_index(cell); };
@@ -16,10 +16,12 @@ TEST(Route, ALongOneMovesAndTalliesWhatItsPlanesDo) {
 
   Tally planes;
   for (int x = 0; x < grid.shape[0]; ++x) {
-    planes.add(Route(cells, {{x, 0, 0}, {x + 1, 150, 131}}, layout).hash(field.data(), 5));
+    planes.add(
+        Field(field.data()).hash(Route(cells, {{x, 0, 0}, {x + 1, 150, 131}}, layout), {}, 5));
   }
   Values values(field.size());
-  EXPECT_EQ(Route(cells, grid.box(), layout).read(field.data(), values.data(), 5), planes);
+  EXPECT_EQ(Field(field.data()).pack(Route(cells, grid.box(), layout), {}, 5, values.data()),
+            planes);
   EXPECT_EQ(values, field);
 }
 

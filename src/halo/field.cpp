@@ -1,0 +1,159 @@
+#include "halo/field.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/pipeline.hpp"
+#include "base/planted.hpp"
+#include "base/two_sum.hpp"
+
+namespace adhex::halo {
+namespace {
+
+constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
+constexpr std::size_t runs_ahead = 48;
+constexpr std::uint32_t line_values = 8;
+constexpr std::integral_constant<std::size_t, line_values> whole_line;
+
+std::uint64_t term(std::uint64_t key, double value) {
+  const auto product = __uint128_t{key ^ std::bit_cast<std::uint64_t>(value)} * 0xe7037ed1a0b428db;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+/// Into the second-level cache, which can wait for more lines at once than the first.
+[[gnu::always_inline]] inline void prefetch(const double* value) {
+  __builtin_prefetch(value, 0, 2);
+}
+
+/// Within a long run, and on into the next if that follows closely. It may pass the array's end.
+[[gnu::always_inline]] inline void fetch_ahead(const double* value) {
+  const auto address = std::bit_cast<std::uintptr_t>(value);
+  prefetch(std::bit_cast<const double*>(address + runs_ahead * line_values * sizeof(double)));
+}
+
+/// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
+/// Both the field and `values` are fetched ahead, since one core's misses set the pace.
+template <class Move>
+Tally walk_runs(std::span<const Route::Run> runs, const Route::Runs& part, std::size_t place,
+                double* field, const double* values, std::uint64_t salt, Move move) {
+  Tally tally;
+  const auto walk_cells = [&](const Route::Run& run, std::size_t first, auto known_count) {
+    const std::size_t count = known_count;
+    std::uint64_t key = salt + (run.cell + first) * cell_stride;
+    double* cells = field + run.offset + first;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < count; ++i, key += cell_stride) {
+      move(cells[i], place++, [&](double value) {
+        ++tally.count;
+        tally.hash += term(key, value);
+      });
+    }
+  };
+  for (std::size_t r = part.begin; r < part.end; ++r) {
+    prefetch(field + runs[std::min(r + runs_ahead, runs.size() - 1)].offset);
+    if (values != nullptr) fetch_ahead(values + place);
+    const Route::Run& run = runs[r];
+    std::size_t first = 0;
+    for (; first + line_values < run.count; first += line_values) {
+      fetch_ahead(field + run.offset + first);
+      if (values != nullptr) fetch_ahead(values + place);
+      walk_cells(run, first, whole_line);
+    }
+    const std::size_t rest = run.count - first;
+    rest == line_values ? walk_cells(run, first, whole_line) : walk_cells(run, first, rest);
+  }
+  return tally;
+}
+
+/// A long route is cut into stages, which idle threads may walk.
+template <class Move>
+Tally walk(const Route& route, const Selection& selection, double* field, const double* values,
+           std::uint64_t salt, Move move) {
+  const std::span<const Route::Runs> parts = route.parts();
+  struct Stage {
+    std::size_t part = 0;
+    std::size_t place = 0;
+    Tally tally;
+  };
+  const auto walk_stage = [&](Stage& stage, std::size_t end) {
+    for (; stage.part < end; ++stage.part) {
+      const Route::Runs& part = parts[stage.part];
+      if (!selection.has(part.tile)) continue;
+      stage.tally.add(walk_runs(route.runs(), part, stage.place, field, values, salt, move));
+      stage.place += part.count;
+    }
+    return stage.tally;
+  };
+  Stage all;
+  if (route.size() <= Route::part_values) return walk_stage(all, parts.size());
+  std::vector<Stage> starts(1);
+  for (; all.part < parts.size(); ++all.part) {
+    if (all.place >= starts.back().place + Route::part_values) starts.push_back(all);
+    if (selection.has(parts[all.part].tile)) all.place += parts[all.part].count;
+  }
+  starts.push_back(all);
+  Pipeline::run(static_cast<int>(starts.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
+    Stage stage{starts[number].part, starts[number].place};
+    starts[number].tally = walk_stage(stage, starts[number + 1].part);
+  });
+  for (const Stage& stage : starts) all.tally.add(stage.tally);
+  return all.tally;
+}
+
+}  // namespace
+
+void Field::fetch(const Route& route) const {
+  for (const Route::Run& run : route.runs()) __builtin_prefetch(cells_ + run.offset, 1);
+}
+
+Tally Field::hash(const Route& route, const Selection& tiles, std::uint64_t salt) const {
+  return walk(route, tiles, cells_, nullptr, salt,
+              [](double cell, std::size_t, auto note) { note(cell); });
+}
+
+Tally Field::pack(const Route& route, const Selection& tiles, std::uint64_t salt,
+                  double* values) const {
+  return walk(route, tiles, cells_, values, salt,
+              [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
+}
+
+Tally Field::unpack(const Route& route, const Selection& tiles, std::uint64_t salt,
+                    const double* values) const {
+  return walk(route, tiles, cells_, values, salt,
+              [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
+}
+
+Tally Field::take(const Route& route, const Selection& tiles, std::uint64_t salt,
+                  double* values) const {
+  return walk(route, tiles, cells_, values, salt, [=](double& cell, std::size_t i, auto note) {
+    note(values[i] = cell);
+    cell = 0;
+  });
+}
+
+Tally Field::add(const Route& route, const Selection& tiles, std::uint64_t salt,
+                 const double* values, bool exposed) const {
+  const auto add_one = [cells = cells_, errors = errors_](double& cell, double value, auto note) {
+    if (errors == nullptr) {
+      cell += value;
+    } else {
+      add_keeping_error(cell, errors[&cell - cells], value);
+    }
+    note(value);
+  };
+  if (!exposed) {
+    return walk(route, tiles, cells_, values, salt,
+                [=](double& cell, std::size_t i, auto note) { add_one(cell, values[i], note); });
+  }
+  const std::size_t middle = route.size(tiles) / 2;
+  return walk(route, tiles, cells_, values, salt, [&](double& cell, std::size_t i, auto note) {
+    const bool victim = i == middle;
+    if (victim && planted("add-drops")) return;
+    if (victim && planted("add-repeats")) add_one(cell, values[i], note);
+    const auto bits = std::bit_cast<std::uint64_t>(values[i]);
+    const std::uint64_t flip = victim && planted("add-alters") ? 1 : 0;
+    add_one(cell, std::bit_cast<double>(bits ^ flip), note);
+  });
+}
+
+}  // namespace adhex::halo

@@ -1,0 +1,35 @@
+// A handle on one array of a block's cells, and the loops that move its values along a Route. Each
+// loop tallies what it really moved, with the global cell that its own side worked out.
+#pragma once
+
+#include "halo/route.hpp"
+
+namespace adhex::halo {
+
+class Field {
+ public:
+  /// A route's offsets count from `cells`. What add() rounds away goes to `errors`, an array of the
+  /// same layout, if it is given.
+  explicit Field(double* cells, double* errors = nullptr) : cells_(cells), errors_(errors) {}
+
+  /// Fetches its cells into the cache, for a short route that is about to be walked.
+  void fetch(const Route& route) const;
+
+  Tally hash(const Route& route, const Selection& tiles, std::uint64_t salt) const;
+  /// values = cells
+  Tally pack(const Route& route, const Selection& tiles, std::uint64_t salt, double* values) const;
+  /// cells = values
+  Tally unpack(const Route& route, const Selection& tiles, std::uint64_t salt,
+               const double* values) const;
+  /// values = cells, cells = 0: the transpose of unpack().
+  Tally take(const Route& route, const Selection& tiles, std::uint64_t salt, double* values) const;
+  /// cells += values: the transpose of pack(). Tests can plant a bug in it where `exposed`.
+  Tally add(const Route& route, const Selection& tiles, std::uint64_t salt, const double* values,
+            bool exposed) const;
+
+ private:
+  double* cells_;
+  double* errors_;
+};
+
+}  // namespace adhex::halo

@@ -1,0 +1,18 @@
+// The errors by which a block reports that one of its checks has failed.
+#pragma once
+
+#include <stdexcept>
+
+namespace adhex::halo {
+
+/// What was computed can't be trusted: a tally or a recomputed state does not agree.
+struct Unsound : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// A block's memory no longer holds what the block stored there. No other machine can cause that.
+struct Corrupted : Unsound {
+  using Unsound::Unsound;
+};
+
+}  // namespace adhex::halo

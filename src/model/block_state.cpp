@@ -1,0 +1,114 @@
+#include "model/block_state.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+
+namespace adhex::model {
+
+BlockState::BlockState(const EquationInfo& equation, const Cells& cells, halo::Layout layout)
+    : equation_(equation), cells_(cells), layout_(std::move(layout)) {}
+
+int BlockState::fields(Vector vector) const {
+  return vector == Vector::adjoint ? equation_.adjoint_fields()
+                                   : static_cast<int>(equation_.states.size());
+}
+
+double* BlockState::values(Vector vector, int field) const {
+  const Arrays& arrays = vectors_[static_cast<int>(vector)];
+  ADHEX_CHECK(!arrays.starts.empty() && field < fields(vector));
+  return arrays.starts[field];
+}
+
+halo::Field BlockState::field(Vector vector, int number) {
+  const int errors = number + fields(Vector::state);  // Only a wide adjoint has so many.
+  return halo::Field(values(vector, number),
+                     errors < fields(vector) ? values(vector, errors) : nullptr);
+}
+
+void BlockState::append_to(halo::Payload& payload, Vector vector) {
+  for (int f = 0; f < fields(vector); ++f) {
+    payload.arrays.push_back(
+        {field(vector, f), equation_.states[f % fields(Vector::state)].coupled});
+  }
+}
+
+std::uint64_t BlockState::hash(Vector vector, const halo::Route& route,
+                               const halo::Selection& tiles) {
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields(vector); ++f) hash += field(vector, f).hash(route, tiles, mix(f)).hash;
+  return hash;
+}
+
+std::uint64_t BlockState::pack(Vector vector, const halo::Route& route,
+                               const halo::Selection& tiles, std::span<double> values) {
+  const std::size_t size = route.size(tiles);
+  ADHEX_CHECK(values.size() == size * fields(vector));
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields(vector); ++f)
+    hash += field(vector, f).pack(route, tiles, mix(f), values.data() + f * size).hash;
+  return hash;
+}
+
+std::uint64_t BlockState::unpack(Vector vector, const halo::Route& route,
+                                 const halo::Selection& tiles, std::span<const double> values) {
+  const std::size_t size = route.size(tiles);
+  ADHEX_CHECK(values.size() == size * fields(vector));
+  std::uint64_t hash = 0;
+  for (int f = 0; f < fields(vector); ++f)
+    hash += field(vector, f).unpack(route, tiles, mix(f), values.data() + f * size).hash;
+  return hash;
+}
+
+// Within a tile, a run along z is contiguous in the arrays of a stepper whose tiles sleep.
+void BlockState::fill(const Box& box, std::span<const double> state) {
+  for (int f = 0; f < std::ssize(state); ++f) {
+    double* array = values(Vector::state, f);
+    cells_.for_each_run(box, [&](const CellRun& run) {
+      std::fill_n(array + layout_(run.first), run.count, state[f]);
+    });
+  }
+}
+
+double BlockState::departure(const Box& box, double rest) const {
+  const double* voltage = values(Vector::state, 0);
+  double most = 0;
+  bool finite = true;
+  cells_.for_each_run(box, [&](const CellRun& run) {
+    for (const double v : std::span(voltage + layout_(run.first), run.count)) {
+      most = std::max(most, std::abs(v - rest));
+      finite &= !std::isnan(v);
+    }
+  });
+  return finite ? most : std::numeric_limits<double>::infinity();
+}
+
+double BlockState::get(Vector vector, int field, Index cell) const {
+  return values(vector, field)[layout_(cell)];
+}
+
+void BlockState::set(Vector vector, int field, Index cell, double value) {
+  values(vector, field)[layout_(cell)] = value;
+}
+
+void BlockState::place(Vector vector, std::span<double* const> arrays, std::size_t length) {
+  ADHEX_CHECK(std::ssize(arrays) >= fields(vector));
+  Arrays& placed = vectors_[static_cast<int>(vector)];
+  placed.starts.assign(arrays.begin(), arrays.end());
+  placed.length = length;
+}
+
+void BlockState::list(std::vector<Guarded>& guarded) const {
+  constexpr std::array names{"state", "tangent", "adjoint"};
+  for (std::size_t i = 0; i < vectors_.size(); ++i) {
+    if (vectors_[i].starts.empty()) continue;
+    guarded.push_back({names[i]});
+    for (const double* start : vectors_[i].starts)
+      guarded.back().add(std::span(start, vectors_[i].length));
+  }
+}
+
+}  // namespace adhex::model

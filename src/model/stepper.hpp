@@ -1,0 +1,87 @@
+// What the sweep asks of an equation's kernel. See equation.hpp for how they share a round.
+#pragma once
+
+#include "model/block_state.hpp"
+#include "model/equation.hpp"
+#include "model/guarded.hpp"
+#include "model/tape.hpp"
+
+namespace adhex::model {
+
+enum class Taped : bool { no, yes };
+
+/// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
+/// parts of a round to that thread's helpers: see base/pipeline.hpp.
+class Stepper {
+ public:
+  virtual ~Stepper() = default;
+
+  /// What it steps, and where it records. Both stay in place.
+  virtual BlockState& state() = 0;
+  virtual Tape& tape() = 0;
+
+  /// `padded` has each parameter that is a field, and each stimulus's region.
+  virtual void set_parameters(const Fields& padded) = 0;
+
+  /// From now on only the mask's awake cells take part, or all if it is null, as at first. It must
+  /// stay in place. It is null unless the problem sleeps, and changes only between beats.
+  ///
+  /// Only the values of awake cells mean anything. The caller writes a tile's state when it wakes,
+  /// and that of awake ghosts; any other may be left from anywhere, NaN too. A tile's tangent is
+  /// zero when it wakes, and its adjoint when the reverse pass first meets it. fold() and the
+  /// accumulators may leave out tiles that have not been awake since the last fold:
+  virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
+
+  /// With no mask, a stepper may still leave out cells that can change no bit of a beat's results.
+  /// If it does, it tells how many simulated, owned cells a step of the chosen beat computes.
+  virtual void choose_beat(int /*beat*/) {}
+  virtual std::optional<std::uint64_t> awake_cells(int /*step*/) const { return std::nullopt; }
+
+  /// Sets the initial state and the beat's stimuli. `sampled` are the samples that earlier steps
+  /// gave, when a saved run goes on.
+  virtual void start(int beat, std::span<const Sample> sampled) = 0;
+
+  /// Takes the state, with filled ghosts, through one round. If it is taped, records what
+  /// reverse() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
+  /// threshold for the first time, and every receiver. A recomputation passes no `samples`.
+  virtual void advance(Round round, Taped taped, std::vector<Sample>* samples) = 0;
+
+  /// Zeroes the tangent. `padded_direction` has the change of each differentiated parameter, and
+  /// may have that of the sources' numbers.
+  virtual void start_tangent(const Fields& padded_direction) = 0;
+
+  /// advance() for the state and its tangent together. `tangents` grows in step with `samples`.
+  virtual void advance_tangent(Round round, std::vector<Sample>& samples,
+                               std::vector<Sample>& tangents) = 0;
+
+  /// Zeroes the adjoint and the gradient's accumulators.
+  virtual void start_adjoint() = 0;
+
+  /// Takes the adjoint, with zero ghosts, from the end of a recorded round to its start, and adds
+  /// to the accumulators. `seeds` are those of this round's steps, sorted by (step, cell). The
+  /// state is left alone. The round leaves the tape.
+  virtual void reverse(Round round, std::span<const Sample> seeds) = 0;
+
+  /// Adds the accumulators' part of each differentiated parameter's gradient to its padded vector,
+  /// which is filed under the parameter's name, and zeroes them. With a wide adjoint they keep
+  /// what the addition rounds away.
+  virtual void fold(Fields& padded_gradient) = 0;
+
+  /// The accumulators between two folds, in a layout that no vector width changes.
+  virtual Values accumulators() const = 0;
+  virtual void set_accumulators(const Values& values) = 0;
+
+  /// The sums over the beat's reversed steps from which source_gradient() follows. No fold changes
+  /// them, and no vector width their layout.
+  virtual std::span<double> source_sums() { return {}; }
+  /// After a beat's last reverse(): the block's part of the gradient by all sources' numbers.
+  virtual Values source_gradient() const { return {}; }
+
+  /// The cells whose update one step computes for the owned box, empty lanes of vectors included.
+  virtual std::uint64_t computed_cells() const = 0;
+
+  /// Between two rounds: its arrays, with those of its state and its tape.
+  virtual std::vector<Guarded> guarded() const = 0;
+};
+
+}  // namespace adhex::model
