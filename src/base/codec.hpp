@@ -17,11 +17,6 @@
 
 namespace adhex::codec_detail {
 
-template <class T>
-concept HasFields = requires(const T& value) {
-  value.fields();
-};
-
 /// The buffer that this thread is decoding. Decoded Bytes share it instead of copying.
 inline const Bytes*& source() {
   thread_local const Bytes* bytes = nullptr;
@@ -46,34 +41,30 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   namespace adaptor {
 
   template <class T>
-  struct pack<T, std::enable_if_t<adhex::codec_detail::HasFields<T>>> {
+  struct pack<T, std::enable_if_t<adhex::HasFields<T>>> {
     template <class Stream>
     packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
       if constexpr (requires { value.folded(); }) {
         if (const auto folded = value.folded()) return (*this)(out, *folded);
       }
-      std::uint32_t left = std::tuple_size_v<decltype(value.fields())>;
-      if constexpr (requires { value.unwritten_fields(); }) left -= value.unwritten_fields();
-      out.pack_array(left);
-      [[maybe_unused]] auto write = [&](const auto& field) {
-        if (left == 0) return;
-        out.pack(field);
-        --left;
-      };
-      std::apply([&](const auto&... fields) { (write(fields), ...); }, value.fields());
+      value.with_fields([&](const auto&... fields) {
+        std::uint32_t left = sizeof...(fields);
+        if constexpr (requires { value.unwritten_fields(); }) left -= value.unwritten_fields();
+        out.pack_array(left);
+        ((left > 0 ? void((out.pack(fields), --left)) : void()), ...);
+      });
       return out;
     }
   };
 
   template <class T>
-  struct convert<T, std::enable_if_t<adhex::codec_detail::HasFields<T>>> {
+  struct convert<T, std::enable_if_t<adhex::HasFields<T>>> {
     const msgpack::object& operator()(const msgpack::object& in, T& value) const {
       if (in.type != type::ARRAY) throw type_error();
-      std::uint32_t next = 0;
-      [[maybe_unused]] auto read = [&](auto& field) {
-        if (next < in.via.array.size) in.via.array.ptr[next++].convert(field);
-      };
-      std::apply([&](auto&... fields) { (read(fields), ...); }, value.fields());
+      value.with_fields([&](auto&... fields) {
+        [[maybe_unused]] std::uint32_t next = 0;
+        ((next < in.via.array.size ? void(in.via.array.ptr[next++].convert(fields)) : void()), ...);
+      });
       if constexpr (requires { value.unfold(); }) value.unfold();
       return in;
     }

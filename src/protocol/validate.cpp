@@ -41,8 +41,8 @@ bool all_numbers(const T& value, bool (*test)(double)) {
   } else if constexpr (std::is_same_v<T, model::Smooth>) {  // Its window may have no end.
     return all_numbers(std::array{value.lo, value.hi}, is_number) && passes(value.given) &&
            passes(std::array{value.start, value.duration, value.speed, value.edge});
-  } else if constexpr (requires { value.fields(); }) {
-    return std::apply([&](const auto&... parts) { return (passes(parts) && ...); }, value.fields());
+  } else if constexpr (HasFields<T>) {
+    return value.with_fields([&](const auto&... parts) { return (passes(parts) && ...); });
   } else if constexpr (requires { value.has_value(); }) {
     return !value || passes(*value);
   } else if constexpr (std::ranges::range<T>) {
