@@ -7,7 +7,7 @@ Models raised them, by reading. They were settled by reading too, unless a row s
 | `status` of a fit shows fewer iterations than before | Traced in the record of seed 12201. The fit searches from two starts, and shows the best search so far, as the manual says |
 | `verify` might wait for room for its saves | It skips a save while the last is unwritten, and does not wait for one at its end |
 | Many left-over beats in a row go unsaved | They are the rest of one batch, and each has a save |
-| A left-over beat's pieces may have one copy while a later step shows as saved, and their loss also gives up the save of the beat before | True, and left. It takes a second lost disk before the first is repaired, and costs one beat's time |
+| A left-over beat's pieces may have one copy while a later step shows as saved, and their loss also gives up the save of the beat before | True: [left-over-copies](bugs/left-over-copies.md) |
 | A dense rerun of unconnected tissue takes the pace of its sleeping pass, and may fix no save | Probably true, and left. One try did not show it. It takes a sleeping pass of under 3 s |
 | A paused gradient that deletes its saves for room records none in its reverse pass | True, and left. Its disks are full, and only time is lost |
 | `status` shows evaluation 0 as an epoch starts | [tally-2](bugs/tally-2.md) |

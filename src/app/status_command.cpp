@@ -134,7 +134,7 @@ void add_status_command(CLI::App& app) {
 
 void add_membership_commands(CLI::App& app) {
   add_node_change<NodeAction::drain>(app, "drain", "Move a node's work and data to the others");
-  add_node_change<NodeAction::resume>(app, "resume", "End a node's drain");
+  add_node_change<NodeAction::resume>(app, "resume", "End a node's drain, or its machine's bar");
   add_node_change<NodeAction::forget>(app, "forget",
                                       "Say that a drained or lost node is gone for good");
 }

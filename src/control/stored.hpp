@@ -50,7 +50,9 @@ struct NodeRecord {
   std::uint64_t changes = 0;  ///< See jobs::ChangeNode.
   /// Whether the cluster had only ever had one machine when this was written. Not before format 4.
   std::optional<bool> single_machine;
-  ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine)
+  /// If its machine gets no blocks until the operator resumes it: the job whose check it failed.
+  std::optional<JobId> barred;
+  ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine, barred)
 };
 
 /// A user, and what made their submission unique.
@@ -93,6 +95,14 @@ struct ShownSave {
   ADHEX_FIELDS(position, items)
 };
 
+/// The checks that a job has failed, in work that it has not yet got past.
+struct FailedChecks {
+  Position last_beat;               ///< Of that work. See Trouble::last_beat.
+  std::vector<std::string> causes;  ///< One for each failure.
+  std::set<NodeName> suspects;      ///< Where they failed, unless the job has run there again.
+  ADHEX_FIELDS(last_beat, causes, suspects)
+};
+
 struct RunRecord {
   Epoch epoch = 0;
   bool active = false;  ///< Whether `epoch` may still record.
@@ -110,8 +120,10 @@ struct RunRecord {
   std::optional<ShownSave> shown;
   Epoch upgraded_after = 0;          ///< Up to this epoch it may have needed less.
   std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
+  FailedChecks failed_checks;
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
-               skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on)
+               skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on,
+               failed_checks)
 
   Epoch last_used() const { return std::max(epoch, skipped); }
 };

@@ -376,8 +376,12 @@ void Driver::plan_for_large_checkpoints(const std::string& cause) {
   end_with(std::move(progress), cause);
 }
 
-void Driver::end_epoch(const Trouble& trouble) {
+void Driver::end_epoch(Trouble trouble) {
   ended_ = true;
+  if (work_) {
+    trouble.last_beat = work_->program.last_running_beat();
+    trouble.in_resumed_pass = work_->saves.first_save() && work_->saves.rest() != nullptr;
+  }
   leadership_.report(assignment_.id, epoch(), trouble);
 }
 
@@ -448,7 +452,8 @@ Position Driver::position() const {
     return work_->plan.at_tick(beat, assignment_.job.problem.rounds());
   const int first_tick = dispatch == nullptr ? 0 : (*dispatch)->stage.first_tick;
   const bool current = report_.stage == order_.stage_number;
-  return work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick);
+  return std::max(beat, work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick),
+                  saves::comes_before);
 }
 
 void Driver::time_recoveries() {

@@ -60,7 +60,7 @@ class Driver {
   /// The record may free what the program would go on to name, so that stops at once.
   void end_with(Progress progress, const std::string& cause);
   void plan_for_large_checkpoints(const std::string& cause);
-  void end_epoch(const Trouble& trouble);
+  void end_epoch(Trouble trouble);
   Position position() const;
   void time_recoveries();
   Effort earlier_effort() const;

@@ -106,6 +106,11 @@ Batch Program::batch() const {
   return Batch::from(first, problem_, plan_.teams(), saves_.rest());
 }
 
+Position Program::last_running_beat() const {
+  const auto finished = static_cast<int>(state_.evaluation.beats.size());
+  return {state_.evaluations, finished + beats_at_once_ - 1};
+}
+
 sweep::Names Program::readout_names(std::size_t beats) const {
   sweep::Names names;
   for (int beat = 0; std::cmp_less(beat, beats); ++beat)

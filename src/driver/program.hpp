@@ -49,8 +49,11 @@ class Program {
 
   void stop_fit() { stopping_ = true; }
 
-  /// Without the step, which the blocks know.
+  /// In a beat its phase is `forward`, and its step the least that the blocks have reached: they
+  /// know more. Once the beat has ended, it is the beat's last step.
   const Position& position() const { return position_; }
+  /// See Trouble::last_beat.
+  Position last_running_beat() const;
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
   std::uint64_t planned_cell_steps() const { return planned_; }

@@ -51,7 +51,7 @@ Routine Program::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
 Routine Program::run_batch(bool reverse) {
   const Batch now = batch();
   const int tick = saves_.first_tick();
-  position_.beat = now.first;
+  position_ = {state_.evaluations, now.first, Phase::forward};
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
@@ -59,6 +59,7 @@ Routine Program::run_batch(bool reverse) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stage(std::move(discard), measured, problem_.rounds());
     planned_ += plan_.cell_steps(plan_.whole(), false);
+    position_ = plan_.at_tick(position_, problem_.rounds());
     co_await port_.ask(AwaitSaved());
     saves_.repeat_beat();
     co_return;
@@ -81,6 +82,7 @@ Routine Program::run_batch(bool reverse) {
     ops[0].emplace(ops[0].begin(), saves_.show(readout_names(problem_.beats.size())));
   sweep::Totals totals;
   co_await stage(std::move(ops), totals, std::max(tick, problem_.rounds()));
+  position_ = plan_.at_tick(position_, (reverse ? 2 : 1) * problem_.rounds());
   co_await port_.ask(AwaitSaved());
   saves_.end_beat(now.end() == std::ssize(problem_.beats));
   state_.evaluation.receipt.add(totals.receipt);

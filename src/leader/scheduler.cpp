@@ -335,6 +335,11 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waits_for = never ? "more nodes, since " + *never
                            : "nodes: too few are up and can reach each other to hold its blocks";
+    const auto is_barred = [](const auto& node) {
+      return node.second.record.barred && node.second.answers();
+    };
+    if (!never && std::ranges::any_of(members_.nodes(), is_barred))
+      *live.waits_for += ", without those that `adhex status` shows as barred";
     live.wants_nodes = true;
     if (settings_.computes) return;
     if (some_node_may_return()) live.wants_nodes_since = host_.now();

@@ -31,7 +31,7 @@ std::set<JobId>::const_iterator first_unreleased(const queues::JobTable::Queue& 
 /// A node asks to join every 2 s.
 constexpr Duration joins_last = 8s;
 
-std::string note_on(const membership::MemberEntry& node, Duration now) {
+std::string note_on(const NodeName& name, const membership::MemberEntry& node, Duration now) {
   if (node.twin && now - node.twin->second < joins_last) {
     return fmt::format(
         "a second process, at {}, has this name and is not admitted: stop one of the two",
@@ -48,6 +48,12 @@ std::string note_on(const membership::MemberEntry& node, Duration now) {
     return "drained: it can be stopped and forgotten";
   }
   if (node.answers() && node.defect) return "defective: it " + node.defect->cause;
+  if (node.record.barred && !node.record.left) {
+    return fmt::format(
+        "barred: its machine failed a check of job {} that others passed. Test its memory and "
+        "processor, then run `adhex cluster resume {}`",
+        *node.record.barred, name);
+  }
   const std::string slowness = node.health.slowness(now);
   return slowness.empty() ? "" : "slow: it " + slowness;
 }
@@ -188,7 +194,7 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
   std::vector<NodeStatus> nodes;
   for (const auto& [name, node] : members_.nodes()) {
     nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
-                     occupancy.of(name).reserved, jobs[name], note_on(node, host_.now())});
+                     occupancy.of(name).reserved, jobs[name], note_on(name, node, host_.now())});
     if (const std::string file = copy_watch_.stuck_file(name);
         nodes.back().note.empty() && !file.empty()) {
       nodes.back().note = fmt::format("its disk hangs on {}, so that piece may lack a copy", file);

@@ -24,7 +24,8 @@ const char* words_for(Absence absence) {
 bool is_as_asked(const control::NodeRecord& record, jobs::ChangeNode::Action action) {
   using Action = jobs::ChangeNode::Action;
   if (action == Action::forget) return record.left;
-  return !record.left && record.draining == (action == Action::drain);
+  return !record.left &&
+         (action == Action::drain ? record.draining : !record.draining && !record.barred);
 }
 
 bool may_hold_single_copies(const control::NodeRecord& record) {
@@ -156,7 +157,10 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
+  const std::optional<JobId> barred =
+      record.barred && !record.left ? record.barred : bar_on(offer.machine);
   record = {offer, record.slot, false, record.draining && !record.left, false, record.changes};
+  record.barred = barred;
   node.twin.reset();
   const bool grew = single_machine_ && is_on_second_machine(offer);
   if (grew) set_several_machines();
@@ -198,6 +202,31 @@ void MemberTable::mark_down(const NodeName& name, Duration silent, Absence absen
   store(name, node);
 }
 
+std::optional<JobId> MemberTable::bar_on(const std::string& machine) const {
+  for (const auto& [name, node] : nodes_) {
+    const control::NodeRecord& record = node.record;
+    if (record.barred && !record.left && record.offer.machine == machine) return record.barred;
+  }
+  return std::nullopt;
+}
+
+void MemberTable::bar(const NodeName& name, JobId job) {
+  spdlog::error("{} is barred: its machine failed a check of job {} that others passed", name, job);
+  MemberEntry& node = nodes_.at(name);
+  node.record.barred = job;
+  ++node.record.changes;  // A late copy of an earlier `resume` must not lift the bar.
+  store(name, node);
+}
+
+void MemberTable::lift_bar(const std::string& machine) {
+  for (auto& [name, node] : nodes_) {
+    if (!node.record.barred || node.record.offer.machine != machine) continue;
+    spdlog::info("{} is no longer barred", name);
+    node.record.barred.reset();
+    store(name, node);
+  }
+}
+
 void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   using Action = jobs::ChangeNode::Action;
   if (was_keeper && change.action == Action::forget && !nodes_.contains(change.node)) {
@@ -215,6 +244,7 @@ void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   if (change.action != Action::forget) {
     if (node.record.left) bad_input("{} has left; start it again to have it join", change.node);
     node.record.draining = change.action == Action::drain;
+    if (change.action == Action::resume) lift_bar(node.record.offer.machine);
   } else if (node.answers() && !(node.record.draining && node.record.offer.drained)) {
     bad_input(
         "{} is running and may hold the only copies of pieces; drain it first, and wait "

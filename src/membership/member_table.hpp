@@ -54,6 +54,9 @@ class MemberTable {
   void note_challenge(const NodeName& name);
   void set_defect(const NodeName& name, const std::optional<Defect>& defect);
   void mark_down(const NodeName& name, Duration silent, Absence absence);
+  /// The node gets no more blocks, even after a restart, until the operator resumes a node of its
+  /// machine. It failed a check of `job`.
+  void bar(const NodeName& name, JobId job);
   /// Throws a bad-input Failure if the change does not apply. `was_keeper`: it may be forgotten
   /// though it has no record, as after the restore of a backup from before it joined.
   void change(const jobs::ChangeNode& change, bool was_keeper);
@@ -85,6 +88,8 @@ class MemberTable {
   void store(const NodeName& name, MemberEntry& node);
   bool is_on_second_machine(const control::Offer& offer) const;
   void set_several_machines();
+  std::optional<JobId> bar_on(const std::string& machine) const;
+  void lift_bar(const std::string& machine);
 
   Host& host_;
   control::Recorder& recorder_;

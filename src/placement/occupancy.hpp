@@ -76,7 +76,7 @@ class Occupancy {
     double slack() const;
     bool up() const {
       return node->state() == Member::State::up && !node->has(Defect::Kind::memory) &&
-             !node->has(Defect::Kind::threads);
+             !node->has(Defect::Kind::threads) && !node->record.barred;
     }
     /// Any other that is up keeps its blocks, but gets more only if they fit nowhere else.
     bool sound() const { return up() && !node->has(Defect::Kind::disk); }

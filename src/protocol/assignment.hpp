@@ -65,13 +65,20 @@ struct Trouble {
   };
   std::string cause;
   std::vector<Silence> silences;
-  /// A ledger or a recomputed state did not agree, a computation hung, or memory ran out. A new
-  /// epoch may repair that; if it keeps happening, the job is refused.
+  /// A check failed, a computation hung, or memory ran out. A new epoch may repair that; if it
+  /// keeps happening, the job is refused.
   bool unsound = false;
   std::optional<NodeName> out_of_memory;  ///< Where that happened.
   std::optional<NodeName> failed_on;      ///< Where a check failed or a computation hung, if known.
   bool hung = false;
-  ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung)
+  /// The last beat that was running, or else the next to run. A save of any later beat shows that
+  /// the job has got past this trouble.
+  Position last_beat;
+  bool in_resumed_pass = false;  ///< That beat had gone on from a step that was saved earlier.
+  ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung, last_beat, in_resumed_pass)
+
+  /// Whether something was found to have been computed, stored or sent wrongly.
+  bool is_failed_check() const { return unsound && !out_of_memory && !hung; }
 };
 
 /// What a job's driver knows of it.

@@ -43,7 +43,11 @@ control::ShownSave shown_beside(const LiveJob& live, const Progress& next) {
   const std::optional<Position> shown = live.saved_position();
   if (!shown || saves::comes_before(next.position, *shown)) return {};
   if (live.run.shown) return *live.run.shown;
-  return {shown, live.furthest_save()->manifest.items};
+  const Progress& last = *live.furthest_save();
+  std::vector<ItemId> items = last.manifest.items;
+  for (const SavedBeats& beats : last.left_over)
+    items.insert(items.end(), beats.manifest.items.begin(), beats.manifest.items.end());
+  return {shown, std::move(items)};
 }
 
 /// An outcome that is too large gives up the middle of its story, and keeps its arrays.
@@ -233,7 +237,7 @@ void JobTable::begin_epoch(LiveJob& live, Placement placement, std::vector<Share
   recorder_.change({{run_record(live), to_record(keys::of(keys::job, live.id), record)}});
 }
 
-void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
+void JobTable::end_epoch(LiveJob& live, Interruption interruption, bool keeps_pass) {
   constexpr std::size_t most_interruptions = 100;
   live.age(host_.now());
   live.run.active = false;
@@ -243,7 +247,10 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption) {
   if (interruptions.size() == most_interruptions) interruptions.pop_back();
   interruption.epoch = live.run.epoch;
   interruptions.push_back(std::move(interruption));
-  recorder_.change({{run_record(live)}});
+  Change change;
+  if (!keeps_pass) give_up_pass(live, change);
+  change.puts.push_back(run_record(live));
+  recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
   changed_();
 }

@@ -51,7 +51,8 @@ class JobTable {
   /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
   bool resume(placement::LiveJob& live, const Job& job);
   void begin_epoch(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
-  void end_epoch(placement::LiveJob& live, Interruption interruption);
+  /// Unless it `keeps_pass`, the job also gives up all that its unfinished beats have saved.
+  void end_epoch(placement::LiveJob& live, Interruption interruption, bool keeps_pass = true);
   /// Returns false if the save is too large to record, in which case the job has been refused.
   /// Unless it is known to be `copied` to two machines, the one before it stays the one shown.
   bool save(placement::LiveJob& live, const Progress& progress, bool copied);
@@ -114,6 +115,7 @@ class JobTable {
 
   // In job_table_held.cpp.
   void hold_or_release(placement::LiveJob& live, const Progress& next, control::Change& change);
+  static void give_up_pass(placement::LiveJob& live, control::Change& change);
   static void release_held(placement::LiveJob& live, control::Change& change);
 
   // In job_table_upgrade.cpp.

@@ -1,6 +1,9 @@
-// A job that goes back for a missing piece frees nothing of the save that it leaves.
+// A job that goes back behind its last save. After a missing piece it frees nothing of the save
+// that it leaves. After a failed check it must never return there.
 #include "queues/job_table.hpp"
 #include "saves/checkpoint_plan.hpp"
+#include "saves/save_tracker.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex::queues {
 
@@ -16,6 +19,23 @@ void JobTable::hold_or_release(LiveJob& live, const Progress& next, control::Cha
     recorder_.change(
         {{control::to_record(control::keys::of(control::keys::reserve, live.id), *live.held)}});
   }
+}
+
+/// A save that is shown in place of the last keeps a fit's state safe, so it loses only its passes.
+void JobTable::give_up_pass(LiveJob& live, control::Change& change) {
+  if (!live.progress) return;
+  std::optional<control::ShownSave>& shown = live.run.shown;
+  if (live.held) shown.emplace();
+  release_held(live, change);
+  if (shown && shown->position) {
+    shown->position = {shown->position->evaluation, shown->position->beat};
+    std::erase_if(shown->items,
+                  [](const ItemId& item) { return sweep::Item::named(item.name).is_of_sweep(); });
+  }
+  live.progress = saves::before_beat(std::move(*live.progress));
+  live.saves.record(
+      control::to_record(control::keys::of(control::keys::progress, live.id), *live.progress),
+      change);
 }
 
 void JobTable::release_held(LiveJob& live, control::Change& change) {

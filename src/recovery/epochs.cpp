@@ -7,6 +7,7 @@
 #include "base/planted.hpp"
 #include "placement/observed.hpp"
 #include "placement/planner.hpp"
+#include "recovery/failed_checks.hpp"
 #include "saves/checkpoint_plan.hpp"
 
 namespace adhex::recovery {
@@ -15,8 +16,9 @@ using placement::LiveJob;
 
 namespace {
 
-// A job is refused once its checks have failed this often.
+/// A job is refused once it has hung, crashed or run out of memory this often with no save between.
 constexpr int most_unsound_in_a_row = 3;
+/// Or once it has failed this often in all, failed checks included, on nodes that it can't leave.
 constexpr int most_unsound = 20;
 /// Running out of memory on more nodes than this is the job's own fault.
 constexpr std::size_t most_nodes_excused = 16;
@@ -49,6 +51,7 @@ Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publ
 void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares) {
   ADHEX_CHECK(!live.run.active && shares.size() == placement.nodes.size());
   for (const NodeName& node : placement.nodes) ADHEX_CHECK(members_.answers(node));
+  forget_suspects_in(placement, members_, live.run.failed_checks);
   job_table_.begin_epoch(live, std::move(placement), std::move(shares));
   spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
@@ -215,10 +218,10 @@ void Epochs::note_crash(const NodeName& node, JobId job) {
                   fmt::join(nodes, ", ")));
 }
 
-void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago) {
+void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool keeps_pass) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  job_table_.end_epoch(live,
-                       {.cause = cause, .standing = live.standing, .seconds_ago = seconds(ago)});
+  job_table_.end_epoch(
+      live, {.cause = cause, .standing = live.standing, .seconds_ago = seconds(ago)}, keeps_pass);
   live.standing.effort = {};
   live.standing.lack = Lack::none;
   live.standing.stuck.reset();
@@ -284,8 +287,9 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
       blame_hang(live);
       if (!live.held) live.run.crashed_on.clear();
     }
+    if (has_passed(live.run.failed_checks, progress.position)) bar_suspects(live);
     // It is recorded all the same, or the job would never advance under steady faults.
-    const bool copied = second_copies_.are_known(live, progress.manifest);
+    const bool copied = second_copies_.are_known(live, items_of(progress));
     if (members_.single_machine()) live.run.shown.emplace();
     if (!job_table_.save(live, progress, copied)) return;
   } else {
@@ -300,6 +304,7 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
 void Epochs::take(LiveJob& live, const Outcome& outcome) {
   if (live.outcome || names_garbage(live, outcome.manifest)) return;
   blame_hang(live);
+  bar_suspects(live);
   live.outcome = outcome;
   // The epoch may have begun before a second machine joined.
   if (live.job.kind != JobKind::verify && !members_.single_machine()) live.outcome->saved = true;
@@ -315,15 +320,15 @@ void Epochs::show_if_copied(JobId id) {
   live.awaits_input = false;
   if (live.outcome) return finish_if_copied(live);
   const Progress* save = live.furthest_save();
-  if (live.run.shown && save != nullptr && second_copies_.are_known(live, save->manifest))
+  if (live.run.shown && save != nullptr && second_copies_.are_known(live, items_of(*save)))
     job_table_.show_last_save(live);
 }
 
 /// Repair can copy a piece that one disk has. If none has it, only another epoch can make an array
 /// again. Nothing can make an input, so that is waited for as long as any member may have it.
 void Epochs::finish_if_copied(LiveJob& live) {
-  const bool is_ready =
-      !live.outcome.value().saved || second_copies_.are_known(live, live.outcome->manifest);
+  const bool is_ready = !live.outcome.value().saved ||
+                        second_copies_.are_known(live, items_of(live.outcome->manifest));
   if (!is_ready) {
     const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
     if (!lack || !lack->none_since) return;
@@ -410,10 +415,45 @@ bool Epochs::is_refused_for(LiveJob& live, const Trouble& trouble) {
   return ++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound;
 }
 
+/// Whatever the pass has saved may hold the same fault, so it starts again from its first step. The
+/// job leaves the machine on which the check failed, if it fits on the others.
+void Epochs::repeat_pass(LiveJob& live, const Trouble& trouble) {
+  control::RunRecord& run = live.run;
+  if (!trouble.failed_on || !avoid(live, *trouble.failed_on)) ++run.unsound;
+  const std::string where = trouble.failed_on ? " on " + *trouble.failed_on : "";
+  if (note_failure(run.failed_checks, trouble) || run.unsound >= most_unsound) {
+    const std::size_t times = std::max<std::size_t>(run.failed_checks.causes.size(), run.unsound);
+    return job_table_.drop(
+        live.id, JobState::refused,
+        fmt::format("its checks failed {} times; the last time{}: {}. Try it on other machines. If "
+                    "it fails there in the same way, the fault is in its model or in adhex",
+                    times, where, trouble.cause));
+  }
+  interrupt(live,
+            fmt::format("a check failed{}, so the pass began again: {}", where, trouble.cause), {},
+            false);
+}
+
+/// The job has now done the work that failed, and without the suspects. Other jobs leave them at
+/// once. That is recorded first, so that no leader finds an epoch active on a barred node.
+void Epochs::bar_suspects(LiveJob& live) {
+  for (const NodeName& suspect : std::exchange(live.run.failed_checks, {}).suspects) {
+    for (const NodeName& node : nodes_to_bar(suspect, members_)) {
+      for (LiveJob& other : job_table_.started()) {
+        if (other.id == live.id || !other.run.active || other.outcome) continue;
+        if (std::ranges::count(other.run.placement.nodes, node) > 0)
+          interrupt(other, fmt::format("{} was barred after a failed check", node), {});
+      }
+      members_.bar(node, live.id);
+    }
+  }
+}
+
 void Epochs::take(LiveJob& live, const Trouble& trouble) {
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
   const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
   live.not_before = host_.now() + excess * 300ms;
+  if (trouble.is_failed_check()) return repeat_pass(live, trouble);
   if (trouble.unsound && is_refused_for(live, trouble)) {
     const int times = std::max(live.run.unsound, live.run.unsound_in_a_row);
     return job_table_.drop(

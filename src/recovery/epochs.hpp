@@ -43,7 +43,8 @@ class Epochs {
  private:
   void tick();
   void assign(JobId id, Epoch epoch);
-  void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago);
+  void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago,
+                 bool keeps_pass = true);
   void hear(placement::LiveJob& live, const Standing& standing);
   void take(placement::LiveJob& live, const NodeName& from, const Progress& progress);
   void take(placement::LiveJob& live, const Trouble& trouble);
@@ -52,6 +53,8 @@ class Epochs {
   void finish_if_copied(placement::LiveJob& live);
   bool names_garbage(placement::LiveJob& live, const Manifest& manifest);
   bool is_refused_for(placement::LiveJob& live, const Trouble& trouble);
+  void repeat_pass(placement::LiveJob& live, const Trouble& trouble);
+  void bar_suspects(placement::LiveJob& live);
   bool avoid(placement::LiveJob& live, const NodeName& node);
   void blame_hang(placement::LiveJob& live);
   void leave_stuck_node(placement::LiveJob& live);

@@ -8,17 +8,6 @@ constexpr Duration between_looks = 2s;
 /// draw it to one save for ever.
 constexpr int most_returns = 3;
 
-/// With those of the beats that it has left over, or the job would return to the same lack.
-std::vector<std::pair<const Manifest*, const ItemId*>> items_of(const Progress& save) {
-  std::vector<std::pair<const Manifest*, const ItemId*>> items;
-  const auto add = [&](const Manifest& manifest) {
-    for (const ItemId& item : manifest.items) items.emplace_back(&manifest, &item);
-  };
-  add(save.manifest);
-  for (const SavedBeats& beats : save.left_over) add(beats.manifest);
-  return items;
-}
-
 }  // namespace
 
 HeldSaves::HeldSaves(Host& host, control::LocalServices& services, queues::JobTable& job_table,

@@ -119,7 +119,7 @@ void Recoveries::locate(Duration now, const std::vector<EpochWork>& of_survivors
     }
     const Position& beat = work->position;
     const Position stood = beat.phase == Phase::forward ? plan.at_tick(beat, work->tick) : beat;
-    recovery.position = std::max(recovery.position, stood, saves::comes_before);
+    recovery.position = std::max({recovery.position, beat, stood}, saves::comes_before);
     began = std::min(began, before(now, work->seconds_ago));
   }
 }

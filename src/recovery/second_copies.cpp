@@ -30,6 +30,19 @@ std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, con
   return pieces;
 }
 
+NamedItems items_of(const Manifest& manifest) {
+  NamedItems items;
+  for (const ItemId& item : manifest.items) items.emplace_back(&manifest, &item);
+  return items;
+}
+
+NamedItems items_of(const Progress& save) {
+  NamedItems items = items_of(save.manifest);
+  for (const SavedBeats& beats : save.left_over)
+    std::ranges::copy(items_of(beats.manifest), std::back_inserter(items));
+  return items;
+}
+
 SecondCopies::SecondCopies(Host& host, control::LocalServices& services,
                            const membership::MemberTable& members,
                            std::function<void(JobId)> looked)
@@ -74,41 +87,42 @@ void SecondCopies::keep_only(const placement::LiveJobs& live_jobs) {
   std::erase_if(jobs_, [&](const auto& job) { return !live_jobs.contains(job.first); });
 }
 
-bool SecondCopies::are_known(const LiveJob& live, const Manifest& manifest) {
+bool SecondCopies::are_known(const LiveJob& live, const NamedItems& items) {
   if (members_.single_machine()) return false;
   Known& known = jobs_[live.id];
-  std::vector<ItemId> unknown;
+  Unknown unknown;
   std::set<ItemId> still_named;
-  const auto sort = [&](const ItemId& item) {
-    if (auto found = known.found.extract(item)) {
-      still_named.insert(std::move(found));
+  // The save's own beats and those that it has left over may share an item.
+  const auto sort = [&](const Manifest* manifest, const ItemId& item) {
+    if (known.found.contains(item)) {
+      still_named.insert(item);
     } else {
-      unknown.push_back(item);
+      unknown.emplace_back(manifest, item);
     }
   };
-  for (const ItemId& item : manifest.items) {
-    if (!known.first_epoch || item.epoch < *known.first_epoch) sort(item);
+  for (const auto& [manifest, item] : items) {
+    if (!known.first_epoch || item->epoch < *known.first_epoch) sort(manifest, *item);
   }
-  for (const auto& [name, contents] : live.job.inputs) sort({.name = name});
-  if (live.held || manifest.items.empty()) still_named.merge(known.found);
+  for (const auto& [name, contents] : live.job.inputs) sort(nullptr, {.name = name});
+  if (live.held || items.empty()) still_named.merge(known.found);
   known.found = std::move(still_named);
   if (unknown.empty()) return true;
-  if (!known.search.open && known.search.again.due(host_.now())) look_up(live, manifest, unknown);
+  if (!known.search.open && known.search.again.due(host_.now())) look_up(live, unknown);
   return false;
 }
 
-void SecondCopies::look_up(const LiveJob& live, const Manifest& manifest,
-                           const std::vector<ItemId>& unknown) {
+void SecondCopies::look_up(const LiveJob& live, const Unknown& unknown) {
   std::vector<ItemId> items;
   std::vector<PieceId> pieces;
-  for (const ItemId& item : unknown) {
-    if (pieces.size() >= pieces_per_lookup || is_input(item) != is_input(unknown.front())) break;
+  for (const auto& [manifest, item] : unknown) {
+    if (pieces.size() >= pieces_per_lookup || is_input(item) != is_input(unknown.front().second))
+      break;
     items.push_back(item);
     if (is_input(item)) {
       for (const Hash& content : live.job.inputs.at(item.name))
         pieces.push_back(input_piece(live.job.owner, content));
     } else {
-      std::ranges::move(pieces_of(manifest, item, live.job), std::back_inserter(pieces));
+      std::ranges::move(pieces_of(*manifest, item, live.job), std::back_inserter(pieces));
     }
   }
   count_work(pieces.size() * 1us);

@@ -18,6 +18,12 @@ namespace adhex::recovery {
 /// One for each block, or in a pass for each block of each team.
 std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, const Job& job);
 
+/// Items, each with the manifest that names it.
+using NamedItems = std::vector<std::pair<const Manifest*, const ItemId*>>;
+/// All that a save needs, which includes the items of the beats that it has left over.
+NamedItems items_of(const Progress& save);
+NamedItems items_of(const Manifest& manifest);
+
 class SecondCopies {
  public:
   /// `looked` hears of the end of each lookup, outside any call.
@@ -31,9 +37,9 @@ class SecondCopies {
   bool is_disturbed(const placement::LiveJob& live) const;
   void keep_only(const placement::LiveJobs& live_jobs);
 
-  /// Of the manifest and the job's inputs. If it is not known, it looks some of them up, unless it
+  /// Of `items` and the job's inputs. If it is not known, it looks some of them up, unless it
   /// has just done so in vain. So ask again.
-  bool are_known(const placement::LiveJob& live, const Manifest& manifest);
+  bool are_known(const placement::LiveJob& live, const NamedItems& items);
 
   /// What the lookups have found for a while.
   struct Lack {
@@ -58,8 +64,9 @@ class SecondCopies {
     std::set<ItemId> found;            ///< An input is an item of job 0.
     Search search;
   };
-  void look_up(const placement::LiveJob& live, const Manifest& manifest,
-               const std::vector<ItemId>& unknown);
+  /// An input has no manifest.
+  using Unknown = std::vector<std::pair<const Manifest*, ItemId>>;
+  void look_up(const placement::LiveJob& live, const Unknown& unknown);
   void conclude(Known& known, const std::vector<ItemId>& items, bool thorough, std::size_t fewest,
                 bool lost);
 

@@ -21,6 +21,8 @@ Role role_of(const std::string& name) {
   return item.is_output() ? Role::carried : Role::kept;
 }
 
+}  // namespace
+
 Progress before_beat(Progress progress) {
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
@@ -31,8 +33,6 @@ Progress before_beat(Progress progress) {
   progress.left_over.clear();
   return progress;
 }
-
-}  // namespace
 
 Progress before_evaluation(Progress progress) {
   JobState state = decode_state(progress.state);
@@ -348,6 +348,16 @@ Progress SaveTracker::last_again() {
 
 Progress SaveTracker::fallback(const std::string& item) {
   Progress progress = *last_;
+  const auto is_open = [&](const SavedBeats& beats) {
+    return beat_ && beats.has(beat_->point.position.beat);
+  };
+  // The item is then of a beat that the last record had left over, and that record's own beat
+  // stays.
+  if (role_of(item) <= Role::sweep && std::erase_if(progress.left_over, is_open) > 0) {
+    progress.save = next_++;
+    progress.holds_last = true;
+    return progress;
+  }
   const std::string start = sweep::state_item(plan_.tick_of(progress.position));
   const Role role = item == start ? Role::sweep : role_of(item);
   std::vector<std::string> names;

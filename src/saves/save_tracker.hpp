@@ -13,6 +13,8 @@
 
 namespace adhex::saves {
 
+/// `progress` without all that the passes of its unfinished beats have saved.
+Progress before_beat(Progress progress);
 /// `progress` without all that its evaluation has computed, so with a fit's last iteration alone.
 Progress before_evaluation(Progress progress);
 

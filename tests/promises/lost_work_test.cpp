@@ -7,6 +7,7 @@
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "protocol/footprint.hpp"
+#include "saves/checkpoint_plan.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
@@ -196,6 +197,27 @@ TEST(LostWork, TheSurvivorsTellWhereTheJobStoodWhenTheLeaderIsLostToo) {
   wiped.assign(at_first);
   wiped.run();
   EXPECT_TRUE(wiped.outcome.value().recoveries.at(0).is_unlocated);
+}
+
+// A fault's place is the last that the driver told, so that must not go back as a beat ends.
+TEST(LostWork, TheJobsPlaceNeverGoesBackInACalmRun) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
+    Scene scene = scene_of(200, kind);
+    scene.beats = 2;
+    scene.round_steps = 4;
+    scene.sleeps = true;  // A gradient's size is then judged after its last beat.
+    Trial run(scene);
+    Position furthest;
+    int falls = 0;
+    run.run([&] {
+      if (run.outcome) return true;
+      const Position at = run.standing().position;
+      falls += saves::comes_before(at, furthest) ? 1 : 0;
+      furthest = at;
+      return false;
+    });
+    EXPECT_EQ(falls, 0) << static_cast<int>(kind);
+  }
 }
 
 TEST(LostWork, WhatAnEpochWithLittleMemoryOnlyPlannedIsNotReported) {

@@ -114,6 +114,20 @@ TEST(Teams, ABeatThatWasLeftOverBeginsAgainIfItsSaveIsLost) {
   }
 }
 
+TEST(Teams, TheLossOfALeftOverSaveCostsTheBeatBeforeNothing) {
+  Rig rig(cut(beats(2)), 3);
+  rig.teams = 2;
+  run_to(rig, 0, Phase::reverse, 70);
+  rig.lose("adjoint", 1);
+  rig.teams = 1;
+  rig.assign();
+  rig.run();
+  expect_same(rig, outcome_of(beats(2)));
+  const Position saved = rig.outcome.value().recoveries.back().saved;
+  EXPECT_EQ(saved.phase, Phase::reverse);
+  EXPECT_LT(saved.step, 70);
+}
+
 TEST(Teams, MayChangeAfterEverySave) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
     const Outcome serial = outcome_of(beats(4, kind));

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "saves/job_state.hpp"
+#include "saves/save_tracker.hpp"
 #include "store/copy.hpp"
 #include "sweep/saves.hpp"
 
@@ -70,6 +71,15 @@ std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job) {
   return pieces;
 }
 
+Audit::Save::Save(const Progress& progress, const Job& job) : position(progress.position) {
+  const auto add = [&](const Manifest& manifest) {
+    std::ranges::copy(manifest.items, std::back_inserter(items));
+    std::ranges::move(pieces_of(manifest, job), std::back_inserter(pieces));
+  };
+  add(progress.manifest);
+  for (const SavedBeats& beats : progress.left_over) add(beats.manifest);
+}
+
 Audit::Audit(SimCluster& cluster) : cluster_(cluster) {
   cluster_.quorum().committed = [this](const Transaction& transaction) { committed(transaction); };
 }
@@ -99,7 +109,7 @@ void Audit::committed(const Transaction& transaction) {
   });
   for_each(keys::reserve, [&](JobId id, const Record& put) {
     const Progress& held = jobs_[id].held.emplace(from_record<Progress>(put));
-    jobs_[id].saves.push_back({held.position, held.manifest});
+    jobs_[id].saves.emplace_back(held, jobs_[id].job);
   });
   for_each(keys::progress,
            [&](JobId id, auto& put) { check_save(id, recorded_[id].load_whole(put)); });
@@ -166,7 +176,9 @@ void Audit::check_save(JobId id, const Progress& progress) {
   expect(returns || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
-  history.saves.push_back({at, progress.manifest});
+  // After a failed check, a save may stay shown without its passes.
+  history.saves.emplace_back(saves::before_beat(progress), history.job);
+  history.saves.emplace_back(progress, history.job);
   if (returns) return;
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
     history.furthest_saved = at;
@@ -206,18 +218,18 @@ void Audit::check_shown(JobId id) {
   History& history = jobs_[id];
   const std::optional<Progress>& furthest = history.held ? history.held : history.last_save;
   control::ShownSave named;
-  if (furthest) named = {furthest->position, furthest->manifest.items};
+  if (furthest) named = {furthest->position, Save(*furthest, history.job).items};
   named = history.run.shown.value_or(named);
   const Save* before = history.shown.empty() ? nullptr : history.shown.back().second;
   const Save* save = nullptr;
   if (named.position) {
     const auto is_it = [&](const Save& one) {
-      return is_same(one.position, *named.position) && one.manifest.items == named.items;
+      return is_same(one.position, *named.position) && one.items == named.items;
     };
     const auto found = std::find_if(history.saves.rbegin(), history.saves.rend(), is_it);
     if (found == history.saves.rend()) return expect(false, "job {} shows no recorded save", id);
     save = before != nullptr && is_it(*before) ? before : &*found;
-    check_saved(pieces_of(save->manifest, history.job), "a shown step", save != before);
+    check_saved(save->pieces, "a shown step", save != before);
     check_saved(inputs_of(history.job), "a shown step", save != before);
   }
   if (save != before) history.shown.emplace_back(cluster_.world().now(), save);
@@ -275,7 +287,7 @@ void Audit::saw_status(const JobStatus& status, Duration asked) {
   expect(covered, "job {} was reported as saved beyond what was recorded", id);
   const Save* present = covered ? history.shown.back().second : nullptr;
   if (present != nullptr && is_same(present->position, *saved))
-    check_saved(pieces_of(present->manifest, history.job), "a shown step");
+    check_saved(present->pieces, "a shown step");
 }
 
 void Audit::check_released(const JobSummary& job) {

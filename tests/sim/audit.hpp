@@ -52,8 +52,10 @@ class Audit {
 
  private:
   struct Save {
+    Save(const Progress& progress, const Job& job);
     Position position;
-    Manifest manifest;
+    std::vector<ItemId> items;  ///< With those of the beats that it has left over.
+    std::vector<PieceId> pieces;
   };
   struct History {
     control::JobRecord record;

@@ -99,6 +99,12 @@ void SimHost::hang(Task task) {
   });
 }
 
+void SimHost::work_on(const Task& task) const {
+  computing_ = this;
+  perform(task);
+  computing_ = nullptr;
+}
+
 void SimHost::conclude(const Task& task, Duration spent) {
   if (!task.then) return task.done ? task.done(spent) : void();
   Sequel sequel = task.then(spent);
@@ -120,9 +126,9 @@ void SimHost::start_tasks() {
     const bool early = world_.random.chance(0.5);
     time_of_group_[task.group] += spent;
     ++running_;
-    if (early) perform(task);
+    if (early) work_on(task);
     after(spent, [this, task = std::move(task), spent, early] {
-      if (!early) perform(task);
+      if (!early) work_on(task);
       --running_;
       conclude(task, spent);
       start_tasks();

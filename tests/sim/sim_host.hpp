@@ -48,6 +48,9 @@ class SimHost final : public Host {
   int threads() const override { return threads_; }
   SimDisk& disk() override { return disk_; }
 
+  /// The host whose task is running at this instant, or else null.
+  static const SimHost* computing() { return computing_; }
+
   bool alive() const { return process_.alive(); }
   bool paused() const { return process_.paused(); }
   void pause() { process_.pause(); }
@@ -68,8 +71,10 @@ class SimHost final : public Host {
   void start_tasks();
   Task take_task();
   void hang(Task task);
+  void work_on(const Task& task) const;
   void conclude(const Task& task, Duration spent);
 
+  static inline const SimHost* computing_ = nullptr;
   World& world_;
   NodeName name_;
   int threads_;

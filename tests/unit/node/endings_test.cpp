@@ -131,6 +131,37 @@ TEST_F(Endings, SoDoesOneWhoseNextSaveIsTooLarge) {
   EXPECT_EQ(preview().history.size(), 8U);
 }
 
+TEST_F(Endings, AFailedCheckCostsAFitItsPassAndNoIteration) {
+  Progress save = save_of(7);
+  save.position = {8, 1, Phase::reverse, 40};
+  record(save);
+  driver().report(id, save.epoch, {.cause = "the sums differ", .unsound = true, .failed_on = "n3"});
+  const Progress next = start_of(id, 2).assignment.progress.value();
+  EXPECT_THAT(next.manifest.items, ElementsAre(save.manifest.items[0]));
+  EXPECT_EQ(next.position.fields(), Position(8, 1).fields());
+  EXPECT_EQ(preview().history.size(), 8U);
+}
+
+TEST_F(Endings, NoStepIsShownWhileABeatThatItLeftOverHasOneCopy) {
+  Progress first = save_of(0);
+  first.position = {0, 0, Phase::forward, 32};
+  record(first);
+  const ItemId checkpoint = first.manifest.items[1];
+  stage.items_on_one_machine = {checkpoint};
+  kill(assignment().placement.nodes.back());
+  start_of(id, 2);
+
+  Progress later = save_of(0);
+  later.position = {0, 0, Phase::forward, 64};
+  later.left_over = {{.first = 1, .end = 2, .manifest = first.manifest.only({checkpoint.name})}};
+  record(later);
+  world.run_for(5s);
+  EXPECT_EQ(status(id).standing.saved.value().step, 32);
+  stage.items_on_one_machine.clear();
+  world.run_for(5s);
+  EXPECT_EQ(status(id).standing.saved.value().step, 64);
+}
+
 TEST_F(Endings, ACancelledFitKeepsNothing) {
   record(save_of(7));
   ask(alice, jobs::ChangeJob{id, jobs::ChangeJob::Action::cancel});

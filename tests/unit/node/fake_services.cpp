@@ -67,7 +67,11 @@ void FakeServices::find_inputs(const std::string& /*owner*/, const std::vector<H
 
 void FakeServices::count_copies(std::vector<PieceId> pieces, bool /*thorough*/,
                                 std::function<void(std::size_t)> done) {
-  const bool single = std::ranges::count(stage_.on_one_machine, pieces.front().item.job) > 0;
+  const auto is_single = [this](const PieceId& piece) {
+    return stage_.items_on_one_machine.contains(piece.item);
+  };
+  const bool single = std::ranges::count(stage_.on_one_machine, pieces.front().item.job) > 0 ||
+                      std::ranges::any_of(pieces, is_single);
   host_.after(1ms, [done, copies = single ? stage_.their_copies : 2] { done(copies); });
 }
 

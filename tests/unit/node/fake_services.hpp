@@ -28,6 +28,7 @@ struct Stage {
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
   std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
+  std::set<ItemId> items_on_one_machine;
   std::size_t their_copies = 1;
   std::set<NodeName> short_of_memory;  ///< Jobs fail there.
   std::set<NodeName> hanging;          ///< So do they there.
