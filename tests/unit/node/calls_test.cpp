@@ -308,7 +308,8 @@ TEST_F(Calls, ARecordOfANewerFormatIsRefusedByName) {
   const auto answer =
       world.call_and_wait("n0", Service::jobs, alice, jobs::encode_request(jobs::Status{1}));
   EXPECT_FALSE(jobs::read_reply<jobs::Status>(answer.reply.value(), &reason));
-  EXPECT_THAT(reason, HasSubstr("'" + key + "': it has format 5"));
+  EXPECT_THAT(reason,
+              HasSubstr(fmt::format("'{}': it has format {}", key, control::record_format + 1)));
 }
 
 TEST(OneMachine, StaysOneUnderANewNameAndRemembersASecond) {
