@@ -87,6 +87,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Wrong annotations, and when a fit has converged](screening.md)
 - [Which way to move a guess that is too slow](slow-guess.md)
 - [Fitting the pacing sites](fitted-sources.md)
+- [What a job takes from an earlier fit](taking-a-fit.md)
 - [Fitting the fibres](fibres.md)
 - [A fit's trust](trust.md)
 - [Error bars](error-bars.md)

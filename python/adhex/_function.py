@@ -12,16 +12,16 @@ from numpy.typing import ArrayLike
 from . import _core
 from ._arrays import Described, taken
 from ._cluster import Cluster
+from ._continued import FIBRE, FittedBeats, continues, with_fitted_fields
 from ._errors import BadInputError
 from ._job import Job, JobLike, as_job, prepare, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
-from ._velocities import CONDUCTIVITY_OF, with_conductivities
+from ._velocities import with_conductivities
 
 T = TypeVar("T")
 Fields = Array  # One for each parameter, along the first axis.
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
-FIBRE = ("fibre_x", "fibre_y", "fibre_z")
 # An optimiser's trial steps raise these, as a fit's do. They judge the first evaluation only.
 _DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
 
@@ -37,14 +37,19 @@ class Function:
         self.parameters = _with_components(parameters)
         given = as_job(job)
         self._fit = dict(given.keys.get("fit") or {}) if given.keys.get("kind") == "fit" else None
-        checked = prepare(_for_settling(given))[0]
-        continuation = json.loads(checked.continuation())
-        self._require_continued_fields(continuation["continued_fields"])
-        self._continued_sites = {tuple(place) for place in continuation["continued_sources"]}
+        settling = _for_settling(given)
+        checked = prepare(settling)[0]
+        self._continuation = json.loads(checked.continuation())
         self._size: dict[str, Any] = json.loads(checked.describe())
         settled = _settled(given, self._size)
-        self._job = with_conductivities(settled, _for_settling(given), self.parameters)
-        self._tuned_along = self._job.tuned_along
+        self._fitted_beats = FittedBeats(given, self._continuation) if continues(given) else None
+        if self._fitted_beats:
+            forward = self._fitted_beats.put_into(settled).replace(
+                accept="all", fit=_only_fields(given.keys["fit"])
+            )
+            settled = with_fitted_fields(settled, forward, self.parameters)
+        self._job = with_conductivities(settled, settling, self.parameters)
+        self._tuned_along = self._job.tuned_along or settled.tuned_along
         self._turned = turned_images(given, self._size["turned"])
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
@@ -98,21 +103,6 @@ class Function:
             return given.read().field(unit, components, grid["spacing"], grid["origin"])
         except BadInputError as error:
             raise BadInputError(f"{name}: {error}") from None
-
-    def _require_continued_fields(self, unfitted: Sequence[str]) -> None:
-        if not self._fit or self._fit.get("continue_from") is None:
-            return
-        fitted = _with_components([*_as_names(self._fit.get("parameters", ())), *unfitted])
-        moved = {
-            CONDUCTIVITY_OF.get(part, part)
-            for name in fitted
-            for part in (CONDUCTIVITIES if name == "scale" else [name])
-        }
-        if others := sorted(moved - set(self.parameters)):
-            raise BadInputError(
-                f"fit.continue_from gives {others}, which a function would take from the first "
-                "guess; give those fields in the job, and leave them out of fit.parameters"
-            )
 
     def _running(self) -> AbstractContextManager[Cluster]:
         return OWN_CLUSTER.running() if self._cluster is None else nullcontext(self._cluster)
@@ -173,18 +163,15 @@ def same_axes(shape: Sequence[int], other: Sequence[int]) -> bool:
 
 
 def _for_settling(job: Job) -> Job:
-    """The job whose grid and step the function takes. A step must suit the bounds under [fit]."""
-    job = job.replace(accept="all", differentiate=None)
-    if job.keys.get("kind") == "fit":
-        return job
-    fit, time = job.keys.get("fit", {}), job.keys.get("time", {})
-    forward = job.replace(kind="forward", fit=None)
-    if not fit.get("bounds") or time.get("dt") or time.get("steps"):
-        return forward
-    names = fit.get("parameters") or list(fit["bounds"])
-    bounded = forward.replace(fit={"parameters": names, "bounds": fit["bounds"]})
-    bounded.use = "bounds"
-    return bounded
+    """The job whose grid and step the function takes."""
+    kind = "fit" if job.keys.get("kind") == "fit" else "forward"
+    return job.replace(kind=kind, accept="all", differentiate=None)
+
+
+def _only_fields(fit: Mapping[str, Any]) -> dict[str, Any]:
+    """A [fit] table that takes the same fields, and no sites."""
+    kept = {*_as_names(fit.get("keep_own") or ()), "sites"}
+    return {"continue_from": fit["continue_from"], "keep_own": sorted(kept)}
 
 
 def _settled(job: Job, size: Mapping[str, Any]) -> Job:

@@ -33,11 +33,11 @@ class Job:
     It has its own copy of the keys and of every array that could still be written to.
     """
 
-    # Functions set it: to a fit's "misfit" as a gradient job, or to a check within its "bounds".
-    use: Literal["job", "misfit", "bounds"] = "job"
+    # Functions set it: to a fit's "misfit" as a gradient job.
+    use: Literal["job", "misfit"] = "job"
     # And this, so that their evaluations read a file once.
     memo: _core.Memo | None = None
-    # And this, if their sigma_l stands for the job's velocity_l, whose units are not in doubt.
+    # And this, if their sigma_l was tuned or fitted, so that its units are not in doubt.
     tuned_along = False
     # The images whose files were there when it was made. Old pickles have none.
     found_images: frozenset[str] = frozenset()
@@ -107,6 +107,11 @@ def as_job(job: JobLike) -> Job:
     if isinstance(job, Job):
         return job
     return Job(job) if isinstance(job, Mapping) else Job.load(job)
+
+
+def as_list(tables: Any) -> list[Any]:
+    """One table may stand for a list of one."""
+    return tables if isinstance(tables, list) else [tables]
 
 
 def prepare(

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from ._cluster import Cluster
+from ._continued import FIBRE, FittedBeats
 from ._errors import BadInputError
-from ._fitted_sites import FittedSites
-from ._function import CONDUCTIVITIES, FIBRE, Function, same_axes
+from ._function import CONDUCTIVITIES, Function, same_axes
 from ._job import JobLike, as_job
 from ._result import Array
 
@@ -33,7 +33,9 @@ class Objective(Function):
         super().__init__(job, parameters, cluster)
         self._loss = {} if self._fit is None else _misfit_keys(self._fit)
         if self._fit is not None:
-            FittedSites(job, self._continued_sites).require_known()
+            (self._fitted_beats or FittedBeats(job, self._continuation)).require_known()
+        elif self._fitted_beats:
+            self._job = self._fitted_beats.put_into(self._job)
         if self._fit is not None and self._fit.get("smoothness") is None:
             logging.getLogger("adhex").warning(_ONLY_THE_MISFIT)
 

@@ -108,7 +108,10 @@ class Result:
         return self[f"traces_{beat}"]
 
     def sources(self, beat: int = 0) -> list[dict[str, Any]]:
-        """The beat's stimuli that are not pinned: where a fit left them, or with their gradient."""
+        """The beat's stimuli that are not pinned: where a fit left them, or with their gradient.
+
+        Another job takes this list as a beat's `stimulus`.
+        """
         return list(self.info["beats"][beat].get("sources", []))
 
     def gradient(self, parameter: str) -> Array:

@@ -17,9 +17,8 @@ from numpy.typing import NDArray
 from . import _core
 from ._cluster import Cluster
 from ._errors import BadInputError, Error
-from ._fitted_sites import FittedSites
 from ._function import Function, on_grid
-from ._job import JobLike, as_job
+from ._job import JobLike, as_list
 from ._pause import Backoff, PausedJob
 from ._result import Array, Result
 from ._side_by_side import MOST_AT_ONCE, side_by_side
@@ -99,10 +98,9 @@ class Simulation(Function, ABC):
     """
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
-        job = as_job(job)
         super().__init__(job, parameters, cluster)
-        if self._fit is not None and self._fit.get("continue_from") is not None:
-            self._job = FittedSites(job, self._continued_sites).put_into(self._job)
+        if self._fitted_beats:
+            self._job = self._fitted_beats.put_into(self._job)
         self._beats = self._simulated_beats()
         self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
         self._backoff = Backoff()
@@ -236,8 +234,7 @@ class Simulation(Function, ABC):
         ]
 
     def _beats_without(self, *keys: str) -> list[Beat]:
-        given = self._job.keys["beat"]
-        beats = given if isinstance(given, list) else [given]
+        beats = as_list(self._job.keys["beat"])
         return [{k: v for k, v in beat.items() if k not in keys} for beat in beats]
 
 

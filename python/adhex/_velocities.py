@@ -32,8 +32,6 @@ def with_conductivities(job: Job, settling: Job, parameters: Sequence[str]) -> J
         if name not in {"all", *accept} and (name != "coarse-grid" or "velocity_t" not in held)
     ]
     at_its_step = settling.replace(time=job.keys["time"] | {"duration": None}, accept=accept)
-    if settling.use == "bounds":  # They have chosen the step, and mean nothing else.
-        at_its_step = at_its_step.replace(fit=None)
     tuned = prepare(at_its_step)[0] if held else None
     for name, table in tables.items():
         keys: dict[str, Any] = {name: None}

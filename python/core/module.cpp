@@ -10,7 +10,6 @@
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
 #include "formats/doubts/doubts.hpp"
-#include "formats/job/derived.hpp"
 #include "formats/memo.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
@@ -38,15 +37,14 @@ std::string as_json(const T& value) {
   return client::to_text(client::to_json(value));
 }
 
-/// What Python's functions derive from a job.
-formats::JobFile derived(formats::JobFile file, const std::string& use) {
-  return use == "bounds" ? formats::within_bounds(std::move(file)) : file;
-}
-
 /// The job's sources, as a result has them, and what it takes from the fit that it continues.
 std::string continuation(const Submission& submission) {
   const formats::Prepared& prepared = submission.prepared();
-  return nlohmann::ordered_json{{"sources", formats::sources_json({.job = prepared.job})},
+  nlohmann::ordered_json recordings = nlohmann::ordered_json::array();
+  for (const model::Beat& beat : prepared.job.problem.beats)
+    recordings.push_back({{"offset", beat.offset}, {"gain", beat.gain}});
+  return nlohmann::ordered_json{{"recordings", recordings},
+                                {"sources", formats::sources_json({.job = prepared.job})},
                                 {"continued_sources", prepared.continued_sources},
                                 {"continued_fields", prepared.continued_fields}}
       .dump();
@@ -66,9 +64,11 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
     if (input.grid) found.grids[name] = *input.grid;
   }
   const auto parse = [&] {
-    formats::JobFile file = formats::parse_job(json, formats::Syntax::json, found, use == "misfit");
+    formats::JobFile file =
+        formats::parse_job(json, formats::Syntax::json, found,
+                           use == "misfit" ? formats::Purpose::misfit : formats::Purpose::run);
     file.tuned_along = tuned_along;
-    return derived(std::move(file), use);
+    return file;
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });
   std::atomic<bool> interrupt = false;

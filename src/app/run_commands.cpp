@@ -118,10 +118,8 @@ void verify(const JobOptions& given) {
   JobOptions options = given;
   // The tests mean more when the exchange crosses processes.
   if (options.is_local() && options.nodes == 0) options.nodes = 2;
-  formats::JobFile file = formats::read_job_file(options.job);
-  file.kind = JobKind::verify;
-  file.fit = {};  // A fit is tested at its first guess.
-  const client::Submission submission = options.prepare(std::move(file));
+  const client::Submission submission =
+      options.prepare(formats::read_job_file(options.job, formats::Purpose::verify));
   print_notes(submission.prepared());
   Session session(options, submission);
   session.wait();

@@ -85,12 +85,12 @@ Resources read_resources(const Entry& entry) {
 
 }  // namespace
 
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, bool misfit_only) {
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose) {
   const Json document = parse_document(text, syntax);
   const Section root = Entry(&document, "")
                            .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
                                      "differentiate", "beat", "fit", "resources", "inputs"});
-  JobFile job{.arrays = std::move(arrays), .keys = document.dump()};
+  JobFile job{.purpose = purpose, .arrays = std::move(arrays), .keys = document.dump()};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
   if (root["name"]) job.label = root["name"].text();
@@ -103,16 +103,18 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, bool misf
   job.time = read_time(root["time"]);
   read_model(root, job);
   read_beats(root, job);
-  job.fit.misfit_only = misfit_only;
   read_fit(root, job);
-  if (misfit_only) job.fit.settings = {};
+  if (purpose == Purpose::misfit) job.fit.settings = {};
+  if (purpose == Purpose::verify) job.kind = JobKind::verify;
+  if (purpose == Purpose::step) job.kind = JobKind::fit;
   job.resources = read_resources(root["resources"]);
   return job;
 }
 
-JobFile read_job_file(const std::filesystem::path& path) {
+JobFile read_job_file(const std::filesystem::path& path, Purpose purpose) {
   return blaming(path, [&] {
-    return parse_job(map_file(path).view(), syntax_of(path), {.folder = path.parent_path()});
+    return parse_job(map_file(path).view(), syntax_of(path), {.folder = path.parent_path()},
+                     purpose);
   });
 }
 

@@ -75,6 +75,7 @@ struct StimulusSpec {
   bool held = false;            ///< Whether it is a source that stays where an earlier fit left it.
   std::optional<double> speed;  ///< mm/ms, of a source's front outside the grid.
   bool found = false;           ///< Whether its place came from the recording.
+  bool reported = false;        ///< Whether it is one of a result's `sources`.
 };
 
 struct BeatSpec {
@@ -114,6 +115,12 @@ struct GridSpec {
   std::vector<FieldSpec> replaced;
 };
 
+/// The step that a fit has, on a grid of this spacing.
+struct FitStep {
+  double dt = 0;
+  std::optional<Point> spacing;  ///< If not known, it is the job's own.
+};
+
 /// Two of dt, steps and duration, or duration alone.
 struct TimeSpec {
   std::optional<double> dt;
@@ -122,39 +129,41 @@ struct TimeSpec {
   std::optional<int> round_steps;
   std::optional<double> trace_interval;  ///< Between a recorded trace's values. By default, dt.
   bool dense = false;                    ///< Whether every cell is computed at every step.
+  /// A job that is no fit and leaves its step open takes this one, if it is stable.
+  std::optional<FitStep> of_fit;
 };
 
 /// The numbers of a beat and of one of its stimuli.
 using SourcePlace = std::pair<std::size_t, std::size_t>;
 
-/// A source of the result that a fit continues from.
+/// A source of the result that a job continues from.
 struct EarlierSource {
   Values numbers;  ///< As model::SourceNumbers, perhaps without the speed.
   Point first_center{};
-  std::optional<Point> given;  ///< Its stimulus's centre in the earlier job.
-  double given_start = 0;
-  bool given_alike = false;                 ///< Both jobs give this stimulus the same centre.
   std::optional<model::Entrance> entrance;  ///< If its front was fitted as one that enters.
   bool found = false;
   double amplitude = 0;
+  double duration = 0;
+
+  Point center() const { return {numbers[0], numbers[1], numbers[2]}; }
 };
 
 struct FitSpec {
-  bool misfit_only = false;  ///< See parse_job().
-  bool step_only = false;    ///< Whether nothing is fitted, and the bounds only choose the step.
+  bool bounds_step = false;  ///< Whether the job is no fit, and takes its step from the bounds.
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
   std::set<std::string> velocity_bounds;  ///< The conductivities whose bounds were given in m/s.
   std::map<std::string, std::array<double, 2>> bounds_in_metres;  ///< Those, once they are tuned.
-  std::optional<FieldSpec> continued;                             ///< See fit::continued_name.
+  /// The earlier result's fields from which a fit of "scale" starts. See fit::continued_name.
+  std::map<std::string, FieldSpec> continued;
+  bool keeps_ratio = false;  ///< Whether sigma_t follows that sigma_l in the first guess's ratio.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
-  std::map<SourcePlace, EarlierSource> continued_sources;  ///< Of the fit that it continues.
-  /// Fields that the earlier fit moved and this one does not: those that it takes from there, and
-  /// those for which it keeps its own.
-  std::vector<std::string> unfitted;
-  std::vector<std::string> kept;
+  /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
+  std::map<SourcePlace, EarlierSource> continued_sources;
+  std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.
+  std::vector<std::string> notes;     ///< On what it takes from that fit.
   std::string pinned_as_in;  ///< If not empty, its sites are pinned though it does not say so.
   bool quadratic = false;    ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.
@@ -169,8 +178,21 @@ struct FitSpec {
 /// The parameters that `fibres` stands for.
 inline const std::vector<std::string> fibre_names{"fibre_x", "fibre_y", "fibre_z"};
 
+/// What a job's keys are read for.
+enum class Purpose : std::uint8_t {
+  run,
+  /// A fit becomes a gradient job whose loss is its misfit. Its beats are settled as the fit's are,
+  /// it has no unknowns, and it takes only the sources from `continue_from`.
+  misfit,
+  /// A job of any kind becomes one of kind `verify`. A fit is tested where it would start.
+  verify,
+  /// A job of any kind becomes a fit of its [fit] table, which is only good for choosing the step.
+  step,
+};
+
 struct JobFile {
   JobKind kind = JobKind::gradient;
+  Purpose purpose = Purpose::run;
   std::string label;
   Accepted accepted;
   GridSpec grid;
@@ -188,6 +210,9 @@ struct JobFile {
   Resources resources;
   Arrays arrays;
   std::string keys;  ///< As they were written, in JSON.
+
+  /// Whether its beats are settled as a fit's: with sites that move, and clocks that are fitted.
+  bool fits() const { return kind == JobKind::fit && purpose != Purpose::verify; }
 };
 
 enum class Syntax : std::uint8_t { toml, json };
@@ -195,10 +220,9 @@ enum class Syntax : std::uint8_t { toml, json };
 Syntax syntax_of(const std::filesystem::path& path);
 
 /// Both throw a bad-input Failure that names the key and the cause.
-JobFile read_job_file(const std::filesystem::path& path);
-/// With `misfit_only`, a fit becomes a gradient job whose loss is its misfit: its beats are settled
-/// as the fit's are, it has no unknowns, and it takes only the sources from `continue_from`.
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, bool misfit_only = false);
+JobFile read_job_file(const std::filesystem::path& path, Purpose purpose = Purpose::run);
+JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays,
+                  Purpose purpose = Purpose::run);
 
 /// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
 std::optional<std::uint64_t> parse_bytes(std::string_view text);

@@ -52,7 +52,7 @@ class Preparation {
     job_ = {.kind = file.kind, .resources = file.resources, .label = file.label};
     job_.accepted = file.accepted;
     job_.problem.dt = dt;
-    if (file.fit.misfit_only) job_.kind = JobKind::gradient;
+    if (file.purpose == Purpose::misfit) job_.kind = JobKind::gradient;
   }
 
   Prepared run(bool as_one_block, const Vet& vet = {}) {
@@ -88,8 +88,10 @@ class Preparation {
     parameters_->overlook_bounds();
     recall_blocks({});
     parameters_->bound_scale([this](const auto& visit) { for_each_block(visit); });
+    if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
     for_each_block([&](const Block& block) {
       parameters_->find_stable_steps(block.cells, parameters_->cut(block));
+      if (stencil_) stencil_->cut(block);
     });
     file_.time.dt.reset();
     settle_time(file_, parameters_->stable_step(), accurate_step(), job_.problem);
@@ -286,6 +288,7 @@ class Preparation {
     for (const BeatCutter& beat : beats_) {
       problem.beats.push_back(beat.finish(problem, notes));
     }
+    std::ranges::copy(file_.fit.notes, std::back_inserter(notes));
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
@@ -330,7 +333,8 @@ double step_for_velocities(const JobFile& file, int threads) {
   if (!has_velocities(file)) return 0;
   if (time.dt) return *time.dt;
   if (time.steps) return time.duration.value() / *time.steps;
-  double dt = model::find_equation(file.model)->info().longest_step;
+  const double longest = model::find_equation(file.model)->info().longest_step;
+  double dt = time.of_fit ? time.of_fit->dt : longest;
   for (int trial = 0; trial < most_trials; ++trial) {
     const auto [chosen, stable] = Preparation(file, {}, threads, dt).try_step();
     if (chosen == dt || (stable && trial > 0)) break;
@@ -339,12 +343,30 @@ double step_for_velocities(const JobFile& file, int threads) {
   return dt;
 }
 
+/// A job with bounds under [fit] takes the step that they give, whatever its kind. So the same
+/// tissue has the same times in a fit and outside it.
+JobFile with_step_of_bounds(JobFile file, int threads) {
+  if (!file.fit.bounds_step || file.time.dt || file.time.steps) return file;
+  const JobFile fit = parse_job(file.keys, Syntax::json, file.arrays, Purpose::step);
+  if (fit.fit.settings.unknowns.empty()) return file;
+  file.time.of_fit = {has_velocities(fit) ? step_for_velocities(fit, threads)
+                                          : Preparation(fit, {}, threads, 0).try_step().first};
+  return file;
+}
+
+Prepared run_preparation(const JobFile& given, const PieceSink& sink, int threads,
+                         bool as_one_block, const Vet& vet = {}) {
+  return given.arrays.watch().guard([&] {
+    const JobFile file = with_step_of_bounds(given, threads);
+    return Preparation(file, sink, threads, step_for_velocities(file, threads))
+        .run(as_one_block, vet);
+  });
+}
+
 }  // namespace
 
 Prepared prepare(const JobFile& file, const PieceSink& sink, int threads, const Vet& vet) {
-  Prepared prepared = file.arrays.watch().guard([&] {
-    return Preparation(file, sink, threads, step_for_velocities(file, threads)).run(false, vet);
-  });
+  Prepared prepared = run_preparation(file, sink, threads, false, vet);
   validate(prepared.job);
   return prepared;
 }
@@ -356,8 +378,7 @@ void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink) 
 PreparedWhole prepare_whole(const JobFile& file) {
   std::map<std::string, Bytes> pieces;
   const PieceSink keep = [&](InputPiece piece) { pieces[piece.name] = std::move(piece.bytes); };
-  Prepared prepared = file.arrays.watch().guard(
-      [&] { return Preparation(file, keep, 0, step_for_velocities(file, 0)).run(true); });
+  Prepared prepared = run_preparation(file, keep, 0, true);
   return {std::move(prepared), std::move(pieces)};
 }
 

@@ -1,4 +1,4 @@
-"""What goes on from a fit takes all that it fitted, or refuses."""
+"""What goes on from a fit takes all that it fitted."""
 
 import json
 from pathlib import Path
@@ -63,91 +63,52 @@ def misplaced(local: adhex.Cluster) -> adhex.Job:
 def test_fields_that_are_not_fitted_again_are_taken(local: adhex.Cluster, oblique: Any) -> None:
     first = local.run(oblique)
 
-    def again(*names: str, earlier: Any = first, **tissue: Any) -> adhex.Result:
-        job = freeing(oblique, *names, continue_from=earlier, iterations=0)
+    def again(*names: str, earlier: Any = first, keep: Any = None, **tissue: Any) -> adhex.Result:
+        job = freeing(oblique, *names, continue_from=earlier, iterations=0, keep_own=keep)
         return local.run(job.replace(tissue=tissue))
 
-    for names in ALL[:2], ALL[1:], ALL[2:]:
-        assert again(*names).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
-    changed = again(*ALL[:2], fibres=[0, 1, 0])
-    assert changed.info["misfit"] > 10 * first.info["misfit"]
-    assert "keeps the job's own fibres" in str(changed.info["notes"])
-
-    with pytest.raises(adhex.BadInputError, match="would lose their ratio"):
-        again("scale", "fibres")
-    with pytest.raises(adhex.BadInputError, match="would lose their ratio"):
-        again("scale", "fibres", **{name: np.full(SHAPE, GUESS[name]) for name in ALL[:2]})
-    fields = {name: first[name] for name in ALL[:2]}
-    assert again("scale", **fields).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
-
-    second = again("fibres")
-    with pytest.raises(adhex.BadInputError, match="that fit took sigma_l from"):
-        again("fibres", earlier=second)
-    third = again("fibres", earlier=second, **fields)
-    assert third.info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
-    with pytest.raises(adhex.BadInputError, match="fibre_x"):
-        adhex.value_and_grad(freeing(oblique, *ALL[:2], continue_from=first))
+    misfit = pytest.approx(first.info["misfit"], rel=1e-3)
+    for names in ALL[:2], ALL[1:], ALL[2:], ("scale", "fibres"):
+        assert again(*names).info["misfit"] == misfit
+        assert again(*names, sigma_l=0.25, sigma_t=0.1, fibres=[0, 1, 0]).info["misfit"] == misfit
+    assert "takes that fit's fibres" in str(again(*ALL[:2]).info["notes"])
+    own = again(*ALL[:2], keep="fibres", fibres=[0, 1, 0])
+    assert own.info["misfit"] > 10 * first.info["misfit"]
+    assert "fibres" not in own.arrays
+    np.testing.assert_allclose(again(*ALL, keep=["velocity_t"])["sigma_t"], GUESS["sigma_t"])
+    assert "start on a bound" in str(again("scale", sigma_l=0.1).info["notes"])
+    with pytest.raises(adhex.BadInputError, match="keep_own"):
+        again("scale", keep=["sigma"])
 
 
-@pytest.mark.parametrize("before", ["memory", "file"])
-def test_a_guess_is_known_again_in_memory_and_in_a_file(
-    local: adhex.Cluster, oblique: Any, tmp_path: Path, before: str
+def test_a_chain_of_fits_loses_no_field(local: adhex.Cluster, oblique: Any, tmp_path: Path) -> None:
+    first = last = local.run(oblique)
+    for names in ("fibres",), ("sigma_t",), ("scale",), ("scale",), ("sigma_l",):
+        last = local.run(freeing(oblique, *names, continue_from=last, iterations=0))
+        for name in ALL:
+            np.testing.assert_allclose(last[name], first[name], rtol=1e-5, atol=1e-6)
+
+    job = freeing(oblique, "fibres", continue_from=first, iterations=0)
+    local.submit(job).write(tmp_path / "second")
+    np.testing.assert_array_equal(np.load(tmp_path / "second/sigma_l.npy"), first["sigma_l"])
+
+    as_in_0_3 = json.loads((tmp_path / "second/result.json").read_text())
+    as_in_0_3["outputs"].remove("sigma_l")
+    (tmp_path / "second/result.json").write_text(json.dumps(as_in_0_3))
+    job = job.replace(fit={"continue_from": tmp_path / "second"})
+    with pytest.raises(adhex.BadInputError, match=r"that fit took sigma_l from.*keep_own"):
+        job.check()
+    given = job.replace(tissue={"sigma_l": first["sigma_l"]}, fit={"keep_own": ["sigma_l"]})
+    assert local.run(given).info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
+
+
+def test_a_field_that_the_earlier_fit_did_not_move_starts_from_the_guess(
+    local: adhex.Cluster, oblique: Any
 ) -> None:
-    guess, file = np.full(SHAPE, 0.15), tmp_path / "guess.npy"
-    np.save(file, guess)
-    first = local.run(oblique.replace(tissue={"sigma_t": file if before == "file" else guess}))
-    first.save(tmp_path / "first")
-    job = freeing(oblique, "sigma_l", continue_from=tmp_path / "first")
-
-    def is_taken(now: Any) -> bool:
-        return "takes that fit's sigma_t" in str(job.replace(tissue={"sigma_t": now}).check())
-
-    assert is_taken(guess)
-    assert is_taken(file)
-    assert not is_taken(0.9 * guess)
-    np.save(file, 0.9 * guess)
-    assert not is_taken(file)
-
-    (tmp_path / "first/result.json").write_text(json.dumps(first.info | {"keys": None}))
-    with pytest.raises(adhex.BadInputError, match="there is no telling"):
-        is_taken(guess)
-    job.replace(tissue={name: first[name] for name in ALL[1:]}).check()
-
-
-def test_a_guess_is_known_by_its_values_in_any_form(local: adhex.Cluster, misplaced: Any) -> None:
-    job = misplaced.replace(grid={"shape": (32, 32, 1)})
-    job = job.replace(
-        beat=[job.keys["beat"][0] | {"observed": job.keys["beat"][0]["observed"][:32]}]
-    )
-    guess = np.full((32, 32, 1), 0.25)
-    guess[20:, :12] = 0.125
-
-    def continuing(before: Any, as_in_0_2: bool = False) -> Any:
-        first = local.run(freeing(job, *ALL[:2], iterations=1).replace(tissue={"sigma_t": before}))
-        if as_in_0_2:
-            del first.info["keys"]["inputs"]["guesses"]
-        again = freeing(job, "sigma_l", continue_from=first)
-        return lambda now: "takes that" in str(again.replace(tissue={"sigma_t": now}).check())
-
-    for before in guess, np.asfortranarray(guess):
-        is_taken = continuing(before)
-        for now in guess, np.asfortranarray(guess), guess.astype(np.float32), guess[:, :, 0]:
-            assert is_taken(now)
-        assert not is_taken(before.transpose(1, 0, 2))
-        assert not is_taken(guess[::-1])
-    uniform = np.full(guess.shape, 0.15, np.float32)
-    assert continuing(0.15)(uniform)
-    assert not continuing(0.16)(uniform)
-    assert continuing(uniform)(0.15)
-    assert not continuing(np.broadcast_to(0.15, guess.shape))(0.16)
-
-    with pytest.raises(adhex.BadInputError, match="there is no telling"):
-        continuing(guess, as_in_0_2=True)(guess.transpose(1, 0, 2))
-    job = misplaced
-    guess = np.concatenate([guess, guess[:4]])
-    is_taken = continuing(guess, as_in_0_2=True)
-    assert is_taken(np.asfortranarray(guess))
-    assert not is_taken(guess[::-1])
+    first = local.run(freeing(oblique, "sigma_t", iterations=2))
+    for names in ALL, ("scale",):
+        again = local.run(freeing(oblique, *names, continue_from=first, iterations=0))
+        assert again.info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
 
 
 def test_a_pinned_site_stays_where_the_earlier_fit_left_it(

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "formats/inputs/distances.hpp"
-#include "formats/inputs/velocities.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::formats {
@@ -164,7 +163,9 @@ double room_to_uncross(const Job& job, const Values& cell) {
 }  // namespace
 
 bool gives_conductivity(const JobFile& file) {
-  return !file.tuned_along && !first_guess(file, file.parameters.at("sigma_l")).is_velocity;
+  const FieldSpec& along = file.parameters.at("sigma_l");
+  const bool is_fitted = along.array() != nullptr && file.fit.replaced.contains(*along.array());
+  return !file.tuned_along && !is_fitted && !along.is_velocity;
 }
 
 Notes hints_on_units(const Grid& grid, const TimeSpec& time) {

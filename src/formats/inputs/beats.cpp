@@ -119,7 +119,7 @@ void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
   for (const StimulusSpec& stimulus : spec_.stimuli) {
     Source& source = sources_.emplace_back();
     source.stimulus = stimulus.stimulus;
-    source.may_enter = stimulus.speed.has_value();
+    source.may_enter = stimulus.speed || stimulus.reported;
     if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
     if (!stimulus.region) continue;
     source.region.emplace(*stimulus.region, shelf, grid);
@@ -253,7 +253,8 @@ void BeatCutter::cut(const Block& block) {
       source.covered.add(touched_by_shape(source.stimulus, block.cells));
       continue;
     }
-    // A centre far outside the grid is more likely a mistake than a front, unless it has a speed.
+    // A centre far outside the grid is more likely a mistake than a front, unless it has a speed or
+    // a fit has put it there.
     model::Stimulus shape = source.stimulus;
     if (!source.may_enter) shape.smooth.reset();
     source.covered.add(covered_by_shape(with_slack(shape, block.cells.grid()), block.cells));

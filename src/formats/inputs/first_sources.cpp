@@ -180,7 +180,7 @@ class Placer {
     while (const EarlierSource* earlier = earlier_source(beat_.stimuli.size())) {
       if (!earlier->found) break;
       const Values& numbers = earlier->numbers;
-      Point site{numbers[0], numbers[1], numbers[2]};
+      Point site = earlier->center();
       if (numbers.size() > model::source_speed)  // It has left the grid.
         site = problem_.grid.position(nearest_cell(problem_.grid, site));
       if (earlier->entrance) site = earlier->entrance->site;
@@ -211,6 +211,37 @@ class Placer {
                                 given_zero ? "more " : "", sites.size() == 1 ? "" : "s",
                                 sites.empty() ? "" : where,
                                 too_few ? ", which is fewer than were asked for" : ""));
+    pair_found_sites();
+  }
+
+  /// The sites are found anew, perhaps in another order or number. So each earlier one goes to the
+  /// nearest, with the closest pairs first. Those that are left over come after the stimuli.
+  void pair_found_sites() {
+    auto& continued = file_.fit.continued_sources;
+    std::vector<EarlierSource> left;
+    std::erase_if(continued, [&](const auto& entry) {
+      const bool is_found_here = entry.first.first == number_ && entry.second.found;
+      if (is_found_here) left.push_back(entry.second);
+      return is_found_here;
+    });
+    std::vector<std::tuple<double, std::size_t, std::size_t>> pairs;
+    for (std::size_t from = 0; from < left.size(); ++from) {
+      const Point site = left[from].entrance ? left[from].entrance->site : left[from].center();
+      for (std::size_t to = 0; to < beat_.stimuli.size(); ++to) {
+        const Point& center = beat_.stimuli[to].stimulus.center;
+        const double apart =
+            std::min(distance(center, site), distance(center, left[from].first_center));
+        if (beat_.stimuli[to].found) pairs.emplace_back(apart, from, to);
+      }
+    }
+    std::ranges::sort(pairs);
+    std::vector<bool> paired(left.size());
+    for (const auto& [apart, from, to] : pairs) {
+      if (!paired[from]) paired[from] = continued.try_emplace({number_, to}, left[from]).second;
+    }
+    for (std::size_t from = 0, next = beat_.stimuli.size(); from < left.size(); ++from) {
+      if (!paired[from]) continued[{number_, next++}] = left[from];
+    }
   }
 
   void let_fronts_enter(Notes& notes) {
@@ -219,12 +250,16 @@ class Placer {
     for (StimulusSpec& spec : beat_.stimuli) {
       if (!spec.pinned && !spec.speed) spec.stimulus.smooth.value().speed = 1 / slowness;
     }
+    for (std::size_t i = 0; i < shares.size(); ++i) {
+      StimulusSpec& spec = beat_.stimuli[i];
+      if (spec.held && !spec.speed) enter_as_earlier(spec, earlier_source(i));
+    }
     const std::vector<StimulusSpec> inside = beat_.stimuli;
     for (std::size_t i = 0; i < shares.size(); ++i) {
       StimulusSpec& spec = beat_.stimuli[i];
       if (spec.pinned || spec.held || spec.speed) continue;
       if (!enter_as_earlier(spec, earlier_source(i))) enter_by_cone(spec, std::move(shares[i]));
-      if (!spec.speed || file_.fit.misfit_only) continue;
+      if (!spec.speed || file_.purpose == Purpose::misfit) continue;
       beat_.inside = inside;
       notes.push_back(fmt::format(
           "{}: the recorded front may enter from outside the grid, so the fit also starts from {} "
@@ -244,8 +279,7 @@ class Placer {
     if (earlier == nullptr || !earlier->entrance || earlier->numbers.size() <= model::source_speed)
       return false;
     const model::Entrance& entrance = *earlier->entrance;
-    if (!earlier->given_alike &&
-        distance(spec.stimulus.center, entrance.site) > 2 * spec.stimulus.radius)
+    if (earlier->found && distance(spec.stimulus.center, entrance.site) > 2 * spec.stimulus.radius)
       return false;
     if (spec.found) spec.stimulus.radius = entrance.radius;
     // 0.2.0 raised no entering front's amplitude.
@@ -257,7 +291,7 @@ class Placer {
 
   /// The cone depends on the tissue, so a function of the tissue would have a wrong gradient.
   void enter_by_cone(StimulusSpec& spec, std::vector<TimedPoint> points) const {
-    if (file_.fit.misfit_only) return;
+    if (file_.purpose == Purpose::misfit) return;
     const auto front =
         entering_front(spec.stimulus, std::move(points), front_shape(spec.stimulus.center),
                        diagonal_of(problem_.grid));
@@ -344,7 +378,7 @@ class Placer {
   std::size_t number_;
   BeatSpec& beat_;
   const std::vector<TimedPoint>& points_;
-  const JobFile& file_;
+  JobFile& file_;
   ArrayShelf& shelf_;
   const model::Problem& problem_;
 };
@@ -377,7 +411,8 @@ void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> poin
   keep_telling(points);
   Placer placer(file, beat, points, shelf, problem);
   if (spec.finds_sites)
-    file.fit.misfit_only ? placer.add_sites_found_earlier() : placer.add_found_sites(notes);
+    file.purpose == Purpose::misfit ? placer.add_sites_found_earlier()
+                                    : placer.add_found_sites(notes);
   placer.let_fronts_enter(notes);
 }
 

@@ -1,7 +1,5 @@
 #include "formats/inputs/fit_defaults.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -60,16 +58,6 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
 }
 
 void note_what_goes_on(const FitSpec& fit, Notes& notes) {
-  if (!fit.unfitted.empty()) {
-    notes.push_back(
-        fmt::format("fit.continue_from: it also takes that fit's {}, for the same guess",
-                    fmt::join(fit.unfitted, " and ")));
-  }
-  if (!fit.kept.empty()) {
-    notes.push_back(
-        fmt::format("fit.continue_from: it keeps the job's own {}, which is not that fit's guess",
-                    fmt::join(fit.kept, " and ")));
-  }
   if (!fit.pinned_as_in.empty()) {
     notes.push_back(fmt::format("the sites are pinned, as in {}; fit.pinned = false lets them move",
                                 fit.pinned_as_in));

@@ -84,17 +84,18 @@ class Ranges {
   double rivals_;  ///< The stimuli share the recorded points, so each one's numbers count for less.
 };
 
-/// If not, the earlier fit had another beat in this place, or the user has moved the site.
+/// If not, this fit has found its site elsewhere than the earlier one did.
 bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, const Grid& grid) {
-  const Point fitted{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]};
+  if (!earlier.found) return true;
+  const Point fitted = earlier.center();
   // The farther outside a site lies, the less well its place is known.
   const double outside = distance(source.center, grid.position(nearest_cell(grid, source.center)));
   const double leeway = 2 * source.radius + outside;
   // One that the search has moved out was found at the edge, and is found there again.
   const bool at_its_edge =
-      source.smooth.value().found && !earlier.entrance &&
+      !earlier.entrance &&
       distance(source.center, grid.position(nearest_cell(grid, fitted))) <= leeway;
-  return earlier.given_alike || at_its_edge || distance(source.center, fitted) <= leeway ||
+  return at_its_edge || distance(source.center, fitted) <= leeway ||
          distance(source.center, earlier.first_center) <= leeway;
 }
 
@@ -152,7 +153,7 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
   auto next = start.sources.begin();
   for (std::size_t i = 0; i < beat.stimuli.size(); ++i) {
     if (!beat.stimuli[i].smooth) continue;
-    if (beat.stimuli[i].smooth.value().entrance) {
+    if (beat.stimuli[i].smooth.value().entrance && !file.beats[number].stimuli[i].held) {
       const model::Stimulus& source = file.beats[number].inside[i].stimulus;
       const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
       if (earlier != nullptr && earlier->entrance) earlier = nullptr;
@@ -166,28 +167,33 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
 
 void note_sites_left(const JobFile& file, const std::set<SourcePlace>& continued, Notes& notes) {
   for (const auto& [place, earlier] : file.fit.continued_sources) {
-    const std::size_t beat = place.first;
-    const std::string site =
-        describe(Point{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]});
-    if (continued.contains(place) && file.beats[beat].stimuli[place.second].held) {
+    const BeatSpec& beat = file.beats[place.first];
+    if (!continued.contains(place)) {
+      notes.push_back(note_on_site_left(beat, earlier));
+    } else if (beat.stimuli[place.second].held) {
       notes.push_back(
           fmt::format("fit.continue_from: {} is pinned where that fit left it, at {} mm",
-                      file.beats[beat].stimuli[place.second].key, site));
+                      beat.stimuli[place.second].key, describe(earlier.center())));
     }
-    if (continued.contains(place) || beat >= file.beats.size()) continue;
-    notes.push_back(fmt::format(
-        "fit.continue_from: {} does not take up that fit's site at {} mm, since its own is pinned "
-        "or elsewhere",
-        file.beats[beat].key, site));
   }
 }
 
 }  // namespace
 
+std::string note_on_site_left(const BeatSpec& beat, const EarlierSource& earlier) {
+  return fmt::format(
+      "fit.continue_from: {} does not take up that fit's site at {} mm, since its own are "
+      "elsewhere",
+      beat.key, describe(earlier.center()));
+}
+
 std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
                                      Job& job, Notes& notes) {
   std::set<SourcePlace> continued;
-  if (file.kind != JobKind::fit) return continued;
+  if (file.kind != JobKind::fit) {
+    for (const auto& taken : file.fit.continued_sources) continued.insert(taken.first);
+    return continued;
+  }
   std::size_t number = 0;
   for (const BeatCutter& cutter : beats) {
     const bool still_enters = add_ranges(file, number, cutter.times(), job, continued);
@@ -199,7 +205,7 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
   }
   note_sites_left(file, continued, notes);
   place_sources(fit::first_sources(job.fit), job.problem);
-  if (file.fit.misfit_only) job.fit.sources.clear();
+  if (file.purpose == Purpose::misfit) job.fit.sources.clear();
   return continued;
 }
 

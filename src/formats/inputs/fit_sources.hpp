@@ -7,6 +7,9 @@
 
 namespace adhex::formats {
 
+/// Says that the beat does not take that source.
+std::string note_on_site_left(const BeatSpec& beat, const EarlierSource& earlier);
+
 /// Once a fit has its beats and its clocks. Returns the sources that go on from an earlier fit.
 std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
                                      Job& job, Notes& notes);

@@ -62,9 +62,10 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
       sources_.emplace_back(Field(spec->second, shelf, problem.grid), &info, unknown);
     }
     if (pair) sources_.back().partner.emplace(pair->fields[1 - way_of(info)], shelf, problem.grid);
-    if (file.fit.continued && unknown != nullptr && unknown->is_factor() && !continued_) {
-      continued_.emplace(Field(*file.fit.continued, shelf, problem.grid), &info, unknown);
-    }
+    if (const auto earlier = file.fit.continued.find(info.name);
+        earlier != file.fit.continued.end())
+      continued_.try_emplace(info.name, Field(earlier->second, shelf, problem.grid), &info,
+                             unknown);
   }
 }
 
@@ -165,6 +166,31 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   return values;
 }
 
+Values ParameterCutter::read_aside(const Source& source, const Cells& cells) const {
+  Source aside(source.field, source.info, source.unknown);
+  if (source.partner) aside.partner.emplace(*source.partner);
+  return read_scalar(aside, cells);
+}
+
+/// The factor starts where it makes the earlier sigma_l of the job's own. The guess of sigma_t is
+/// the one of which that same factor makes the earlier sigma_t.
+Values ParameterCutter::read_guess(Source& source, const Cells& cells) const {
+  Values guess = read_scalar(source, cells);
+  if (source.info->name != "sigma_t" || continued_.empty() || file_.fit.keeps_ratio) return guess;
+  const auto start_of = [&](const std::string& name, const Values& own) {
+    return continued_.contains(name) ? read_aside(continued_.at(name), cells) : own;
+  };
+  const auto is_along = [](const Source& one) { return one.info && one.info->name == "sigma_l"; };
+  const Values along = read_aside(*std::ranges::find_if(sources_, is_along), cells);
+  const Values first_along = start_of("sigma_l", along);
+  const Values first_across = start_of("sigma_t", guess);
+  for (std::size_t i = 0; i < guess.size(); ++i) {
+    const double wanted = first_across[i] * (along[i] / first_along[i]);
+    if (!is_within(wanted, {guess[i], guess[i]})) guess[i] = wanted;
+  }
+  return guess;
+}
+
 void ParameterCutter::cut_fibres(Source& source, const Block& block, Fields& padded) const {
   const Values vectors = read(source, block.cells);
   std::array<Values, 3> parts;
@@ -192,12 +218,19 @@ Fields ParameterCutter::cut(const Block& block) {
       continue;
     }
     const std::string& name = source.info->name;
-    const Values& values = padded[name] = read_scalar(source, block.cells);
+    const Values& values = padded[name] = read_guess(source, block.cells);
     block.emit(source.input(name), Bytes::adopt(block.cells.unpad(values)));
   }
-  if (continued_) {
-    block.emit(fit::continued_name,
-               Bytes::adopt(block.cells.unpad(read_scalar(*continued_, block.cells))));
+  if (const auto along = continued_.find("sigma_l"); along != continued_.end()) {
+    Source& source = along->second;
+    const Values earlier = block.cells.unpad(read_scalar(source, block.cells));
+    const Values guess = block.cells.unpad(padded.at("sigma_l"));
+    Spread clamped;
+    for (std::size_t i = 0; i < guess.size(); ++i) {
+      if (!is_within(earlier[i] / guess[i], source.unknown->bounds)) clamped.add(earlier[i]);
+    }
+    source.clamped.add(clamped);
+    block.emit(fit::continued_name, Bytes::adopt(Values(earlier)));
   }
   return padded;
 }
@@ -264,9 +297,14 @@ void ParameterCutter::bound_scale(const ForEachBlock& for_each_block) {
     if (own != file_.fit.target_bounds.end()) {
       Source survey(source.field, source.info, source.unknown);
       if (source.partner) survey.partner.emplace(*source.partner);
-      for_each_block([&](const Block& block) { read_scalar(survey, block.cells); });
-      lower = std::max(lower, own->second[0] / survey.values.total().least);
-      upper = std::min(upper, own->second[1] / survey.values.total().most);
+      Tally guesses;
+      for_each_block([&](const Block& block) {
+        Spread spread;
+        for (const double value : read_guess(survey, block.cells)) spread.add(value);
+        guesses.add(spread);
+      });
+      lower = std::max(lower, own->second[0] / guesses.total().least);
+      upper = std::min(upper, own->second[1] / guesses.total().most);
       key = bounds_key(own->first);
     }
     if (checks_bounds_ && (lower > 1 + bound_slack || upper < 1 - bound_slack || lower >= upper)) {
@@ -309,6 +347,13 @@ void ParameterCutter::check_claims() {
 
 Notes ParameterCutter::notes() const {
   Notes notes;
+  for (const auto& [name, source] : continued_) {
+    if (source.clamped.total().count == 0) continue;
+    notes.push_back(fmt::format(
+        "{}: some cells start on a bound, since they are not within a scale of {:.4g} to {:.4g} of "
+        "the job's {}",
+        source.field.name(), source.unknown->bounds[0], source.unknown->bounds[1], name));
+  }
   for (const Source& source : sources_) {
     if (source.clamped.total().count > 0) {
       notes.push_back(

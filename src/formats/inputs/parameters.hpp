@@ -64,6 +64,10 @@ class ParameterCutter {
   void clamp_continued(Source& source, Values& values) const;
   const std::string& bounds_key(const std::string& parameter) const;
   Values read_scalar(Source& source, const Cells& cells) const;
+  /// Reads a field again, and counts it in no tally.
+  Values read_aside(const Source& source, const Cells& cells) const;
+  /// The same as read_scalar(), but for a "scale" that goes on from an earlier fit.
+  Values read_guess(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
   Fields at_corner(unsigned corner, Fields guess) const;
   double least_stable_step(unsigned bits, unsigned values) const;
@@ -72,7 +76,7 @@ class ParameterCutter {
   Job& job_;
   bool checks_bounds_ = true;
   std::list<Source> sources_;
-  std::optional<Source> continued_;
+  std::map<std::string, Source> continued_;  ///< Of FitSpec::continued.
   /// At each corner of a fit's bounds, where bit u puts unknown u at its lower one.
   std::vector<model::StepLimit> stable_;
   std::mutex stable_mutex_;

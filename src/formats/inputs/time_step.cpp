@@ -21,7 +21,19 @@ double floor_to_digits(double value, double least_digits) {
   return std::floor(value * scale) / scale;
 }
 
-double choose_step(const TimeSpec& time, double stable_step, double accurate_step) {
+bool is_whole_steps(double interval, double dt) {
+  return std::abs(std::nearbyint(interval / dt) * dt - interval) <= 1e-9 * interval;
+}
+
+bool suits(const FitStep& step, const TimeSpec& time, const Grid& grid, double stable_step) {
+  return step.dt > 0 && step.dt <= stable_step &&
+         step.spacing.value_or(grid.spacing) == grid.spacing &&
+         (!time.trace_interval || is_whole_steps(*time.trace_interval, step.dt));
+}
+
+double choose_step(const TimeSpec& time, const Grid& grid, double stable_step,
+                   double accurate_step) {
+  if (time.of_fit && suits(*time.of_fit, time, grid, stable_step)) return time.of_fit->dt;
   const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
   if (!time.trace_interval) return longest;
   return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
@@ -40,7 +52,7 @@ int steps_in(double duration, double dt) {
 
 int steps_between_values(double trace_interval, double dt) {
   const double steps = std::nearbyint(trace_interval / dt);
-  if (steps > limits::steps || std::abs(steps * dt - trace_interval) > 1e-9 * trace_interval) {
+  if (steps > limits::steps || !is_whole_steps(trace_interval, dt)) {
     bad_input(
         "time.trace_interval = {} ms must be a whole number of steps of {} ms, {} at most; give "
         "time.duration alone to get a dt that suits it",
@@ -53,8 +65,9 @@ void settle_time(const JobFile& file, double stable_step, double accurate_step,
                  model::Problem& problem) {
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
-  problem.dt = time.dt.value_or(time.steps ? duration / *time.steps
-                                           : choose_step(time, stable_step, accurate_step));
+  problem.dt =
+      time.dt.value_or(time.steps ? duration / *time.steps
+                                  : choose_step(time, problem.grid, stable_step, accurate_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

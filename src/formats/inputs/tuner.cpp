@@ -106,7 +106,7 @@ void Tuner::sample_tissue() {
     const double value = values_.typical(spec);
     tissue_.push_back(allows(info.sign, value) ? value : 1);  // It is refused when it is cut.
     const fit::Unknown* unknown = unknown_for(file_, info.name);
-    if (place >= at_chi && unknown != nullptr && !file_.fit.step_only) {
+    if (place >= at_chi && unknown != nullptr) {
       rivals_[place] = {2, unknown->bounds[0], unknown->bounds[1]};
     } else if (place >= at_chi && own.array() != nullptr) {
       const Spread ends = values_.extremes(own, info.sign);

@@ -99,7 +99,7 @@ bool has_velocities(const JobFile& file) {
   const auto is_velocity = [&](const auto& entry) {
     return first_guess(file, entry.second).is_velocity;
   };
-  const bool bounded = !file.fit.velocity_bounds.empty() && !file.fit.misfit_only;
+  const bool bounded = !file.fit.velocity_bounds.empty() && file.purpose != Purpose::misfit;
   return bounded || std::ranges::any_of(file.parameters, is_velocity);
 }
 
@@ -111,7 +111,7 @@ void Tuning::judge(const Accepted& accepted) {
 Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
                            int threads) {
   const FlushSubnormals flush;
-  if (file.fit.misfit_only) file.fit.velocity_bounds.clear();
+  if (file.purpose == Purpose::misfit) file.fit.velocity_bounds.clear();
   const JobFile given = file;
   const Tuner tuner(given, shelf, problem, threads);
   if (!tuner.conducts()) {

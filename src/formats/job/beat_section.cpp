@@ -54,19 +54,23 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
   // cells that it covers. Turn it on to repeat a fit's beat. See journal/fitted-sources.md, and
   // read_pinned() for a fit.
   const Entry pinned = table["pinned"];
+  spec.reported = static_cast<bool>(table["first_center"]);
   if (const Entry speed = table["speed"]) {
-    if (pinned && pinned.boolean())
+    if (pinned && pinned.boolean() && !spec.reported)
       bad_input("{} is for a stimulus that is not pinned", speed.key());
     spec.speed = speed.between(slowest_front, fastest_front);
   }
-  spec.pinned_given = pinned || spec.speed;
-  spec.pinned = pinned ? pinned.boolean() : !spec.speed;
+  // One of a result's `sources` stays a source even if it is pinned, and is then held in its place.
+  spec.held = spec.reported && pinned && pinned.boolean();
+  spec.pinned_given = pinned || spec.speed || spec.reported;
+  spec.pinned = !spec.reported && (pinned ? pinned.boolean() : !spec.speed);
   if (spec.pinned || spec.stimulus.shape == model::Stimulus::Shape::sphere) return;
   bad_input("{} is a box or a region, and so always pinned: only a sphere can move", table.key());
 }
 
-void read_sites(const Entry& sites, JobKind kind, BeatSpec& beat) {
-  const bool can_find = kind == JobKind::fit && (beat.observed || beat.electrodes);
+/// A job that is no fit can only take the sites which the fit that it continues has found.
+void read_sites(const Entry& sites, JobKind kind, bool continues, BeatSpec& beat) {
+  const bool can_find = kind == JobKind::fit ? beat.observed || beat.electrodes : continues;
   if (sites && sites.is_text() && sites.text() != "find") sites.reject("a number or \"find\"");
   if (sites && !sites.is_text()) {
     const auto given = static_cast<int>(beat.stimuli.size());
@@ -80,6 +84,9 @@ StimulusSpec read_stimulus(const Entry& entry, bool traced) {
   Names keys{"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"};
   if (traced) keys.insert(keys.end(), {"frequency", "wavelet", "wavelet_interval"});
   if (!traced) keys.insert(keys.end(), {"pinned", "speed"});
+  // A result's `sources` also say where they came from, which changes nothing.
+  if (!traced && entry.peek("first_center"))
+    keys.insert(keys.end(), {"stimulus", "first_center", "found", "entrance", "gradient"});
   const Section table = entry.section(keys);
   StimulusSpec spec{.key = table.key()};
   read_shape(table, spec);
@@ -172,7 +179,7 @@ void require_recording(const Section& table, JobKind kind, const BeatSpec& beat)
   }
 }
 
-BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
+BeatSpec read_beat(const Entry& entry, JobKind kind, bool continues, bool traced) {
   Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
     keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
@@ -186,7 +193,7 @@ BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
   read_traces(table, beat);
   read_gain(table["gain"], kind, beat);
   if (beat.timed) read_times(table, beat);
-  if (beat.timed) read_sites(table["sites"], kind, beat);
+  if (beat.timed) read_sites(table["sites"], kind, continues, beat);
   if (beat.stimuli.empty() && !beat.finds_sites)
     bad_input("{} has no [[beat.stimulus]]", table.key());
   require_recording(table, kind, beat);
@@ -197,8 +204,9 @@ BeatSpec read_beat(const Entry& entry, JobKind kind, bool traced) {
 
 void read_beats(const Section& root, JobFile& job) {
   const bool traced = model::find_equation(job.model)->info().readout == model::ReadoutKind::traces;
+  const bool continues = static_cast<bool>(root["fit"].peek("continue_from"));
   for (const Entry& beat : root["beat"].list(limits::beats)) {
-    job.beats.push_back(read_beat(beat, job.kind, traced));
+    job.beats.push_back(read_beat(beat, job.kind, continues, traced));
   }
   if (job.beats.empty()) bad_input("a job needs at least one [[beat]]");
 }

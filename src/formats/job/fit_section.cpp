@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "fit/error_bars.hpp"
-#include "formats/inputs/distances.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "model/equation.hpp"
@@ -12,15 +11,6 @@ namespace adhex::formats {
 namespace {
 
 const Names scaled{"sigma_l", "sigma_t"};
-
-Names fittable(const JobFile& job) {
-  Names names = varying_fields(job);
-  if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
-    names.emplace_back(fit::scale_name);
-    for (const std::string& name : scaled) names.push_back(velocity_names.at(name));
-  }
-  return names;
-}
 
 model::Sign sign_of(const JobFile& job, const std::string& name) {
   const auto& parameters = model::find_equation(job.model)->info().parameters;
@@ -91,6 +81,22 @@ Names read_unknowns(const Section& table, JobFile& job) {
   return moved;
 }
 
+/// A job that is no fit needs no `parameters`, and passes over those that have no bounds.
+void read_bounded_unknowns(const Section& table, JobFile& job) {
+  const Names choices = fittable(job);
+  const Section bounds = table["bounds"].section(choices);
+  Names names = table["parameters"] ? Names() : table["bounds"].names();
+  for (const Entry& entry : table["parameters"].list(most_unknowns))
+    names.push_back(choices[entry.choice(choices)]);
+  const auto is_bounded = [&](const std::string& name) { return !!bounds_of(bounds, name); };
+  for (const std::string& name : names) {
+    const bool bounded = is_bounded(name) || name == fit::fibres_name ||
+                         (name == fit::scale_name && std::ranges::any_of(scaled, is_bounded));
+    if (bounded && job.fit.settings.unknowns.size() < most_unknowns)
+      job.fit.settings.unknowns.push_back(read_unknown(name, bounds, job));
+  }
+}
+
 /// Which recorded points are fitted.
 void read_points(const Section& table, FitSpec& fit) {
   fit.recording.screened = table["screen"] ? table["screen"].boolean() : !fit.first_defaults;
@@ -140,22 +146,20 @@ void read_pinned(const Section& table, JobFile& job) {
   }
 }
 
-/// As with a field that is not fitted again, a pinned stimulus that still has the earlier job's
-/// centre and start, takes what that fit found. One that it moved far, or out of the grid, is
-/// pinned to undo that.
-void hold_earlier_sites(JobFile& job) {
-  if (!job.fit.pinned_as_in.empty()) return;
-  for (const auto& [place, earlier] : job.fit.continued_sources) {
-    if (!earlier.given_alike || earlier.entrance) continue;
-    StimulusSpec& spec = job.beats[place.first].stimuli[place.second];
-    const Point fitted{earlier.numbers[0], earlier.numbers[1], earlier.numbers[2]};
-    if (!spec.pinned || spec.start != earlier.given_start ||
-        spec.stimulus.shape != model::Stimulus::Shape::sphere ||
-        distance(fitted, spec.stimulus.center) > 2 * spec.stimulus.radius)
-      continue;
-    spec.pinned = false;
-    spec.held = true;
-    spec.unpinned_by_default = earlier.amplitude != spec.stimulus.amplitude;  // Its charge.
+/// A pinned stimulus that an earlier fit has moved stays where that left it, as a source.
+void hold_earlier_sites(const Section& table, JobFile& job) {
+  const bool all_pinned = table["pinned"] && table["pinned"].boolean();
+  for (std::size_t beat = 0; beat < job.beats.size(); ++beat) {
+    for (std::size_t number = 0; number < job.beats[beat].stimuli.size(); ++number) {
+      StimulusSpec& spec = job.beats[beat].stimuli[number];
+      spec.held = spec.held || (spec.reported && all_pinned);
+      const auto earlier = job.fit.continued_sources.find({beat, number});
+      if (!spec.pinned || earlier == job.fit.continued_sources.end()) continue;
+      spec.pinned = false;
+      spec.held = true;
+      // Whether its charge was raised.
+      spec.unpinned_by_default = earlier->second.amplitude != spec.stimulus.amplitude;
+    }
   }
 }
 
@@ -174,15 +178,31 @@ int read_members(const Entry& bars, const fit::Settings& settings) {
                            : bars.whole(fit::least_members, fit::most_members);
 }
 
+/// One file may serve as a fit and, with only its kind changed, as a job of another kind. That
+/// takes the fit's step, and all of the fit that it continues.
+void read_for_another_kind(const Section& table, JobFile& job) {
+  if (job.purpose == Purpose::step) read_bounded_unknowns(table, job);
+  job.fit.bounds_step = table["bounds"] || table["parameters"];
+  if (table["continue_from"]) continue_from(table, job);
+}
+
 }  // namespace
+
+Names fittable(const JobFile& job) {
+  Names names = varying_fields(job);
+  if (job.parameters.contains(scaled[0]) && job.parameters.contains(scaled[1])) {
+    names.emplace_back(fit::scale_name);
+    for (const std::string& name : scaled) names.push_back(velocity_names.at(name));
+  }
+  return names;
+}
 
 void read_fit(const Section& root, JobFile& job) {
   const Section table = root["fit"].section(
       {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
        "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
-       "coarse", "pinned", "error_bars"});
-  // One file may serve as a fit and, with only its kind changed, as a forward job.
-  if (job.kind != JobKind::fit) return;
+       "keep_own", "coarse", "pinned", "error_bars"});
+  if (job.kind != JobKind::fit) return read_for_another_kind(table, job);
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
   fit::Settings& settings = job.fit.settings;
@@ -195,11 +215,17 @@ void read_fit(const Section& root, JobFile& job) {
   }
   job.fit.quadratic = table["regulariser"] && settings.regulariser == fit::Regulariser::smoothness;
   if (table["noise"]) settings.noise = table["noise"].positive();
+  if (job.purpose == Purpose::verify) {
+    job.fit = {.settings = {.weight = settings.weight, .noise = settings.noise},
+               .quadratic = job.fit.quadratic};
+    read_for_another_kind(table, job);
+    return read_pinned(table, job);
+  }
   if (table["regions"]) job.fit.regions = table["regions"].array_name();
-  if (table["continue_from"]) continue_from(table["continue_from"], job);
+  if (table["continue_from"]) continue_from(table, job);
   read_points(table, job.fit);
   read_pinned(table, job);
-  hold_earlier_sites(job);
+  hold_earlier_sites(table, job);
   // Error bars are 90% intervals, which held the truth in 0.89 to 0.94 of the cells. They are off
   // because they take 12 more fits. Turn them on for a fit that you will report. See
   // journal/error-bars.md.

@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "formats/arrays/dtype.hpp"
-#include "formats/job/guesses.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
@@ -110,8 +109,9 @@ Hash hash_of(const Arrays& arrays, const std::string& name) {
 
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;
-  const Section table =
-      entry.section({"folder", "hashes", "model_versions", "replaced", "guesses"});
+  // Only results use "continued_fields", and only 0.3.0 used "guesses".
+  const Section table = entry.section(
+      {"folder", "hashes", "model_versions", "replaced", "continued_fields", "guesses"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
@@ -144,13 +144,20 @@ void record(const JobFile& file, Prepared& prepared) {
   keys["inputs"] = {{"folder", fs::weakly_canonical(fs::current_path() / file.arrays.folder)},
                     {"hashes", prepared.hashes},
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
-  for (const auto& [name, mark] : marks_of_guesses(file)) keys["inputs"]["guesses"][name] = mark;
+  const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
+  if (hands_on) keys["inputs"]["continued_fields"] = file.fit.unfitted;
   for (const std::string& key : Entry(&replaced, "").names()) {
     if (std::ranges::count(prepared.turned, replaced[key].get<std::string>()) == 0) continue;
     keys["inputs"]["replaced"][key] = replaced[key];
   }
   std::string text = keys.dump(-1, ' ', false, Json::error_handler_t::replace);
-  if (text.size() <= most_recorded_bytes) prepared.job.provenance.keys = std::move(text);
+  if (text.size() <= most_recorded_bytes) {
+    prepared.job.provenance.keys = std::move(text);
+  } else if (hands_on) {
+    prepared.notes.emplace_back(
+        "the job's keys are too long to record, so its result will hold only the fields that it "
+        "fits. Put long lists into files");
+  }
   stamp(prepared.job);
 }
 
@@ -161,6 +168,15 @@ void stamp(Job& job) {
 
 Json recorded_keys(const Job& job) {
   return job.provenance.keys.empty() ? Json() : parse_document(job.provenance.keys, Syntax::json);
+}
+
+std::vector<std::string> continued_fields(const Job& job) {
+  const Json keys = recorded_keys(job);
+  Names names;
+  for (const Entry& name :
+       Entry(&keys, "").peek("inputs").peek("continued_fields").list(limits::inputs))
+    names.push_back(name.text());
+  return names;
 }
 
 std::optional<std::string> date_text(std::int64_t date) {

@@ -34,6 +34,9 @@ void stamp(Job& job);
 /// Null for a job that has no record.
 nlohmann::json recorded_keys(const Job& job);
 
+/// The fields that a fit took from an earlier one and does not fit. Its result holds them too.
+std::vector<std::string> continued_fields(const Job& job);
+
 /// "2027-01-05T11:02:00Z", or nothing for a date that is not known.
 std::optional<std::string> date_text(std::int64_t date);
 

@@ -10,12 +10,14 @@ void read_model(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
 /// It needs the model.
 void read_fit(const Section& root, JobFile& job);
-/// Starts a fit, whose unknowns have been read, from the fields of an earlier result.
-void continue_from(const Entry& folder, JobFile& job);
+/// Takes all of the earlier fit that this [fit] table names. A fit's unknowns must have been read.
+void continue_from(const Section& table, JobFile& job);
 
 /// The parameters of the job's equation that may be fields.
 Names varying_parameters(const JobFile& job);
 /// The same with "fibres" in place of its components, which move only together.
 Names varying_fields(const JobFile& job);
+/// The same with "scale" and the velocities, if it has conductivities.
+Names fittable(const JobFile& job);
 
 }  // namespace adhex::formats

@@ -8,6 +8,7 @@
 #include "fit/error_bars.hpp"
 #include "fit/turn.hpp"
 #include "formats/inputs/layout.hpp"
+#include "formats/job/record.hpp"
 #include "formats/job_file.hpp"
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
@@ -76,6 +77,22 @@ Fields turned_fields(const Result& result, const Canvases& canvases, std::uint32
   return fields;
 }
 
+/// Whether an array is one of the job's inputs, which the result hands on, and not an output.
+bool is_handed_on(const Result& result, const std::string& name) {
+  return result.job.inputs.contains(name) &&
+         std::ranges::count(result.outcome.outputs, name, &Output::name) == 0;
+}
+
+/// A lost input does not keep the outputs from their user.
+Values input_values(const Result& result, const std::string& name, std::uint32_t place,
+                    const Cells& cells) {
+  try {
+    return owned_values(result.input(name, place), cells, name);
+  } catch (const PieceLost&) {
+    return Values(cells.owned_count(), NAN);
+  }
+}
+
 Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
   const model::Problem& problem = result.job.problem;
   const Box box = problem.partition().box(id);
@@ -95,6 +112,10 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   Fields turned = turned_fields(result, canvases, place, cells);
   for (const auto& [name, canvas] : canvases) {
     if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
+    if (is_handed_on(result, name)) {
+      paint(canvas, problem, name, cells, input_values(result, name, place, cells));
+      continue;
+    }
     Values values =
         turned.contains(name)
             ? std::move(turned[name])
@@ -142,6 +163,13 @@ std::vector<ResultArray> assembled_arrays(const Result& result) {
       shape.push_back(3);
       arrays.push_back({fit::fibres_name, fibre_names, shape});
     }
+  }
+  for (const std::string& name : continued_fields(result.job)) {
+    const bool is_fibre = name == fit::fibres_name;
+    ResultArray array{name, is_fibre ? fibre_names : std::vector{name},
+                      model::array_shape(result.job.problem, name)};
+    if (is_fibre) array.shape.push_back(3);
+    if (is_handed_on(result, array.outputs.front())) arrays.push_back(std::move(array));
   }
   for (const Velocity& velocity : velocities_of(result)) {
     arrays.push_back(

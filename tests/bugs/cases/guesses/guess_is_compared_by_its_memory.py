@@ -1,6 +1,5 @@
-"""A continued fit keeps an earlier field that it does not fit if the job "still has the earlier
-guess", and else the job's own. Equal arrays must count as equal whatever their order in memory,
-and a transposed one as another. The control copies each into C order."""
+"""A continued fit takes an earlier field that it does not fit, however its own guess lies in
+memory, and keeps its own if `keep_own` says so. The control copies each into C order."""
 
 import numpy as np
 from cases.fits.common import fit, main, noisy, pace, sheet
@@ -27,8 +26,10 @@ def findings(cluster):
     first = cluster.run(job)
     table = {"parameters": ["sigma_l"], "bounds": {"sigma_t": None}, "continue_from": first}
     other = laid(across.transpose(1, 0, 2))
-    (note,) = notes_on_continuing(cluster.run(job.replace(tissue={"sigma_t": other}, fit=table)))
-    yield "keeps the job's own" in note, f"a transposed sigma_t: {note}"
+    job = job.replace(tissue={"sigma_t": other}, fit=table)
+    for kept in [], ["sigma_t"]:
+        notes = notes_on_continuing(cluster.run(job.replace(fit={"keep_own": kept})))
+        yield ("takes that fit's sigma_t" in str(notes)) != bool(kept), f"{kept}: {notes}"
 
 
 main(findings)

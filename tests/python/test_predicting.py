@@ -1,0 +1,221 @@
+"""A job of any kind takes all of the fit that it names: fields, sites, clocks and step."""
+
+import itertools
+import json
+from pathlib import Path
+from typing import Any
+
+import adhex
+import numpy as np
+import pytest
+from adhex._simulations import ActivationMaps
+from harness import adhex_json
+from sheet import pace, sheet
+
+SHAPE = (36, 32, 1)
+A, B, C = (2.6, 2, 0), (7, 5.4, 0), (2.5, 6.5, 0)
+SCALE = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 6}
+CONDUCTIVITIES = {"sigma_l": 0.25, "sigma_t": 0.2}
+VELOCITIES = {"velocity_l": 0.45, "velocity_t": 0.4}
+
+
+def paced(*sites: tuple[float, ...]) -> dict[str, Any]:
+    return {"stimulus": [pace(site, radius=1.2) for site in sites]}
+
+
+def fit_job(local: adhex.Cluster, *beats: Any, seed: int = 0, **tables: Any) -> adhex.Job:
+    """Each true site is up to 0.6 mm from the given one, and each recording has its own clock."""
+    random = np.random.default_rng(seed)
+    x, y, _ = 0.25 * np.indices(SHAPE)
+    scar = np.where(np.hypot(x - 5, y - 3.5) < 1.2, 0.5, 1)
+    true = [[(*site[:2] + random.uniform(-0.6, 0.6, 2), 0) for site in beat] for beat in beats]
+    job = adhex.Job(sheet(grid={"shape": SHAPE, "spacing": 0.25}, time={"duration": 40}))
+    tissue = {"sigma_l": 0.3 * scar, "sigma_t": 0.24 * scar}
+    truth = local.run(job.replace(tissue=tissue, beat=[paced(*sites) for sites in true]))
+    recorded = [
+        paced(*sites) | {"observed": random.normal(truth.activation(number) + 7 * number + 5, 0.05)}
+        for number, sites in enumerate(beats)
+    ]
+    job = job.replace(kind="fit", tissue=None, beat=recorded)
+    return job.replace(**{"tissue": CONDUCTIVITIES, "fit": SCALE} | tables)
+
+
+def forward(job: adhex.Job, fit: Any, *beats: Any, **keys: Any) -> adhex.Job:
+    table = {"continue_from": fit} | keys
+    return job.replace(kind="forward", beat=beats or job.keys["beat"], fit=table)
+
+
+def without(beat: dict[str, Any], *keys: str) -> dict[str, Any]:
+    return {key: value for key, value in beat.items() if key not in keys}
+
+
+def centres(result: adhex.Result, beat: int = 0) -> list[Any]:
+    return [source["center"] for source in result.sources(beat)]
+
+
+def assert_same_map(times: Any, fit: adhex.Result, beat: int = 0) -> None:
+    np.testing.assert_allclose(times, fit.activation(beat), rtol=1e-9)
+
+
+FITS = {
+    "scale": {},
+    "velocities": {"tissue": VELOCITIES},
+    "bounds in m/s": {
+        "tissue": VELOCITIES,
+        "fit": SCALE | {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.3, 0.9]}},
+    },
+    "fibres and a cell": {
+        "fit": SCALE | {"parameters": ["fibres", "tau_in"], "bounds": {"tau_in": [0.15, 0.4]}},
+        "tissue": {"sigma_l": 0.7, "sigma_t": 0.3},
+    },
+    "another cell": {"model": {"name": "aliev-panfilov"}, "time": {"duration": 70}},
+}
+
+
+@pytest.mark.parametrize("name", FITS)
+def test_every_kind_of_job_repeats_the_fit(local: adhex.Cluster, name: str) -> None:
+    job = fit_job(local, [A, B], seed=len(name), **FITS[name])
+    fit = local.run(job)
+    repeated = forward(job, fit)
+    bare = repeated.replace(fit=dict.fromkeys(job.keys["fit"]))
+    for again in map(local.run, (repeated, bare, repeated.replace(kind="gradient"))):
+        assert again.info["job"]["dt"] == fit.info["job"]["dt"]
+        assert_same_map(again.activation(), fit)
+        assert again.info["beats"][0]["offset"] == fit.info["beats"][0]["offset"]
+    assert local.run(again.job).digest == again.digest
+    assert job.replace(kind="forward").check()["dt"] == fit.info["job"]["dt"]
+
+    close = np.full((1, *SHAPE), again.info["keys"]["model"]["chi"])
+    for kind in "forward", "gradient", "fit":
+        maps = ActivationMaps(repeated.replace(kind=kind), ["chi"], local, None)
+        assert_same_map(maps.forward(close)[0], fit)
+    loss, _ = adhex.value_and_grad(repeated.replace(kind="gradient"), ["chi"], local)(close)
+    assert loss == pytest.approx(again.loss, rel=1e-9)
+
+
+def test_a_new_site_stays_where_it_is_put(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A])
+    fit = local.run(job)
+    tissue = {name: fit[name] for name in CONDUCTIVITIES}
+    time = {"dt": fit.info["job"]["dt"]}
+    for site in B, (A[0] + 0.1, A[1], 0):
+        predicted = local.run(forward(job, fit, paced(site)))
+        by_hand = job.replace(kind="forward", fit=None, tissue=tissue, time=time, beat=paced(site))
+        assert predicted.digest == local.run(by_hand).digest
+    assert not local.run(forward(job, fit, keep_own=["sites"])).sources()
+
+    lead = pace(B, start=3)
+    both = local.run(forward(job, fit, {"stimulus": [lead, *paced(A)["stimulus"]]}))
+    assert [(one["stimulus"], one["center"]) for one in both.sources()] == [(1, centres(fit)[0])]
+    listed = local.run(forward(job, fit, {"stimulus": [lead, *fit.sources()]}))
+    assert listed.digest == both.digest
+    (changed,) = local.run(forward(job, fit, {"stimulus": pace(A, start=2)})).sources()
+    assert (changed["center"], changed["start"], changed["radius"]) == (centres(fit)[0], 2, 1.5)
+
+
+def test_sources_serve_as_the_stimuli_of_a_fit(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A, B])
+    fit = local.run(job)
+    job = job.replace(beat=job.keys["beat"][0] | {"stimulus": fit.sources()})
+    assert centres(local.run(job)) != centres(fit)
+    assert centres(local.run(job.replace(fit={"pinned": True}))) == centres(fit)
+
+
+@pytest.mark.parametrize(
+    "given", [([A], [A, B], [A, B, C]), ([A], [A], [A])], ids=["nested", "equal"]
+)
+def test_a_beat_takes_only_its_own_sites(local: adhex.Cluster, given: Any) -> None:
+    job = fit_job(local, *given, seed=1)
+    fit, beats = local.run(job), job.keys["beat"]
+    new = fit_job(local, [A], seed=2).keys["beat"][0]
+    for order in [*itertools.permutations(range(3), 2), (2, 0, 1)]:
+        chosen = [beats[number] for number in order]
+        pinned = job.replace(
+            beat=chosen, fit={"continue_from": fit, "pinned": True, "iterations": 0}
+        )
+        for again in map(local.run, (pinned, forward(job, fit, *chosen))):
+            for place, number in enumerate(order):
+                assert centres(again, place) == centres(fit, number)
+    added = local.run(forward(job, fit, new, *beats))
+    assert [centres(added, n) for n in range(4)] == [[], *(centres(fit, n) for n in range(3))]
+    assert "does not take up" in str(added.info["notes"])
+
+    unrecorded = [without(beat, "observed") for beat in beats]
+    assert_same_map(local.run(forward(job, fit, *unrecorded)).activation(2), fit, 2)
+    if given[0] == given[1]:
+        with pytest.raises(adhex.BadInputError, match="no telling which"):
+            forward(job, fit, *unrecorded[1:]).check()
+    else:
+        assert_same_map(local.run(forward(job, fit, *unrecorded[:0:-1])).activation(), fit, 2)
+
+
+def test_the_command_takes_sites_that_were_found(local: adhex.Cluster, tmp_path: Path) -> None:
+    job = fit_job(local, [A], [B])
+    job = job.replace(beat=[without(beat, "stimulus") for beat in job.keys["beat"]])
+    fit = local.run(job)
+    fit.save(tmp_path / "fit")
+    keys = json.loads((tmp_path / "fit/job.json").read_text())
+    keys["fit"]["continue_from"] = str(tmp_path / "fit")
+    keys |= {"beat": keys["beat"][1:], "inputs": {}}
+    (tmp_path / "job.json").write_text(json.dumps(keys | {"kind": "forward"}))
+    adhex_json("run", tmp_path / "job.json", "--out", tmp_path / "again", "--threads", 1)
+    assert_same_map(np.load(tmp_path / "again/activation_0.npy"), fit, 1)
+
+    def verified(kind: str) -> Any:
+        (tmp_path / "job.json").write_text(json.dumps(keys | {"kind": kind}))
+        return adhex_json("verify", tmp_path / "job.json", "--nodes", 1, "--threads", 1)
+
+    assert verified("fit") == verified("gradient")
+
+    other = {"observed": job.keys["beat"][0]["observed"] + 1}
+    with pytest.raises(adhex.BadInputError, match="only a fit finds sites"):
+        forward(job, fit, job.keys["beat"][1], other).check()
+
+
+def test_a_front_that_entered_does_so_again(local: adhex.Cluster) -> None:
+    wider = sheet(grid={"shape": (60, 48, 1), "spacing": 0.25, "origin": (-6, -4, 0)})
+    window = local.run(wider | {"beat": [{"stimulus": [pace((-4, -2, 0))]}]}).activation()[24:, 16:]
+    job = fit_job(local, [A]).replace(beat=[{"observed": window, "stimulus": [pace()]}])
+    fit = local.run(job)
+    assert "entrance" in fit.sources()[0]
+    assert_same_map(local.run(forward(job, fit)).activation(), fit)
+    listed = forward(job, fit, {"stimulus": fit.sources()})
+    assert_same_map(local.run(listed).activation(), fit)
+    pinned = local.run(job.replace(fit={"continue_from": fit, "pinned": True, "iterations": 1}))
+    assert centres(pinned) == centres(fit)
+    assert pinned.info["history"][0]["misfit"] == pytest.approx(fit.info["misfit"], rel=1e-4)
+
+
+def test_a_fit_of_sound_is_repeated_with_its_gain(local: adhex.Cluster) -> None:
+    source = {"center": [3, 4, 0], "radius": 0.2, "frequency": 500, "amplitude": 1}
+    beat = {"stimulus": [source], "receivers": [[6, 4, 0], [5, 6, 0]]}
+    job = adhex.Job(
+        {
+            "kind": "forward",
+            "grid": {"shape": (48, 48, 1), "spacing": 0.2},
+            "time": {"duration": 0.008},
+            "model": {"name": "acoustic", "speed": 1520},
+            "beat": [beat],
+            "fit": {"parameters": ["speed"], "bounds": {"speed": [1400, 9000]}, "iterations": 2},
+        }
+    )
+    recorded = beat | {"observed": 3 * local.run(job).traces()}
+    job = job.replace(kind="fit", model={"speed": 1500}, beat=[recorded])
+    fit = local.run(job)
+    again = local.run(forward(job, fit).replace(kind="gradient"))
+    np.testing.assert_array_equal(again.traces(), fit.traces())
+    assert again.loss == pytest.approx(fit.info["misfit"], rel=1e-9)
+
+
+def test_tissue_outside_the_bounds_gets_a_stable_step(local: adhex.Cluster) -> None:
+    table = {"bounds": {"sigma_l": [0.1, 0.2], "sigma_t": [0.1, 0.2]}}
+    job = adhex.Job(sheet(tissue={"sigma_l": 0.9, "sigma_t": 0.9}))
+    assert job.replace(fit=table).check()["dt"] == job.check()["dt"]
+
+
+def test_only_a_fit_can_be_continued(local: adhex.Cluster, tmp_path: Path) -> None:
+    job = adhex.Job(sheet())
+    with pytest.raises(adhex.BadInputError, match="no fit's"):
+        forward(job, local.run(job)).check()
+    with pytest.raises(adhex.BadInputError, match=r"there is no .*sigma_l\.npy"):
+        forward(job, tmp_path / "misspelt").check()
