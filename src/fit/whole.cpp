@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "fit/range.hpp"
 #include "fit/source_memory.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -84,6 +86,24 @@ std::vector<Values> first_inverse(const Settings& settings, const Whole& at, std
   return inverse;
 }
 
+bool is_start(std::size_t number) { return number % model::source_numbers == model::source_start; }
+
+bool has_free_start(const Settings& settings) {
+  for (std::size_t i = 0; i < settings.sources.size(); ++i) {
+    if (is_start(i) && settings.sources[i].bounds[0] < settings.sources[i].bounds[1]) return true;
+  }
+  return false;
+}
+
+/// Sets all to 0 but the sources' starts.
+Values with_only_starts(const Settings& settings, Values all) {
+  const std::size_t first = all.size() - settings.sources.size();
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (i < first || !is_start(i - first)) all[i] = 0;
+  }
+  return all;
+}
+
 int most_steps_of(const Settings& settings) {
   const bool fibres = std::ranges::any_of(settings.unknowns, &Unknown::is_fibre);
   return (fibres ? most_steps_with_fibres : most_steps) +
@@ -112,15 +132,27 @@ void WholeSearch::learn(const Values& slopes, double length) {
 }
 
 std::optional<Shift> WholeSearch::aim(const Settings& settings, const Whole& at, double length) {
-  const std::vector<Unknown>& unknowns = settings.unknowns;
   if (steps_ == most_steps_of(settings)) return std::nullopt;
   const Values slopes = free_slopes(settings, at);
+  const Values all_slopes = slopes_of(settings.unknowns, at);
   if (steps_++ == 0) {
     inverse_ = first_inverse(settings, at, slopes.size());
+    times_sources_ = has_free_start(settings);
   } else {
-    learn(slopes_of(unknowns, at), length);
+    learn(times_sources_ ? with_only_starts(settings, all_slopes) : all_slopes, length);
   }
-  slopes_ = slopes_of(unknowns, at);
+  if (times_sources_ && steps_ <= most_steps) {
+    slopes_ = with_only_starts(settings, all_slopes);
+    if (auto shift = step_along(settings, at, with_only_starts(settings, slopes))) return shift;
+  }
+  if (std::exchange(times_sources_, false)) steps_ = 1;
+  slopes_ = all_slopes;
+  return step_along(settings, at, slopes);
+}
+
+std::optional<Shift> WholeSearch::step_along(const Settings& settings, const Whole& at,
+                                             const Values& slopes) {
+  const std::vector<Unknown>& unknowns = settings.unknowns;
   step_.clear();
   for (std::size_t i = 0; i < slopes.size(); ++i) {
     step_.push_back(slopes[i] == 0 ? 0 : -inner_product(inverse_[i], slopes));

@@ -38,15 +38,20 @@ class WholeSearch {
 
  private:
   void learn(const Values& slopes, double length);
+  /// Sets step_, along those of `slopes` that are not 0. Returns it unless it is slight.
+  std::optional<Shift> step_along(const Settings& settings, const Whole& at, const Values& slopes);
 
   int steps_ = 0;
   // These run over the unknowns, the three axes of the rotation, and the sources' numbers.
   Values step_;
   Values slopes_;
   std::vector<Values> inverse_;  ///< Of the Hessian.
+  /// Whether only the sources' starts move so far. A site that has a wrong start would otherwise
+  /// wander off to where that start suits it.
+  bool times_sources_ = false;
 
  public:
-  ADHEX_FIELDS(steps_, step_, slopes_, inverse_)
+  ADHEX_FIELDS(steps_, step_, slopes_, inverse_, times_sources_)
 };
 
 }  // namespace adhex::fit

@@ -223,3 +223,22 @@ def test_only_a_fit_to_times_finds_sites() -> None:
         (fit_to(np.full((48, 40, 1), np.nan), {}), "no recorded time in the tissue to find"),
     ):
         assert message in adhex("check", write(spoilt), code=2).stderr
+
+
+@pytest.mark.parametrize(("speed", "radius", "delay"), [(2, 3, 10), (2.4, 4, 6)])
+def test_a_true_site_gets_its_delay_and_stays(speed: float, radius: float, delay: float) -> None:
+    """Both sites only just capture, so faster tissue can't make up for the delay."""
+    places = (9, 9, 0), (48, 48, 0)
+    tables = {
+        "grid": {"shape": (60, 60, 1), "spacing": 1},
+        "tissue": {"velocity_l": speed, "velocity_t": speed},
+    }
+    stimuli = [pace(place, radius=radius) for place in places]
+    times = activation(
+        sheet(beat=[{"stimulus": [stimuli[0], stimuli[1] | {"start": delay}]}], **tables)
+    )
+    times = np.random.default_rng(0).normal(times, 0.5)
+    result = run(fitted(sheet(beat=[{"stimulus": stimuli, "observed": save(times)}], **tables)))
+    first, second = sources(result)
+    assert max(miss(first, places[0]), miss(second, places[1])) < 0.5
+    assert second["start"] - first["start"] == pytest.approx(delay, abs=0.2)
