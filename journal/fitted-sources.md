@@ -122,3 +122,21 @@ held-out pixels). `examples/atrium.py` finds one site and leaves 1.87 ms (2.00).
 A site that is given rightly is still smoothed and moved a little. So `value_and_grad` of a fit's job, which keeps the sharp sphere, no longer gives that
 fit's misfit at its field: on one noise-free sheet it gave 3.6 times as much, and the same with `pinned = true` in both. Six tests had to pin their sites for
 the same reason. A fit that keeps a given site unless moving it pays would mend both, and is not built.
+
+## Starts before places
+Two true sites in tissue of 2 m/s, with one delay of 10 ms given as 0, moved 7 and 10 mm, and the verdict advised flipping the map. The first stage moved the starts, the places and the whole field
+together. Its steps made the tissue faster, until the sites only just captured, and every longer step was then rejected.
+
+**Wrong guess: that holding the places would do.** With the places held and the field free, that fit stopped at a delay of 0.5 ms and a residual of 3.3 ms, with the conductivity 11% up.
+With the starts alone it finds 9.98 ms, and leaves the sites within 0.07 mm. The first benchmark could not show the fault either: its sites captured easily, and 0.3.0 held 16 of 16.
+
+`bench/fit_delays.py` now draws sites that only just capture. These are the fits that hold, and their mean number of evaluations:
+
+| what moves first | delays given as 0, seeds 100 to 123 | delays known, seeds 200 to 215 |
+|---|---|---|
+| everything (0.3.0) | 17 of 24, in 30.3 | 15 of 16, in 16.9 |
+| the starts and the whole fields (never committed; it differs by one condition in `with_only_starts`) | 23 of 24, in 23.4 | 16 of 16, in 17.8 |
+| **the starts alone** | 23 of 24, in 21.5 | 16 of 16, in 17.1 |
+
+The one that fails, seed 117, is a sheet of 13 mm with three sites that pace a third of it. It ends as it did in 0.3.0, with a verdict that reports a pattern.
+A beat with one given site has no start to fit, so six fits of `varied` and `wrong-site` print the same figures as before.
