@@ -140,3 +140,6 @@ With the starts alone it finds 9.98 ms, and leaves the sites within 0.07 mm. The
 
 The one that fails, seed 117, is a sheet of 13 mm with three sites that pace a third of it. It ends as it did in 0.3.0, with a verdict that reports a pattern.
 A beat with one given site has no start to fit, so six fits of `varied` and `wrong-site` print the same figures as before.
+
+Sites that were found have their starts from the recording. Fitting those alone first took `several-sites` (seeds 7000 to 7007) from 36.8 evaluations to 42.0, for the same fields.
+So only a given site brings that stage about, and those fits take 36.8 again.

@@ -88,9 +88,15 @@ std::vector<Values> first_inverse(const Settings& settings, const Whole& at, std
 
 bool is_start(std::size_t number) { return number % model::source_numbers == model::source_start; }
 
+/// Whether the start of a site that its user gave may move. A site that was found in the recording
+/// has its start from there too, and is known here by its free radius.
 bool has_free_start(const Settings& settings) {
-  for (std::size_t i = 0; i < settings.sources.size(); ++i) {
-    if (is_start(i) && settings.sources[i].bounds[0] < settings.sources[i].bounds[1]) return true;
+  const auto is_free = [&](std::size_t number) {
+    return settings.sources[number].bounds[0] < settings.sources[number].bounds[1];
+  };
+  for (std::size_t first = 0; first + model::source_numbers <= settings.sources.size();
+       first += model::source_numbers) {
+    if (is_free(first + model::source_start) && !is_free(first + model::source_radius)) return true;
   }
   return false;
 }
