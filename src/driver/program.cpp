@@ -77,6 +77,11 @@ Routine Program::dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_ti
   PackedSums sums = totals.coarse_sums;
   sums.append(totals.sums);
   totals.sums = std::move(sums);
+  if (std::ranges::any_of(totals.bands, &sweep::BandTotals::blown_up)) {
+    refuse(
+        "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
+        "weaker stimuli");
+  }
   if (!totals.receipt.balanced()) {
     throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",
                                     totals.receipt.expected, totals.receipt.sent,

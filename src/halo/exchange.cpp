@@ -75,6 +75,15 @@ Exchange::Exchange(const Partition& partition, BlockId block, const Cells& cells
   }
 }
 
+std::vector<const Route*> Exchange::routes() const {
+  std::vector<const Route*> routes;
+  for (const Routes& link : links_) {
+    routes.insert(routes.end(),
+                  {&link.ghost.deep, &link.ghost.shallow, &link.edge.deep, &link.edge.shallow});
+  }
+  return routes;
+}
+
 void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
   constexpr std::size_t most_ghosts = 2048;
   if (ghosts_ > most_ghosts) return;

@@ -99,6 +99,8 @@ class Exchange {
   /// each would wait for its own few lines.
   void fetch_if_small(Pass pass, const Payload& payload) const;
 
+  std::vector<const Route*> routes() const;
+
  private:
   /// The routes through one box, for deep and for shallow arrays.
   struct Side {

@@ -31,22 +31,37 @@ std::uint64_t term(std::uint64_t key, double value) {
   prefetch(std::bit_cast<const double*>(address + runs_ahead * line_values * sizeof(double)));
 }
 
-/// Calls move(cell's value in the field, its place in the route, note), where note(value) tallies.
-/// Both the field and `values` are fetched ahead, since one core's misses set the pace.
+/// What a loop has moved, and how that has changed the field's parity.
+struct Moved {
+  Tally tally;
+  Parity changes = 0;
+
+  void add(const Moved& other) {
+    tally.add(other.tally);
+    changes ^= other.changes;
+  }
+};
+
+/// Calls move(cell's value in the field, its place in the route, note, changes), where note(value)
+/// tallies. Both the field and `values` are fetched ahead, since one core's misses set the pace.
 template <class Move>
-Tally walk_runs(std::span<const Route::Run> runs, const Route::Runs& part, std::size_t place,
+Moved walk_runs(std::span<const Route::Run> runs, const Route::Runs& part, std::size_t place,
                 double* field, const double* values, std::uint64_t salt, Move move) {
   Tally tally;
+  Parity changes = 0;
   const auto walk_cells = [&](const Route::Run& run, std::size_t first, auto known_count) {
     const std::size_t count = known_count;
     std::uint64_t key = salt + (run.cell + first) * cell_stride;
     double* cells = field + run.offset + first;
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < count; ++i, key += cell_stride) {
-      move(cells[i], place++, [&](double value) {
-        ++tally.count;
-        tally.hash += term(key, value);
-      });
+      move(
+          cells[i], place++,
+          [&](double value) {
+            ++tally.count;
+            tally.hash += term(key, value);
+          },
+          changes);
     }
   };
   for (std::size_t r = part.begin; r < part.end; ++r) {
@@ -62,27 +77,27 @@ Tally walk_runs(std::span<const Route::Run> runs, const Route::Runs& part, std::
     const std::size_t rest = run.count - first;
     rest == line_values ? walk_cells(run, first, whole_line) : walk_cells(run, first, rest);
   }
-  return tally;
+  return {tally, changes};
 }
 
 /// A long route is cut into stages, which idle threads may walk.
 template <class Move>
-Tally walk(const Route& route, const Selection& selection, double* field, const double* values,
+Moved walk(const Route& route, const Selection& selection, double* field, const double* values,
            std::uint64_t salt, Move move) {
   const std::span<const Route::Runs> parts = route.parts();
   struct Stage {
     std::size_t part = 0;
     std::size_t place = 0;
-    Tally tally;
+    Moved moved;
   };
   const auto walk_stage = [&](Stage& stage, std::size_t end) {
     for (; stage.part < end; ++stage.part) {
       const Route::Runs& part = parts[stage.part];
       if (!selection.has(part.tile)) continue;
-      stage.tally.add(walk_runs(route.runs(), part, stage.place, field, values, salt, move));
+      stage.moved.add(walk_runs(route.runs(), part, stage.place, field, values, salt, move));
       stage.place += part.count;
     }
-    return stage.tally;
+    return stage.moved;
   };
   Stage all;
   if (route.size() <= Route::part_values) return walk_stage(all, parts.size());
@@ -94,10 +109,15 @@ Tally walk(const Route& route, const Selection& selection, double* field, const 
   starts.push_back(all);
   Pipeline::run(static_cast<int>(starts.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
     Stage stage{starts[number].part, starts[number].place};
-    starts[number].tally = walk_stage(stage, starts[number + 1].part);
+    starts[number].moved = walk_stage(stage, starts[number + 1].part);
   });
-  for (const Stage& stage : starts) all.tally.add(stage.tally);
-  return all.tally;
+  for (const Stage& stage : starts) all.moved.add(stage.moved);
+  return all.moved;
+}
+
+Tally keeping(Parity* parity, const Moved& moved) {
+  if (parity != nullptr) merge_into(*parity, moved.changes);
+  return moved.tally;
 }
 
 }  // namespace
@@ -107,53 +127,62 @@ void Field::fetch(const Route& route) const {
 }
 
 Tally Field::hash(const Route& route, const Selection& tiles, std::uint64_t salt) const {
-  return walk(route, tiles, cells_, nullptr, salt,
-              [](double cell, std::size_t, auto note) { note(cell); });
+  const auto move = [](double cell, std::size_t, auto note, Parity&) { note(cell); };
+  return walk(route, tiles, cells_, nullptr, salt, move).tally;
 }
 
 Tally Field::pack(const Route& route, const Selection& tiles, std::uint64_t salt,
                   double* values) const {
-  return walk(route, tiles, cells_, values, salt,
-              [=](double cell, std::size_t i, auto note) { note(values[i] = cell); });
+  const auto move = [=](double cell, std::size_t i, auto note, Parity&) { note(values[i] = cell); };
+  return walk(route, tiles, cells_, values, salt, move).tally;
 }
 
 Tally Field::unpack(const Route& route, const Selection& tiles, std::uint64_t salt,
                     const double* values) const {
-  return walk(route, tiles, cells_, values, salt,
-              [=](double& cell, std::size_t i, auto note) { note(cell = values[i]); });
+  const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
+    replace(cell, values[i], changes);
+    note(cell);
+  };
+  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
 }
 
 Tally Field::take(const Route& route, const Selection& tiles, std::uint64_t salt,
                   double* values) const {
-  return walk(route, tiles, cells_, values, salt, [=](double& cell, std::size_t i, auto note) {
-    note(values[i] = cell);
-    cell = 0;
-  });
+  const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
+    const double value = cell;
+    replace(cell, 0, changes);
+    note(values[i] = value);
+  };
+  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
 }
 
 Tally Field::add(const Route& route, const Selection& tiles, std::uint64_t salt,
                  const double* values, bool exposed) const {
-  const auto add_one = [cells = cells_, errors = errors_](double& cell, double value, auto note) {
+  const auto add_one = [cells = cells_, errors = errors_](double& cell, double value, auto note,
+                                                          Parity& changes) {
     if (errors == nullptr) {
-      cell += value;
+      replace(cell, cell + value, changes);
     } else {
-      add_keeping_error(cell, errors[&cell - cells], value);
+      add_keeping_error(cell, errors[&cell - cells], value, changes);
     }
     note(value);
   };
   if (!exposed) {
-    return walk(route, tiles, cells_, values, salt,
-                [=](double& cell, std::size_t i, auto note) { add_one(cell, values[i], note); });
+    const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
+      add_one(cell, values[i], note, changes);
+    };
+    return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
   }
   const std::size_t middle = route.size(tiles) / 2;
-  return walk(route, tiles, cells_, values, salt, [&](double& cell, std::size_t i, auto note) {
+  const auto move = [&](double& cell, std::size_t i, auto note, Parity& changes) {
     const bool victim = i == middle;
     if (victim && planted("add-drops")) return;
-    if (victim && planted("add-repeats")) add_one(cell, values[i], note);
+    if (victim && planted("add-repeats")) add_one(cell, values[i], note, changes);
     const auto bits = std::bit_cast<std::uint64_t>(values[i]);
     const std::uint64_t flip = victim && planted("add-alters") ? 1 : 0;
-    add_one(cell, std::bit_cast<double>(bits ^ flip), note);
-  });
+    add_one(cell, std::bit_cast<double>(bits ^ flip), note, changes);
+  };
+  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
 }
 
 }  // namespace adhex::halo

@@ -2,6 +2,7 @@
 // loop tallies what it really moved, with the global cell that its own side worked out.
 #pragma once
 
+#include "base/parity.hpp"
 #include "halo/route.hpp"
 
 namespace adhex::halo {
@@ -9,8 +10,9 @@ namespace adhex::halo {
 class Field {
  public:
   /// A route's offsets count from `cells`. What add() rounds away goes to `errors`, an array of the
-  /// same layout, if it is given.
-  explicit Field(double* cells, double* errors = nullptr) : cells_(cells), errors_(errors) {}
+  /// same layout, if it is given. `parity`, if it is given, follows the changes of both.
+  explicit Field(double* cells, double* errors = nullptr, Parity* parity = nullptr)
+      : cells_(cells), errors_(errors), parity_(parity) {}
 
   /// Fetches its cells into the cache, for a short route that is about to be walked.
   void fetch(const Route& route) const;
@@ -30,6 +32,7 @@ class Field {
  private:
   double* cells_;
   double* errors_;
+  Parity* parity_;
 };
 
 }  // namespace adhex::halo

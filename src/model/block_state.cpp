@@ -26,7 +26,7 @@ double* BlockState::values(Vector vector, int field) const {
 halo::Field BlockState::field(Vector vector, int number) {
   const int errors = number + fields(Vector::state);  // Only a wide adjoint has so many.
   return halo::Field(values(vector, number),
-                     errors < fields(vector) ? values(vector, errors) : nullptr);
+                     errors < fields(vector) ? values(vector, errors) : nullptr, &parity(vector));
 }
 
 void BlockState::append_to(halo::Payload& payload, Vector vector) {
@@ -65,12 +65,15 @@ std::uint64_t BlockState::unpack(Vector vector, const halo::Route& route,
 
 // Within a tile, a run along z is contiguous in the arrays of a stepper whose tiles sleep.
 void BlockState::fill(const Box& box, std::span<const double> state) {
+  Parity changes = 0;
   for (int f = 0; f < std::ssize(state); ++f) {
     double* array = values(Vector::state, f);
     cells_.for_each_run(box, [&](const CellRun& run) {
-      std::fill_n(array + layout_(run.first), run.count, state[f]);
+      for (double& value : std::span(array + layout_(run.first), run.count))
+        replace(value, state[f], changes);
     });
   }
+  parity(Vector::state) ^= changes;
 }
 
 double BlockState::departure(const Box& box, double rest) const {
@@ -91,7 +94,7 @@ double BlockState::get(Vector vector, int field, Index cell) const {
 }
 
 void BlockState::set(Vector vector, int field, Index cell, double value) {
-  values(vector, field)[layout_(cell)] = value;
+  replace(values(vector, field)[layout_(cell)], value, parity(vector));
 }
 
 void BlockState::place(Vector vector, std::span<double* const> arrays, std::size_t length) {
@@ -101,14 +104,12 @@ void BlockState::place(Vector vector, std::span<double* const> arrays, std::size
   placed.length = length;
 }
 
-void BlockState::list(std::vector<Guarded>& guarded) const {
-  constexpr std::array names{"state", "tangent", "adjoint"};
-  for (std::size_t i = 0; i < vectors_.size(); ++i) {
-    if (vectors_[i].starts.empty()) continue;
-    guarded.push_back({names[i]});
-    for (const double* start : vectors_[i].starts)
-      guarded.back().add(std::span(start, vectors_[i].length));
-  }
+Guarded BlockState::guarded(Vector vector) const {
+  ADHEX_CHECK(vector != Vector::tangent);
+  const Arrays& arrays = vectors_[static_cast<int>(vector)];
+  Guarded guarded{vector == Vector::state ? "state" : "adjoint", arrays.parity};
+  for (const double* start : arrays.starts) guarded.add(std::span(start, arrays.length));
+  return guarded;
 }
 
 }  // namespace adhex::model

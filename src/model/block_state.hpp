@@ -47,13 +47,16 @@ class BlockState {
   /// then any others in which it keeps the vector. All have this `length`.
   void place(Vector vector, std::span<double* const> arrays, std::size_t length);
 
-  /// Appends each vector that has been placed.
-  void list(std::vector<Guarded>& guarded) const;
+  /// The running parity of all those arrays. The stepper sets it when it starts the vector, and
+  /// adds its own changes. The tangent's is not kept, since no result comes from it.
+  Parity& parity(Vector vector) { return vectors_[static_cast<int>(vector)].parity; }
+  Guarded guarded(Vector vector) const;
 
  private:
   struct Arrays {
     std::vector<double*> starts;
     std::size_t length = 0;
+    Parity parity = 0;
   };
 
   double* values(Vector vector, int field) const;

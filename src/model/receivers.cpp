@@ -31,6 +31,14 @@ Receivers::Receivers(const Beat& beat, const Cells& cells, int radius,
     readings_.push_back(reading);
   }
   std::ranges::stable_sort(corners_, {}, &Corner::rank);
+  parity_ = guarded().actual_parity();
+}
+
+Guarded Receivers::guarded() const {
+  Guarded tables{"receivers", parity_};
+  tables.add(readings_);
+  tables.add(corners_);
+  return tables;
 }
 
 std::uint64_t Receivers::bytes(const Receiver& receiver, int radius, int round_steps) {
@@ -62,15 +70,17 @@ void Receivers::read(Round round, const Values& noted, std::vector<Sample>& samp
   }
 }
 
-void Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
-                    double* errors) const {
+Parity Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
+                      double* errors) const {
+  Parity changes = 0;
   for (const auto& [place, share, number, receiver] : corners_in(ranks)) {
     const double seed = seeds[stage * count() + receiver].before;
     const double term = share * seed * place.adjoint_scale;
-    double dropped = 0;
-    add_keeping_error(adjoint[place.offset], errors != nullptr ? errors[place.offset] : dropped,
-                      term);
+    double& sum = adjoint[place.offset];
+    errors != nullptr ? add_keeping_error(sum, errors[place.offset], term, changes)
+                      : replace(sum, sum + term, changes);
   }
+  return changes;
 }
 
 }  // namespace adhex::model

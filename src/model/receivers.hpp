@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/equation.hpp"
+#include "model/guarded.hpp"
 
 namespace adhex::model {
 
@@ -41,9 +42,11 @@ class Receivers {
   /// `rest` where it is not simulated.
   void read(Round round, const Values& noted, std::vector<Sample>& samples, double rest = 0) const;
   /// The transpose of the two. `seeds` has one for each sample that read() gave.
-  /// A wide adjoint has `errors`.
-  void add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
-           double* errors = nullptr) const;
+  /// A wide adjoint has `errors`. Returns the change of the adjoint's parity.
+  Parity add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
+             double* errors = nullptr) const;
+
+  Guarded guarded() const;
 
  private:
   struct Corner {
@@ -63,6 +66,7 @@ class Receivers {
   std::uint32_t first_sample_ = 0;
   std::vector<Reading> readings_;
   std::vector<Corner> corners_;  ///< Sorted by rank.
+  Parity parity_ = 0;
 };
 
 /// The Sample::cell of a block's first receiver. Crossings, if the beat has any, come before it.

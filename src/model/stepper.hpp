@@ -59,13 +59,14 @@ class Stepper {
 
   /// Takes the adjoint, with zero ghosts, from the end of a recorded round to its start, and adds
   /// to the accumulators. `seeds` are those of this round's steps, sorted by (step, cell). The
-  /// state is left alone. The round leaves the tape.
+  /// state is left alone. The round leaves the tape. Throws halo::Corrupted if its record has
+  /// changed there.
   virtual void reverse(Round round, std::span<const Sample> seeds) = 0;
 
   /// Adds the accumulators' part of each differentiated parameter's gradient to its padded vector,
   /// which is filed under the parameter's name, and zeroes them. With a wide adjoint they keep
-  /// what the addition rounds away.
-  virtual void fold(Fields& padded_gradient) = 0;
+  /// what the addition rounds away. Returns the change of those vectors' parity.
+  virtual Parity fold(Fields& padded_gradient) = 0;
 
   /// The accumulators between two folds, in a layout that no vector width changes.
   virtual Values accumulators() const = 0;
@@ -73,15 +74,19 @@ class Stepper {
 
   /// The sums over the beat's reversed steps from which source_gradient() follows. No fold changes
   /// them, and no vector width their layout.
-  virtual std::span<double> source_sums() { return {}; }
+  virtual std::span<const double> source_sums() const { return {}; }
+  virtual void set_source_sums(const Values& sums) { ADHEX_CHECK(sums.empty()); }
   /// After a beat's last reverse(): the block's part of the gradient by all sources' numbers.
   virtual Values source_gradient() const { return {}; }
 
   /// The cells whose update one step computes for the owned box, empty lanes of vectors included.
   virtual std::uint64_t computed_cells() const = 0;
 
-  /// Between two rounds: its arrays, with those of its state and its tape.
+  /// Between two rounds of a beat: the arrays on which a forward pass depends, and once
+  /// start_adjoint() has been called, the further ones of a reverse pass. A start, or new
+  /// parameters, hide a flip in the arrays that they overwrite.
   virtual std::vector<Guarded> guarded() const = 0;
+  virtual std::vector<Guarded> guarded_in_reverse() const = 0;
 };
 
 }  // namespace adhex::model

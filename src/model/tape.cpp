@@ -22,6 +22,10 @@ void touch_on_all_threads(std::span<double> values) {
 
 }  // namespace
 
+void Tape::Slot::check(Parity read) const {
+  if (read != parity) throw_corrupted("tape");
+}
+
 // Schedules divide by it, so it is never 0.
 std::uint64_t Tape::bytes_of_round(std::size_t slot_size) {
   return std::max<std::size_t>(slot_size, 1) * sizeof(double);
@@ -49,23 +53,23 @@ void Tape::expect(std::size_t size) {
   expected_ += more;
 }
 
-std::span<double> Tape::record(Round round, std::size_t size) {
+Tape::Slot& Tape::record(Round round, std::size_t size) {
   ADHEX_CHECK(!free_.empty() && size <= slot_size_ && !recorded_.contains(round.first_step));
   const std::span slot(free_.back(), size);
   free_.pop_back();
-  return recorded_[round.first_step] = slot;
+  return recorded_[round.first_step] = {slot};
 }
 
-std::span<double> Tape::release(Round round) {
+Tape::Slot Tape::release(Round round) {
   const auto entry = recorded_.extract(round.first_step);
   ADHEX_CHECK(!entry.empty());
-  free_.push_back(entry.mapped().data());
+  free_.push_back(entry.mapped().values.data());
   return entry.mapped();
 }
 
 Guarded Tape::guarded() const {
   Guarded slots{"tape"};
-  for (const auto& [step, slot] : recorded_) slots.add(slot);
+  for (const auto& [step, slot] : recorded_) slots.add(slot.values);
   return slots;
 }
 

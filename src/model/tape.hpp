@@ -18,6 +18,15 @@ class Tape {
   /// How much of a slot a round writes. Memory that is never written costs nothing.
   enum class Use : std::uint8_t { part, all };
 
+  struct Slot {
+    std::span<double> values;
+    /// Of the values that were recorded, which need not fill the slot.
+    Parity parity = 0;
+
+    /// Throws halo::Corrupted unless those that the reverse pass has read have that parity.
+    void check(Parity read) const;
+  };
+
   /// No round needs more than `slot_size` doubles.
   Tape(std::size_t slot_size, Use use) : slot_size_(slot_size), use_(use) {}
 
@@ -31,10 +40,10 @@ class Tape {
   /// memory first.
   void expect(std::size_t size);
 
-  /// Gives a free slot to a round that is not on the tape.
-  std::span<double> record(Round round, std::size_t size);
+  /// Gives a free slot to a round that is not on the tape. The stepper sets its parity.
+  Slot& record(Round round, std::size_t size);
   /// Frees the round's slot, which keeps its values until the next record().
-  std::span<double> release(Round round);
+  Slot release(Round round);
 
   /// The slots that are in use.
   Guarded guarded() const;
@@ -46,7 +55,7 @@ class Tape {
   Pages pages_;
   std::size_t expected_ = 0;  ///< Of each slot: see Pages::expect().
   std::vector<double*> free_;
-  std::map<int, std::span<double>> recorded_;  ///< By the round's first step.
+  std::map<int, Slot> recorded_;  ///< By the round's first step.
 };
 
 }  // namespace adhex::model

@@ -40,6 +40,16 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
   context_.port.start(run_all(std::move(ops)));
 }
 
+const Request* Block::resume() {
+  try {
+    return context_.port.resume();
+  } catch (const halo::Corrupted& error) {
+    corrupted_ = true;
+    throw halo::Corrupted(
+        fmt::format("block {}, by tick {}: {}", info_.id, context_.tick, error.what()));
+  }
+}
+
 void Block::reset() {
   context_.port.start({});
   context_.spent = {};

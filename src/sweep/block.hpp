@@ -30,7 +30,9 @@ class Block {
 
   /// Runs to the next request, or returns null when the ops are done. Throws halo::Unsound if a
   /// check fails, and a Failure if the job can't be run at all.
-  const Request* resume() { return context_.port.resume(); }
+  const Request* resume();
+  /// Whether it has thrown halo::Corrupted. reset() does not mend that: make a new block.
+  bool is_corrupted() const { return corrupted_; }
 
   /// Abandons the ops, and all but its inputs and its buffers, for a new epoch.
   void reset();
@@ -134,6 +136,7 @@ class Block {
   std::set<std::string, std::less<>> inputs_;
   Fields substituted_;  ///< The inputs that other registers stand in for.
   bool loaded_ = false;
+  bool corrupted_ = false;
 
   std::optional<Cells> cells_;
   std::unique_ptr<model::Stepper> stepper_;

@@ -62,6 +62,12 @@ std::set<BlockId> Ghosts::neighbours() const {
   return blocks;
 }
 
+std::vector<const halo::Route*> Ghosts::routes() const {
+  std::vector<const halo::Route*> routes = of_stepper_.routes();
+  std::ranges::copy(of_vectors_.routes(), std::back_inserter(routes));
+  return routes;
+}
+
 void Ghosts::reset() {
   fresh_.clear();
   lanes_ = {};

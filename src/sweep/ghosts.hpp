@@ -22,6 +22,7 @@ class Ghosts {
          Context& context, const Hosts& hosts = {});
 
   std::set<BlockId> neighbours() const;
+  std::vector<const halo::Route*> routes() const;
 
   /// Starts a new epoch.
   void reset();

@@ -330,12 +330,16 @@ struct BandTotals {
   std::uint32_t failures = 0;  ///< Blocks in which a premise of the band's rule has failed.
   /// In 255ths, how much of each block was awake in each of so many equal parts of the time.
   std::map<BlockId, std::vector<std::uint8_t>> shares;
-  ADHEX_FIELDS(awake, all, failures, shares)
+  /// Blocks whose state is no longer finite. It may have come from a bit that flipped in another
+  /// block, so the job is refused only when all have passed their checks.
+  std::uint32_t blown_up = 0;
+  ADHEX_FIELDS(awake, all, failures, shares, blown_up)
 
   void add(const BandTotals& other) {
     awake += other.awake;
     all += other.all;
     failures += other.failures;
+    blown_up += other.blown_up;
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

@@ -11,6 +11,16 @@ using halo::Pass;
 using model::Sample;
 using Kind = schedule::Action::Kind;
 
+namespace {
+
+std::vector<const halo::Route*> routes_of(const Ghosts& ghosts, const Snapshots& snapshots) {
+  std::vector<const halo::Route*> routes = ghosts.routes();
+  routes.push_back(&snapshots.route());
+  return routes;
+}
+
+}  // namespace
+
 Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
                Band& band, Ghosts& ghosts, Context& context, const Fields& registers)
     : problem_(problem),
@@ -20,7 +30,8 @@ Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper
       ghosts_(ghosts),
       context_(context),
       snapshots_(problem, cells, stepper.state(), band),
-      saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, context,
+      guard_(stepper, beat_, routes_of(ghosts, snapshots_)),
+      saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, guard_, context,
              registers) {}
 
 model::Round Passes::steps_of(int round) const {
@@ -38,21 +49,14 @@ void Passes::count(Pass pass, int round) {
   context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
     observe({context_.job, context_.epoch, op_, ghosts_.evaluation(), context_.team.number, cells_,
-             pass, round, context_.tick, [this] { return guarded(); }});
+             pass, round, context_.tick, [this] { return guard_.arrays(); }});
   }
-}
-
-std::vector<model::Guarded> Passes::guarded() const {
-  std::vector<model::Guarded> all = stepper_.guarded();
-  all.emplace_back(model::Guarded{"samples"}).add(beat_.samples);
-  all.push_back({"gradient"});
-  for (const auto& [name, values] : beat_.gradient) all.back().add(values);
-  return all;
 }
 
 BandTotals Passes::band_totals(BlockId block) const {
   const bool planted_here = planted("premise-fails") && planted_place() == op_.beat && !op_.dense;
-  BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U};
+  BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U,
+                    .blown_up = blew_up_ ? 1U : 0U};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;
@@ -72,13 +76,20 @@ Routine Passes::forward(Forward op) {
   if (op_.from.tick < problem_.rounds()) co_await first_sweep();
 }
 
+void Passes::clear_samples() {
+  beat_.samples.clear();
+  beat_.samples_parity = 0;
+}
+
 void Passes::start_beat(Forward op) {
+  guard_.set_reverse(false);
+  in_reverse_ = blew_up_ = false;
   op_ = std::move(op);
   ghosts_.set_beat(op_.beat);
   saver_.begin_beat(op_);
   band_.start(op_.beat, op_.dense);
   beat_.checkpoints.assign(op_.shape.slots, {});
-  beat_.samples.clear();
+  clear_samples();
   beat_.samples.reserve(cells_.owned_count());
   snapshots_.hashes() = {};
   cursor_.reset();
@@ -86,7 +97,6 @@ void Passes::start_beat(Forward op) {
   ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);
   if (!op_.reversed) return;
   stores_in_reverse_ = schedule::work_of(op_.shape, op_.from).advances_again;
-  in_reverse_ = false;
   share_memory();
   cursor_.emplace(op_.shape, op_.from);
   stepper_.tape().reserve(op_.shape.segments.length);
@@ -115,6 +125,7 @@ void Passes::share_memory() {
 }
 
 Routine Passes::load(int round, Bytes& coded) {
+  if (in_reverse_) guard_.check();  // A new start would hide a flip in what has been recomputed.
   stepper_.start(op_.beat, beat_.samples);
   if (round == 0) co_return;
   const auto& saved = op_.from.checkpoints;
@@ -179,10 +190,16 @@ Routine Passes::first_sweep() {
     advance(&beat_.samples);
   }
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
-  if ((!op_.reversed || op_.shown) && !snapshots_.state_is_finite()) {
-    refuse(
-        "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
-        "weaker stimuli");
+  blew_up_ = (!op_.reversed || op_.shown) && !snapshots_.state_is_finite();
+  context_.timed(&Spent::computing, [&] { guard_.check(); });
+}
+
+void Passes::check_state(int round) {
+  try {
+    snapshots_.check(round);
+  } catch (const halo::Unsound&) {
+    guard_.check();  // If it finds the cause, no other machine is to blame.
+    throw;
   }
 }
 
@@ -191,22 +208,25 @@ void Passes::advance(std::vector<Sample>* samples) {
   const model::Round steps = steps_of(round);
   const auto taped = action_->kind == Kind::record ? model::Taped::yes : model::Taped::no;
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
+    const std::size_t sampled = beat_.samples.size();
     stepper_.advance(steps, taped, samples);
+    beat_.samples_parity ^= parity_of(std::as_bytes(std::span(beat_.samples).subspan(sampled)));
     // Segments may move when a recovery plans anew, so the folds have a hash too.
     const int end = round + 1;
     if (!op_.reversed || (end % schedule::fold_rounds != 0 && !op_.shape.segments.begins_at(end)))
       return;
-    samples != nullptr ? snapshots_.note_hash(end) : snapshots_.check(end);
+    samples != nullptr ? snapshots_.note_hash(end) : check_state(end);
   });
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
 Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
   ghosts_.set_beat(op.beat);
+  guard_.set_reverse(false);
   band_.start(op.beat, op.dense);
   stepper_.start(op.beat, {});
   stepper_.start_tangent(direction);
-  beat_.samples.clear();
+  clear_samples();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
     co_await fill_ghosts(Pass::tangent, round);
@@ -231,27 +251,27 @@ Routine Passes::recompute() {
   co_await begin_recomputing();
 }
 
-void Passes::reverse_round(int round, std::span<const Sample> seeds) {
+void Passes::reverse_round(int round) {
   const model::Round steps = steps_of(round);
   const auto from = [&](int step) {
-    return std::ranges::lower_bound(seeds, step, {}, &Sample::step);
+    return std::ranges::lower_bound(beat_.seeds, step, {}, &Sample::step);
   };
   context_.timed(&Spent::computing, [&] {
     stepper_.reverse(steps, {from(steps.first_step), from(steps.first_step + steps.steps)});
-    if (round % schedule::fold_rounds == 0) stepper_.fold(beat_.gradient);
+    if (round % schedule::fold_rounds == 0) beat_.gradient_parity ^= stepper_.fold(beat_.gradient);
   });
   count(Pass::reverse, round);
   context_.tick = 2 * problem_.rounds() - round;
   ghosts_.begin(Pass::reverse, round);
 }
 
-Routine Passes::reverse_segment(std::span<const Sample> seeds) {
+Routine Passes::reverse_segment() {
   const schedule::Action segment = std::exchange(action_, std::nullopt).value();
   Saver::Checkpoints checkpoints = cursor_.value().saved_at(segment.end);
   co_await begin_recomputing();
   for (int round = segment.end - 1; round >= segment.first; --round) {
     co_await ghosts_.finish(Pass::reverse);
-    reverse_round(round, seeds);
+    reverse_round(round);
     if (round > 0 && saver_.is_due(round)) {
       co_await ghosts_.finish(Pass::reverse);
       std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
@@ -263,17 +283,23 @@ Routine Passes::reverse_segment(std::span<const Sample> seeds) {
 
 Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
   beat_.gradient = std::move(gradient);
+  beat_.gradient_parity = beat_.guarded_gradient().actual_parity();
+  beat_.seeds = std::move(seeds);
+  beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
   stepper_.start_adjoint();
+  guard_.set_reverse(true);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
   in_reverse_ = true;
   co_await ghosts_.tell_cached_rounds();
   co_await begin_recomputing();
   while (action_) {
-    Routine next = action_->kind == Kind::reverse ? reverse_segment(seeds) : recompute();
+    Routine next = action_->kind == Kind::reverse ? reverse_segment() : recompute();
     co_await next;
   }
   co_await ghosts_.finish(Pass::reverse);
   ghosts_.cache().clear();
+  context_.timed(&Spent::computing, [&] { guard_.check(); });
+  beat_.seeds = std::vector<Sample>();
   gradient = std::move(beat_.gradient);
   // A fold may drop the sign of a zero in a tile that has already been saved for good.
   for (auto& [name, values] : gradient) {

@@ -37,7 +37,9 @@ class Passes {
  private:
   void start_beat(Forward op);
   void share_memory();
-  std::vector<model::Guarded> guarded() const;
+  void clear_samples();
+  /// Holds a recomputed state to its hash.
+  void check_state(int round);
   model::Round steps_of(int round) const;
   void count(halo::Pass pass, int round);
   /// Follows the cursor as far as its next action that computes or reverses.
@@ -50,8 +52,8 @@ class Passes {
   void advance(std::vector<model::Sample>* samples);
   Routine begin_recomputing();
   Routine recompute();
-  Routine reverse_segment(std::span<const model::Sample> seeds);
-  void reverse_round(int round, std::span<const model::Sample> seeds);
+  Routine reverse_segment();
+  void reverse_round(int round);
 
   const model::Problem& problem_;
   const Cells& cells_;
@@ -61,6 +63,7 @@ class Passes {
   Context& context_;
   Snapshots snapshots_;
   BeatData beat_;
+  Guard guard_;
   Saver saver_;
 
   Forward op_;
@@ -68,6 +71,7 @@ class Passes {
   std::optional<schedule::Action> action_;  ///< What is left of it.
   bool stores_in_reverse_ = false;
   bool in_reverse_ = false;
+  bool blew_up_ = false;
 };
 
 }  // namespace adhex::sweep

@@ -51,8 +51,8 @@ Piece decode_piece(const std::string& item, const Bytes& bytes) {
 }  // namespace
 
 Saver::Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
-             Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, Context& context,
-             const Fields& registers)
+             Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, const Guard& guard,
+             Context& context, const Fields& registers)
     : problem_(problem),
       gradient_parts_(problem, cells, band),
       stepper_(stepper),
@@ -60,6 +60,7 @@ Saver::Saver(const model::Problem& problem, const Cells& cells, model::Stepper& 
       snapshots_(snapshots),
       ledger_(ledger),
       beat_(beat),
+      guard_(guard),
       context_(context),
       registers_(registers) {}
 
@@ -139,7 +140,7 @@ Bytes Saver::adjoint_piece(int round) {
   AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
   piece.gradient = gradient_parts_.read(beat_.gradient, gradient_parts_.unfinished_at(round));
   piece.gradient_hash = GradientParts::hash(beat_.gradient);
-  const std::span<double> sums = stepper_.source_sums();
+  const std::span<const double> sums = stepper_.source_sums();
   piece.source_sums = Bytes::adopt(Values(sums.begin(), sums.end()));
   const bool folded =
       round % schedule::fold_rounds == 0 && !equation_of(problem_).info().wide_adjoint;
@@ -149,11 +150,16 @@ Bytes Saver::adjoint_piece(int round) {
   return encode(piece);
 }
 
+Routine Saver::hand_over(Save& save) {
+  context_.timed(&Spent::saving, [&] { guard_.check(); });
+  co_await context_.port.ask(&save);
+}
+
 Routine Saver::save_forward(Checkpoints checkpoints) {
   co_await flush();
   Save save = start_save(checkpoints);
   add(save, context_.tick, samples_item, [&] { return samples_piece(ledger_); });
-  co_await context_.port.ask(&save);
+  co_await hand_over(save);
 }
 
 Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
@@ -162,7 +168,7 @@ Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
   const int rounds = problem_.rounds();
   if (op_.from.tick < rounds) add(save, rounds, samples_item, [&] { return samples_piece({}); });
   add(save, context_.tick, adjoint_item, [&] { return adjoint_piece(round); });
-  co_await context_.port.ask(&save);
+  co_await hand_over(save);
 }
 
 Routine Saver::fetch(std::string item, Bytes& piece, Names later) {
@@ -185,6 +191,7 @@ Routine Saver::restore_samples() {
   request.pieces.back() = piece.samples;
   for (std::size_t i = 0; i < request.pieces.size(); ++i)
     reading(request.names[i], [&] { decode_samples(request.pieces[i], beat_.samples); });
+  beat_.samples_parity = beat_.guarded_samples().actual_parity();
   ledger_ = piece.ledger;
   reading(samples_item, [&] {
     snapshots_.hashes() = StateHashes(piece.hashes);
@@ -223,12 +230,13 @@ Routine Saver::restore_adjoint() {
   const Values sums = piece.source_sums.to_vector<double>();
   if (sums.size() != stepper_.source_sums().size())
     throw halo::Unsound("the sources are not where they were when the gradient was saved");
-  if (!planted("restore-forgets-sources")) std::ranges::copy(sums, stepper_.source_sums().begin());
+  if (!planted("restore-forgets-sources")) stepper_.set_source_sums(sums);
   const auto plant = [](Values& values) {
     if (planted("resume-adds-again"))
       std::ranges::transform(values, values, values.begin(), std::plus());
   };
   for (auto& [name, values] : beat_.gradient) plant(values);
+  beat_.gradient_parity = beat_.guarded_gradient().actual_parity();
   if (piece.accumulators.empty()) co_return;
   Values accumulators = piece.accumulators.to_vector<double>();
   plant(accumulators);

@@ -6,26 +6,20 @@
 
 #include "halo/exchange.hpp"
 #include "sweep/gradient_parts.hpp"
+#include "sweep/guard.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/requests.hpp"
 #include "sweep/snapshots.hpp"
 
 namespace adhex::sweep {
 
-/// What a beat has computed, beside the stepper's own vectors.
-struct BeatData {
-  std::vector<model::Sample> samples;
-  std::vector<Bytes> checkpoints;  ///< By slot.
-  Fields gradient;                 ///< Padded, and without what the stepper's accumulators hold.
-};
-
 class Saver {
  public:
   using Checkpoints = std::vector<schedule::Checkpoint>;
 
   Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
-        Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, Context& context,
-        const Fields& registers);
+        Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, const Guard& guard,
+        Context& context, const Fields& registers);
 
   void begin_beat(const Forward& op);
 
@@ -48,6 +42,8 @@ class Saver {
   /// Adds an item of this tick to `save`, unless it has been written.
   void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
   Save start_save(const Checkpoints& checkpoints);
+  /// Checks the block, which `save` was packed from, and only then hands it over.
+  Routine hand_over(Save& save);
   /// Those of the rounds [first, end), coded.
   Bytes samples_of(int first, int end) const;
   Bytes chunk(int first, int end);
@@ -62,6 +58,7 @@ class Saver {
   Snapshots& snapshots_;
   halo::Ledger& ledger_;
   BeatData& beat_;
+  const Guard& guard_;
   Context& context_;
   const Fields& registers_;
   Forward op_;

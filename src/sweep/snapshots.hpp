@@ -33,6 +33,7 @@ class Snapshots {
     return route_.size() * state_.fields(model::Vector::state) * sizeof(double);
   }
 
+  const halo::Route& route() const { return route_; }
   StateHashes& hashes() { return hashes_; }
 
  private:

@@ -99,7 +99,8 @@ void LocalBlocks::take_over(std::size_t index) {
     return;
   }
   try {
-    if (!slot->block) slot->block = std::make_shared<sweep::Block>(problem_, index);
+    if (!slot->block || slot->block->is_corrupted())
+      slot->block = std::make_shared<sweep::Block>(problem_, index);
     slot->block->reset();
     slot->block->context().job = job_;
     slot->block->context().epoch = epoch_;

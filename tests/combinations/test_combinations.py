@@ -49,6 +49,7 @@ class Run:
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("ADHEX_VECTORS", pick("avx512", "avx2", "portable"))
             self.info = command("run", case, job, "--out", self.folder, *options)
+        assert "changed by itself" not in str(self.info.get("recoveries")), "a false alarm"
         self.arrays = {path.stem: np.load(path) for path in self.folder.glob("*.npy")}
 
 

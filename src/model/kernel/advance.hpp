@@ -21,19 +21,24 @@ Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, c
 }
 
 /// A whole line at once, so that it can bypass the cache.
-ADHEX_INLINE void record(double* taped, const double* line) {
+ADHEX_INLINE void record(double* taped, const double* line, LaneParity& recorded) {
   unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-    bypass_cache(taped + part * lane_count, load(line + part * lane_count));
+    const Lanes values = held(load(line + part * lane_count));
+    recorded.add(values);
+    bypass_cache(taped + part * lane_count, values);
   });
 }
 
 /// A lane that sleeps may hold NaN.
-ADHEX_INLINE void record_voltage(const Slice& slice, const double* plane, const Line& listed) {
+ADHEX_INLINE void record_voltage(const Slice& slice, const double* plane, const Line& listed,
+                                 LaneParity& recorded) {
   double* const taped = slice.tape.voltage + (&listed - slice.lines) * line_width;
   const Line line = listed;
   unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
     const int lane = part * lane_count;
-    bypass_cache(taped + lane, only(lanes_of(line.cells, part), load(plane + line.at.here + lane)));
+    const Lanes values = only(lanes_of(line.cells, part), load(plane + line.at.here + lane));
+    recorded.add(values);
+    bypass_cache(taped + lane, values);
   });
 }
 
@@ -53,22 +58,22 @@ class AdvancedCells {
     for (int field = 1; field < states; ++field)
       prefetch(state_[field] + (&line)[states_ahead<Model>].at.here, 0);
     if (slice_.tape.voltage != nullptr) {
-      record_voltage(slice_, state_[0], line);
+      record_voltage(slice_, state_[0], line, recorded_);
       if (!Parameters::rewinds) record_gates(line);
     }
     const std::uint8_t live = line.cells & slice_.live_lanes[line.z / line_width];
     if (is_small<Model> || live != 0) advance_line(line, live, inflows);
   }
 
-  ADHEX_INLINE void record_gates(const Line& line) const {
+  ADHEX_INLINE void record_gates(const Line& line) {
     double* const taped = slice_.tape.gates + (&line - slice_.lines) * line_width;
     unroll<states - 1>([&](int gate) ADHEX_INLINE_LAMBDA {
-      record(taped + gate * slice_.tape.stride, state_[gate + 1] + line.at.here);
+      record(taped + gate * slice_.tape.stride, state_[gate + 1] + line.at.here, recorded_);
     });
   }
 
   /// Gates that are rewound are recorded after a line's last step.
-  ADHEX_INLINE void record_last_gates(Range group) const {
+  ADHEX_INLINE void record_last_gates(Range group) {
     if (!Parameters::rewinds || slice_.tape.voltage == nullptr) return;
     const Range next = slice_.live_next;
     for (int i = group.begin; i < std::min(group.end, next.begin); ++i)
@@ -76,7 +81,12 @@ class AdvancedCells {
     for (int i = std::max(group.begin, next.end); i < group.end; ++i) record_gates(slice_.lines[i]);
   }
 
-  Crossing* crossings() const { return crossings_; }
+  /// Returns the end of the crossings.
+  ADHEX_INLINE Crossing* finish() const {
+    changes_.add_to(slice_.parities->vector);
+    recorded_.add_to(slice_.parities->tape);
+    return crossings_;
+  }
 
  private:
   static constexpr int states = Model::states.size();
@@ -112,7 +122,8 @@ class AdvancedCells {
     std::get<0>(next) = std::get<0>(next) + inflow;
     unroll<states>([&](auto i) {
       const Lanes value = widen<Lanes>(value_of(std::get<i>(next)));
-      store(state_[i] + at, blend(live, value, value_of(std::get<i>(now))));
+      const Lanes old = value_of(std::get<i>(now));
+      changes_.replace(state_[i] + at, old, blend(live, value, old));
       if (is_dual<N>) store_where(live, changes(i) + at, change_of(std::get<i>(next)));
     });
     return {std::get<0>(now), std::get<0>(next)};
@@ -123,6 +134,8 @@ class AdvancedCells {
   Parameters parameters_;
   States<Model> state_;
   Crossing* crossings_;
+  LaneParity changes_;
+  LaneParity recorded_;
 };
 
 /// Calls visit(the form as a constant).
@@ -138,10 +151,12 @@ template <class Model, class N, class Parameters>
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
   if (slice.tape.voltage != nullptr) {
+    LaneParity recorded;
     for (const Range rim : {low, Range{slice.live.end, slice.visited.end}}) {
       for (const Line& line : slice.lines_in(rim))
-        record_voltage(slice, arrays.state + slice.start, line);
+        record_voltage(slice, arrays.state + slice.start, line, recorded);
     }
+    recorded.add_to(slice.parities->tape);
   }
   Progress progress;
   const InflowKernel kernel = is_dual<N> ? arrays.inflows.tangent : arrays.inflows.forward;
@@ -168,7 +183,7 @@ template <class Model, class N, class Parameters>
       take_inflows<Model, N>(kernel, arrays, slice, group, progress, take);
     });
   }
-  return cells.crossings();
+  return cells.finish();
 }
 
 }  // namespace ADHEX_VECTORS_NAME

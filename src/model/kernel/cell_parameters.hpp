@@ -23,7 +23,7 @@ class UniformParameters {
   }
   const auto& inputs(std::ptrdiff_t /*offset*/) const { return values_; }
   void accumulate(std::ptrdiff_t /*offset*/, LaneMask /*live*/, const auto& /*next*/,
-                  const Lanes* /*adjoint*/) const {}
+                  const Lanes* /*adjoint*/, LaneParity& /*changes*/) const {}
 
  private:
   decltype(tuple_of<Model::parameters.size()>([](auto) { return 0.0; })) values_;
@@ -53,11 +53,12 @@ class VaryingParameters {
         [&](auto i) { return input<first + i>(read(arrays_[i].value, offset)); });
   }
 
-  void accumulate(std::ptrdiff_t offset, LaneMask live, const auto& next,
-                  const Lanes* adjoint) const {
+  void accumulate(std::ptrdiff_t offset, LaneMask live, const auto& next, const Lanes* adjoint,
+                  LaneParity& changes) const {
     unroll<count>([&](auto i) ADHEX_INLINE_LAMBDA {
       if (double* sum = arrays_[i].sensitivity) {
-        store(sum + offset, load(sum + offset) + only(live, pull_back<first + i>(next, adjoint)));
+        changes.replace(sum + offset,
+                        load(sum + offset) + only(live, pull_back<first + i>(next, adjoint)));
       }
     });
   }

@@ -25,10 +25,24 @@ void StripCrossings::keep(int x, int step, const Crossing* end) {
 }
 
 void FirstCrossings::start(const Box& owned, std::span<const Sample> sampled) {
-  crossed_.assign(owned.size(), false);
+  crossed_.assign((owned.size() + 63) / 64, 0);
+  parity_ = 0;
   for (const Sample& sample : sampled) {
-    if (sample.cell < crossed_.size()) crossed_[sample.cell] = true;
+    if (sample.cell < static_cast<std::uint64_t>(owned.size())) note(sample.cell);
   }
+}
+
+bool FirstCrossings::note(std::uint32_t cell) {
+  const std::uint64_t fresh = ~crossed_[cell / 64] & std::uint64_t{1} << cell % 64;
+  crossed_[cell / 64] ^= fresh;
+  parity_ ^= fresh;
+  return fresh != 0;
+}
+
+Guarded FirstCrossings::guarded() const {
+  Guarded flags{"crossings", parity_};
+  flags.add(crossed_);
+  return flags;
 }
 
 void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
@@ -41,8 +55,7 @@ void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<
   }
   std::ranges::sort(ordered, [](const auto& a, const auto& b) { return a.first < b.first; });
   for (const auto& [order, found] : ordered) {
-    if (crossed_[found->sample.cell]) continue;
-    crossed_[found->sample.cell] = true;
+    if (!note(found->sample.cell)) continue;
     samples.push_back(found->sample);
     if (tangents != nullptr) tangents->push_back(found->tangent);
   }

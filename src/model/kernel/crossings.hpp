@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/equation.hpp"
+#include "model/guarded.hpp"
 #include "model/kernel/rows.hpp"
 #include "model/kernel/slice.hpp"
 
@@ -41,8 +42,14 @@ class FirstCrossings {
   void append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
               std::vector<Sample>* tangents);
 
+  Guarded guarded() const;
+
  private:
-  std::vector<bool> crossed_;  ///< By Sample::cell.
+  /// Returns whether it is the cell's first.
+  bool note(std::uint32_t cell);
+
+  std::vector<std::uint64_t> crossed_;  ///< A bit for each Sample::cell.
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::model

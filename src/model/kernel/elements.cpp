@@ -77,11 +77,13 @@ std::array<T, tissue_parameters> reordered(const std::array<T, tissue_parameters
   return result;
 }
 
-/// Differentiates by the first `count` of diffusivity()'s arguments.
+/// Differentiates by the first `count` of diffusivity()'s arguments. Returns the change of the
+/// gradients' parity.
 template <int count>
-[[gnu::flatten]] void pull_back_cells(const Rows& rows, const TileSet& tiles, int x, Form form,
-                                      double* sensitivities, const TissueValues& tissue,
-                                      const TissueGradients& gradients) {
+[[gnu::flatten]] Parity pull_back_cells(const Rows& rows, const TileSet& tiles, int x, Form form,
+                                        double* sensitivities, const TissueValues& tissue,
+                                        const TissueGradients& gradients) {
+  Parity changes = 0;
   for_each_cell(rows, tiles, x, form, sensitivities, [&](std::size_t index, const double* record) {
     const auto tensor = diffusivity_of([&](auto i) {
       if constexpr (i < count) {
@@ -97,9 +99,10 @@ template <int count>
         if (has_member(form, m))
           sum += record[line_of(form, m) * line_width] * derivative<i, double>(std::get<m>(tensor));
       });
-      gradients[i][index] += sum;
+      replace(gradients[i][index], gradients[i][index] + sum, changes);
     });
   });
+  return changes;
 }
 
 /// A solid element's D[a][b] / (h_a h_b), of which its coefficients are half.
@@ -188,8 +191,8 @@ void Elements::spread(std::span<const Line> lines, double* plane, const auto& ad
   }
 }
 
-void Elements::fold(const Selection& selection, const TissueValues& tissue, double* sensitivities,
-                    const TissueGradients& gradients) const {
+Elements::Folded Elements::fold(const Selection& selection, const TissueValues& tissue,
+                                double* sensitivities, const TissueGradients& gradients) const {
   const bool only_sigmas = std::all_of(gradients.begin() + first_fibre, gradients.end(),
                                        [](const double* gradient) { return gradient == nullptr; });
   const auto pull_back =
@@ -197,18 +200,27 @@ void Elements::fold(const Selection& selection, const TissueValues& tissue, doub
   const auto plane = [&](int x) { return record_of(sensitivities, rows_.start(x)); };
   const Range planes = selection.planes();
   const std::ptrdiff_t lines = selection.packed_size() / line_width;
+  Folded folded;
   // The transpose of sum_corners(). What goes to a line that is no neighbour is zero.
-  share_planes(planes, lines, [&](int x) { spread_in_plane(selection.list(x).all(), plane(x)); });
+  share_planes(planes, lines, [&](int x) {
+    Guarded records;
+    for (const Line& line : selection.list(x).all())
+      records.add(std::span(record_of(plane(x), line.at.here), record_lines(form_) * line_width));
+    merge_into(folded.sensitivities, records.actual_parity());
+    spread_in_plane(selection.list(x).all(), plane(x));
+  });
   for (int x = planes.end - 1; x >= planes.begin; --x) {
     spread(selection.list(x).all(), plane(x), add_to_next, &Corners::next_x);
   }
   share_planes(planes, lines, [&](int x) {
-    pull_back(rows_, selection.tiles(), x, form_, sensitivities, reordered(tissue, order_),
-              reordered(gradients, order_));
+    merge_into(folded.gradients,
+               pull_back(rows_, selection.tiles(), x, form_, sensitivities,
+                         reordered(tissue, order_), reordered(gradients, order_)));
     for (const Line& line : selection.list(x).all()) {
       std::fill_n(record_of(plane(x), line.at.here), record_lines(form_) * line_width, 0);
     }
   });
+  return folded;
 }
 
 // In place: a sum reads only what follows it in memory.

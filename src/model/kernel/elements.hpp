@@ -36,10 +36,15 @@ class Elements {
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,
                         double* changes) const;
 
+  /// How a fold has changed the parities of its arrays.
+  struct Folded {
+    Parity sensitivities = 0;
+    Parity gradients = 0;
+  };
   /// Adds to the padded gradients. It leaves `sensitivities` zero, which they must be
   /// already outside the selection.
-  void fold(const Selection& selection, const TissueValues& tissue, double* sensitivities,
-            const TissueGradients& gradients) const;
+  Folded fold(const Selection& selection, const TissueValues& tissue, double* sensitivities,
+              const TissueGradients& gradients) const;
 
  private:
   /// The record of the line at `offset`, in an array of Tensors.

@@ -64,6 +64,21 @@ void List::close() {
   taped.resize(lines.size(), taped.back());
 }
 
+void List::add_to(Guarded& guarded) const {
+  guarded.add(lines);
+  guarded.add(taped);
+  guarded.add(rows);
+}
+
+Guarded guarded_lists(const Lists& lists, Parity parity, const Lists& others) {
+  Guarded guarded{"lists", parity};
+  for (std::size_t x = 0; x < lists.size(); ++x) {
+    const bool repeats = x > 0 && lists[x] == lists[x - 1];
+    if (!repeats && (others.empty() || lists[x] != others[x])) lists[x]->add_to(guarded);
+  }
+  return guarded;
+}
+
 Lists link_lines(const Rows& rows, const Rates& rates) {
   Lists lists;
   for (int x = 0; x < rows.planes(); ++x) {

@@ -20,6 +20,7 @@ struct List {
   std::span<const Line> all() const { return {lines.data(), lines.data() + size()}; }
   /// Adds the end of the rows, and the entries that may be read past the last.
   void close();
+  void add_to(Guarded& guarded) const;
 
   /// What a stepper's three lists take for each cell of their lines.
   static constexpr std::size_t cell_bytes = 3 * (sizeof(Line) + sizeof(Corners)) / line_width;
@@ -29,5 +30,8 @@ struct List {
 using Lists = std::vector<std::shared_ptr<const List>>;
 
 Lists link_lines(const Rows& rows, const Rates& rates);
+
+/// Each of the lists once, but for those that are also among `others`.
+Guarded guarded_lists(const Lists& lists, Parity parity, const Lists& others = {});
 
 }  // namespace adhex::model

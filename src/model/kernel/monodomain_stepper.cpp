@@ -101,12 +101,14 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
   arrays_.inflows = inflow_kernels(kernels_.vectors, arrays_.form);
   elements_.set_form(arrays_.form);
   elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
+  coefficients_parity_ = guarded_coefficients().actual_parity();
 }
 
 void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   for (int field = 0; field < states(); ++field) {
     std::fill_n(arrays_.state + field * rows_.size(), rows_.size(), info_.states[field].initial);
   }
+  state_.parity(Vector::state) = 0;  // Each field has an even number of equal values.
   stimuli_.start(beat);
   probes_.start(problem_.beats[beat]);
   crossings_.start(rows_.cells().owned(), sampled);
@@ -139,21 +141,24 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   select(awake_, round);
   // What is awake now will be recorded later, and a band that grows may soon be recorded larger.
   if (pass == Pass::forward) tape_.expect(taped_size(awake_) * 9 / 8);
-  const auto slot =
-      pass == Pass::taped ? tape_.record(round, taped_size(awake_)) : std::span<double>();
+  Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
   const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
   std::vector<StripCrossings> strips;
   for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
+  std::vector<Parities> parities(wavefront.strips());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step, pass == Pass::tangent);
-    if (pass == Pass::taped) slice.tape = tape_place(awake_, slot, slice);
+    slice.parities = &parities[slice.strip];
+    if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
     const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
     if (samples == nullptr) return;
     probes_.note(slice);
     strips[slice.strip].keep(slice.x, step, end);
   });
+  state_.parity(Vector::state) ^= total(parities, &Parities::vector);
+  if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
   if (samples == nullptr) return;
   crossings_.append(strips, *samples, tangents);
   probes_.finish(round, *samples, tangents);
@@ -165,6 +170,7 @@ void MonodomainStepper::start_adjoint() {
   accumulated_ = TileSet(rows_, false);
   stimuli_.start_adjoint();
   place(Vector::adjoint, reverse_);
+  state_.parity(Vector::adjoint) = accumulators_parity_ = 0;
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
@@ -172,22 +178,31 @@ void MonodomainStepper::start_adjoint() {
 
 void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   select(awake_in_reverse_, round);
-  const std::span<double> slot = tape_.release(round);
-  ADHEX_CHECK(slot.size() == taped_size(awake_in_reverse_));
+  const Tape::Slot slot = tape_.release(round);
+  ADHEX_CHECK(slot.values.size() == taped_size(awake_in_reverse_));
   accumulated_.add(awake_in_reverse_.tiles());
   const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
-  for (int x = 0; x < rows_.planes(); ++x) filed.add(round.steps, x, {0, rows_.rows()});
-  Wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form, states())
-      .for_each([&](Slice& slice) {
-        slice.tape = tape_place(awake_in_reverse_, slot, slice);
-        stimuli_.gather(slice, round.first_step + slice.step, arrays_.adjoint);
-        kernels_.reverse(arrays_, slice);
-        filed.add(slice.step, slice.x, slice.rows);
-        probes_.seed(slice, arrays_.adjoint);
-      });
+  Parity& adjoint_parity = state_.parity(Vector::adjoint);
+  for (int x = 0; x < rows_.planes(); ++x)
+    adjoint_parity ^= filed.add(round.steps, x, {0, rows_.rows()});
+  const Wavefront wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form,
+                            states());
+  std::vector<Parities> parities(wavefront.strips());
+  wavefront.for_each([&](Slice& slice) {
+    slice.parities = &parities[slice.strip];
+    slice.tape = tape_place(awake_in_reverse_, slot.values, slice);
+    stimuli_.gather(slice, round.first_step + slice.step, arrays_.adjoint);
+    kernels_.reverse(arrays_, slice);
+    Parity& seeded = slice.parities->vector.lanes[0];
+    seeded ^= filed.add(slice.step, slice.x, slice.rows);
+    seeded ^= probes_.seed(slice, arrays_.adjoint);
+  });
+  adjoint_parity ^= total(parities, &Parities::vector);
+  accumulators_parity_ ^= total(parities, &Parities::accumulators);
+  slot.check(total(parities, &Parities::tape));
 }
 
-void MonodomainStepper::fold(Fields& padded_gradient) {
+Parity MonodomainStepper::fold(Fields& padded_gradient) {
   const auto gradient = [&](std::size_t number) -> double* {
     const Parameter& parameter = problem_.parameters[number];
     if (!parameter.differentiate) return nullptr;
@@ -198,7 +213,8 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
   awake_in_reverse_.select(std::exchange(accumulated_, TileSet(rows_, false)));
-  elements_.fold(awake_in_reverse_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
+  Elements::Folded folded =
+      elements_.fold(awake_in_reverse_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
 
   for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
     double* to = gradient(first_cell_parameter + i);
@@ -206,11 +222,16 @@ void MonodomainStepper::fold(Fields& padded_gradient) {
     const double* from = parameters_.cell()[i].sensitivity;
     rows_.for_each_segment([&](const Segment& segment) {
       for (int lane = 0; lane < segment.count; ++lane) {
-        to[segment.index + lane] += from[segment.offset + lane] / rates_[segment.offset + lane];
+        double& sum = to[segment.index + lane];
+        replace(sum, sum + from[segment.offset + lane] / rates_[segment.offset + lane],
+                folded.gradients);
       }
     });
   }
-  std::ranges::fill(sums().subspan(tensors_size()), 0);
+  const std::span of_cell = sums().subspan(tensors_size());
+  accumulators_parity_ ^= folded.sensitivities ^ parity_of(std::as_bytes(of_cell));
+  std::ranges::fill(of_cell, 0);
+  return folded.gradients;
 }
 
 /// Calls visit(accumulator) for each simulated cell in `tiles`.
@@ -247,7 +268,7 @@ Values MonodomainStepper::accumulators() const {
 }
 
 void MonodomainStepper::set_accumulators(const Values& values) {
-  for_each_accumulator(accumulated_, [](double& sum) { sum = 0; });
+  for_each_accumulator(accumulated_, [&](double& sum) { replace(sum, 0, accumulators_parity_); });
   auto next = values.begin();
   const auto take = [&] {
     ADHEX_CHECK(next != values.end());
@@ -255,7 +276,8 @@ void MonodomainStepper::set_accumulators(const Values& values) {
   };
   const bool sparse = values.size() < all_accumulators();
   for (std::uint8_t& flag : accumulated_.flags()) flag = !sparse || take() != 0 ? 1 : 0;
-  for_each_accumulator(accumulated_, [&](double& sum) { sum = take(); });
+  for_each_accumulator(accumulated_,
+                       [&](double& sum) { replace(sum, take(), accumulators_parity_); });
   ADHEX_CHECK(next == values.end());
 }
 
@@ -270,12 +292,30 @@ void MonodomainStepper::select(Selection& awake, Round round) const {
   awake.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
 }
 
+Guarded MonodomainStepper::guarded_coefficients() const {
+  Guarded coefficients{"coefficients", coefficients_parity_};
+  coefficients.add(forward_.span().subspan(vector_size(), tensors_size()));
+  return coefficients;
+}
+
 std::vector<Guarded> MonodomainStepper::guarded() const {
-  std::vector<Guarded> all{tape_.guarded(), {"coefficients"}};
-  all.back().add(forward_.span().subspan(vector_size(), tensors_size()));
-  if (reverse_.size() > 0) all.emplace_back(Guarded{"accumulators"}).add(sums());
-  state_.list(all);
-  return all;
+  return {state_.guarded(Vector::state),
+          tape_.guarded(),
+          guarded_coefficients(),
+          parameters_.guarded_of_cell(),
+          rates_.guarded(),
+          guarded_lists(stored_, stored_parity_),
+          awake_.guarded(),
+          stimuli_.guarded_cells(),
+          probes_.guarded(),
+          crossings_.guarded()};
+}
+
+std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
+  Guarded accumulators{"accumulators", accumulators_parity_};
+  accumulators.add(sums());
+  return {state_.guarded(Vector::adjoint), accumulators, parameters_.guarded_of_tissue(),
+          awake_in_reverse_.guarded(), stimuli_.guarded_sums()};
 }
 
 std::size_t MonodomainStepper::taped_size(const Selection& awake) const {

@@ -43,13 +43,15 @@ class MonodomainStepper final : public Stepper {
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
   void reverse(Round round, std::span<const Sample> seeds) override;
-  void fold(Fields& padded_gradient) override;
+  Parity fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
-  std::span<double> source_sums() override { return stimuli_.sums(); }
+  std::span<const double> source_sums() const override { return stimuli_.sums(); }
+  void set_source_sums(const Values& sums) override { stimuli_.set_sums(sums); }
   Values source_gradient() const override { return stimuli_.gradient(rates_); }
   std::uint64_t computed_cells() const override { return rows_.computed_cells(); }
   std::vector<Guarded> guarded() const override;
+  std::vector<Guarded> guarded_in_reverse() const override;
 
  private:
   int states() const { return static_cast<int>(info_.states.size()); }
@@ -58,6 +60,7 @@ class MonodomainStepper final : public Stepper {
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
+  Guarded guarded_coefficients() const;
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
@@ -72,6 +75,7 @@ class MonodomainStepper final : public Stepper {
   Rows rows_;
   Rates rates_;
   Lists stored_ = link_lines(rows_, rates_);
+  Parity stored_parity_ = guarded_lists(stored_, 0).actual_parity();
   const band::Mask* mask_ = nullptr;
   /// A recomputation takes turns with the reverse pass, so each keeps its own lists.
   Selection awake_{rows_, stored_};
@@ -86,6 +90,8 @@ class MonodomainStepper final : public Stepper {
   Pages forward_;  ///< The state, then the coefficients.
   Pages tangent_;  ///< Their changes.
   Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
+  Parity coefficients_parity_ = 0;
+  Parity accumulators_parity_ = 0;
   BlockState state_;
   Tape tape_;
   Arrays arrays_;

@@ -74,12 +74,27 @@ void Parameters::set(const Fields& padded) {
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     cell_[i].value = lay_out(padded_values(of_cell(problem_)[i], cells, padded), room);
   }
+  tissue_start_ = room - values_.data();
   tissue_ = tissue_values(problem_, cells, padded);
   for (PaddedValues& values : tissue_) {
     if (!values.field) continue;
     std::copy_n(std::exchange(values.values, room), cells.padded_count(), room);
     room += cells.padded_count();
   }
+  cell_parity_ = guarded_of_cell().actual_parity();
+  tissue_parity_ = guarded_of_tissue().actual_parity();
+}
+
+Guarded Parameters::guarded_of_cell() const {
+  Guarded values{"parameters", cell_parity_};
+  values.add(values_.span().first(tissue_start_));
+  return values;
+}
+
+Guarded Parameters::guarded_of_tissue() const {
+  Guarded values{"tissue", tissue_parity_};
+  values.add(values_.span().subspan(tissue_start_));
+  return values;
 }
 
 TissueValues Parameters::set_direction(const Fields& padded_direction) {

@@ -33,12 +33,18 @@ class Parameters {
   const TissueValues& tissue() const { return tissue_; }
   std::span<const CellParameterArrays> cell() const { return cell_; }
 
+  Guarded guarded_of_cell() const;
+  Guarded guarded_of_tissue() const;
+
  private:
   CellValues lay_out(PaddedValues values, double*& room) const;
 
   const Problem& problem_;
   const Rows& rows_;
   Pages values_;
+  std::size_t tissue_start_ = 0;  ///< In values_.
+  Parity cell_parity_ = 0;
+  Parity tissue_parity_ = 0;
   Pages direction_;
   TissueValues tissue_;
   std::vector<CellParameterArrays> cell_;

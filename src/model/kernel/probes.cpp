@@ -58,8 +58,8 @@ std::span<const Sample> Probes::take_seeds(std::span<const Sample> seeds) {
   return other_seeds_;
 }
 
-void Probes::seed(const Slice& slice, double* adjoint) const {
-  if (receivers_.count() > 0) receivers_.add(slice.step, seeds_, ranks_of(slice), adjoint);
+Parity Probes::seed(const Slice& slice, double* adjoint) const {
+  return receivers_.count() > 0 ? receivers_.add(slice.step, seeds_, ranks_of(slice), adjoint) : 0;
 }
 
 }  // namespace adhex::model

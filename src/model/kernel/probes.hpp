@@ -23,8 +23,11 @@ class Probes {
 
   /// Keeps the receivers' seeds of a round, and returns the others until the next call.
   std::span<const Sample> take_seeds(std::span<const Sample> seeds);
-  /// Adds those of the voltage before a slice's step, once the slice has been reversed.
-  void seed(const Slice& slice, double* adjoint) const;
+  /// Adds those of the voltage before a slice's step, once the slice has been reversed. Returns the
+  /// change of the adjoint's parity.
+  Parity seed(const Slice& slice, double* adjoint) const;
+
+  Guarded guarded() const { return receivers_.guarded(); }
 
  private:
   Receivers::Ranks ranks_of(const Slice& slice) const;

@@ -56,22 +56,42 @@ class Sensitivities {
 
   ADHEX_INLINE void add(std::ptrdiff_t line, std::ptrdiff_t record,
                         const Modes<OrZero<Lanes>>& adjoint) {
+    double* const sums = sums_ + record;
+    Lanes lines[record_lines(form)];
+    unroll<record_lines(form)>([&](int n)
+                                   ADHEX_INLINE_LAMBDA { lines[n] = load(sums + n * line_width); });
+    note(lines);
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
-        tensor_of<form, Lanes>([&](int place) { return load(sums_ + record + place); }), adjoint,
+        tensor_of<form, Lanes>([&](int place) { return lines[place / line_width]; }), adjoint,
         modes_.next(voltage_, line), q_);
-    const Lanes sums[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
+    const Lanes members[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
     unroll<tensor_members>([&](int m) ADHEX_INLINE_LAMBDA {
-      if (has_member(form, m)) store(sums_ + record + line_of(form, m) * line_width, sums[m]);
+      if (has_member(form, m))
+        store(sums + line_of(form, m) * line_width, lines[line_of(form, m)] = members[m]);
     });
+    note(lines);
+  }
+
+  ADHEX_INLINE void end_batch(const Slice& slice) const {
+    changes_.add_to(slice.parities->accumulators);
   }
 
   ADHEX_INLINE void fetch(std::ptrdiff_t record) const { fetch_tensor<form>(sums_ + record); }
 
  private:
+  /// The old values are noted apart from the new ones, so that none of them has to be kept.
+  ADHEX_INLINE void note(const Lanes* lines) {
+    constexpr int count = record_lines(form);
+    unroll<count / 2>([&](int n)
+                          ADHEX_INLINE_LAMBDA { changes_.add(lines[2 * n], lines[2 * n + 1]); });
+    if (count % 2 == 1) changes_.add(lines[count - 1]);
+  }
+
   TapedVoltage<form> voltage_;
   ModeReader<Lanes, form> modes_;
   double* sums_;
   double q_;
+  LaneParity changes_;
 };
 
 /// Stands in for them on the way forward.
@@ -79,6 +99,7 @@ struct NoSensitivities {
   struct Room {};
   ADHEX_INLINE explicit NoSensitivities(const auto&... /*unused*/) {}
   ADHEX_INLINE void add(const auto&... /*unused*/) {}
+  ADHEX_INLINE void end_batch(const Slice& /*slice*/) const {}
   ADHEX_INLINE void fetch(std::ptrdiff_t /*record*/) const {}
 };
 
@@ -171,6 +192,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch,
   for (std::ptrdiff_t i = batch.begin; !one_loop && i < batch.end; ++i)
     sums.finish(lines[i], sides[i - batch.begin], take);
   sums.end_batch();
+  sensitivities.end_batch(slice);
 }
 
 }  // namespace ADHEX_VECTORS_NAME

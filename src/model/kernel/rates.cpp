@@ -42,6 +42,14 @@ Rates::Rates(const Rows& rows, double dt) : places_(packed_corners(rows)) {
     }
     line = entry->second;
   }
+  parity_ = guarded().actual_parity();
+}
+
+Guarded Rates::guarded() const {
+  Guarded tables{"masses", parity_};
+  tables.add(distinct_);
+  tables.add(places_);
+  return tables;
 }
 
 }  // namespace adhex::model

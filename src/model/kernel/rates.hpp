@@ -5,6 +5,7 @@
 #include <array>
 #include <vector>
 
+#include "model/guarded.hpp"
 #include "model/kernel/rows.hpp"
 
 namespace adhex::model {
@@ -25,6 +26,8 @@ class Rates {
   /// For each line of a field, where its rates start in distinct().
   const std::uint32_t* places() const { return places_.data(); }
 
+  Guarded guarded() const;
+
  private:
   struct alignas(line_width * sizeof(double)) Line {
     std::array<double, line_width> lanes;
@@ -32,6 +35,7 @@ class Rates {
 
   std::vector<Line> distinct_;
   std::vector<std::uint32_t> places_;
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::model

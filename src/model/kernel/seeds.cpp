@@ -26,12 +26,15 @@ Seeds::Seeds(const Rows& rows, const Rates& rates, double* adjoint, Round round,
   for (const Seed& seed : unsorted) seeds_[starts_[seed.list + 1]++] = seed;
 }
 
-void Seeds::add(int step, int x, Range rows) const {
+Parity Seeds::add(int step, int x, Range rows) const {
+  Parity changes = 0;
   const int list = step * planes_ + x;
   for (std::uint32_t i = starts_[list]; i < starts_[list + 1]; ++i) {
     const Seed& seed = seeds_[i];
-    if (rows.contains(seed.y)) adjoint_[seed.offset] += seed.value;
+    if (rows.contains(seed.y))
+      replace(adjoint_[seed.offset], adjoint_[seed.offset] + seed.value, changes);
   }
+  return changes;
 }
 
 }  // namespace adhex::model

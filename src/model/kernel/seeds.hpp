@@ -15,8 +15,9 @@ class Seeds {
   Seeds(const Rows& rows, const Rates& rates, double* adjoint, Round round,
         std::span<const Sample> seeds);
 
-  /// Adds those of the voltage before `step` of the round, in some rows of one plane.
-  void add(int step, int x, Range rows) const;
+  /// Adds those of the voltage before `step` of the round, in some rows of one plane. Returns the
+  /// change of the adjoint's parity.
+  Parity add(int step, int x, Range rows) const;
 
  private:
   struct Seed {

@@ -50,12 +50,20 @@ void Selection::select(TileSet tiles) {
     fresh.push_back(x);
     lines += lists_[x]->size();
   }
-  share_planes({0, static_cast<int>(fresh.size())}, lines,
-               [&](int i) { lists_[fresh[i]] = make_list(fresh[i]); });
+  share_planes({0, static_cast<int>(fresh.size())}, lines, [&](int i) { replace_list(fresh[i]); });
   for (int x = 0; x < rows_.planes(); ++x) {
     if (repeats(x)) lists_[x] = lists_[x - 1];
   }
   count_lines();
+}
+
+void Selection::replace_list(int x) {
+  const std::shared_ptr<const List> old = std::exchange(lists_[x], make_list(x));
+  Guarded both;
+  for (const auto& list : {old, lists_[x]}) {
+    if (list != stored_[x]) list->add_to(both);
+  }
+  merge_into(parity_, both.actual_parity());
 }
 
 /// Whether plane x has the list of the one before it.

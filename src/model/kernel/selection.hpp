@@ -35,16 +35,21 @@ class Selection {
   std::int64_t lines_below(int y) const { return lines_below_[y]; }
   int longest_list() const { return longest_list_; }
 
+  /// The lists that it has made.
+  Guarded guarded() const { return guarded_lists(lists_, parity_, stored_); }
+
  private:
   bool repeats(int x) const;
   std::shared_ptr<const List> make_list(int x) const;
   void number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const;
+  void replace_list(int x);
   void count_lines();
 
   const Rows& rows_;
   const Lists& stored_;
   TileSet tiles_;
   Lists lists_;
+  Parity parity_ = 0;
   std::vector<std::ptrdiff_t> packed_starts_;
   std::vector<std::int64_t> lines_below_;
   Range planes_;

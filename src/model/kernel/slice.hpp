@@ -6,6 +6,7 @@
 #include <span>
 
 #include "model/kernel/line.hpp"
+#include "model/kernel/parities.hpp"
 
 namespace adhex::model {
 
@@ -116,6 +117,7 @@ struct Slice {
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   TapePlace tape;
+  Parities* parities = nullptr;  ///< Its strip's.
 
   [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {
     return {lines + range.begin, lines + range.end};

@@ -3,6 +3,7 @@
 
 #include "model/cell_model.hpp"
 #include "model/diffusion.hpp"
+#include "model/kernel/lane_parity.hpp"
 #include "model/kernel/slice.hpp"
 
 namespace adhex::model {

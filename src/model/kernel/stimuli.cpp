@@ -25,6 +25,8 @@ Stimuli::Cover Stimuli::cover(const Box& box, const auto& covers) const {
 
 void Stimuli::set_regions(const Fields& padded) {
   regions_.clear();
+  covers_.clear();
+  paced_.clear();
   for (const Beat& beat : problem_.beats) {
     for (const Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != Stimulus::Shape::region || regions_.contains(stimulus.region)) continue;
@@ -34,6 +36,7 @@ void Stimuli::set_regions(const Fields& padded) {
           rows_.cells().padded(), [&](Index, std::size_t i) { return region->second[i] != 0; }));
     }
   }
+  cells_parity_ = guarded_cells().actual_parity();
 }
 
 Stimuli::Cover Stimuli::cover_of_source(const Stimulus& source) {
@@ -49,6 +52,7 @@ Stimuli::Cover Stimuli::cover_of_source(const Stimulus& source) {
 }
 
 void Stimuli::start(int beat) {
+  cells_parity_ ^= guarded_cells().actual_parity();
   covers_.clear();
   paced_.clear();
   const Box& padded = rows_.cells().padded();
@@ -65,6 +69,28 @@ void Stimuli::start(int beat) {
     if (!cells->empty()) covers_.push_back({&stimulus, std::move(cells), number});
     if (stimulus.smooth) number += source_numbers;
   }
+  cells_parity_ ^= guarded_cells().actual_parity();
+}
+
+Guarded Stimuli::guarded_cells() const {
+  Guarded cells{"stimuli", cells_parity_};
+  for (const auto& [name, cover] : regions_) cells.add(*cover);
+  for (const Covered& covered : covers_) {
+    if (covered.stimulus->shape != Stimulus::Shape::region) cells.add(*covered.cells);
+  }
+  for (const Paced& paced : paced_) cells.add(std::span(&paced, 1));
+  return cells;
+}
+
+void Stimuli::set_sums(Values sums) {
+  sums_ = std::move(sums);
+  sums_parity_ = guarded_sums().actual_parity();
+}
+
+Guarded Stimuli::guarded_sums() const {
+  Guarded sums{"sources", sums_parity_};
+  sums.add(sums_);
+  return sums;
 }
 
 std::span<const Stimuli::Stretch> Stimuli::within(const Covered& covered, const Slice& slice,
@@ -118,6 +144,7 @@ void Stimuli::force(Slice& slice, int step, bool with_tangent) const {
 }
 
 void Stimuli::gather(const Slice& slice, int step, const double* adjoint) {
+  Parity changes = 0;
   for (const Covered& covered : covers_) {
     if (!covered.stimulus->smooth) continue;
     for (const Stretch& stretch : within(covered, slice, step)) {
@@ -125,11 +152,12 @@ void Stimuli::gather(const Slice& slice, int step, const double* adjoint) {
       for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++i) {
         const Course course = course_at(*covered.stimulus, paced_[i].onset, step, problem_.dt);
         const double pull = adjoint[rows_.offset({stretch.x, stretch.y, z})];
-        sums_[2 * i] += pull * course.amplitude;
-        sums_[2 * i + 1] += pull * course.slope;
+        replace(sums_[2 * i], sums_[2 * i] + pull * course.amplitude, changes);
+        replace(sums_[2 * i + 1], sums_[2 * i + 1] + pull * course.slope, changes);
       }
     }
   }
+  merge_into(sums_parity_, changes);
 }
 
 Values Stimuli::gradient(const Rates& rates) const {

@@ -36,12 +36,17 @@ class Stimuli {
   /// The change of all sources' numbers, or nothing if they do not change.
   void set_direction(Values direction) { direction_ = std::move(direction); }
 
-  void start_adjoint() { sums_.assign(2 * paced_.size(), 0); }
+  void start_adjoint() { set_sums(Values(2 * paced_.size())); }
   /// Call it before the slice is reversed.
   void gather(const Slice& slice, int step, const double* adjoint);
-  std::span<double> sums() { return sums_; }
+  std::span<const double> sums() const { return sums_; }
+  void set_sums(Values sums);
   /// By all sources' numbers. Ghosts count too, since each holds a part of its owner's adjoint.
   Values gradient(const Rates& rates) const;
+
+  /// The cells of the beat's stimuli and of all regions, and the sums.
+  Guarded guarded_cells() const;
+  Guarded guarded_sums() const;
 
  private:
   /// Local cells from (x, y, z.begin) to (x, y, z.end).
@@ -73,6 +78,8 @@ class Stimuli {
   std::deque<Paced> paced_;  ///< It may be large, and a vector would hold it twice while it grows.
   Values sums_;  ///< For each of paced_: the adjoint times the amplitude, and times its slope.
   Values direction_;
+  Parity cells_parity_ = 0;
+  Parity sums_parity_ = 0;
 };
 
 }  // namespace adhex::model

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/two_sum.hpp"
+#include "model/kernel/lane_parity.hpp"
 #include "model/kernel/prefetch.hpp"
 #include "model/stencil/stretch.hpp"
 #include "model/stencil_model.hpp"
@@ -91,6 +92,19 @@ ADHEX_INLINE bool works_at(const Reverse::Part& part, std::ptrdiff_t along) {
   return part.cells.begin <= i && i < part.cells.end && is_awake(part.moment, i);
 }
 
+/// A kernel's Parities while it runs.
+struct RunningParities {
+  LaneParity vector;
+  LaneParity accumulators;
+  LaneParity tape;
+
+  ADHEX_INLINE void add_to(Parities& parities) const {
+    vector.add_to(parities.vector);
+    accumulators.add_to(parities.accumulators);
+    tape.add_to(parities.tape);
+  }
+};
+
 /// An adjoint or a gradient, and its rounding error.
 struct Wide {
   Lanes value{};
@@ -103,7 +117,7 @@ struct Wide {
   }
 };
 
-ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
+ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
   double* adjoint = reverse.adjoints[0] + i;
@@ -122,8 +136,8 @@ ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along) {
   }
   unroll<group_vectors>([&](auto v) {
     constexpr int place = v * lane_count;
-    store(adjoint + place, live(place, sums[v].value));
-    store(error + place, live(place, sums[v].error));
+    changes.replace(adjoint + place, live(place, sums[v].value));
+    changes.replace(error + place, live(place, sums[v].error));
   });
 }
 
@@ -207,8 +221,12 @@ struct Compiled {
   }
 
   /// `tape` is the vector's place in its group's first line.
-  ADHEX_INLINE static void record(const Stretch& stretch, double* tape, const auto& input_at) {
-    const auto put = [&](Lanes value) { bypass_cache(std::exchange(tape, tape + group), value); };
+  ADHEX_INLINE static void record(const Stretch& stretch, double* tape, const auto& input_at,
+                                  LaneParity& recorded) {
+    const auto put = [&](Lanes value) {
+      recorded.add(value);
+      bypass_cache(std::exchange(tape, tape + group), value);
+    };
     unroll<taped_inputs>([&](auto n) { put(input_at(n)); });
     for_each_taped(stretch.tape.wanted, [&](auto p, auto s) {
       const auto along_p = [&](auto n) {
@@ -223,7 +241,8 @@ struct Compiled {
   }
 
   template <bool recorded>
-  ADHEX_INLINE static void advance_group(const Stretch& stretch, std::ptrdiff_t i) {
+  ADHEX_INLINE static void advance_group(const Stretch& stretch, std::ptrdiff_t i,
+                                         RunningParities& parities) {
     const Places places(stretch.lines, stretch.source, i);
     const Live live(stretch.live, i);
     double* tape = recorded ? tape_at(stretch.tape, i - stretch.cells.begin) : nullptr;
@@ -233,35 +252,38 @@ struct Compiled {
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) { return places.input(n, place, sums); };
       const auto next = step(input_at, stretch.dt);
-      if constexpr (recorded) record(stretch, tape + place, input_at);
+      if constexpr (recorded) record(stretch, tape + place, input_at, parities.tape);
       unroll<states>([&](auto s) {
         constexpr double rest = s == 0 ? Model::states[0].initial : 0;
-        store(places.outputs[s] + place,
-              live(place, widen<Lanes>(std::get<s>(next)), widen<Lanes>(rest)));
+        parities.vector.replace(places.outputs[s] + place,
+                                live(place, widen<Lanes>(std::get<s>(next)), widen<Lanes>(rest)));
       });
     });
   }
 
-  ADHEX_INLINE static void clear_if_ended(const Stretch& stretch, std::ptrdiff_t i) {
+  ADHEX_INLINE static void clear_if_ended(const Stretch& stretch, std::ptrdiff_t i,
+                                          LaneParity& changes) {
     const int since = stretch.moment.step - life_at(stretch.moment, i).end;
     if (since < 0 || since >= stretch.clearing_steps) return;
     const Places places(stretch.lines, stretch.source, i);
     for_each_vector([&](int place) {
-      unroll<states>([&](auto s) { store(places.outputs[s] + place, Lanes{}); });
+      unroll<states>([&](auto s) { changes.replace(places.outputs[s] + place, Lanes{}); });
     });
   }
 
   [[gnu::flatten]] static void advance(const Stretch& given) {
     const Stretch stretch = given;
+    RunningParities parities;
     for (auto i = stretch.cells.begin; i < stretch.cells.end; i += group) {
       if (!is_awake(stretch.moment, i)) {
-        clear_if_ended(stretch, i);
+        clear_if_ended(stretch, i, parities.vector);
       } else if (stretch.tape.values != nullptr) {
-        advance_group<true>(stretch, i);
+        advance_group<true>(stretch, i, parities);
       } else {
-        advance_group<false>(stretch, i);
+        advance_group<false>(stretch, i, parities);
       }
     }
+    parities.add_to(*stretch.parities);
   }
 
   [[gnu::flatten]] static void advance_tangent(const Stretch& stretch, const Lines& tangent) {
@@ -287,7 +309,8 @@ struct Compiled {
 
   /// Adds the taped slopes times the adjoints to the gradients, for the group at cell i.
   ADHEX_INLINE static void accumulate(const Reverse& reverse, std::ptrdiff_t i,
-                                      const double* slopes, const Live& live) {
+                                      const double* slopes, const Live& live,
+                                      RunningParities& parities) {
     for_each_taped(reverse.tape.wanted, [&](auto p, auto s) {
       double* sums = reverse.gradients[p] + i;
       double* sum_errors = reverse.gradient_errors[p] + i;
@@ -297,61 +320,67 @@ struct Compiled {
       fetch_ahead(sum_errors);
       fetch_ahead(slopes);
       for_each_vector([&](int place) {
+        parities.tape.add(load(slopes + place));
         const Lanes slope = live(place, load(slopes + place));
         Wide sum{load(sums + place), load(sum_errors + place)};
         sum.add_product(slope, {load(adjoint + place), load(error + place)});
-        store(sums + place, sum.value);
-        store(sum_errors + place, sum.error);
+        parities.accumulators.replace(sums + place, sum.value);
+        parities.accumulators.replace(sum_errors + place, sum.error);
       });
       slopes += group;
     });
   }
 
   /// The pointwise part for the group at cell i. The adjoints of its sums go to `window`.
-  ADHEX_INLINE static void reverse_group(const Reverse& reverse, std::ptrdiff_t i, double* window) {
+  ADHEX_INLINE static void reverse_group(const Reverse& reverse, std::ptrdiff_t i, double* window,
+                                         RunningParities& parities) {
     double* const* adjoints = reverse.adjoints;
     const Places places({adjoints[0], adjoints[0], adjoints, reverse.parameters}, {}, i);
     const Live live(reverse.pointwise.live, i);
     const double* tape = tape_at(reverse.tape, i - reverse.pointwise.cells.begin);
     places.fetch();
-    accumulate(reverse, i, tape + taped_inputs * group, live);
+    accumulate(reverse, i, tape + taped_inputs * group, live, parities);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) {
         if (n >= first_parameter) return load(places.inputs[n] + place);
         return n < taped_inputs ? load(tape + n * group + place) : Lanes{};
       };
+      unroll<taped_inputs>([&](auto n) { parities.tape.add(input_at(n)); });
       auto next = step_with_partials(input_at, reverse.dt);  // If const, GCC 12 keeps it in memory.
       Wide adjoint[states];
       unroll<states>([&](auto s) {
         adjoint[s] = {load(places.outputs[s] + place), load(reverse.errors[s] + i + place)};
       });
-      const auto put = [&](const Wide& wide, double* values, double* errors) {
-        store(values + place, live(place, wide.value));
-        store(errors + place, live(place, wide.error));
-      };
       unroll<states>([&](auto s) {
-        put(pull_back_wide<s>(next, +adjoint), places.outputs[s], reverse.errors[s] + i);
+        const Wide pulled = pull_back_wide<s>(next, +adjoint);
+        parities.vector.replace(places.outputs[s] + place, adjoint[s].value,
+                                live(place, pulled.value));
+        parities.vector.replace(reverse.errors[s] + i + place, adjoint[s].error,
+                                live(place, pulled.error));
       });
-      put(pull_back_wide<states + stencil_input>(next, +adjoint), window,
-          window + reverse.to_errors);
+      const Wide of_sum = pull_back_wide<states + stencil_input>(next, +adjoint);
+      store(window + place, live(place, of_sum.value));
+      store(window + reverse.to_errors + place, live(place, of_sum.error));
     });
   }
 
   /// The two parts take short turns, since one waits for memory and the other for arithmetic.
   [[gnu::flatten]] static void reverse(const Reverse& given) {
     const Reverse reverse = given;
+    RunningParities parities;
     for (std::ptrdiff_t along = 0; along < reverse.count; along += group) {
       double* window = reverse.window + along;
       if (works_at(reverse.pointwise, along)) {
-        reverse_group(reverse, reverse.pointwise.start + along, window);
+        reverse_group(reverse, reverse.pointwise.start + along, window, parities);
       } else {
         for_each_vector([&](int place) {
           store(window + place, Lanes{});
           store(window + reverse.to_errors + place, Lanes{});
         });
       }
-      if (works_at(reverse.gather, along)) gather_group(reverse, along);
+      if (works_at(reverse.gather, along)) gather_group(reverse, along, parities.vector);
     }
+    parities.add_to(*reverse.parities);
   }
 
   static constexpr bool homogeneous = requires { requires Model::homogeneous; };

@@ -55,15 +55,33 @@ void Sources::locate(const Fields& padded) {
       if (!cells->empty()) covers_[&stimulus] = std::move(cells);
     }
   }
+  for (const auto& [stimulus, cells] : covers_) {
+    if (!distinct_covers_.insert(cells.get()).second) continue;
+    for (const Run& run : *cells) covered_planes_.insert(layout_.plane_of(run.offset));
+  }
+  parity_ = guarded().actual_parity();
+}
+
+Guarded Sources::guarded() const {
+  Guarded all{"stimuli", parity_};
+  for (const Cover* cells : distinct_covers_) all.add(*cells);
+  for (const Stage& stage : stages_) {
+    for (const std::ptrdiff_t plane : covered_planes_)
+      all.add(stage.sums.span().subspan(layout_.offset(plane, 0), layout_.offset(1, 0)));
+  }
+  return all;
 }
 
 void Sources::set_round(int beat, Round round) {
   for (int i = 0; i < round.steps; ++i) set_step(beat, round.first_step + i, stages_[i]);
 }
 
-void Sources::set_step(int beat, int step, Stage& stage) const {
+void Sources::set_step(int beat, int step, Stage& stage) {
+  Parity changes = 0;
   for (const Cover* cover : std::exchange(stage.applied, {})) {
-    for (const Run& run : *cover) std::fill_n(stage.sums.data() + run.offset, run.count, 0);
+    for (const Run& run : *cover) {
+      for (double& sum : stage.sums.span().subspan(run.offset, run.count)) replace(sum, 0, changes);
+    }
   }
   stage.is_on.assign(layout_.planes(), false);
   for (const Stimulus& stimulus : problem_.beats[beat].stimuli) {
@@ -71,10 +89,12 @@ void Sources::set_step(int beat, int step, Stage& stage) const {
     const auto cover = amplitude == 0 ? covers_.end() : covers_.find(&stimulus);
     if (cover == covers_.end()) continue;
     for (const auto& [offset, count, share] : *stage.applied.emplace_back(cover->second.get())) {
-      for (double& sum : stage.sums.span().subspan(offset, count)) sum += share * amplitude;
+      for (double& sum : stage.sums.span().subspan(offset, count))
+        replace(sum, sum + share * amplitude, changes);
       stage.is_on[layout_.plane_of(offset)] = true;
     }
   }
+  parity_ ^= changes;
 }
 
 }  // namespace adhex::model::stencil

@@ -3,10 +3,12 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/pages.hpp"
 #include "model/equation.hpp"
+#include "model/guarded.hpp"
 #include "model/stencil/layout.hpp"
 
 namespace adhex::model::stencil {
@@ -27,6 +29,9 @@ class Sources {
     return stages_[stage].is_on[plane] ? stages_[stage].sums.data() : nullptr;
   }
 
+  /// The stimuli's cells, and the sums in the planes that have any.
+  Guarded guarded() const;
+
  private:
   /// Consecutive offsets in one plane, with the share of the amplitude that each has.
   struct Run {
@@ -41,7 +46,7 @@ class Sources {
     std::vector<bool> is_on;
   };
 
-  void set_step(int beat, int step, Stage& stage) const;
+  void set_step(int beat, int step, Stage& stage);
   Cover cover(const Stimulus& stimulus, const Fields& padded) const;
 
   const Problem& problem_;
@@ -52,6 +57,9 @@ class Sources {
   /// Of the stimuli that have cells here. Those of one region share theirs.
   std::map<const Stimulus*, std::shared_ptr<const Cover>> covers_;
   std::vector<Stage> stages_;
+  std::set<const Cover*> distinct_covers_;
+  std::set<std::ptrdiff_t> covered_planes_;
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::model::stencil

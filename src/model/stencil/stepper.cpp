@@ -128,6 +128,7 @@ void StencilStepper::lay_out(Arrays& arrays, const Fields& fields, const Uniform
 
 void StencilStepper::set_parameters(const Fields& padded) {
   lay_out(of(Vector::state), padded, &Parameter::uniform);
+  parameters_parity_ = guarded_parameters().actual_parity();
   sources_.locate(padded);
 }
 
@@ -143,21 +144,23 @@ std::optional<std::uint64_t> StencilStepper::awake_cells(int step) const {
 
 void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   beat_ = beat;
-  next_step_ = -1;
+  next_step_ = 0;
   choose_beat(beat);
   receivers_ = Receivers(problem_.beats[beat], cells_, info_.radius, [&](Index cell) {
     return Receivers::Place{layout_.offset(cell), layout_.offset(cell)};
   });
   clear(Vector::state);
   // The first state keeps its initial value wherever it is not simulated.
-  for (double* array : {of(Vector::state).fields[0], of(Vector::state).next}) {
-    if (rest() != 0) fill({array, layout_.size()}, rest());
-  }
+  if (rest() != 0) fill({of(Vector::state).fields[0], layout_.size()}, rest());
+  fill({of(Vector::state).next, layout_.size()}, rest());
+  Parity parity = 0;  // So far each value occurs an even number of times.
   for (int field = 1; field < std::ssize(info_.states); ++field) {
     const double initial = info_.states[field].initial;
     double* array = of(Vector::state).fields[field];
-    if (initial != 0) layout_.for_each(cells_, [&](auto at, auto /*i*/) { array[at] = initial; });
+    if (initial == 0) continue;
+    layout_.for_each(cells_, [&](auto at, auto /*i*/) { replace(array[at], initial, parity); });
   }
+  state_.parity(Vector::state) = parity;
 }
 
 void StencilStepper::start_tangent(const Fields& padded_direction) {
@@ -184,7 +187,10 @@ TapePlace StencilStepper::tape_at(std::span<double> slot, int left, Interval cel
 
 void StencilStepper::clear_after_jump(Round round) {
   const bool jumps = std::exchange(next_step_, round.first_step + round.steps) != round.first_step;
-  if (jumps && cones_) fill({of(Vector::state).next, layout_.size()}, 0);
+  if (!jumps || !cones_) return;
+  const std::span next(of(Vector::state).next, layout_.size());
+  state_.parity(Vector::state) ^= parity_of(std::as_bytes(next));
+  fill(next, 0);
 }
 
 /// A round and a step reach both arrays, ghosts too. If rounds are odd, ghosts are filled into each
@@ -200,13 +206,14 @@ void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector
     }
   };
   const bool with_tangent = vectors.back() == Vector::tangent;
-  const auto slot =
-      taped == Taped::yes ? tape_.record(round, tape_starts_.back()) : std::span<double>();
+  Tape::Slot* slot = taped == Taped::yes ? &tape_.record(round, tape_starts_.back()) : nullptr;
   clear_after_jump(round);
   sources_.set_round(beat_, round);
   note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
   note(0, {});
-  Wavefront(layout_, round.steps).sweep([&](const Visit& visit) {
+  const Wavefront wavefront(layout_, round.steps);
+  std::vector<Parities> parities(wavefront.tiles());
+  wavefront.sweep([&](const Visit& visit) {
     const int left = round.steps - 1 - visit.stage;
     const Interval cells = cells_in(left, visit.plane, visit.line);
     if (cells.size() == 0) return;
@@ -220,13 +227,16 @@ void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector
         .taps = {distances_.data(), weights_.data(), weights_.size()},
         .source = sums != nullptr ? Line{sums, -1} : Line{zeros_.data(), 0},
         .lines = of(Vector::state).before(visit.stage, visit.plane),
-        .tape = tape_at(slot, left, cells)};
+        .tape = slot != nullptr ? tape_at(slot->values, left, cells) : TapePlace{},
+        .parities = &parities[visit.tile]};
     if (with_tangent) {
       kernels_.advance_tangent(stretch, of(Vector::tangent).before(visit.stage, visit.plane));
     }
     kernels_.advance(stretch);
     if (left > 0) note(visit.stage + 1, {cells.begin, cells.end});
   });
+  state_.parity(Vector::state) ^= total(parities, &Parities::vector);
+  if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
   for (const Vector vector : vectors) {
     if (round.steps % 2 == 0) continue;
     std::swap(of(vector).fields[0], of(vector).next);
@@ -246,13 +256,16 @@ void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,
   receivers_.read(round, of(Vector::tangent).noted, tangents);
 }
 
+Guarded StencilStepper::guarded_parameters() const {
+  Guarded parameters{"parameters", parameters_parity_};
+  for (const Pages& pages : of(Vector::state).parameter_pages) parameters.add(pages.span());
+  for (const auto& live : live_) parameters.add(live);
+  return parameters;
+}
+
 std::vector<Guarded> StencilStepper::guarded() const {
-  std::vector<Guarded> all{tape_.guarded(), {"parameters"}};
-  for (const Pages& pages : arrays_[0].parameter_pages) all.back().add(pages.span());
-  all.push_back({"accumulators"});
-  for (const Pages& pages : arrays_[2].parameter_pages) all.back().add(pages.span());
-  state_.list(all);
-  return all;
+  return {state_.guarded(Vector::state), tape_.guarded(), guarded_parameters(), sources_.guarded(),
+          receivers_.guarded()};
 }
 
 }  // namespace adhex::model::stencil

@@ -34,11 +34,12 @@ class StencilStepper final : public Stepper {
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
   void reverse(Round round, std::span<const Sample> seeds) override;
-  void fold(Fields& padded_gradient) override;
+  Parity fold(Fields& padded_gradient) override;
   Values accumulators() const override;
   void set_accumulators(const Values& values) override;
   std::uint64_t computed_cells() const override { return layout_.extent(0).size(); }
   std::vector<Guarded> guarded() const override;
+  std::vector<Guarded> guarded_in_reverse() const override;
 
  private:
   /// The arrays of one Vector.
@@ -56,12 +57,14 @@ class StencilStepper final : public Stepper {
   using Uniform = std::function<std::optional<double>(const Parameter&)>;
 
   Arrays& of(Vector vector) { return arrays_[static_cast<int>(vector)]; }
+  const Arrays& of(Vector vector) const { return arrays_[static_cast<int>(vector)]; }
   double rest() const { return info_.states[0].initial; }
   /// A zeroed array for the block, which `owner` keeps.
   double* add_array(std::vector<Pages>& owner);
   void clear(Vector vector);
   /// Tells `state_` where the arrays are.
   void place(Vector vector);
+  Guarded guarded_parameters() const;
   /// `fields` has those parameters for which `uniform` gives nothing.
   void lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform);
   /// The offsets in a line of a plane that are in extent(left).
@@ -93,7 +96,7 @@ class StencilStepper final : public Stepper {
 
   int beat_ = 0;
   std::optional<Cones> cones_;  ///< Without them, all is computed.
-  int next_step_ = -1;          ///< Where the last round ended.
+  int next_step_ = 0;           ///< Where the last round ended.
   Sources sources_;
   Receivers receivers_;
   std::array<Arrays, 3> arrays_;
@@ -101,6 +104,8 @@ class StencilStepper final : public Stepper {
   Tape tape_;
   std::vector<double*> gradients_;        ///< The accumulators: null unless a parameter is wanted.
   std::vector<double*> gradient_errors_;  ///< Their rounding errors, and those of the folds.
+  Parity parameters_parity_ = 0;
+  Parity accumulators_parity_ = 0;
   Pages seams_;
   std::size_t arrays_made_ = 0;
 };

@@ -16,6 +16,7 @@ void StencilStepper::start_adjoint() {
     gradients_.push_back(p.differentiate ? add_array(pages) : nullptr);
     gradient_errors_.push_back(p.differentiate ? add_array(pages) : nullptr);
   }
+  state_.parity(Vector::adjoint) = accumulators_parity_ = 0;
   if (seams_.size() == 0) seams_ = Pages(Windows::seams(layout_, problem_.round_steps));
 }
 
@@ -43,31 +44,46 @@ Reverse StencilStepper::reverse_at(int step, std::span<double> slot, const Windo
 }
 
 void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
-  const std::span<double> slot = tape_.release(round);
+  const Tape::Slot slot = tape_.release(round);
   const Wavefront wavefront(layout_, round.steps);
   const Windows windows(layout_, wavefront, taps_, seams_.data());
+  std::vector<Parities> parities(wavefront.tiles());
   wavefront.sweep([&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
-    const Reverse reverse = reverse_at(round.first_step + stage, slot, windows, visit);
+    Reverse reverse = reverse_at(round.first_step + stage, slot.values, windows, visit);
+    reverse.parities = &parities[visit.tile];
     windows.take_seam(visit);
     kernels_.reverse(reverse);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
-    receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0], reverse.errors[0]);
+    reverse.parities->vector.lanes[0] ^=
+        receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0], reverse.errors[0]);
   });
+  state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
+  accumulators_parity_ ^= total(parities, &Parities::accumulators);
+  slot.check(total(parities, &Parities::tape));
 }
 
-void StencilStepper::fold(Fields& padded_gradient) {
+Parity StencilStepper::fold(Fields& padded_gradient) {
+  Parity of_gradient = 0;
+  Parity of_accumulators = 0;
   for (std::size_t p = 0; p < problem_.parameters.size(); ++p) {
     if (!problem_.parameters[p].differentiate) continue;
     Values& gradient = padded_gradient.at(problem_.parameters[p].name);
     double* sums = gradients_[p];
     double* errors = gradient_errors_[p];
     layout_.for_each(cells_, [&](auto at, auto i) {
-      add_keeping_error(gradient[i], errors[at], std::exchange(sums[at], 0));
-      add_keeping_error(gradient[i], errors[at], std::exchange(errors[at], 0));
+      double total = gradient[i];
+      double error = errors[at];
+      add_keeping_error(total, error, sums[at]);
+      add_keeping_error(total, error, std::exchange(error, 0));
+      replace(gradient[i], total, of_gradient);
+      replace(sums[at], 0, of_accumulators);
+      replace(errors[at], error, of_accumulators);
     });
   }
+  accumulators_parity_ ^= of_accumulators;
+  return of_gradient;
 }
 
 Values StencilStepper::accumulators() const {
@@ -86,8 +102,15 @@ void StencilStepper::set_accumulators(const Values& values) {
   for (std::size_t p = 0; p < problem_.parameters.size(); ++p) {
     if (!problem_.parameters[p].differentiate) continue;
     for (double* sums : {gradients_[p], gradient_errors_[p]})
-      layout_.for_each(cells_, [&](auto at, auto /*i*/) { sums[at] = *next++; });
+      layout_.for_each(
+          cells_, [&](auto at, auto /*i*/) { replace(sums[at], *next++, accumulators_parity_); });
   }
+}
+
+std::vector<Guarded> StencilStepper::guarded_in_reverse() const {
+  Guarded accumulators{"accumulators", accumulators_parity_};
+  for (const Pages& pages : of(Vector::adjoint).parameter_pages) accumulators.add(pages.span());
+  return {state_.guarded(Vector::adjoint), accumulators};
 }
 
 }  // namespace adhex::model::stencil

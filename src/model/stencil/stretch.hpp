@@ -7,6 +7,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "model/kernel/parities.hpp"
+
 namespace adhex::model::stencil {
 
 /// Stretches start and end at multiples of this many cells, whatever the width of a vector.
@@ -77,6 +79,7 @@ struct Stretch {
   Line source;
   Lines lines;
   TapePlace tape;
+  Parities* parities;  ///< Its tile's.
 };
 
 /// A step's transpose has two parts. The pointwise one gives the adjoint of each cell's stencil
@@ -104,6 +107,7 @@ struct Reverse {
   double* const* gradients;  ///< For each parameter.
   double* const* gradient_errors;
   TapePlace tape;
+  Parities* parities;  ///< Its tile's.
 };
 
 struct Kernels {

@@ -26,7 +26,9 @@ Samples SteppedBlocks::forward(bool taped) {
   for (int r = 0; r < case_.problem.rounds(); ++r) {
     fill(Vector::state, r);
     for (Block& block : blocks_) block.stepper->advance(round(r), Taped{taped}, &block.samples);
+    if (after_round) after_round(false, r, guarded(blocks_[0], false));
   }
+  check(false);
   return all_samples();
 }
 
@@ -42,6 +44,7 @@ Samples SteppedBlocks::tangents(const Fields& direction) {
     fill(Vector::tangent, r);
     for (Block& block : blocks_) block.stepper->advance_tangent(round(r), values, block.samples);
   }
+  check(false);
   return all_samples();
 }
 
@@ -63,12 +66,15 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
       trace_.push_back(ghost);
       owner += std::exchange(ghost, 0);
     });
+    if (after_round) after_round(true, r, guarded(blocks_[0], true));
   }
   Fields gradient;
   for (Block& block : blocks_) {
     std::ranges::copy(block.stepper->accumulators(), std::back_inserter(trace_));
     Fields own;
-    block.stepper->fold(own);
+    Guarded folded{"gradient", block.stepper->fold(own)};
+    for (const auto& field : own) folded.add(field.second);
+    folded.check();
     for (const auto& field : own) {
       Values& sum = gradient.try_emplace(field.first, grid_.box().size()).first->second;
       block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t i) {
@@ -76,7 +82,20 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
       });
     }
   }
+  check(true);
   return gradient;
+}
+
+std::vector<Guarded> SteppedBlocks::guarded(const Block& block, bool reverse) {
+  std::vector<Guarded> all = block.stepper->guarded();
+  if (reverse) std::ranges::copy(block.stepper->guarded_in_reverse(), std::back_inserter(all));
+  return all;
+}
+
+void SteppedBlocks::check(bool reverse) const {
+  for (const Block& block : blocks_) {
+    for (const Guarded& array : guarded(block, reverse)) array.check();
+  }
 }
 
 Values SteppedBlocks::gather(Vector vector, int field) {

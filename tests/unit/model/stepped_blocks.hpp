@@ -1,5 +1,5 @@
 // Drives the Steppers of all blocks as a sweep would, with the plainest possible exchange. Under
-// a mask, whatever they must not read is NaN.
+// a mask, whatever they must not read is NaN. Each pass ends with the checks for flipped bits.
 #pragma once
 
 #include <deque>
@@ -29,6 +29,9 @@ class SteppedBlocks {
   /// The accumulators and the adjoint's ghosts that gradient() saw, in order.
   const Values& trace() const { return trace_; }
 
+  /// If set, it gets the first block's arrays after each round of forward() and gradient().
+  std::function<void(bool reverse, int round, const std::vector<Guarded>& arrays)> after_round;
+
  private:
   struct Block {
     Cells cells;
@@ -37,6 +40,8 @@ class SteppedBlocks {
   };
 
   Round round(int number) const;
+  static std::vector<Guarded> guarded(const Block& block, bool reverse);
+  void check(bool reverse) const;
   Fields padded(const Block& block, const Fields& global) const;
   Samples all_samples() const;
   void poison_sleepers(Vector vector, int r);

@@ -3,7 +3,6 @@
 
 #include <bit>
 #include <cmath>
-#include <cstdlib>
 #include <thread>
 
 #include "base/error.hpp"
@@ -13,6 +12,7 @@
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
 #include "model/vectors.hpp"
+#include "unit/model/cap_vectors.hpp"
 #include "unit/model/plain_loops.hpp"
 #include "unit/model/stepped_blocks.hpp"
 
@@ -61,12 +61,6 @@ long double expect_transposes(const TissueCase& given) {
   EXPECT_LE(std::abs(forward - reverse), 1e-12 * forward);
   return forward;
 }
-
-class CapVectors {
- public:
-  explicit CapVectors(std::string_view name) { setenv("ADHEX_VECTORS", name.data(), 1); }
-  ~CapVectors() { unsetenv("ADHEX_VECTORS"); }
-};
 
 class EachModel : public ::testing::TestWithParam<const Equation*> {
  protected:

@@ -1,0 +1,34 @@
+#include "model/guarded.hpp"
+
+#include <fmt/format.h>
+
+#include "halo/unsound.hpp"
+
+namespace adhex::model {
+
+// Many small arrays that follow each other become one part, which has the same parity.
+void Guarded::add_bytes(std::span<const std::byte> bytes) {
+  const bool follows = !parts.empty() && parts.back().size() % sizeof(Parity) == 0 &&
+                       std::to_address(parts.back().end()) == bytes.data();
+  if (follows) {
+    parts.back() = {parts.back().data(), parts.back().size() + bytes.size()};
+  } else if (!bytes.empty()) {
+    parts.push_back(bytes);
+  }
+}
+
+Parity Guarded::actual_parity() const {
+  Parity actual = 0;
+  for (const auto& part : parts) actual ^= parity_of(part);
+  return actual;
+}
+
+void Guarded::check() const {
+  if (parity && *parity != actual_parity()) throw_corrupted(name);
+}
+
+void throw_corrupted(std::string_view name) {
+  throw halo::Corrupted(fmt::format("the memory of its {} has changed by itself", name));
+}
+
+}  // namespace adhex::model

@@ -1,0 +1,29 @@
+#include "sweep/beat_data.hpp"
+
+namespace adhex::sweep {
+
+model::Guarded BeatData::guarded_samples() const {
+  model::Guarded guarded{"samples", samples_parity};
+  guarded.add(samples);
+  return guarded;
+}
+
+model::Guarded BeatData::guarded_checkpoints() const {
+  model::Guarded guarded{"checkpoints"};
+  for (const Bytes& checkpoint : checkpoints) guarded.add(checkpoint.view());
+  return guarded;
+}
+
+model::Guarded BeatData::guarded_seeds() const {
+  model::Guarded guarded{"seeds", seeds_parity};
+  guarded.add(seeds);
+  return guarded;
+}
+
+model::Guarded BeatData::guarded_gradient() const {
+  model::Guarded guarded{"gradient", gradient_parity};
+  for (const auto& [name, values] : gradient) guarded.add(values);
+  return guarded;
+}
+
+}  // namespace adhex::sweep

@@ -1,0 +1,28 @@
+// What a block has computed of a beat, beside the stepper's own vectors.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "model/equation.hpp"
+#include "model/guarded.hpp"
+
+namespace adhex::sweep {
+
+struct BeatData {
+  std::vector<model::Sample> samples;
+  std::vector<Bytes> checkpoints;  ///< By slot. Each is held to its state's hash when it is used.
+  std::vector<model::Sample> seeds;
+  Fields gradient;  ///< Padded, and without what the stepper's accumulators hold.
+
+  Parity samples_parity = 0;
+  Parity seeds_parity = 0;
+  Parity gradient_parity = 0;
+
+  model::Guarded guarded_samples() const;
+  model::Guarded guarded_checkpoints() const;
+  model::Guarded guarded_seeds() const;
+  model::Guarded guarded_gradient() const;
+};
+
+}  // namespace adhex::sweep

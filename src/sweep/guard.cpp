@@ -1,0 +1,28 @@
+#include "sweep/guard.hpp"
+
+namespace adhex::sweep {
+
+Guard::Guard(const model::Stepper& stepper, const BeatData& beat,
+             const std::vector<const halo::Route*>& routes)
+    : stepper_(stepper), beat_(beat) {
+  for (const halo::Route* route : routes) {
+    routes_.add(route->runs());
+    routes_.add(route->parts());
+  }
+  routes_.parity = routes_.actual_parity();
+}
+
+std::vector<model::Guarded> Guard::arrays() const {
+  std::vector<model::Guarded> all = stepper_.guarded();
+  all.insert(all.end(), {routes_, beat_.guarded_samples(), beat_.guarded_checkpoints()});
+  if (!reverse_) return all;
+  std::ranges::move(stepper_.guarded_in_reverse(), std::back_inserter(all));
+  all.insert(all.end(), {beat_.guarded_seeds(), beat_.guarded_gradient()});
+  return all;
+}
+
+void Guard::check() const {
+  for (const model::Guarded& array : arrays()) array.check();
+}
+
+}  // namespace adhex::sweep

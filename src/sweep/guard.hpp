@@ -1,0 +1,33 @@
+// Finds bits that have flipped in the memory of a block's passes: see base/parity.hpp.
+//
+// A flip also reaches the neighbours, through their ghosts. But a save or a pass counts only when
+// every block has finished it, and each block checks itself first.
+#pragma once
+
+#include "model/stepper.hpp"
+#include "sweep/beat_data.hpp"
+
+namespace adhex::sweep {
+
+class Guard {
+ public:
+  /// All must outlive it.
+  Guard(const model::Stepper& stepper, const BeatData& beat,
+        const std::vector<const halo::Route*>& routes);
+
+  /// Whether the pass that is under way is a reverse one, with its recomputations.
+  void set_reverse(bool reverse) { reverse_ = reverse; }
+
+  /// Between two rounds: all on which that pass depends.
+  std::vector<model::Guarded> arrays() const;
+  /// Reads all of those, and throws halo::Corrupted if one has changed by itself.
+  void check() const;
+
+ private:
+  const model::Stepper& stepper_;
+  const BeatData& beat_;
+  model::Guarded routes_{"routes"};
+  bool reverse_ = false;
+};
+
+}  // namespace adhex::sweep

@@ -1,0 +1,96 @@
+// A bit flips in one block of a banded job. The block reports it before its next save or the end of
+// its pass, so the job goes on from the last recorded save to the undisturbed result.
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "promises/rig.hpp"
+#include "sweep/observer.hpp"
+
+namespace adhex::testing {
+namespace {
+
+using halo::Pass;
+using ::testing::HasSubstr;
+
+Scene rod(JobKind kind, std::optional<int> save_every) {
+  return {.grid = {{48, 8, 8}, {0.25, 0.27, 0.23}},
+          .blocks = {3, 1, 1},
+          .round_steps = 4,
+          .steps = 800,
+          .kind = kind,
+          .resources = {.save_every = save_every},
+          .sleeps = true};
+}
+
+struct Flip {
+  Pass pass;
+  int round;
+  std::string array;
+  std::uint64_t bits = std::uint64_t{1} << 45;
+};
+
+/// Among the doubles of that array.
+void flip_the_largest(const std::vector<model::Guarded>& arrays, const Flip& flip) {
+  double largest = 0;
+  const std::byte* place = nullptr;
+  for (const auto& part : std::ranges::find(arrays, flip.array, &model::Guarded::name)->parts) {
+    for (std::size_t i = 0; i + sizeof largest <= part.size(); i += sizeof largest) {
+      const double size = std::abs(std::bit_cast<double>(parity_of(part.subspan(i, 8))));
+      if (size > largest) std::tie(largest, place) = std::pair(size, &part[i]);
+    }
+  }
+  ASSERT_NE(place, nullptr);
+  const std::uint64_t flipped = parity_of({place, sizeof largest}) ^ flip.bits;
+  std::memcpy(const_cast<std::byte*>(place), &flipped, sizeof flipped);
+}
+
+/// The flip strikes the middle block, once.
+void expect_found(const Scene& scene, const std::vector<Flip>& flips) {
+  const Outcome calm = outcome_of(scene);
+  for (const Flip& flip : flips) {
+    SCOPED_TRACE(flip.array);
+    Rig rig(cut(scene), 3);
+    bool done = false;
+    sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+      if (round.cells.owned().lo[0] != 16 || round.pass != flip.pass || round.round != flip.round)
+        return;
+      if (!std::exchange(done, true)) flip_the_largest(round.arrays(), flip);
+    };
+    rig.run();
+    sweep::round_observer() = {};
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->digest, calm.digest);
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its " + flip.array));
+  }
+}
+
+TEST(Parities, AForwardJobFindsAFlipWithAndWithoutSaves) {
+  for (const int save_every : {0, 64}) {
+    expect_found(rod(JobKind::forward, save_every), {{Pass::forward, 90, "state"},
+                                                     {Pass::forward, 5, "coefficients"},
+                                                     {Pass::forward, 5, "masses"},
+                                                     {Pass::forward, 199, "samples"}});
+  }
+}
+
+TEST(Parities, AGradientFindsAFlipWithAndWithoutSaves) {
+  for (const int save_every : {0, 64}) {
+    expect_found(rod(JobKind::gradient, save_every), {{Pass::forward, 5, "coefficients"},
+                                                      {Pass::reverse, 150, "seeds"},
+                                                      {Pass::reverse, 150, "tissue"},
+                                                      {Pass::reverse, 90, "adjoint"},
+                                                      {Pass::reverse, 90, "accumulators"},
+                                                      {Pass::reverse, 20, "gradient"},
+                                                      {Pass::reverse, 0, "adjoint"}});
+  }
+}
+
+TEST(Parities, AFlipThatBlowsUpTheNeighboursTooDoesNotGetTheJobRefused) {
+  expect_found(rod(JobKind::forward, 0), {{Pass::forward, 90, "state", std::uint64_t{1} << 62}});
+}
+
+}  // namespace
+}  // namespace adhex::testing
