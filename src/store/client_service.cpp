@@ -61,8 +61,9 @@ void ClientService::handle(const User& user, const PutInput& request, const Host
     bad_input("an input's piece may have at most {} bytes, not {}: use more blocks",
               largest_input_piece, request.bytes.size());
   }
-  const auto stored = [reply](const std::optional<std::string>& error) {
-    reply(encode(PutInput::Reply{error ? Status::delayed : Status::stored, error.value_or("")}));
+  const auto stored = [reply](const std::optional<PutError>& error) {
+    reply(encode(error ? PutInput::Reply{Status::delayed, error->reason}
+                       : PutInput::Reply{Status::stored}));
   };
   const auto hashed = [=, this](const Hash& content) {
     if (content != request.content) {

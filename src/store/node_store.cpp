@@ -14,6 +14,18 @@
 #include "store/scrub.hpp"
 
 namespace adhex::store {
+namespace {
+
+std::optional<PutError> error_of(const Replicator::Result& result) {
+  using Kind = PutError::Kind;
+  if (!result.error) return std::nullopt;
+  if (!result.lacks_room) return PutError{Kind::other, *result.error};
+  return PutError{result.may_make_room ? Kind::lacks_room : Kind::lacks_room_for_good,
+                  fmt::format("{}. So {}too few disks have room", *result.error,
+                              result.may_make_room ? "" : "even with no pieces, ")};
+}
+
+}  // namespace
 
 struct NodeStore::Parts {
   Parts(Host& node, NodeStore& store, const LeaderCalls& leader)
@@ -32,7 +44,7 @@ struct NodeStore::Parts {
   void serve(const NodeName& from, const Ask& ask, const Peers::Respond& respond);
   void serve(const NodeName& from, const Offer& offer, const Peers::Respond& respond);
   void serve(const NodeName& from, const Read& read, const Peers::Respond& respond);
-  void replicate(const PieceId& id, const Copy& copy, const Stored& done);
+  void replicate(const PieceId& id, const Copy& copy, const PutDone& done);
   void top_up(const PieceId& id, const NodeName& holder);
   void replace_damaged(const PieceId& id);
   void obtain(const PieceId& id, const Callback& done);
@@ -119,7 +131,7 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Read& read,
   chunk_server.serve(read, respond);
 }
 
-void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stored& done) {
+void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const PutDone& done) {
   const auto pinned = copy.size() > chunk_size ? chunk_server.pin(id, copy) : nullptr;
   const Offer offer{
       .id = id, .worth = copy.worth, .size = copy.size(), .enclosed = copy, .sum = copy.sum};
@@ -129,8 +141,7 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const Stor
     const std::optional<std::string>& error = result.error;
     if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
     if (!error && copy.worth == Worth::precious) top_up(id, result.holders.front().name);
-    const std::string_view so = result.may_make_room ? lacks_room : lacks_room_for_good;
-    done(error && result.lacks_room ? fmt::format("{}. So {}", *error, so) : error);
+    done(error_of(result));
   });
 }
 
@@ -158,12 +169,12 @@ NodeStore::NodeStore(Host& host, const LeaderCalls& leader)
 
 NodeStore::~NodeStore() = default;
 
-void NodeStore::put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, Stored done) {
+void NodeStore::put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, PutDone done) {
   ADHEX_CHECK(id.admits(sum));
   parts_->replicate(id, Copy::of(bytes, sum, worth), done);
 }
 
-void NodeStore::put(const PieceId& id, const Bytes& bytes, Worth worth, Stored done) {
+void NodeStore::put(const PieceId& id, const Bytes& bytes, Worth worth, PutDone done) {
   take_checksum(parts_->host, bytes, parts_->lifetime.bind([=, this](const Hash& sum) {
     put(id, bytes, sum, worth, done);
   }));

@@ -37,11 +37,9 @@ class NodeStore final : public Pieces {
   NodeStore(Host& host, const LeaderCalls& leader);
   ~NodeStore() override;
 
-  void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth,
-           std::function<void(std::optional<std::string> error)> done) override;
+  void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, PutDone done) override;
   /// The same, for bytes that have not been summed.
-  void put(const PieceId& id, const Bytes& bytes, Worth worth,
-           std::function<void(std::optional<std::string> error)> done);
+  void put(const PieceId& id, const Bytes& bytes, Worth worth, PutDone done);
   void get(const PieceId& id, std::function<void(Fetched)> done) override;
 
   /// Finds which of `owner`'s inputs lack sound copies on two machines, or can't be shown to have

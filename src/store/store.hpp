@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <string_view>
 
 #include "protocol/piece.hpp"
 
@@ -25,21 +24,25 @@ struct Fetched {
   Bytes bytes;
 };
 
+struct PutError {
+  enum class Kind : std::uint8_t {
+    other,
+    lacks_room,           ///< It would fail on any node, since the disks are full or fail.
+    lacks_room_for_good,  ///< The same, where removing pieces would not help.
+  };
+  Kind kind = Kind::other;
+  std::string reason;  ///< In words for the user.
+};
+using PutDone = std::function<void(std::optional<PutError>)>;
+
 class Pieces {
  public:
-  /// Ends the reason of a put() that would fail on any node, since the disks are full or fail.
-  static constexpr std::string_view lacks_room = "too few disks have room";
-  /// The same, where removing pieces would not help.
-  static constexpr std::string_view lacks_room_for_good =
-      "even with no pieces, too few disks have room";
-
   virtual ~Pieces() = default;
 
   /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that has
-  /// never had two). If that can't be done in a few seconds, it gets the reason instead, in words
-  /// for the user; the caller may try again. `sum` is the checksum() of `bytes`.
-  virtual void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth,
-                   std::function<void(std::optional<std::string> error)> done) = 0;
+  /// never had two). If that can't be done in a few seconds, it gets an error instead, and
+  /// the caller may try again. `sum` is the checksum() of `bytes`.
+  virtual void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, PutDone done) = 0;
 
   /// Finds a copy that passes its checksum. It never waits long for a silent node.
   virtual void get(const PieceId& id, std::function<void(Fetched)> done) = 0;

@@ -14,7 +14,7 @@ class ReadAhead final : public store::Pieces {
   ReadAhead(Host& host, store::Pieces& pieces) : host_(host), pieces_(pieces) {}
 
   void put(const PieceId& id, Bytes bytes, const Hash& sum, store::Worth worth,
-           std::function<void(std::optional<std::string>)> done) override {
+           store::PutDone done) override {
     pieces_.put(id, std::move(bytes), sum, worth, std::move(done));
   }
   void get(const PieceId& id, std::function<void(store::Fetched)> done) override;

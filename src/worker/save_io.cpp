@@ -93,13 +93,13 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
 }
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
-                 bool is_new, std::function<void(const std::optional<std::string>&)> done) {
+                 bool is_new, store::PutDone done) {
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
     const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                               static_cast<std::uint32_t>(block),
                                               short_sum(sum, setup_.sum_length));
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
-      note_ = error.value_or("");
+      note_ = error ? error->reason : "";
       if (!error && is_new) note_written(id, size);
       done(error);
     };
@@ -120,8 +120,8 @@ void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Sa
     without_room_.erase(key);
     if (error) {
       // Another node would find no more room.
-      if (error->ends_with(store::Pieces::lacks_room))
-        without_room_[key] = !error->ends_with(store::Pieces::lacks_room_for_good);
+      using Kind = store::PutError::Kind;
+      if (error->kind != Kind::other) without_room_[key] = error->kind == Kind::lacks_room;
       if (!without_room_.contains(key)) {
         if (!failing_since_) failing_since_ = host_.now();
       } else if (missing_.empty()) {

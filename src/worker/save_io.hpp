@@ -47,7 +47,7 @@ class SaveIo {
   PieceId saved_piece(std::size_t block, std::optional<int> beat, const std::string& name) const;
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth, bool is_new,
-           std::function<void(const std::optional<std::string>& error)> done);
+           store::PutDone done);
   void note_written(const PieceId& id, std::size_t size);
   void put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece);
   void write_next(std::size_t block);

@@ -96,7 +96,7 @@ TEST(Inputs, AreFoundBeyondSeveralFullDisks) {
   const PieceId input{.content = content_hash(bytes)};
   for (const NodeName& full : cluster.first(input, {0, 1, 2, 3})) cluster.disk(full).capacity = 0;
   NodeStore& store = *cluster.stores["n0"];
-  ASSERT_FALSE(cluster.await<std::optional<std::string>>(
+  ASSERT_FALSE(cluster.await<std::optional<PutError>>(
       [&](auto done) { store.put(input, bytes, Worth::precious, done); }));
   EXPECT_TRUE(cluster
                   .await<std::vector<Hash>>(

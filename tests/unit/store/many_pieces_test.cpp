@@ -190,7 +190,7 @@ TEST(Inputs, AreStoredAndFoundHoweverManyDisksAreFull) {
     const auto put = [&](auto done) {
       cluster.stores["n0"]->put(id, bytes, Worth::precious, done);
     };
-    ASSERT_EQ(cluster.await<std::optional<std::string>>(put), std::nullopt);
+    ASSERT_EQ(cluster.await<std::optional<PutError>>(put), std::nullopt);
   }
   EXPECT_THAT(missing(cluster, contents), IsEmpty());
 

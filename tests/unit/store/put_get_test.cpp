@@ -121,6 +121,22 @@ TEST(Put, CheckpointsLeaveRoomForPreciousPieces) {
   EXPECT_EQ(cluster.put(item_piece("n0", ++save), bytes, Worth::precious), "");
 }
 
+TEST(Put, SaysByItsKindWhetherRoomIsLacking) {
+  StoreCluster cluster("ab");
+  std::uint32_t save = 0;
+  const auto put = [&](std::size_t size) {
+    return cluster.await<std::optional<PutError>>([&](auto done) {
+      cluster.stores["n0"]->put(item_piece("n0", ++save), some_bytes(size), Worth::precious, done);
+    });
+  };
+  cluster.disk("n1").capacity = 200'000;
+  EXPECT_EQ(put(300'000).value().kind, PutError::Kind::lacks_room_for_good);
+  ASSERT_FALSE(put(100'000));
+  EXPECT_EQ(put(120'000).value().kind, PutError::Kind::lacks_room);
+  cluster.world.host("n1").kill();
+  EXPECT_EQ(put(10).value().kind, PutError::Kind::other);
+}
+
 TEST(Put, SendsASlowPieceOnce) {
   StoreCluster cluster("abc");
   cluster.world.network.bytes_per_second = 400e3;

@@ -75,7 +75,7 @@ struct StoreCluster {
   /// The error, or "" for none.
   std::string put(const PieceId& id, const Bytes& bytes, Worth worth = Worth::recomputable) {
     const auto begin = [&](auto done) { stores.at(id.home)->put(id, bytes, worth, done); };
-    return await<std::optional<std::string>>(begin).value_or("");
+    return await<std::optional<PutError>>(begin).value_or(PutError()).reason;
   }
 
   Fetched get(const NodeName& at, const PieceId& id) {

@@ -21,7 +21,7 @@ class KeptBlocks : public ::testing::Test, public store::Pieces {
   }
 
   void put(const PieceId& /*id*/, Bytes /*bytes*/, const Hash& /*sum*/, store::Worth /*worth*/,
-           std::function<void(std::optional<std::string>)> /*done*/) override {}
+           store::PutDone /*done*/) override {}
   void get(const PieceId& /*id*/, std::function<void(store::Fetched)> done) override {
     ++fetches_;
     host_.after(100us, [done] {
