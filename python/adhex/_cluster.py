@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from . import _core, _ending
+from . import _archive, _core, _ending
 from ._arrays import Input
 from ._errors import BadInputError
 from ._future import Future
@@ -24,6 +24,7 @@ class Tie(NamedTuple):
     attended: bool = True
     pauses: bool = False
     resumes: tuple[int, int] = (0, 0)
+    archive: _core.ArchiveUse | None = None
 
 
 ATTENDED = Tie()
@@ -69,14 +70,31 @@ class Cluster:
         future._inputs = inputs
         return future
 
-    def run(self, job: JobLike, *, queue: str | None = None) -> Result:
+    def run(
+        self,
+        job: JobLike,
+        *,
+        queue: str | None = None,
+        archive: StrPath | None = None,
+        archive_every: float = _core.default_archive_seconds,
+    ) -> Result:
         """The job's result. The cluster keeps nothing of it, and it ends with this program.
 
         If a result is doubted or can't be delivered, or a fit is interrupted, the error says where
         it is kept.
         By default it gets a new queue, so that it waits for no other job's release.
+        With an `archive`, the same call goes on from where this one was ended: see adhex.run.
         """
+        if archive is not None:
+            return self._run_archived(as_job(job), queue, Path(archive), archive_every)
         return self._run(as_job(job), queue, keep_result=True)
+
+    def _run_archived(self, job: Job, queue: str | None, folder: Path, seconds: float) -> Result:
+        submission, inputs = prepare(job, self._connection)
+        tie = Tie(archive=_core.ArchiveUse(folder, seconds, submission))
+        queue = _core.private_queue() if queue is None else queue
+        with _archive.ending_in_good_order():
+            return self._collect([], submission, queue, inputs, keep_result=True, tie=tie)
 
     def _run(
         self, job: Job, queue: str | None = None, *, keep_result: bool, closing: bool = False
@@ -96,11 +114,12 @@ class Cluster:
         *,
         keep_result: bool,
         closing: bool = False,
+        tie: Tie = ATTENDED,
     ) -> Result:
         """One `try` lasts until the result is returned, since Ctrl-C may come at any line."""
         result = None
         try:
-            self._see_through(jobs, submission, queue, keep_result=keep_result)
+            self._see_through(jobs, submission, queue, tie, keep_result=keep_result)
             result = replace(jobs[-1]._fetch(), inputs=inputs)
             self._log_once(result.info["notes"])
             if closing:
@@ -112,6 +131,9 @@ class Cluster:
             if keep_result and result is not None:
                 if _ending.save(result, error) and not closing:
                     _ending.end_delivered(jobs, result)
+            elif tie.archive and jobs and _archive.park(jobs[-1], submission, error):
+                for job in jobs:
+                    _ending.end(job, lacks=False)
             elif keep_result:
                 for job in reversed(jobs):
                     _ending.keep(job, error)
@@ -120,11 +142,17 @@ class Cluster:
             raise
 
     def _see_through(
-        self, jobs: list[Future], submission: _core.Submission, queue: str, *, keep_result: bool
+        self,
+        jobs: list[Future],
+        submission: _core.Submission,
+        queue: str,
+        tie: Tie,
+        *,
+        keep_result: bool,
     ) -> None:
         """Waits for the last of `jobs`, and adds one whenever there is none that will finish."""
         if not jobs:
-            jobs.append(self._submit(submission, queue))
+            jobs.append(self._submit(submission, queue, tie=tie))
         while (state := jobs[-1]._wait(source=submission, or_paused=True)) != "released":
             if state == "paused":  # The records have gone back to before its cotangent.
                 jobs[-1] = self._submit(submission, queue, tie=Tie(resumes=jobs[-1]._ref))
@@ -135,7 +163,7 @@ class Cluster:
                 _log.warning("until then, cluster.future(%d).preview() has its iterations", number)
             else:
                 jobs.pop()
-            jobs.append(self._submit(submission, queue))
+            jobs.append(self._submit(submission, queue, tie=tie))
 
     def future(self, job_id: int | str) -> Future:
         """A job that was submitted earlier, by any program."""
@@ -171,9 +199,23 @@ class Cluster:
                 _log.warning("%s", note)
 
 
-def run(job: JobLike, *, nodes: int | None = None, threads: int | None = None) -> Result:
-    """Runs one job on a temporary cluster. A result that it can't return is left in a folder."""
+def run(
+    job: JobLike,
+    *,
+    nodes: int | None = None,
+    threads: int | None = None,
+    archive: StrPath | None = None,
+    archive_every: float = _core.default_archive_seconds,
+) -> Result:
+    """Runs one job on a temporary cluster. A result that it can't return is left in a folder.
+
+    The folder `archive` keeps a fit's iterations, and a long evaluation's step every
+    `archive_every` seconds and on Ctrl-C or SIGTERM. The same call goes on from there.
+    """
     cluster = Cluster(nodes=nodes, threads=threads)
+    if archive is not None:
+        with cluster:
+            return cluster.run(job, archive=archive, archive_every=archive_every)
     try:
         return cluster._run(as_job(job), keep_result=True, closing=True)
     except BaseException:

@@ -6,16 +6,13 @@
 #include "app/wiring.hpp"
 
 namespace adhex::python {
-namespace {
 
-void log_delay(const std::string& reason) {
+void log_warning(const std::string& text) {
   with_gil([&] {
     const auto logger = pybind11::module_::import("logging").attr("getLogger")("adhex");
-    logger.attr("warning")("waiting: %s", reason);
+    logger.attr("warning")("%s", pybind11::bytes(text).attr("decode")("utf-8", "replace"));
   });
 }
-
-}  // namespace
 
 Connection::Connection(const std::filesystem::path& cluster_file)
     : config_(os::read_config(cluster_file)), file_(absolute(cluster_file)) {}
@@ -62,7 +59,8 @@ std::shared_ptr<Connection::Line> Connection::borrow() {
   auto line = std::make_shared<Line>();
   const client::Patience patience{
       .interrupted = [this, &interrupt = line->interrupt] { return interrupt || closed_; },
-      .on_delay = client::now_and_then(log_delay)};
+      .on_delay = client::now_and_then(
+          [](const std::string& reason) { log_warning("waiting: " + reason); })};
   line->local = local_;
   local_ ? line->client.emplace(*local_, patience) : line->client.emplace(config_, patience);
   return lines_.emplace_back(std::move(line));

@@ -13,6 +13,9 @@
 
 namespace adhex::python {
 
+/// To the logger "adhex", from any thread.
+void log_warning(const std::string& text);
+
 class Connection {
  public:
   explicit Connection(const std::filesystem::path& cluster_file);

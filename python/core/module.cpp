@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fork.hpp"
+#include "client/archive_folder.hpp"
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
@@ -145,11 +146,35 @@ void try_to_discard(Connection& connection, Ref job, double timeout) {
   }
 }
 
+ArchiveUse open_archive(const std::filesystem::path& folder, double seconds,
+                        const Submission& submission) {
+  std::atomic<bool> interrupt = false;
+  return interruptibly(interrupt, {}, 0, [&] {
+    const client::Patience patience{.interrupted = [&] { return interrupt.load(); }};
+    return client::open_archive(folder, seconds, submission.job(), patience).use;
+  });
+}
+
+/// Logs each warning of a job's archive once.
+Client::Watcher archive_warner() {
+  return [said = std::set<std::string>()](const JobStatus& status) mutable {
+    for (const std::string& warning : status.archive.value_or(ArchiveNews()).warnings) {
+      if (said.insert(warning).second) log_warning(warning);
+    }
+  };
+}
+
+std::string park(Connection& connection, Ref job, const Submission* source) {
+  return as_json(connection.call(
+      [&](Client& client) { return client.park(job_of(job), {}, source).summary; }));
+}
+
 /// After Ctrl-C nobody would learn the id of an attended job, so that is discarded here.
 Ref submit(Connection& connection, const Submission& submission, const std::string& queue,
-           const std::string& key, const std::tuple<bool, bool, Ref>& tie) {
-  const auto& [attended, pauses, resumes] = tie;
-  const jobs::Tie tied{attended, pauses, resumes.first, resumes.second};
+           const std::string& key,
+           const std::tuple<bool, bool, Ref, std::optional<ArchiveUse>>& tie) {
+  const auto& [attended, pauses, resumes, archive] = tie;
+  const jobs::Tie tied{attended, pauses, resumes.first, resumes.second, archive};
   constexpr double seconds_for_an_answer = 3;
   std::optional<Ref> job;
   try {
@@ -190,7 +215,8 @@ auto results(Connection& connection, const std::optional<std::string>& queue) {
 std::tuple<bool, bool, JobSeal> wait(Connection& connection, Ref job, std::optional<double> timeout,
                                      const Submission* source, bool or_paused) {
   const JobStatus status = connection.call(
-      [&](Client& client) { return client.wait(job_of(job), {}, source, or_paused); }, timeout);
+      [&](Client& client) { return client.wait(job_of(job), archive_warner(), source, or_paused); },
+      timeout);
   return {status.abandoned, status.paused, status.seal};
 }
 
@@ -238,6 +264,7 @@ void bind_connection(py::module_& module) {
       .def("results", results)
       .def("wait", wait)
       .def("attend", attend)
+      .def("park", park)
       .def("file", &Connection::file)
       .def("is_temporary", &Connection::is_temporary)
       .def("can_compute", &Connection::can_compute)
@@ -264,6 +291,8 @@ void bind(py::module_& module) {
       .def("parameter", parameter_of)
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); })
       .def("continuation", continuation);
+  py::class_<ArchiveUse>(module, "ArchiveUse").def(py::init(&open_archive));
+  module.attr("default_archive_seconds") = client::default_archive_seconds;
   py::class_<Interrupt>(module, "Interrupt")
       .def(py::init())
       .def("watch", &Interrupt::watch)

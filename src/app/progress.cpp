@@ -43,6 +43,8 @@ std::string describe_running(const JobStatus& status) {
   if (standing.saved && status.summary.kind == JobKind::fit) {
     text += fmt::format(" of evaluation {}", standing.saved->evaluation);
   }
+  if (status.archive && !status.archive->has.empty())
+    text += fmt::format(", archived up to {}", status.archive->has);
   text += fmt::format(", {:.0f}%, {:.0f} s", 100 * standing.fraction_done, status.seconds);
   for (const std::string& delay : {standing.note, status.waits_for}) {
     if (!delay.empty()) text += fmt::format(": {}", delay);
@@ -63,6 +65,10 @@ class Display {
  public:
   void show(const JobStatus& status) {
     for (const std::string& warning : status.warnings) once("warning: " + warning);
+    if (const auto& news = status.archive) {
+      for (const std::string& warning : news->warnings) once("warning: " + warning);
+      if (!news->taken_up.empty()) once("taken from the archive: " + news->taken_up);
+    }
     for (const Recovery& recovery : status.recoveries) {
       if (recovery.seconds > 0) once(describe(recovery));
     }
@@ -121,10 +127,13 @@ std::string iteration_row(const fit::Iteration& iteration) {
                      iteration.step);
 }
 
+client::Client::Watcher progress_display() {
+  return
+      [display = std::make_shared<Display>()](const JobStatus& status) { display->show(status); };
+}
+
 JobStatus watch(client::Client& client, client::JobRef job, const client::Submission* source) {
-  Display display;
-  return client.wait(
-      job, [&](const JobStatus& status) { display.show(status); }, source);
+  return client.wait(job, progress_display(), source);
 }
 
 }  // namespace adhex::app

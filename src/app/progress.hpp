@@ -15,6 +15,9 @@ std::string describe(const Recovery& recovery);
 std::string iteration_heading();
 std::string iteration_row(const fit::Iteration& iteration);
 
+/// Prints the news in each status that it is given.
+client::Client::Watcher progress_display();
+
 /// Shows the job's progress until it is released.
 JobStatus watch(client::Client& client, client::JobRef job,
                 const client::Submission* source = nullptr);

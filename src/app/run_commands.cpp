@@ -1,4 +1,6 @@
 // run, check and verify: the commands that take a job file and need no lasting cluster.
+#include <fstream>
+
 #include "app/commands.hpp"
 #include "app/delivery.hpp"
 #include "app/reference_run.hpp"
@@ -6,6 +8,7 @@
 #include "app/session.hpp"
 #include "app/terminal.hpp"
 #include "base/sizes.hpp"
+#include "client/archive_folder.hpp"
 #include "client/estimate.hpp"
 #include "formats/doubts/outcome.hpp"
 #include "os/caller.hpp"
@@ -21,6 +24,8 @@ struct JobOptions : SessionOptions {
 struct RunOptions : JobOptions {
   OutputOptions output;
   bool reference = false;
+  std::optional<std::string> archive;
+  double archive_seconds = client::default_archive_seconds;
 };
 
 formats::Result wait_and_write(Session& session, const RunOptions& options) {
@@ -31,16 +36,49 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
     session.wait();
     return write();
   } catch (const os::Interrupted&) {
+    if (options.archive) {
+      const JobSummary parked = session.park();
+      if (parked.state != JobState::cancelled) return write();
+      fail("the job has not finished: {}. The same command goes on from there", parked.reason);
+    }
     if (!session.stop()) throw;
   }
   print_result(write(), options.output, options.json);
   throw Reported(FailureKind::other, "interrupted; what the job had finished is written");
 }
 
+/// The digest of the result in the folder of --out, where the same command may have written it.
+std::optional<std::string> earlier_digest(const RunOptions& options) {
+  if (!options.archive) return std::nullopt;
+  std::ifstream file(std::filesystem::path(options.output.folder) / "result.json");
+  const Json found = Json::parse(file, nullptr, false);
+  if (!found.is_object() || !found.value("digest", Json()).is_string()) return std::nullopt;
+  return found["digest"].get<std::string>();
+}
+
+/// For a command that is repeated after it has written its result.
+formats::Result confirm_result(Session& session, const RunOptions& options,
+                               const std::string& digest) {
+  session.wait();
+  formats::Result result = session.result();
+  if (result.outcome.digest.sum.hex() != digest) options.output.check();
+  print_note(fmt::format("{} has this result already, and stays as it is", options.output.folder));
+  return result;
+}
+
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
   const client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
-  Session session(options, submission);
+  std::optional<ArchiveUse> archive;
+  const std::optional<std::string> written = earlier_digest(options);
+  if (options.archive) {
+    const client::OpenedArchive opened = client::open_archive(
+        *options.archive, options.archive_seconds, submission.job(), terminal_patience());
+    if (!opened.has_result) options.output.check();
+    archive = opened.use;
+  }
+  Session session(options, submission, archive);
+  if (written) return confirm_result(session, options, *written);
   try {
     return wait_and_write(session, options);
   } catch (const Failure& failure) {
@@ -64,7 +102,7 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
 
 void run(const RunOptions& options) {
   const formats::JobFile file = formats::read_job_file(options.job);
-  options.output.check();
+  if (!earlier_digest(options)) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
   print_result(runner(options, file), options.output, options.json);
 }
@@ -141,13 +179,28 @@ Command<Options> add_job_command(CLI::App& app, const std::string& name, const s
 }  // namespace
 
 void add_run_commands(CLI::App& app) {
-  auto [command, options] = add_job_command(app, "run", "Run one job on this machine", run);
+  auto [command, options] = add_job_command(app, "run", "Run one job, and write its result", run);
   add_output_options(command, options.output)->required();
   // A second opinion that shares no kernel or exchange with the engine; the two were at most
   // 7.1e-15 apart in the audits. It is off because it is slow: a gradient on 96 x 96 x 48 cells
   // took over ten minutes. Turn it on to check a small job. See journal/independent-check.md.
   command.add_flag("--reference", options.reference, "One block, plain loops, and no exchange")
       ->excludes("--nodes", "--threads");
+  // It does not heed ADHEX_CLUSTER, so that `run` stays on this machine unless it is told
+  // otherwise.
+  command.add_option("--cluster", options.cluster, "Run it on this lasting cluster instead")
+      ->type_name("FILE")
+      ->excludes("--nodes", "--threads", "--reference");
+  CLI::Option* archive =
+      command
+          .add_option("--archive", options.archive, "A folder from which the same command goes on")
+          ->type_name("DIR")
+          ->excludes("--reference");
+  command
+      .add_option("--archive-every", options.archive_seconds,
+                  "Seconds between two archived steps of a long evaluation")
+      ->capture_default_str()
+      ->needs(archive);
 
   const auto checker = add_job_command(app, "check", "Validate a job, and print its needs", check);
   add_client_options(checker.command, checker.options, brief_timeout);

@@ -59,13 +59,17 @@ void add_node_options(CLI::App& command, SessionOptions& options) {
       ->check(at_least(1));
 }
 
-Session::Session(const SessionOptions& options, const client::Submission& submission)
+Session::Session(const SessionOptions& options, const client::Submission& submission,
+                 const std::optional<ArchiveUse>& archive)
     : submission_(submission),
       local_(start_if_local(options, submission.job())),
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
-      client_(connect_to(local_.get(), options)) {
+      client_(connect_to(local_.get(), options)),
+      display_(progress_display()) {
   if (local_) client_.await_nodes(options.local_nodes().count);
-  job_ = client_.submit(submission, local_ ? "" : client::private_queue()).job();
+  // If this process is killed, the same command goes on from the archive, in another job.
+  const jobs::Tie tie{.attended = archive && !local_, .archive = archive};
+  job_ = client_.submit(submission, local_ ? "" : client::private_queue(), {}, tie).job();
 }
 
 Session::~Session() {
@@ -81,7 +85,7 @@ Session::~Session() {
   }
 }
 
-void Session::wait() { watch(client_, job_, &submission_); }
+void Session::wait() { client_.wait(job_, display_, &submission_); }
 
 formats::Result Session::result() {
   formats::Result found;
@@ -111,6 +115,12 @@ bool Session::stop() {
                  : "writing the result, which is ready; a second Ctrl-C gives it up");
   client_.wait(job_, {}, &submission_);
   return true;
+}
+
+JobSummary Session::park() {
+  resume_after_interrupt();
+  print_note("archiving the job where it stands; a second Ctrl-C gives that up");
+  return client_.park(job_, display_, &submission_).summary;
 }
 
 std::string Session::write_preview(const std::filesystem::path& folder,

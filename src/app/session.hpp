@@ -30,7 +30,8 @@ class Session {
  public:
   /// Submits the job. On a lasting cluster it gets a queue of its own, so it waits for no other.
   /// `submission` must outlive the session.
-  Session(const SessionOptions& options, const client::Submission& submission);
+  Session(const SessionOptions& options, const client::Submission& submission,
+          const std::optional<ArchiveUse>& archive = {});
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -43,6 +44,8 @@ class Session {
   /// After an interrupt: ends the job, a fit at its last finished iteration, and waits for its
   /// result. Returns false at once if there will be none.
   bool stop();
+  /// In place of stop(), for a job with an archive: see Client::park().
+  JobSummary park();
   /// For a job that gives no result: writes a fit's last finished iteration beside `folder`, and
   /// returns a sentence on that. It is empty if there is no such iteration.
   std::string write_preview(const std::filesystem::path& folder, formats::ArrayFormat format);
@@ -53,6 +56,7 @@ class Session {
   os::ClusterConfig config_;
   client::Client client_;
   client::JobRef job_;
+  client::Client::Watcher display_;
   bool delivered_ = false;
 };
 

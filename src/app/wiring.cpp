@@ -11,6 +11,7 @@
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
 #include "node/node.hpp"
+#include "os/archive_folders.hpp"
 #include "os/crash_note.hpp"
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
@@ -38,17 +39,18 @@ Memory share_out(std::uint64_t memory, const std::filesystem::path& data) {
   return {memory - for_pieces, for_pieces};
 }
 
-control::NodeSettings node_settings(const os::ClusterConfig& cluster, const NodeName& name,
+control::NodeSettings node_settings(os::RealHost& host, const os::ClusterConfig& cluster,
                                     const std::string& address, const Memory& memory) {
   control::NodeSettings settings{.address = address,
-                                 .machine = name,
+                                 .machine = host.name(),
                                  .single_machine = cluster.single_machine,
                                  .expected_nodes = static_cast<std::uint32_t>(cluster.nodes.size()),
                                  .memory = memory.for_jobs,
                                  .most_piece_bytes = memory.for_pieces,
                                  .volume = memory.volume,
                                  .silence = cluster.silence,
-                                 .has_memory = has_memory};
+                                 .has_memory = has_memory,
+                                 .open_archive = os::archive_folders(host)};
   for (const NodeName& keeper : cluster.keepers) {
     settings.seeds.emplace(keeper, cluster.find(keeper)->address);
   }
@@ -58,14 +60,15 @@ control::NodeSettings node_settings(const os::ClusterConfig& cluster, const Node
 /// A node of a cluster whose first node is its one keeper, and computes nothing.
 class TemporaryNode {
  public:
-  TemporaryNode(Host& host, const os::ClusterConfig& cluster, const Memory& memory)
+  TemporaryNode(os::RealHost& host, const os::ClusterConfig& cluster, const Memory& memory)
       : records_(host, host.name() == cluster.keepers.front()),
-        node_(host, records_, settings(cluster, host.name(), memory)) {}
+        node_(host, records_, settings(host, cluster, memory)) {}
 
  private:
-  control::NodeSettings settings(const os::ClusterConfig& cluster, const NodeName& name,
+  control::NodeSettings settings(os::RealHost& host, const os::ClusterConfig& cluster,
                                  const Memory& memory) const {
-    control::NodeSettings made = node_settings(cluster, name, cluster.find(name)->address, memory);
+    control::NodeSettings made =
+        node_settings(host, cluster, cluster.find(host.name())->address, memory);
     made.computes = !records_.is_keeper();
     --made.expected_nodes;
     return made;
@@ -117,7 +120,7 @@ void end_soon_after(const Descriptor& lifeline, Callback clean_up) {
 
 std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes) {
   return std::make_unique<client::LocalCluster>(
-      nodes, [](Host& host, const os::ClusterConfig& cluster) {
+      nodes, [](os::RealHost& host, const os::ClusterConfig& cluster) {
         return std::make_shared<TemporaryNode>(host, cluster, Memory());
       });
 }
@@ -131,7 +134,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   claim_data_folder(cluster, host.name(), place.data);
 
   control::NodeSettings node =
-      node_settings(cluster, host.name(), place.address, share_out(memory, place.data));
+      node_settings(host, cluster, place.address, share_out(memory, place.data));
   if (const auto job = os::keep_crash_note(place.data / "crash")) {
     spdlog::error("the last process of this node crashed in the code of job {}", *job);
     node.crash = {*job, host.random()};

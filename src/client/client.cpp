@@ -287,6 +287,15 @@ bool Client::end(JobRef job, bool lacks) {
   return false;
 }
 
+JobStatus Client::park(JobRef job, const Watcher& watcher, const Submission* source) {
+  change(job, jobs::ChangeJob::Action::park);
+  const auto insist = [&](const JobStatus& status) {
+    if (watcher) watcher(status);
+    if (!has_ended(status.summary.state)) change(job, jobs::ChangeJob::Action::park);
+  };
+  return wait(job, insist, source);
+}
+
 void Client::await_nodes(std::size_t count) {
   const Computing computing(*this);
   for (Retry retry(link_.patience());;) {

@@ -92,6 +92,10 @@ class Client {
   /// finished iteration is asked to stop. Returns whether there is such a thing to fetch.
   bool end(JobRef job, bool lacks);
 
+  /// Has a job with an archive save where it stands, and waits until that is archived and the job
+  /// has ended: cancelled, or refused if the archive failed. It may also have finished meanwhile.
+  JobStatus park(JobRef job, const Watcher& watcher = {}, const Submission* source = nullptr);
+
   /// Returns once `count` nodes are up.
   void await_nodes(std::size_t count);
 

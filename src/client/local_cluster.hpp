@@ -11,14 +11,15 @@
 
 #include "client/local_node.hpp"
 #include "os/config.hpp"
-#include "protocol/host.hpp"
+#include "os/real_host.hpp"
 
 namespace adhex::client {
 
 class LocalCluster {
  public:
   /// Starts the leader on `host`, and returns what keeps it alive. See app/wiring.hpp.
-  using StartLeader = std::function<std::shared_ptr<void>(Host& host, const os::ClusterConfig&)>;
+  using StartLeader =
+      std::function<std::shared_ptr<void>(os::RealHost& host, const os::ClusterConfig&)>;
 
   /// Returns at once. Calls can be made straight away, and the nodes join within moments.
   LocalCluster(const LocalNodes& nodes, const StartLeader& start_leader);

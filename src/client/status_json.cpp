@@ -141,6 +141,9 @@ Json to_json(const JobStatus& status) {
                {"history", list_of(status.history, iteration_json)},
                {"recoveries", list_of(status.recoveries, recovery_json)},
                {"warnings", status.warnings}});
+  if (const auto& news = status.archive)
+    json["archive"] = {
+        {"taken_up", news->taken_up}, {"has", news->has}, {"warnings", news->warnings}};
   return json;
 }
 

@@ -43,6 +43,9 @@ class LocalServices {
   virtual store::Shortfall shortfall() const = 0;
   virtual store::Holdings review() = 0;
   virtual void collect(const store::Holdings& garbage) = 0;
+
+  /// See archive::Porter.
+  virtual void run_errand(const NodeName& leader, const ArchiveOrder& order) = 0;
 };
 
 }  // namespace adhex::control

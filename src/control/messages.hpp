@@ -232,10 +232,24 @@ struct Reach {
   ADHEX_FIELDS(term, members)
 };
 
+/// From the leader: see archive/errands.hpp. Without an errand, it asks how that one stands.
+struct ArchiveOrder {
+  std::uint64_t id = 0;
+  Bytes errand;
+  ADHEX_FIELDS(id, errand)
+};
+
+struct ArchiveReply {
+  std::uint64_t id = 0;
+  bool has_errand = false;
+  Bytes result;  ///< Empty until the errand is done.
+  ADHEX_FIELDS(id, has_errand, result)
+};
+
 using Message =
     std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
                  Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport,
-                 Resume, Namesake, CopyReport, InLine, RollCall, Reach>;
+                 Resume, Namesake, CopyReport, InLine, RollCall, Reach, ArchiveOrder, ArchiveReply>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 /// Returns how long it may take over a slow link, where a repeat would only hold it up.

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/fields.hpp"
+#include "protocol/archive.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::control {
@@ -43,6 +44,7 @@ struct NodeSettings {
   /// Whether the system gives this process more memory.
   std::function<bool()> has_memory = [] { return true; };
   std::optional<Crash> crash;
+  OpenArchive open_archive;
 };
 
 }  // namespace adhex::control

@@ -75,8 +75,10 @@ struct JobRecord {
   bool abandoned = false;
   Pause pause = Pause::none;
   bool keeps_job = false;  ///< It has no outcome, and yet a ResultRecord.
+  std::optional<ArchiveUse> archive;
+  ArchiveNews archive_news;  ///< It is recorded only along with other changes.
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
-               checksum, attended, abandoned, pause, keeps_job)
+               checksum, attended, abandoned, pause, keeps_job, archive, archive_news)
 
   bool has_outcome() const { return summary.state == JobState::done || !outputs.empty(); }
   bool has_result_record() const { return has_outcome() || keeps_job; }
@@ -121,11 +123,12 @@ struct RunRecord {
   Epoch upgraded_after = 0;          ///< Up to this epoch it may have needed less.
   std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
   FailedChecks failed_checks;
+  Epoch restored = 0;  ///< The pieces that it took from its archive name the epochs up to this one.
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
                skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on,
-               failed_checks)
+               failed_checks, restored)
 
-  Epoch last_used() const { return std::max(epoch, skipped); }
+  Epoch last_used() const { return std::max({epoch, skipped, restored}); }
 };
 
 struct ForgottenRecord {

@@ -224,7 +224,10 @@ void Driver::record(Progress progress, const Callback& then) {
 
 bool Driver::saves_steps() const {
   // No step can be recorded before what is kept, which must not lose its room to one.
-  return !report_.lacks_room && (work_->plan.saves() || (work_->plan.can_save() && yielding_));
+  if (report_.lacks_room) return false;
+  const std::optional<Duration>& period = work_->fixed.for_archive_alone();
+  return work_->plan.saves() || (work_->plan.can_save() && yielding_) ||
+         (period && host_.now() - last_record_ >= *period);
 }
 
 void Driver::fix_saves() {
@@ -235,7 +238,8 @@ void Driver::fix_saves() {
   plan.owed.clear();
   const Duration now = host_.now();
   const auto ticks = work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses());
-  if (saves_steps() && plan.every == 0) {
+  const bool for_archive = work_->fixed.for_archive_alone() && !report_.lacks_room;
+  if ((saves_steps() || for_archive) && plan.every == 0) {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
   }
   const int rounds = assignment_.job.problem.rounds();

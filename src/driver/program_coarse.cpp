@@ -72,6 +72,7 @@ Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
   }
   ops.emplace_back(sweep::OnGrid{false});
   optimiser_->tell(found);
+  ++state_.coarse_evaluations;
 }
 
 }  // namespace adhex::driver

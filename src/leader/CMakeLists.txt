@@ -1,1 +1,1 @@
-adhex_layer(leader adhex_recovery)
+adhex_layer(leader adhex_archive)

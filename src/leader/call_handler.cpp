@@ -191,6 +191,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   if (const JobRecord* made = context_.job_table.find(open.user.name, call.token))
     return repeat(open, *made);
   validate(call.job);
+  archive::Archiver::check(open.user, call.tie);
   if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
   if (call.tie.resumes == 0) check_fits(call.job);
   if (call.job.inputs.empty()) return take_once_written(open, {});
@@ -295,8 +296,10 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
       return jobs::Submitted{.since = context_.job_table.last_id()};
     if (!missing.empty()) return ask_for_inputs(call, queue, std::move(missing));
     record = resume(open.user, call);
-    if (record == nullptr)
+    if (record == nullptr) {
       record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);
+      context_.archiver.adopt(record->summary.id);
+    }
     context_.named_inputs.add(call.job);
   } else if (!(same_job || record->checksum == checksum_of(call.job)) ||
              record->summary.queue != queue) {
@@ -408,6 +411,8 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
     context_.epochs.send_order(job_table.live().at(call.id));
   } else if (!has_ended(summary.state) && call.action == Action::cancel) {
     job_table.drop(call.id, JobState::cancelled, open.user.name + " asked for it");
+  } else if (!has_ended(summary.state) && call.action == Action::park) {
+    context_.archiver.park(call.id);
   }
   return context_.status_builder.summary(record);
 }

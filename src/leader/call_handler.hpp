@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "archive/archiver.hpp"
 #include "control/backlog.hpp"
 #include "control/local_services.hpp"
 #include "control/node_settings.hpp"
@@ -34,6 +35,7 @@ class CallHandler {
     const StatusBuilder& status_builder;
     queues::ResultReader& results;
     queues::LostResults& lost_results;
+    archive::Archiver& archiver;
   };
   explicit CallHandler(Parts parts);
 

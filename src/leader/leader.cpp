@@ -56,6 +56,8 @@ class Leader::Parts {
         epochs_(host_, recorder, publisher_, members_, second_copies_, detector_, job_table_,
                 !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
+        archiver_({host_, context.settings.open_archive, members_, job_table_, epochs_,
+                   [this] { changed(); }}),
         placer_(detector_,
                 context.settings.computes ? placement::Spread::useful : placement::Spread::all),
         scheduler_(host_, context.settings, members_, detector_, job_table_, epochs_, placer_),
@@ -71,7 +73,7 @@ class Leader::Parts {
                         lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
-                results_, lost_results_}) {}
+                results_, lost_results_, archiver_}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, bool inherited, const NodeName& previous) {
@@ -90,6 +92,7 @@ class Leader::Parts {
       live.aged -= std::min(silent, detector_.silence());
       live.driver_heard = host_.now();
     }
+    for (const auto& [id, live] : job_table_.live()) archiver_.adopt(id);
     lost_results_.look_at_all_soon();
     changed();
   }
@@ -111,8 +114,12 @@ class Leader::Parts {
                      if (from == without_twin_mark(from)) detector_.receive(probe);
                    },
                    [&](const control::Report& report) {
-                     if (members_.find(from) != nullptr) epochs_.receive(from, report);
+                     if (members_.find(from) == nullptr) return;
+                     archiver_.before_report(report);
+                     epochs_.receive(from, report);
+                     archiver_.after_report(report.job);
                    },
+                   [&](const control::ArchiveReply& reply) { archiver_.receive(from, reply); },
                    [&](const control::HealthReport& report) { detector_.receive(from, report); },
                    [&](const control::CopyReport& report) { copy_watch_.receive(report); },
                    [&](const control::Call& call) { calls_.receive(from, call); },
@@ -196,6 +203,7 @@ class Leader::Parts {
   recovery::SecondCopies second_copies_;
   Epochs epochs_;
   recovery::HeldSaves held_saves_;
+  archive::Archiver archiver_;
   placement::Placer placer_;
   Scheduler scheduler_;
   placement::Rebalancer rebalancer_;

@@ -122,7 +122,7 @@ void Scheduler::go_on() {
 /// admit_all(), it returns false if the slice ended first.
 bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
   for (LiveJob& live : job_table_.started()) {
-    if (live.run.active || pass.held.contains(live.id)) continue;
+    if (live.run.active || live.archiving.holds_job || pass.held.contains(live.id)) continue;
     if (slice.is_over()) return false;
     forget_wants(live);
     resume(live, pass);
@@ -203,6 +203,10 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
 /// more nodes. Thousands may do that for days, so a pass gives those behind the first only a
 /// slice, and they are planned again in a tenth of the leader's time.
 void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
+  if (live.archiving.holds_job) {
+    live.waits_for = "its archive to be read";
+    return;
+  }
   const Lane lane(live.user, is_small(live));
   const auto stop_at = [&](JobId id) { pass.stopped[lane] = fmt::format("job {} to start", id); };
   const bool is_behind = pass.passed_over.contains(lane);

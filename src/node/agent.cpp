@@ -65,6 +65,7 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::Echo& echo) { monitor_.receive(from, echo); },
                  [&](const control::JobNotice& notice) { obey(notice); },
                  [&](const control::Answer& answer) { forwarder_.receive(answer); },
+                 [&](const control::ArchiveOrder& order) { services_.run_errand(from, order); },
                  [&](const auto& /*for_the_leader*/) {
                    if (leader_) leader_->receive(from, message);
                  },

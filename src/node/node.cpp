@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "archive/porter.hpp"
 #include "model/equation.hpp"
 #include "node/agent.hpp"
 #include "store/node_store.hpp"
@@ -19,7 +20,8 @@ class Node::Parts final : public control::LocalServices {
         store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
                                          std::bind_front(&Agent::fetch_job, &agent_),
                                          std::bind_front(&Agent::fetch_view, &agent_),
-                                         std::bind_front(&Agent::report_copies, &agent_)}) {
+                                         std::bind_front(&Agent::report_copies, &agent_)}),
+        porter_(host, store_, settings.open_archive) {
     forget_jobs();
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
   }
@@ -82,11 +84,16 @@ class Node::Parts final : public control::LocalServices {
   store::Holdings review() override { return store_.review(); }
   void collect(const store::Holdings& garbage) override { store_.collect(garbage); }
 
+  void run_errand(const NodeName& leader, const control::ArchiveOrder& order) override {
+    porter_.receive(leader, order);
+  }
+
  private:
   Host& host_;
   bool made_with_one_machine_;
   Agent agent_;
   store::NodeStore store_;
+  archive::Porter porter_;
   std::unique_ptr<worker::Worker> worker_;
   std::unique_ptr<driver::Drivers> drivers_;
 };

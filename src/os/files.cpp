@@ -66,13 +66,9 @@ void write_synced(const fs::path& file, std::span<const Bytes> parts) {
 }
 
 /// `finish` is given the new file, before that takes the name.
-void replace_file(const fs::path& file, std::span<const Bytes> parts,
-                  const std::function<void(const fs::path&)>& finish) {
-  const fs::path folder = fs::absolute(file).parent_path();
-  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
-  const fs::path unfinished =
-      folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix);
-  make_folders(folder);
+void write_and_rename(const fs::path& unfinished, const fs::path& file,
+                      std::span<const Bytes> parts,
+                      const std::function<void(const fs::path&)>& finish) {
   ::unlink(unfinished.c_str());
   try {
     write_synced(unfinished, parts);
@@ -82,7 +78,16 @@ void replace_file(const fs::path& file, std::span<const Bytes> parts,
     ::unlink(unfinished.c_str());
     throw;
   }
-  sync_folder(folder);
+  sync_folder(unfinished.parent_path());
+}
+
+void replace_file(const fs::path& file, std::span<const Bytes> parts,
+                  const std::function<void(const fs::path&)>& finish) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  make_folders(folder);
+  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
+  write_and_rename(folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix), file,
+                   parts, finish);
 }
 
 /// An edit replaces the file, so the one that was locked may no longer have the name.
@@ -103,9 +108,10 @@ Descriptor lock_for_edit(const fs::path& file, struct stat& status) {
 
 void fail_with_errno(std::string_view action, std::string_view subject) {
   const int error = errno;
-  fail("cannot {} {}: {}", action, subject,
-       error == ENOSPC || error == EDQUOT ? std::string(Disk::is_full)
-                                          : std::generic_category().message(error));
+  const std::string cause = error == ENOSPC || error == EDQUOT
+                                ? std::string(Disk::is_full)
+                                : std::generic_category().message(error);
+  throw FileFailure(error, fmt::format("cannot {} {}: {}", action, subject, cause));
 }
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
@@ -117,6 +123,10 @@ void write_file(const fs::path& file, std::span<const Bytes> parts) {
 void write_file(const fs::path& file, std::string_view text) {
   const Bytes whole = Bytes::copy(text);
   write_file(file, std::span(&whole, 1));
+}
+
+void write_shared_file(const fs::path& file, std::span<const Bytes> parts) {
+  write_and_rename(fs::absolute(file).concat(unfinished_suffix), file, parts, {});
 }
 
 void edit_file(const fs::path& file, const std::function<std::string()>& new_text) {
@@ -137,13 +147,15 @@ void edit_file(const fs::path& file, const std::function<std::string()>& new_tex
   });
 }
 
-Bytes read_file(const fs::path& file) {
+Bytes read_file(const fs::path& file, std::uint64_t first, std::uint64_t most) {
   const Descriptor opened = open_file(file, O_RDONLY);
   struct stat status {};
   if (::fstat(opened.get(), &status) != 0) fail_with_errno("read", file.native());
-  const auto [bytes, room] = Bytes::allocate<char>(status.st_size);
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  const auto [bytes, room] = Bytes::allocate<char>(std::min(most, size - std::min(first, size)));
   for (std::span rest(room, bytes.size()); !rest.empty();) {
-    const ssize_t count = ::read(opened.get(), rest.data(), rest.size());
+    const ssize_t count = ::pread(opened.get(), rest.data(), rest.size(),
+                                  static_cast<off_t>(first) + (rest.data() - room));
     if (count < 0) fail_with_errno("read", file.native());
     if (count == 0) fail("cannot read {}: it shrank while it was read", file.native());
     rest = rest.subspan(count);
@@ -165,6 +177,10 @@ void make_folders(const fs::path& folder) {
   // Without this, one thread could count on a folder whose name another has not synced yet.
   static constinit ForkSafeMutex making;
   const std::lock_guard lock(making);
+  make_shared_folders(folder);
+}
+
+void make_shared_folders(const fs::path& folder) {
   std::error_code absent;
   if (fs::is_directory(folder, absent)) return;
   fs::path made;

@@ -1,6 +1,7 @@
 // Blocking operations on files. Each throws a Failure that names the file and the cause.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <span>
@@ -12,7 +13,17 @@
 
 namespace adhex::os {
 
-/// Throws "cannot <action> <subject>: <errno's text>".
+class FileFailure : public Failure {
+ public:
+  FileFailure(int code, const std::string& message)
+      : Failure(FailureKind::other, message), code_(code) {}
+  int code() const { return code_; }  ///< As in errno.
+
+ private:
+  int code_;
+};
+
+/// Throws the FileFailure "cannot <action> <subject>: <errno's text>".
 [[noreturn]] void fail_with_errno(std::string_view action, std::string_view subject);
 
 /// A file being written has this after its name.
@@ -23,12 +34,17 @@ inline constexpr std::string_view unfinished_suffix = "~unfinished";
 void write_file(const std::filesystem::path& file, std::span<const Bytes> parts);
 void write_file(const std::filesystem::path& file, std::string_view text);
 
+/// The same for a folder that must exist, and may hang: it holds up no other thread. The unfinished
+/// file's name begins with the file's.
+void write_shared_file(const std::filesystem::path& file, std::span<const Bytes> parts);
+
 /// Replaces a file that exists, or the one that it links to, and keeps its owner and mode. Edits
 /// take turns, so `new_text` may read the file.
 void edit_file(const std::filesystem::path& file, const std::function<std::string()>& new_text);
 
-/// Reads a regular file. Only a small one stays in the page cache.
-Bytes read_file(const std::filesystem::path& file);
+/// Reads a regular file, or what it has of a range. Only a small one stays in the page cache.
+Bytes read_file(const std::filesystem::path& file, std::uint64_t first = 0,
+                std::uint64_t most = UINT64_MAX);
 /// Drops the file from the page cache, if it can be opened.
 void evict_file(const std::filesystem::path& file);
 
@@ -37,6 +53,8 @@ void sync_folder(const std::filesystem::path& folder);
 
 /// Makes what is missing of `folder`, for its owner alone, and syncs each new name.
 void make_folders(const std::filesystem::path& folder);
+/// The same on a file system that may hang: it holds up no other thread.
+void make_shared_folders(const std::filesystem::path& folder);
 
 inline constexpr std::string_view lock_name = ".lock";
 

@@ -39,10 +39,11 @@ std::vector<ItemId> LiveJob::saved_items() const {
     for (const SavedBeats& beats : (*save)->left_over)
       items.insert(items.end(), beats.manifest.items.begin(), beats.manifest.items.end());
   }
-  if (!run.shown) return items;
-  const std::set<ItemId> named(items.begin(), items.end());
-  std::ranges::copy_if(run.shown->items, std::back_inserter(items),
-                       [&](const ItemId& item) { return !named.contains(item); });
+  if (!run.shown && archiving.items.empty()) return items;
+  std::set<ItemId> named(items.begin(), items.end());
+  const auto is_new = [&](const ItemId& item) { return named.insert(item).second; };
+  if (run.shown) std::ranges::copy_if(run.shown->items, std::back_inserter(items), is_new);
+  std::ranges::copy_if(archiving.items, std::back_inserter(items), is_new);
   return items;
 }
 

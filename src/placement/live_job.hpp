@@ -11,6 +11,13 @@
 
 namespace adhex::placement {
 
+/// What a job's archive asks of the rest of the leader: see archive/archived_job.hpp.
+struct Archiving {
+  bool holds_job = false;     ///< It gets no new epoch: its archive is being read, or it is parked.
+  bool holds_result = false;  ///< Its outcome is not recorded yet.
+  std::vector<ItemId> items;  ///< They are being archived, so they are not freed.
+};
+
 struct LiveJob {
   JobId id = 0;
   std::string user;
@@ -55,6 +62,8 @@ struct LiveJob {
   Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
 
+  Archiving archiving;
+
   /// Its result's parts, which also serve the outcome of a later epoch.
   std::shared_ptr<const control::Ahead> result_ahead;
 
@@ -62,7 +71,7 @@ struct LiveJob {
   void age(Duration now);
   double seconds_left() const;
   bool avoids(const NodeName& node) const;
-  /// Those of `progress`, of `held`, and of the save that is shown.
+  /// Those of `progress`, of `held`, of the save that is shown, and of one that is being archived.
   std::vector<ItemId> saved_items() const;
   /// That is recorded. It may be null.
   const Progress* furthest_save() const;

@@ -50,8 +50,10 @@ struct Assignment {
   /// The records were set back since `progress`, so what that needs may rightly have been freed.
   bool set_back = false;
   bool was_removed = false;  ///< In records that were set back. So may its inputs have been.
+  std::optional<Duration> archive_period;  ///< See ArchiveUse.
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
-               single_machine, silence, pause, temporary, waited_for_holders, set_back, was_removed)
+               single_machine, silence, pause, temporary, waited_for_holders, set_back, was_removed,
+               archive_period)
 };
 
 /// Why a driver can't go on in its epoch.

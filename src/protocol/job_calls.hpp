@@ -70,7 +70,9 @@ struct Tie {
   /// id.
   JobId resumes = 0;
   JobSeal seal = 0;  ///< Of that job.
-  ADHEX_FIELDS(attended, pauses, resumes, seal)
+  std::optional<ArchiveUse>
+      archive;  ///< By which a later job of that program goes on from this one.
+  ADHEX_FIELDS(attended, pauses, resumes, seal, archive)
 };
 
 /// Answered once the job is recorded and its inputs are on two machines.
@@ -152,6 +154,9 @@ struct ChangeJob {
     cancel,
     stop,    ///< Ends a fit at its last finished iteration.
     remove,  ///< Forgets a released job, and frees its pieces.
+    /// Has the job save where it stands, archives that, and cancels it. It is refused instead if
+    /// that fails. A new leader does not know of this call, so repeat it until the job has ended.
+    park,
   };
   JobId id = 0;
   Action action = Action::cancel;

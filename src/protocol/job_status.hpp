@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/archive.hpp"
 #include "protocol/outcome.hpp"
 #include "protocol/records.hpp"
 #include "protocol/view.hpp"
@@ -59,9 +60,10 @@ struct JobStatus {
   JobSeal seal = 0;        ///< Only in the reply to Status.
   /// It has ended with a result or a preview, whether or not the nodes have its arrays just now.
   bool has_outcome = false;
+  std::optional<ArchiveNews> archive;  ///< If it has one.
   ADHEX_FIELDS(summary, released, release_waits_for, steps, beats, epoch, standing, nodes, leader,
                place_in_line, expected_start, waits_for, seconds, history, recoveries, warnings,
-               paused, abandoned, seal, has_outcome)
+               paused, abandoned, seal, has_outcome, archive)
 };
 
 /// What a node has, as it said when it joined.

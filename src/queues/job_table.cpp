@@ -189,6 +189,7 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
   kept_[id].summary.date = job.provenance.date;
   kept_[id].attended = tie.attended || tie.pauses;
   kept_[id].pause = tie.pauses ? Pause::wanted : Pause::none;
+  kept_[id].archive = tie.archive;
   index(record);
   specify(live_.at(id), std::move(specified));
   recorder_.change(
@@ -304,6 +305,20 @@ void JobTable::ask_to_stop(JobId id) {
   kept_.at(id).stop = true;
   kept_.at(id).attended = false;  // Its result is wanted, however long that takes.
   recorder_.change({{to_record(keys::of(keys::job, id), kept_.at(id))}});
+}
+
+void JobTable::note_archived(JobId id, const std::string& has, bool taken_up) {
+  ArchiveNews& news = kept_.at(id).archive_news;
+  news.has = has;
+  if (taken_up) news.taken_up = has;
+}
+
+void JobTable::warn_of_archive(JobId id, const std::string& warning) {
+  constexpr std::size_t most_warnings = 8;
+  std::vector<std::string>& warnings = kept_.at(id).archive_news.warnings;
+  std::erase(warnings, warning);
+  if (warnings.size() == most_warnings) warnings.erase(warnings.begin());
+  warnings.push_back(warning);
 }
 
 void JobTable::finish(JobId id, const Outcome& outcome) {

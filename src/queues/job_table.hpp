@@ -66,6 +66,9 @@ class JobTable {
   void show_last_save(placement::LiveJob& live);
   void note_crash(placement::LiveJob& live, const NodeName& node);
   void ask_to_stop(JobId id);
+  /// The job's archive `has` this state, and the job may have `taken_up` from it.
+  void note_archived(JobId id, const std::string& has, bool taken_up);
+  void warn_of_archive(JobId id, const std::string& warning);
   // These three destroy the LiveJob.
   void finish(JobId id, const Outcome& outcome);
   /// A fit keeps its last iteration as a preview, unless its user has cancelled it.

@@ -81,6 +81,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
     const control::RunRecord& run = live.run;
     const NodeName& driver = run.placement.nodes.front();
     const bool set_back = run.skipped >= (live.progress ? live.progress->epoch : 1);
+    const std::optional<ArchiveUse>& archive = job_table_.kept().at(id).archive;
     publisher_.flush();
     const Duration transfer = send_large(
         host_, driver,
@@ -89,7 +90,8 @@ void Epochs::assign(JobId id, Epoch epoch) {
             {id, epoch, live.job, run.placement, run.shares, live.progress, run.interruptions,
              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
-             set_back, job_table_.forgotten().was_removed(id)}});
+             set_back, job_table_.forgotten().was_removed(id),
+             archive ? std::optional(archive->period) : std::nullopt}});
     live.assignment_arrived = host_.now() + transfer;
     if (!live.overdue_since) live.overdue_since = host_.now() + 4 * transfer;
     send_order(live);
@@ -338,6 +340,7 @@ void Epochs::finish_if_copied(LiveJob& live) {
     if (live.awaits_input || host_.now() < until) return;
     if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
   }
+  if (live.archiving.holds_result) return;
   const auto again = lifetime_.bind([this, id = live.id] { show_if_copied(id); });
   if (!job_table_.write_ahead(live, live.outcome.value(), again)) return;
   Outcome outcome = std::exchange(live.outcome, std::nullopt).value();

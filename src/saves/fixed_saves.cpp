@@ -21,6 +21,7 @@ constexpr double most_in_a_pass = 512;
 FixedSaves::FixedSaves(const Assignment& assignment, const CheckpointPlan& plan)
     : assignment_(assignment), plan_(plan) {
   const Job& job = assignment.job;
+  if (plan.can_save() && !plan.saves()) for_archive_alone_ = assignment.archive_period;
   double work = 0;
   for (const model::BlockInfo& block : job.problem.blocks) work += estimated_seconds(job, block);
   work *= plan.teams() / static_cast<double>(job.problem.beats.size());
@@ -66,7 +67,9 @@ int FixedSaves::saves_in(double pass_seconds, bool is_long, const Report& report
   const double affordable = std::max(
       std::max(pass_seconds, 1.0) / (interval_per_save_second * save_seconds(report)), 1.0);
   const double wanted =
-      std::max<double>(pass_seconds / interval, is_long ? fewest_in_a_long_pass : 0);
+      for_archive_alone_
+          ? pass_seconds / std::max(seconds(*for_archive_alone_), 0.1)
+          : std::max<double>(pass_seconds / interval, is_long ? fewest_in_a_long_pass : 0);
   return static_cast<int>(
       std::min({wanted, affordable, most_saves_ahead / adrift_, most_in_a_pass}));
 }

@@ -24,6 +24,9 @@ class FixedSaves {
   /// Takes the pairs of blocks that exchange ghosts.
   void link(const std::vector<std::pair<BlockId, BlockId>>& links);
 
+  /// On one machine, steps are saved only for an archive, and only this often.
+  const std::optional<Duration>& for_archive_alone() const { return for_archive_alone_; }
+
   /// Whether a beat should open with a save, if there has been none for `unsaved`.
   bool is_overdue(Duration unsaved, const Report& report) const;
   /// The ticks for a beat that begins now.
@@ -37,6 +40,7 @@ class FixedSaves {
 
   const Assignment& assignment_;
   const CheckpointPlan& plan_;
+  std::optional<Duration> for_archive_alone_;
   double adrift_ = 0;  ///< The share of the cells that are not linked to the largest part.
   double seconds_per_cell_step_ = 0;
   bool measured_ = false;

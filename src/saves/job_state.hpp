@@ -96,9 +96,10 @@ struct JobState {
   bool repeats_densely = false;
   std::optional<Contest> contest;  ///< From the end of its first search.
   std::optional<Verification> verification;
+  int coarse_evaluations = 0;  ///< Finished ones, in all of a fit's searches.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely, contest, verification)
+               repeats_densely, contest, verification, coarse_evaluations)
 };
 
 Bytes encode_state(const JobState& state);

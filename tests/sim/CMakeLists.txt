@@ -1,4 +1,5 @@
-add_library(adhex_sim_host STATIC sim_clock.cpp sim_disk.cpp sim_host.cpp sim_network.cpp)
+add_library(adhex_sim_host STATIC sim_archive.cpp sim_clock.cpp sim_disk.cpp sim_host.cpp
+            sim_network.cpp)
 target_include_directories(adhex_sim_host PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(adhex_sim_host PUBLIC adhex_protocol)
 
@@ -9,7 +10,8 @@ target_link_libraries(adhex_simulation PUBLIC adhex_sim_host adhex_node adhex_fo
 add_executable(adhex_sim main.cpp)
 target_link_libraries(adhex_sim PRIVATE adhex_simulation)
 
-add_executable(test_sim defects_test.cpp failed_checks_test.cpp recovery_time_test.cpp
-               second_copies_test.cpp simulation_test.cpp slowness_test.cpp timed_faults_test.cpp)
+add_executable(test_sim archive_test.cpp defects_test.cpp failed_checks_test.cpp
+               recovery_time_test.cpp second_copies_test.cpp simulation_test.cpp slowness_test.cpp
+               timed_faults_test.cpp)
 target_link_libraries(test_sim PRIVATE adhex_simulation adhex_test_main)
 adhex_register_tests(sim)

@@ -61,9 +61,9 @@ void Errand::watch() {
                 client_.audit().saw_status(status, asked);
                 if (!status.released) return watch();
                 if (status.summary.state == JobState::done) return fetch();
-                client_.audit().expect(!whole_ && status.summary.state == JobState::cancelled,
-                                       "job {} was {}: {}", id_, name_of(status.summary.state),
-                                       status.summary.reason);
+                client_.audit().expect(
+                    status.summary.state == JobState::cancelled ? !whole_ : may_be_refused_,
+                    "job {} was {}: {}", id_, name_of(status.summary.state), status.summary.reason);
                 finished_ = true;
               });
 }

@@ -63,6 +63,7 @@ class Errand {
   /// Once the job has an id, and the last change has been answered.
   void change(jobs::ChangeJob::Action action);
   void fetch();
+  void allow_refusal() { may_be_refused_ = true; }
 
   bool finished() const { return finished_; }
   /// Whether the user let it run its course.
@@ -85,6 +86,7 @@ class Errand {
   bool finished_ = false;
   bool whole_ = true;
   bool changing_ = false;
+  bool may_be_refused_ = false;
   bool has_gradient_ = false;
   JobStatus status_;
   Outcome outcome_;

@@ -60,6 +60,7 @@ control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
                                  .speed = 1 / shape_.slowness,
                                  .has_memory = [&node] { return node.has_memory; }};
   for (const NodeName& keeper : quorum_.keepers) settings.seeds[keeper] = keeper + ":1";
+  if (shape_.archive != nullptr) settings.open_archive = shape_.archive->opener(world_, node.host);
   return settings;
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/node.hpp"
+#include "sim/sim_archive.hpp"
 #include "sim/sim_records.hpp"
 
 namespace adhex::sim {
@@ -16,6 +17,7 @@ struct ClusterShape {
   bool outside_leader = false;
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< Of each node.
   double slowness = 1;  ///< Stretches tiny jobs over the seconds in which faults happen.
+  SimArchive* archive = nullptr;
 };
 
 struct SimNode {

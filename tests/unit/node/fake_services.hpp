@@ -77,6 +77,7 @@ class FakeServices final : public control::LocalServices {
   }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
+  void run_errand(const NodeName& /*leader*/, const control::ArchiveOrder& /*order*/) override {}
 
   driver::Leadership* leadership = nullptr;
   std::uint64_t free_disk = std::uint64_t{1} << 40;

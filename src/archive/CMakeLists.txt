@@ -1,0 +1,1 @@
+adhex_layer(archive adhex_recovery)

@@ -1,0 +1,250 @@
+#include "archive/archived_job.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "saves/save_tracker.hpp"
+
+namespace adhex::archive {
+
+using placement::LiveJob;
+
+namespace {
+
+/// A lost node fails a write or two, and that is no news of the archive.
+constexpr int cluster_failures_borne = 4;
+
+Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id) {
+  const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
+  const std::string location = around.job_table.kept().at(id).archive.value().location;
+  const std::string key = key_of(*job);
+  return {around.host, couriers, job, location, key, around.open(location, key)};
+}
+
+}  // namespace
+
+ArchivedJob::ArchivedJob(const Surroundings& around, Couriers& couriers, JobId id)
+    : around_(around),
+      id_(id),
+      shelf_(shelf_of(around, couriers, id)),
+      pace_(around.host.now(), around.job_table.kept().at(id).archive.value().period) {
+  LiveJob& live = around.job_table.live().at(id);
+  is_restored_ = live.run.epoch > 0 || live.progress.has_value();
+  live.archiving = {.holds_job = !is_restored_, .holds_result = true};
+  if (!is_restored_) restorer_.emplace(shelf_, id, std::bind_front(&ArchivedJob::take_up, this));
+}
+
+LiveJob* ArchivedJob::find_live() const {
+  const auto live = around_.job_table.live().find(id_);
+  return live == around_.job_table.live().end() ? nullptr : &live->second;
+}
+
+void ArchivedJob::warn(const std::string& warning) const {
+  if (find_live() != nullptr) around_.job_table.warn_of_archive(id_, warning);
+}
+
+void ArchivedJob::take_up(Restorer::Restored restored) {
+  LiveJob* live = find_live();
+  if (live == nullptr) return;
+  queues::JobTable& job_table = around_.job_table;
+  if (restored.error) {
+    return job_table.drop(id_, JobState::refused,
+                          "its archive can't be taken up: " + restored.error->reason);
+  }
+  for (const std::string& warning : restored.warnings) warn(warning);
+  live->run.restored = restored.last_epoch;
+  live->archiving.holds_job = false;
+  is_restored_ = true;
+  origin_ = restored.origin;
+  if (restored.state) {
+    reached_ = rank_of(*restored.state, live->job);
+    reached_text_ = describe(*restored.state, live->job);
+    spdlog::info("job {} takes {} from its archive", id_, reached_text_);
+    job_table.note_archived(id_, reached_text_, true);
+    if (auto* outcome = std::get_if<Outcome>(&*restored.state)) {
+      outcome->saved = live->job.kind != JobKind::verify && !around_.members.single_machine();
+      return job_table.finish(id_, *outcome);
+    }
+    auto& save = std::get<Progress>(*restored.state);
+    save.epoch = restored.last_epoch;
+    save.recoveries.push_back({"it went on from its archive", save.position, save.position});
+    live->standing.position = save.position;
+    live->age(around_.host.now());
+    live->run.seconds = restored.seconds;
+    if (!job_table.save(*live, save, false)) return;
+  }
+  around_.changed();
+  look();
+}
+
+void ArchivedJob::look() {
+  LiveJob* live = find_live();
+  if (live == nullptr || !is_restored_) return;
+  pace_.hear(live->standing.effort);
+  write_mark();
+  if (!is_busy_) go_on(*live);
+}
+
+void ArchivedJob::distrust_steps(Epoch epoch) {
+  const LiveJob* live = find_live();
+  if (live == nullptr || !live->run.active || live->run.epoch != epoch) return;
+  const Rank start = rank_of(live->progress.value_or(Progress()), live->job).evaluation_start();
+  ++distrusts_;
+  unmarked_.insert(start);
+  if (reached_ > start) {
+    reached_ = start;
+    reached_text_ = fmt::format("the start of evaluation {}", start.evaluations);
+    around_.job_table.note_archived(id_, reached_text_, false);
+  }
+  write_mark();
+}
+
+/// It does not wait for a write that is under way, since the machines may be gone by its end.
+void ArchivedJob::write_mark() {
+  if (unmarked_.empty() || !writer_ || std::exchange(is_marking_, true)) return;
+  const Rank start = unmarked_.extract(unmarked_.begin()).value();
+  writer_->distrust(start, [this, start](const std::optional<ArchiveError>& error) {
+    is_marking_ = false;
+    if (!error) return;
+    unmarked_.insert(start);
+    warn(fmt::format(
+        "a check has failed, and the archive's steps of that evaluation could not be marked as "
+        "distrusted. Unless this run ends, remove {}/{} before the next: {}",
+        shelf_.location, shelf_.key, error->reason));
+  });
+}
+
+void ArchivedJob::go_on(LiveJob& live) {
+  // A fit that was told to stop ends early, so what it saves from then on is not the job's.
+  const bool is_stopped = around_.job_table.kept().at(id_).stop;
+  is_ending_ = parks_ || live.outcome.has_value();
+  const bool writes = !is_stopped && !has_result_ && (!is_ending_ || is_worth_trying());
+  if (!writes && live.outcome) {
+    live.archiving.holds_result = false;
+    return around_.epochs.show_if_copied(id_);
+  }
+  if (writes && (is_ending_ || !pace_.rests(around_.host.now()))) {
+    if (!writer_) return start_writer();
+    if (live.outcome && (has_inputs_ || error_)) return write(live, *live.outcome);
+    // Inputs that fail must not keep a save from being tried: they may be what has no room.
+    std::optional<Progress> save = due_save(live);
+    if (save && (has_inputs_ || pace_.failures() % 2 == 1)) return write(live, std::move(*save));
+    if (!has_inputs_) return write(live, live.job);
+  }
+  if (parks_) go_on_parking(live);
+}
+
+bool ArchivedJob::is_worth_trying() const {
+  const bool is_clusters_fault = error_ && error_->kind == ArchiveError::Kind::cluster;
+  // A full archive may have been given room by the failure itself.
+  const bool is_full = error_ && error_->kind == ArchiveError::Kind::full;
+  return failures_in_ending_ < (is_clusters_fault ? cluster_failures_borne : is_full ? 2 : 1);
+}
+
+void ArchivedJob::park() {
+  LiveJob* live = find_live();
+  if (live == nullptr) return;
+  if (!is_restored_) {
+    return around_.job_table.drop(id_, JobState::cancelled,
+                                  "it was told to end before it began. Its archive is as it was");
+  }
+  parks_ = live->archiving.holds_job = true;
+  if (live->can_yield()) around_.epochs.yield(*live, "it was told to end");
+  look();
+}
+
+/// All that is saved so far is in the archive, or can't be put there. A job that is refused keeps
+/// a fit's last iteration for its user.
+void ArchivedJob::go_on_parking(LiveJob& live) {
+  if (live.run.active && live.yield && is_worth_trying()) return;
+  if (is_marking_) return;
+  const std::string has = reached_text_.empty() ? "nothing that it has computed" : reached_text_;
+  if (!live.progress || !is_new(*live.progress)) {
+    return around_.job_table.drop(id_, JobState::cancelled,
+                                  fmt::format("it was told to end. Its archive has {}", has));
+  }
+  around_.job_table.drop(
+      id_, JobState::refused,
+      fmt::format("it was told to end, and its last save could not be archived: {}. Its archive "
+                  "has {}",
+                  error_ ? error_->reason : "the fit had been stopped", has));
+}
+
+bool ArchivedJob::is_new(const Progress& save) const {
+  const Rank rank = rank_of(save, *shelf_.job);
+  return rank > reached_ && rank > Rank{Rank::Stage::progress};
+}
+
+std::optional<Progress> ArchivedJob::due_save(const LiveJob& live) const {
+  const Duration now = around_.host.now();
+  const bool step_is_due = parks_ || pace_.step_is_due(now);
+  if (!live.progress || !(step_is_due || pace_.iteration_is_due(now))) return std::nullopt;
+  const Rank rank = rank_of(*live.progress, live.job);
+  if (!is_new(*live.progress)) return std::nullopt;
+  // A step's checkpoints may be what a full archive has no room for.
+  const bool has_new_iteration =
+      live.job.kind == JobKind::fit && rank.evaluations > 0 && rank.evaluation_start() > reached_;
+  if (!rank.is_step() || (step_is_due && !(has_new_iteration && error_))) return live.progress;
+  if (has_new_iteration) return saves::before_evaluation(*live.progress);
+  return std::nullopt;
+}
+
+void ArchivedJob::start_writer() {
+  is_busy_ = true;
+  shelf_.list(
+      [this](const Catalogue& found) {
+        is_busy_ = false;
+        writer_.emplace(shelf_, found, origin_);
+        has_inputs_ = found.has_inputs();
+        look();
+      },
+      [this](const ArchiveError& error) {
+        is_busy_ = false;
+        pace_.end_write(around_.host.now(), {error});
+        note_failure(error);
+        look();
+      });
+}
+
+void ArchivedJob::write(LiveJob& live, State state) {
+  is_busy_ = true;
+  const Rank rank = rank_of(state, live.job);
+  const std::string text = describe(state, live.job);
+  if (rank.stage != Rank::Stage::inputs) {
+    live.archiving.items = items_of(state);
+    pace_.begin_write(around_.host.now());
+  }
+  const auto done = [this, rank, text, distrusts = distrusts_](const Writer::Written& written) {
+    is_busy_ = false;
+    LiveJob* still_live = find_live();
+    if (still_live == nullptr) return;
+    still_live->archiving.items.clear();
+    pace_.end_write(around_.host.now(), written);
+    error_.reset();
+    if (!written.error && !written.untidy) has_warned_ = false;
+    if (!written.error && written.untidy && !std::exchange(has_warned_, true))
+      warn("the archive keeps what it should free: " + written.untidy->reason);
+    if (written.error) {
+      note_failure(*written.error);
+    } else if (rank.stage == Rank::Stage::inputs) {
+      has_inputs_ = true;
+    } else if (distrusts == distrusts_) {
+      has_result_ = rank.stage == Rank::Stage::result;
+      reached_ = rank;
+      around_.job_table.note_archived(id_, reached_text_ = text, false);
+    }
+    look();
+  };
+  writer_.value().write(std::move(state), live.run.seconds.value_or(0), done);
+}
+
+void ArchivedJob::note_failure(const ArchiveError& error) {
+  spdlog::warn("job {} could not write to its archive: {}", id_, error.reason);
+  error_ = error;
+  if (is_ending_) ++failures_in_ending_;
+  const bool is_news =
+      error.kind != ArchiveError::Kind::cluster || pace_.failures() >= cluster_failures_borne;
+  if (is_news && !std::exchange(has_warned_, true))
+    warn("the archive can't be written, and the job goes on without it meanwhile: " + error.reason);
+}
+
+}  // namespace adhex::archive

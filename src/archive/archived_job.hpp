@@ -1,0 +1,74 @@
+// The leader's care for one job that has an archive. It holds the job back until the archive has
+// been read, has saves and the result written, and parks the job when it is told to end.
+//
+// The archive never votes: what is saved or released on the cluster does not depend on it. A result
+// only waits until one try to archive it has ended.
+#pragma once
+
+#include "archive/pace.hpp"
+#include "archive/restorer.hpp"
+#include "recovery/epochs.hpp"
+
+namespace adhex::archive {
+
+/// The parts of the leader that archiving works with.
+struct Surroundings {
+  Host& host;
+  const OpenArchive& open;
+  const membership::MemberTable& members;
+  queues::JobTable& job_table;
+  recovery::Epochs& epochs;
+  Callback changed;  ///< A job that was held back may start.
+};
+
+class ArchivedJob {
+ public:
+  ArchivedJob(const Surroundings& around, Couriers& couriers, JobId id);
+
+  /// Does what is due. Call it whenever the job has news, and several times a second.
+  void look();
+  /// Has the job save where it stands, archives that, and ends the job.
+  void park();
+  /// A check has failed in this epoch, so what its evaluation has saved may hold the same fault.
+  void distrust_steps(Epoch epoch);
+
+ private:
+  /// Null once the job has ended.
+  placement::LiveJob* find_live() const;
+  void take_up(Restorer::Restored restored);
+  void start_writer();
+  void write_mark();
+  void go_on(placement::LiveJob& live);
+  void go_on_parking(placement::LiveJob& live);
+  std::optional<Progress> due_save(const placement::LiveJob& live) const;
+  bool is_new(const Progress& save) const;
+  void write(placement::LiveJob& live, State state);
+  void note_failure(const ArchiveError& error);
+  /// Whether the job's end should wait for another try.
+  bool is_worth_trying() const;
+  void warn(const std::string& warning) const;
+
+  const Surroundings& around_;
+  JobId id_;
+  Shelf shelf_;
+  Pace pace_;
+  std::optional<Restorer> restorer_;
+  std::optional<Writer> writer_;
+  std::optional<Stamp> origin_;
+  bool is_restored_ = false;
+  bool is_busy_ = false;  ///< With a write, or with the listing that a Writer starts from.
+  bool has_inputs_ = false;
+  bool has_result_ = false;
+  bool is_ending_ = false;  ///< The job has a result, or is being parked.
+  bool parks_ = false;
+  Rank reached_;                       ///< The archive is known to have come this far.
+  std::string reached_text_;           ///< Empty if it has no save.
+  std::optional<ArchiveError> error_;  ///< Of the last try.
+  bool has_warned_ = false;            ///< Since the last write that went well.
+  int failures_in_ending_ = 0;
+  int distrusts_ = 0;        ///< So far.
+  std::set<Rank> unmarked_;  ///< Distrusted evaluations whose marks are not in the archive yet.
+  bool is_marking_ = false;
+};
+
+}  // namespace adhex::archive

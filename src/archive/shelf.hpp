@@ -1,0 +1,36 @@
+// One job's part of an archive, as one leader knows it.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "archive/catalogue.hpp"
+#include "archive/couriers.hpp"
+#include "store/copy.hpp"
+
+namespace adhex::archive {
+
+struct Shelf {
+  Host& host;
+  Couriers& couriers;
+  std::shared_ptr<const Job> job;  ///< Shared with the tasks that work on large entries.
+  std::string location;
+  std::string key;
+  std::unique_ptr<Archive> archive;
+  std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
+
+  using Listed = std::function<void(const Catalogue&)>;
+  using Failed = std::function<void(const ArchiveError&)>;
+  void list(Listed listed, Failed failed);
+
+  /// Runs `work`, which passes over all pieces of so many items, and gives `done` what it returns.
+  /// For a large job it keeps `work` off the event thread.
+  template <class Work, class Done>
+  void for_pieces(std::size_t items, Work work, Done done) {
+    constexpr std::size_t like_bytes_for_each_piece = 1024;
+    store::process(host, (items + 1) * job->problem.blocks.size() * like_bytes_for_each_piece,
+                   std::move(work), std::move(done));
+  }
+};
+
+}  // namespace adhex::archive

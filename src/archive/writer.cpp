@@ -1,0 +1,201 @@
+#include "archive/writer.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+#include "base/planted.hpp"
+
+namespace adhex::archive {
+namespace {
+
+/// Packs are given up, and their items written again, once fewer than one of so many of their items
+/// are still needed. So one small item can't keep large ones in the archive for long.
+constexpr std::uint32_t sparsest_packs = 4;
+
+}  // namespace
+
+Writer::Writer(Shelf& shelf, const Catalogue& found, const std::optional<Stamp>& origin)
+    : shelf_(shelf),
+      id_{found.last_generation() + 1, static_cast<std::uint32_t>(shelf.host.random())} {
+  if (origin) kept_.push_back({*origin});
+}
+
+void Writer::distrust(const Rank& evaluation_start, Archive::Done done) {
+  shelf_.archive->put(Stamp{evaluation_start, id_, ++serial_}.distrust_name(), {}, std::move(done));
+}
+
+void Writer::write(State state, double job_seconds, std::function<void(const Written&)> done) {
+  ADHEX_CHECK(!attempt_);
+  const Stamp stamp{rank_of(state, *shelf_.job), id_, ++serial_};
+  attempt_ = {std::make_shared<Entry>(Entry{shelf_.key, stamp, std::move(state), {}, job_seconds}),
+              std::move(done)};
+  shelf_.list(std::bind_front(&Writer::begin, this), std::bind_front(&Writer::end, this));
+}
+
+void Writer::begin(const Catalogue& before) {
+  const Rank& rank = attempt_.value().entry->stamp.rank;
+  if (rank.stage == Rank::Stage::inputs) return before.has_inputs() ? free_and_end(before) : pack();
+  if (before.has_rival(id_, rank)) {
+    // A result's entry has no base, so it can't be withdrawn.
+    if (rank.stage == Rank::Stage::result) kept_.clear();
+    return free_and_end(before);
+  }
+  if (rank.stage == Rank::Stage::progress) reuse_from_base(before);
+  pack();
+}
+
+void Writer::reuse_from_base(const Catalogue& before) {
+  if (!base_ || (before.is_passed(base_->stamp) && !planted("archive-ignores-rivals"))) return;
+  const auto is_listed = [&](const std::string& name) { return before.has(name); };
+  if (!std::ranges::all_of(base_->pack_names(), is_listed)) return;
+  Entry& entry = *attempt_.value().entry;
+  std::map<Stamp, std::vector<const PackedItem*>> needed;
+  for (const ItemId& id : items_of(entry.state)) {
+    if (const PackedItem* item = base_->find(id)) needed[item->stamp].push_back(item);
+  }
+  for (const auto& [stamp, items] : needed) {
+    if (items.size() * sparsest_packs < items.front()->packed_with) continue;
+    for (const PackedItem* item : items) entry.items.push_back(*item);
+    attempt_.value().base = base_->stamp;
+  }
+}
+
+/// Adds the items that `entry` lacks. A piece is packed by the node that computed it, which has it
+/// on its disk, or else by any. `nodes` is sorted.
+Writer::Deal Writer::deal(Entry& entry, const Job& job, const std::string& location,
+                          const std::vector<NodeName>& nodes) {
+  std::vector<ItemId> lacking = items_of(entry.state);
+  std::erase_if(lacking, [&](const ItemId& id) { return entry.find(id) != nullptr; });
+  Deal dealt;
+  std::map<NodeName, std::vector<PieceId>> pieces_of_node;
+  for (const ItemId& id : lacking) {
+    std::vector<PieceId> pieces = pieces_of(entry.state, id, job);
+    for (std::size_t block = 0; block < pieces.size(); ++block) {
+      const NodeName& home = pieces[block].home;
+      const NodeName node = std::ranges::binary_search(nodes, home)
+                                ? home
+                                : nodes[block * nodes.size() / pieces.size()];
+      dealt.places[node].emplace_back(entry.items.size(), block);
+      pieces_of_node[node].push_back(std::move(pieces[block]));
+    }
+    entry.items.push_back({id, entry.stamp, static_cast<std::uint32_t>(lacking.size()),
+                           std::vector<Extent>(pieces.size())});
+  }
+  std::uint32_t packer = 0;
+  for (auto& [node, pieces] : pieces_of_node) {
+    dealt.errands[node] =
+        encode(Errand{location, entry.key, Pack{entry.stamp, packer++, std::move(pieces)}});
+  }
+  return dealt;
+}
+
+void Writer::pack() {
+  const std::vector<NodeName> nodes = shelf_.couriers.nodes();
+  if (nodes.empty()) return end(ArchiveError{ArchiveError::Kind::cluster, "no node is up"});
+  const std::shared_ptr<Entry> entry = attempt_.value().entry;
+  const auto send_out = [this](Deal dealt) {
+    auto errands = std::move(dealt.errands);
+    attempt_.value().errands = shelf_.couriers.send_all(
+        std::move(errands),
+        [this, dealt = std::move(dealt)](const Couriers::Results& results, const auto& error) {
+          if (error) return give_up(*error);
+          take_extents(dealt, results);
+          put_entry();
+        });
+  };
+  shelf_.for_pieces(
+      items_of(entry->state).size(),
+      [entry, nodes, job = shelf_.job, location = shelf_.location] {
+        return deal(*entry, *job, location, nodes);
+      },
+      lifetime_.bind(send_out));
+}
+
+void Writer::take_extents(const Deal& dealt, const Couriers::Results& results) {
+  Attempt& attempt = attempt_.value();
+  for (const auto& [node, places] : dealt.places) {
+    const std::vector<Extent>& packed = results.at(node).packed;
+    ADHEX_CHECK(!packed.empty() && packed.size() == places.size());
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      attempt.entry->items[places[i].first].pieces[places[i].second] = packed[i];
+      attempt.written.bytes += packed[i].size;
+    }
+    attempt.written.pieces += packed.size();
+    attempt.written.objects += packed.back().part + 1;
+  }
+}
+
+void Writer::put_entry() {
+  const std::shared_ptr<const Entry> entry = attempt_.value().entry;
+  const auto was_put = [this](const std::optional<ArchiveError>& error) {
+    if (error) return give_up(*error);
+    shelf_.list(std::bind_front(&Writer::confirm, this), std::bind_front(&Writer::end, this));
+  };
+  const auto put = [this, entry, was_put](std::vector<Bytes> object) {
+    Written& written = attempt_.value().written;
+    written.bytes += object.front().size();
+    ++written.objects;
+    shelf_.archive->put(entry->stamp.entry_name(), std::move(object), was_put);
+  };
+  shelf_.for_pieces(
+      entry->items.size(), [entry] { return to_object(*entry); }, lifetime_.bind(put));
+}
+
+void Writer::confirm(const Catalogue& after) {
+  Attempt& attempt = attempt_.value();
+  const Entry& entry = *attempt.entry;
+  const auto is_listed = [&](const std::string& name) { return after.has(name); };
+  const bool is_passed =
+      attempt.base && after.is_passed(*attempt.base) && !planted("archive-ignores-rivals");
+  if (!is_passed && is_listed(entry.stamp.entry_name()) &&
+      std::ranges::all_of(entry.pack_names(), is_listed)) {
+    keep(entry);
+    if (entry.stamp.rank.stage == Rank::Stage::progress) base_ = attempt.entry;
+  } else {
+    base_.reset();
+    attempt.written.error = {
+        ArchiveError::Kind::cluster,
+        is_passed ? "another run of the job has come further"
+                  : "what was just written is not there; do all nodes share the folder?"};
+    // The inputs' last entry would otherwise count as the one to keep.
+    shelf_.unsound.insert(entry.stamp);
+    return shelf_.list(std::bind_front(&Writer::free_and_end, this),
+                       std::bind_front(&Writer::end, this));
+  }
+  free_and_end(after);
+}
+
+/// Beside a result, a fit's last iteration is worth its room, and a step's checkpoints are not.
+void Writer::keep(const Entry& entry) {
+  const Rank::Stage stage = entry.stamp.rank.stage;
+  if (stage == Rank::Stage::inputs) return;
+  if (kept_.size() > 1) kept_.erase(kept_.begin());
+  if (stage == Rank::Stage::result)
+    std::erase_if(kept_, [](const Kept& kept) { return kept.stamp.rank.is_step(); });
+  kept_.push_back({entry.stamp, entry.pack_stamps()});
+}
+
+/// A full archive may have room for the next entry if it gives up the older of the two.
+void Writer::give_up(const ArchiveError& error) {
+  attempt_.value().written.error = error;
+  if (error.kind == ArchiveError::Kind::full && kept_.size() > 1) kept_.erase(kept_.begin());
+  shelf_.list(std::bind_front(&Writer::free_and_end, this), std::bind_front(&Writer::end, this));
+}
+
+/// What can't be removed now is removed after a later entry.
+void Writer::free_and_end(const Catalogue& listed) {
+  std::vector<std::string> garbage = listed.garbage(id_, kept_);
+  if (garbage.empty()) return end({});
+  shelf_.archive->remove(std::move(garbage), [this](const std::optional<ArchiveError>& error) {
+    attempt_.value().written.untidy = error;
+    end({});
+  });
+}
+
+void Writer::end(const std::optional<ArchiveError>& error) {
+  Attempt ended = std::exchange(attempt_, std::nullopt).value();
+  if (!ended.written.error) ended.written.error = error;
+  ended.done(ended.written);
+}
+
+}  // namespace adhex::archive

@@ -1,0 +1,67 @@
+// Writes a job's states to its archive, one at a time, and removes what they replace. It follows
+// the rules in catalogue.hpp.
+//
+// An item that the previous entry has is not written again. Two entries are kept, so that damage to
+// the last one costs little.
+#pragma once
+
+#include "archive/shelf.hpp"
+
+namespace adhex::archive {
+
+class Writer {
+ public:
+  /// `origin` is the entry that the job went on from. `shelf` must outlive the writer.
+  Writer(Shelf& shelf, const Catalogue& found, const std::optional<Stamp>& origin);
+
+  struct Written {
+    std::optional<ArchiveError> error;  ///< Without one, the archive has this state or a later one.
+    std::optional<ArchiveError> untidy;  ///< Why something that it replaces is still there.
+    std::uint64_t bytes = 0;
+    std::size_t pieces = 0;
+    std::size_t objects = 0;
+  };
+  /// The store must keep the state's pieces until `done` runs.
+  void write(State state, double job_seconds, std::function<void(const Written&)> done);
+
+  /// Marks the steps of this evaluation that have been written, or are being, as not to be used.
+  void distrust(const Rank& evaluation_start, Archive::Done done);
+
+ private:
+  struct Attempt {
+    std::shared_ptr<Entry> entry;
+    std::function<void(const Written&)> done;
+    std::optional<Stamp> base;  ///< The entry whose packs it uses, if any.
+    Written written;
+    std::shared_ptr<void> errands;
+  };
+  /// Which of the new items' pieces each node packs.
+  struct Deal {
+    std::map<NodeName, Bytes> errands;
+    /// For each piece of a node's errand: its item's place in the entry, and its block.
+    std::map<NodeName, std::vector<std::pair<std::size_t, std::size_t>>> places;
+  };
+
+  void begin(const Catalogue& before);
+  void reuse_from_base(const Catalogue& before);
+  static Deal deal(Entry& entry, const Job& job, const std::string& location,
+                   const std::vector<NodeName>& nodes);
+  void pack();
+  void take_extents(const Deal& dealt, const Couriers::Results& results);
+  void put_entry();
+  void confirm(const Catalogue& after);
+  void keep(const Entry& entry);
+  void give_up(const ArchiveError& error);
+  void free_and_end(const Catalogue& listed);
+  void end(const std::optional<ArchiveError>& error);
+
+  Shelf& shelf_;
+  WriterId id_;
+  std::uint32_t serial_ = 0;
+  std::vector<Kept> kept_;
+  std::shared_ptr<const Entry> base_;  ///< The last entry of a save that it has confirmed.
+  std::optional<Attempt> attempt_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive

@@ -1,0 +1,25 @@
+#include "client/archive_folder.hpp"
+
+#include "archive/catalogue.hpp"
+#include "archive/entry.hpp"
+#include "os/archive_folders.hpp"
+
+namespace adhex::client {
+
+OpenedArchive open_archive(const std::filesystem::path& folder, double seconds, const Job& job,
+                           const Patience& patience) {
+  constexpr double year = 365 * 24 * 3600;
+  if (folder.empty()) bad_input("the archive's folder has an empty name");
+  if (folder.native().find("://") != std::string::npos)
+    bad_input("the archive {} is a URL, and an archive must be a folder", folder.native());
+  if (!(seconds >= 0 && seconds <= year))
+    bad_input("the time between two archived steps is from 0 to {} s, not {}", year, seconds);
+  const std::filesystem::path location = std::filesystem::absolute(folder);
+  const archive::Catalogue found(
+      os::prepare_archive_folder(location, archive::key_of(job), patience.interrupted), {});
+  const std::vector<archive::Stamp> entries = found.entries();
+  return {{location, std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds))},
+          !entries.empty() && entries.front().rank.stage == archive::Rank::Stage::result};
+}
+
+}  // namespace adhex::client

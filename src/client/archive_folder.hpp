@@ -1,0 +1,24 @@
+// What a client does with an archive before it submits a job. The nodes do all the rest.
+#pragma once
+
+#include <filesystem>
+
+#include "client/retry.hpp"
+#include "protocol/archive.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex::client {
+
+inline constexpr double default_archive_seconds = 60;
+
+struct OpenedArchive {
+  ArchiveUse use;
+  bool has_result = false;  ///< By its names alone.
+};
+
+/// Makes the job's own folder in `folder`. Throws a bad-input Failure if that can't be made or
+/// read. `seconds` lie between two archived steps of one evaluation.
+OpenedArchive open_archive(const std::filesystem::path& folder, double seconds, const Job& job,
+                           const Patience& patience);
+
+}  // namespace adhex::client

@@ -1,0 +1,82 @@
+// An archive is a place outside the cluster, such as a shared folder, that outlives all its
+// machines. This is all that the logic in src/archive may ask of it: whole objects that never
+// change. There is no rename, lock or append, so an object store can be an archive too.
+//
+// Every call is made, and every callback runs, on the node's event thread. Every callback runs,
+// even if the archive hangs, unless the Archive has been destroyed. An operation that has failed
+// may still take effect later.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fields.hpp"
+#include "protocol/host.hpp"
+
+namespace adhex {
+
+/// How a job is to use an archive.
+struct ArchiveUse {
+  std::string location;  ///< A folder's absolute path.
+  Duration period{};     ///< Between two steps of one evaluation.
+  ADHEX_FIELDS(location, period)
+};
+
+/// What has become of a job's archive, in words for the user.
+struct ArchiveNews {
+  std::string taken_up;  ///< What the job went on from, such as "iteration 12". It may be empty.
+  std::string has;       ///< The furthest that the archive is known to have.
+  std::vector<std::string> warnings;
+  ADHEX_FIELDS(taken_up, has, warnings)
+};
+
+struct ArchiveError {
+  enum class Kind : std::uint8_t {
+    unusable,  ///< The archive itself fails, hangs or is absent.
+    full,
+    missing,  ///< It answers, and has no such object.
+    damaged,  ///< An object is cut off, or does not have its hash.
+    cluster,  ///< A node fell silent or its store failed, which is no fault of the archive's.
+  };
+  Kind kind = Kind::unusable;
+  std::string reason;  ///< In words for the user.
+  ADHEX_FIELDS(kind, reason)
+};
+
+/// The objects of one job. Their names have no '/'.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  using Done = std::function<void(std::optional<ArchiveError>)>;
+  /// The object appears whole or not at all, and is durable once `done` runs. An unfinished put may
+  /// leave an object whose name is `name` with a suffix.
+  virtual void put(const std::string& name, std::vector<Bytes> parts, Done done) = 0;
+
+  struct Range {
+    std::uint64_t first = 0;
+    std::uint64_t size = std::numeric_limits<std::uint64_t>::max();
+  };
+  using Got = std::function<void(Bytes, std::optional<ArchiveError>)>;
+  /// Gives as much of the range as the object has.
+  virtual void get(const std::string& name, Range range, Got done) = 0;
+
+  using Listed = std::function<void(std::vector<std::string>, std::optional<ArchiveError>)>;
+  /// Shows every put that had ended when it was called.
+  virtual void list(Listed done) = 0;
+
+  /// In their order, up to the first error. An object that is absent is no error.
+  virtual void remove(std::vector<std::string> names, Done done) = 0;
+};
+
+/// Opens the part of the archive at `location` that belongs to the job with this key. It does no
+/// I/O.
+using OpenArchive =
+    std::function<std::unique_ptr<Archive>(const std::string& location, const std::string& key)>;
+
+}  // namespace adhex

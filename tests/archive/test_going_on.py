@@ -1,0 +1,177 @@
+"""What `run --archive` takes up, and what it never does."""
+
+import re
+import shutil
+import signal
+import stat
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from archives import ArchivedRun, kill_all
+from harness import PROGRAM, adhex, adhex_json, finish, read_result, write_job
+
+
+@pytest.mark.parametrize(("before", "after"), [(4, 2), (1, 3)])
+def test_a_gradient_that_is_told_to_end_goes_on_in_reverse(gradient, tmp_path, before, after):
+    job, undisturbed = gradient
+    steps = 6000
+    # With so little memory it recomputes much, so its reverse pass lasts.
+    memory = 1.25 * adhex_json("check", job)["least_memory"] // before
+    cramped = shutil.copytree(job.parent, tmp_path / "job") / job.name
+    cramped.write_text(
+        job.read_text().replace("save_every = 256", f'memory_per_node = "{memory:.0f}B"')
+    )
+    run = ArchivedRun(cramped, tmp_path)
+    process = run.start("--archive-every", 0, nodes=before)
+    run.wait_for(process, lambda entry: entry.steps > steps)
+    seen = 2 * steps - run.entries()[-1].steps
+    process.terminate()
+    told = re.search(r"Its archive has reverse step (\d+)", finish(process, 1).stderr)
+    assert int(told[1]) < seen
+    assert not run.out.exists()
+
+    run.job = job
+    result, said = run.finish(nodes=after)
+    assert f"taken from the archive: reverse step {told[1]}\n" in said
+    assert result["digest"] == undisturbed["digest"]
+    assert result["recoveries"][0]["saved_step"] == int(told[1])
+    assert [entry.is_result for entry in run.entries()] == [True]
+
+
+def test_a_finished_job_is_not_computed_again(fit, tmp_path):
+    job, undisturbed = fit
+    run = ArchivedRun(job, tmp_path)
+    assert run.finish()[0]["digest"] == undisturbed["digest"]
+    files = run.files()
+    assert {stat.S_IMODE(file.stat().st_mode) for file in files} == {0o600}
+    assert stat.S_IMODE(files[0].parent.stat().st_mode) == 0o700
+
+    assert "has this result already" in run.finish(nodes=1)[1]
+    shutil.rmtree(run.out)
+    result, said = run.finish(nodes=3)
+    assert "taken from the archive: the result" in said
+    assert result["history"] == undisturbed["history"]
+    assert (run.out / "sigma_l.npy").read_bytes() == (
+        job.parent / "undisturbed/sigma_l.npy"
+    ).read_bytes()
+    assert run.files() == files
+
+
+def test_another_result_is_never_taken_for_its_own(job, tmp_path):
+    run = ArchivedRun(job, tmp_path)
+    adhex("run", write_job(tmp_path / "other", seed=1), "--out", run.out)
+    other = read_result(run.out)
+    assert "already exists" in finish(run.start(), 2).stderr
+    adhex("run", job, "--out", tmp_path / "own", "--archive", run.archive)
+    assert "already exists" in finish(run.start(), 2).stderr
+    assert read_result(run.out) == other
+
+
+CHANGES = [
+    ("steps = 300", "steps = 301"),
+    ("dt = 0.025", "dt = 0.024"),
+    ("blocks = [3, 2, 2]", "blocks = [2, 2, 2]"),
+    ("steps = 300", "steps = 300\nround_steps = 3"),
+    ("spacing = 0.25", "spacing = 0.26"),
+    ('name = "mitchell-schaeffer"', 'name = "mitchell-schaeffer"\ntau_in = 0.31'),
+    ("sigma_t = 0.1", "sigma_t = 0.10000000000000002"),
+    ("[0.9, 0.3, 0.1]", "[0.9, 0.3, 0.2]"),
+    ("amplitude = 0.5", "amplitude = 0.6"),
+    ("iterations = 2", "iterations = 1"),
+    ("iterations = 2", "iterations = 2\nsmoothness = 0.5"),
+    ("[0.02, 0.6]", "[0.02, 0.5]"),
+    ('["sigma_l", "sigma_t"]', '["sigma_t", "sigma_l"]\ncoarse = false'),
+]
+
+
+def test_a_changed_job_takes_up_nothing(tmp_path):
+    job = write_job(tmp_path / "job", kind="fit", iterations=2)
+    text = job.read_text()
+    run = ArchivedRun(job, tmp_path)
+
+    def takes_up() -> bool:
+        shutil.rmtree(run.out, ignore_errors=True)
+        return "taken from the archive" in run.finish(nodes=1)[1]
+
+    assert not takes_up()
+    for old, new in CHANGES:
+        assert old in text
+        job.write_text(text.replace(old, new))
+        assert not takes_up(), new
+    job.write_text(f'name = "x"\n{text}\n[resources]\nsave_every = 8\nmemory_per_node = "1GiB"\n')
+    assert takes_up()
+    for name in "sigma_l.npy", "lat.npy":
+        values = np.load(job.parent / name)
+        values[9, 9, 3] = np.nextafter(values[9, 9, 3], 0)
+        np.save(job.parent / name, values)
+        assert not takes_up(), name
+    run.job = shutil.move(job.parent, tmp_path / "moved") / job.name
+    assert takes_up()
+
+
+def test_two_runs_at_once(fit, tmp_path):
+    job, undisturbed = fit
+    run = ArchivedRun(job, tmp_path)
+    first = run.start(nodes=1)
+    others = [tmp_path / "second", tmp_path / "third"]
+    second = run.start(out=others[0], nodes=1)
+    run.wait_for(first, lambda entry: entry.evaluations >= 3)
+    third = run.start(out=others[1])
+    for process in first, second, third:
+        assert "warning" not in finish(process).stderr
+    assert {read_result(out)["digest"] for out in [run.out, *others]} == {undisturbed["digest"]}
+    shutil.rmtree(run.out)
+    assert "taken from the archive: the result" in run.finish()[1]
+
+
+def test_a_fit_outlives_a_lasting_cluster(fit, cluster, tmp_path):
+    job, undisturbed = fit
+    run = ArchivedRun(job, tmp_path)
+    process = run.start("--cluster", cluster.file, nodes=None)
+    run.wait_for(process, lambda entry: entry.evaluations >= 3)
+    process.terminate()
+    assert "Its archive has iteration" in finish(process, 1).stderr
+    assert not cluster.json("status")["jobs"]
+
+    reached = run.entries()[-1].evaluations
+    process = run.start("--cluster", cluster.file, nodes=None)
+    run.wait_for(process, lambda entry: entry.evaluations > reached)
+    cluster.cut_power()
+    kill_all(process)
+    result, said = run.finish()
+    assert "taken from the archive: iteration" in said
+    assert result["digest"] == undisturbed["digest"]
+
+
+def test_run_stays_on_this_machine_unless_it_is_told(job, tmp_path):
+    subprocess.run(
+        [PROGRAM, "run", job, "--out", tmp_path / "out"],
+        env={"ADHEX_CLUSTER": "absent.toml", "ADHEX_ACCEPT": "all"},
+        check=True,
+        capture_output=True,
+    )
+    assert read_result(tmp_path / "out")["digest"]
+
+
+PYTHON = """
+import sys, adhex
+result = adhex.run(sys.argv[1], nodes=2, threads=1, archive=sys.argv[2])
+print(result.info["digest"], len(result.info["recoveries"]))
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_python_goes_on_too(fit, tmp_path, number):
+    job, undisturbed = fit
+    run = ArchivedRun(job, tmp_path)
+    command = [sys.executable, "-c", PYTHON, job, run.archive]
+    package = {"cwd": Path(pytest.importorskip("adhex").__file__).parents[1], "text": True}
+    process = subprocess.Popen(command, stderr=subprocess.PIPE, **package)
+    run.wait_for(process, lambda entry: entry.evaluations >= 3)
+    process.send_signal(number)
+    assert "The same call goes on from there" in finish(process, -number).stderr
+    assert subprocess.check_output(command, **package).split() == [undisturbed["digest"], "1"]
+    assert "taken from the archive: the result" in run.finish()[1]
