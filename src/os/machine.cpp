@@ -20,6 +20,7 @@
 #include <thread>
 
 #include "base/hash.hpp"
+#include "os/cgroups.hpp"
 #include "os/socket.hpp"
 
 namespace adhex::os {
@@ -27,22 +28,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// This process's cgroups and all their ancestors, in either version's layout. A limit on any
-/// of them applies.
-std::vector<fs::path> cgroup_folders() {
-  std::vector<fs::path> folders;
-  std::ifstream listing("/proc/self/cgroup");
-  std::string number;
-  std::string controllers;
-  std::string group;
-  while (std::getline(listing, number, ':') && std::getline(listing, controllers, ':') &&
-         std::getline(listing, group)) {
-    folders.push_back(fs::path("/sys/fs/cgroup") / controllers);
-    for (const fs::path& part : fs::path(group).relative_path()) {
-      folders.push_back(folders.back() / part);
-    }
-  }
-  return folders;
+std::vector<fs::path> own_cgroups() {
+  std::ifstream groups("/proc/self/cgroup");
+  std::ifstream mounts("/proc/self/mountinfo");
+  return cgroup_folders(groups, mounts);
 }
 
 /// The positive numbers that a file starts with. "max" and -1 mean that there is no limit.
@@ -82,13 +71,13 @@ int usable_cores() {
   const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
   double cores =
       known ? CPU_COUNT(&allowed) : static_cast<int>(std::thread::hardware_concurrency());
-  for (const fs::path& cgroup : cgroup_folders()) cores = std::min(cores, core_quota(cgroup));
+  for (const fs::path& cgroup : own_cgroups()) cores = std::min(cores, core_quota(cgroup));
   return std::max(1, static_cast<int>(std::ceil(cores)));
 }
 
 std::uint64_t usable_memory() {
   auto bytes = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  for (const fs::path& cgroup : cgroup_folders()) {
+  for (const fs::path& cgroup : own_cgroups()) {
     for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       for (const double limit : limits_in(cgroup / file)) bytes = std::min(bytes, limit);
     }
