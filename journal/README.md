@@ -97,6 +97,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [One strided view for every format](array-files.md)
 - [One reader of arrays and tables](one-reader.md)
 - [Read a table only where it has one meaning](tables.md)
+- [Labels, coordinates and flags are used or refused](labels-rule.md)
 - [Images are sampled by the nearest voxel](resampling.md)
 - [Meshes in, and results back on them](meshes.md)
 - [Doubts of cardiac jobs](doubts.md)

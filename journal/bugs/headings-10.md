@@ -8,8 +8,9 @@
 
 **Fix.** 4fafbbb mended the axes. Numbers that start again within the labels no longer count as ids.
 
-**Test.** `headings/remarks_refuse_sound_arrays`, which is still expected to fail.
+**Test.** `headings/remarks_refuse_sound_arrays`.
 
 **Cost.** None.
 
-**Left.** The case's labels hold each id once, in another order. The same input could mean those ids, and ignoring them would then shuffle the traces in silence. So it stays refused, and dropping the labels cures it.
+**Settled** by [the rule for labels](../labels-rule.md): ids that count 1, 2, 3, ... are no names, so only one side has names, and the traces keep their order.
+The same input could mean those ids, which is why 0.3.0 refused it. Labels that differ only in their number (`E3`, `E1`), or that start with it (`3-CS`), are still refused in another order.

@@ -10,4 +10,4 @@
 
 **Test.** The case `unit_before_a_remark_is_dropped`, which always runs, and the first four checks of `remarks_refuse_sound_arrays`.
 
-**Cost and what is left.** headings-10's refusal of a label is [open](headings-10.md).
+**Cost and what is left.** headings-10's refusal of a label has [its own file](headings-10.md).

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from . import _core, _metadata, _tables
 from ._errors import BadInputError
-from ._metadata import Attributes, Axis
+from ._metadata import Attributes, Axis, Mesh
 
 _UNFITTED = ("activation_", "traces_", "grad_")
 _LOST = "lost"
@@ -39,6 +39,7 @@ class Described:
     others: tuple[Axis, ...] = ()
     fill: tuple[bool, float | None] = (False, None)
     hash: str = ""  # Of values that were not copied, and that others can change.
+    meshes: tuple[Mesh, ...] = ()
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
@@ -58,7 +59,8 @@ class Described:
         if self.hash == _LOST:
             raise BadInputError(_CHANGED)
         _require_whole(self.values)
-        metadata = self.unit, self.attributes or {}, self.axes, self.others, *self.fill
+        meshes = [mesh.for_engine() for mesh in self.meshes]
+        metadata = self.unit, self.attributes or {}, self.axes, self.others, meshes, *self.fill
         return _core.Array(self.values, metadata, self.in_grid_order)
 
     def for_engine(self, name: str) -> dict[str, _core.Array]:
@@ -73,7 +75,7 @@ class Described:
         self.require_unchanged()
         if points := self.read().points():
             name = Table(points).save(stem)
-        elif self.axes or self.attributes or self.others or any(self.fill):
+        elif self.axes or self.attributes or self.others or self.meshes or any(self.fill):
             self.read().write(Path(name := f"{stem}.h5"))
         else:
             np.save(f"{stem}.npy", self.values)
@@ -95,7 +97,7 @@ class Table:
         """In a CSV file, a matrix's headings could pass for values, or its values for headings."""
         headings, cells = zip(*self.columns, strict=True)
         if _tables.is_matrix(self.columns):
-            return _matrix(self.columns, [Axis(""), Axis("column", labels=headings)]).save(stem)
+            return _matrix(self.columns, _tables.axes_of_table(self.columns)).save(stem)
         if any(str(cell).lstrip().startswith("#") for cell in cells[0]):  # It is no remark.
             headings, cells = ("", *headings), ([""] * len(cells[0]), *cells)
         with Path(f"{stem}.csv").open("w", encoding="utf-8", newline="") as file:
@@ -148,11 +150,17 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
     if columns := _tables.columns_of(value):
         is_frame = _metadata.is_pandas(value) and _tables.is_matrix(columns)
         axes = _tables.axes_of_frame(value, columns) if is_frame else []
+        levels = (
+            [*_metadata.levels_of(value.index, 0), *_metadata.levels_of(value.columns, 1)]
+            if axes
+            else []
+        )
+        if is_frame and not axes and (numbers := _tables.row_numbers(value)):
+            axes, levels = _tables.axes_of_table(columns), [numbers]
         if not axes:
             return Table(columns)
-        levels = *_metadata.levels_of(value.index, 0), *_metadata.levels_of(value.columns, 1)
         attributes = _metadata.attributes_of(value)
-        return replace(_matrix(columns, axes), attributes=attributes, others=levels)
+        return replace(_matrix(columns, axes), attributes=attributes, others=tuple(levels))
     axes = _metadata.axes_of(value)
     values = _frozen(_metadata.numbers(value))
     found = Described(
@@ -160,12 +168,13 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         _metadata.own_unit(value),
         axes,
         attributes=_metadata.attributes_of(value),
-        others=tuple(_metadata.others_of(value)),
+        others=_metadata.others_of(value),
+        meshes=_metadata.meshes_of(value),
         fill=_metadata.fill_of(value),
         hash="" if isinstance(_owner(values), bytes) else _hash_of(values),
     )
     says_more = found.unit or axes or found.attributes or found.others or any(found.fill)
-    return found if says_more or found.hash else values
+    return found if says_more or found.meshes or found.hash else values
 
 
 def _as_read(cell: float | str) -> str:

@@ -205,7 +205,7 @@ def _is_same(image: Any, other: Any) -> bool:
 
 def _lies_alike(image: Any, other: Any) -> bool:
     if isinstance(image, Described) and isinstance(other, Described) and image.axes:
-        places = [(one.values.shape, one.axes, one.others) for one in (image, other)]
+        places = [(one.values.shape, one.axes, one.others, one.meshes) for one in (image, other)]
         return places[0] == places[1]
     return _is_same(image, other)
 
@@ -247,7 +247,7 @@ def _fields(keys: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def _has_place(given: Described) -> bool:
-    return bool(given.axes) or "spacing_mm" in (given.attributes or {})
+    return bool(given.axes or given.meshes) or "spacing_mm" in (given.attributes or {})
 
 
 def _images(keys: Mapping[str, Any]) -> dict[str, Any]:

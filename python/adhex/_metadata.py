@@ -14,7 +14,6 @@ Attributes = Mapping[str, tuple[list[float], bool, str]]
 _MOST_ENTRIES = 64
 _MOST_MARKS = 4
 _MOST_SAMPLED = 100_000
-_ROUNDING = 1e-5  # Of a mesh's places, as a share of their span.
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
 
 
@@ -30,13 +29,17 @@ class Axis(NamedTuple):
     along: int | None = None
 
 
-class _Edge(NamedTuple):
-    axis: int
-    line: tuple[int | slice, ...]
-    places: Sequence[float] = ()  # In place of the line's, if a mask hides some of those.
+class Mesh(NamedTuple):
+    """See formats::StoredMesh. As bytes, its values can be compared and never change."""
 
-    def placed(self, axis: Axis, along: int) -> Axis:
-        return axis._replace(along=along, coordinates=self.places or axis.coordinates)
+    about: Axis
+    axes: tuple[int, ...]
+    data: bytes
+    dtype: str
+    shape: tuple[int, ...]
+
+    def for_engine(self) -> tuple[Axis, tuple[int, ...], NDArray[Any]]:
+        return self.about, self.axes, np.frombuffer(self.data, self.dtype).reshape(self.shape)
 
 
 def attributes_of(value: Any) -> Attributes:
@@ -145,63 +148,70 @@ def axes_of(value: Any) -> list[Axis]:
     return []
 
 
-def others_of(value: Any) -> list[Axis]:
-    """The coordinates that all of it shares, and further ones along its axes."""
-    if _is_h5py(value):
-        names = _attribute(value.attrs.get("coordinates", ""))[2].split()
-        found = [one for name in names if _is_h5py(one := value.parent.get(name))]
-        dims = [_scale_of(dimension) for dimension in value.dims]
-        return [_axis_of_dataset("", one) for one in found if one.size == 1] + [
-            edge.placed(_axis_of_dataset("", one, edge.line), dims.index(scale))
-            for one in found
-            if one.size > 1 and (edge := _edge_of(one, one.name.rpartition("/")[2]))
-            if (scale := _scale_of(one.dims[edge.axis])) and scale in dims
+def others_of(value: Any) -> tuple[Axis, ...]:
+    """The coordinates that all of it shares, and further ones along one of its axes."""
+    if is_pandas(value):
+        return tuple(levels_of(value.index, 0))
+    return tuple(
+        (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
+            along=axes[0] if axes else None
+        )
+        for name, one, axes in _coordinates_of(value)
+        if _rank(one) <= 1
+    )
+
+
+def meshes_of(value: Any) -> tuple[Mesh, ...]:
+    """The coordinates that span several of its axes."""
+    meshes = []
+    for name, one, axes in _coordinates_of(value):
+        if _rank(one) <= 1:
+            continue
+        if one.dtype.kind not in "biuf":
+            _core.refuse_mesh_of_text(name)
+            continue
+        values = numbers(one)
+        once = values[tuple(slice(None if stride or not axes else 1) for stride in values.strides)]
+        about = Axis(name, unit=own_unit(one), attributes=_known_attributes(one))
+        meshes.append(Mesh(about, axes, once.tobytes(), once.dtype.str, once.shape))
+    return tuple(meshes)
+
+
+def _coordinates_of(value: Any) -> list[tuple[str, Any, tuple[int, ...]]]:
+    """Those that are no axis: each one's name, itself, and the axes that it is said to follow."""
+    if not _is_h5py(value):
+        coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
+        return [
+            (str(name), one, tuple(map(value.dims.index, one.dims)))
+            for name, one in coords.items()
+            if name not in value.dims
         ]
-    coords = getattr(value, "coords", {}) if _has_named_axes(value) else {}
-    return [_axis(str(name), one) for name, one in coords.items() if one.ndim == 0] + [
-        edge.placed(_axis(str(name), one[edge.line]), value.dims.index(one.dims[edge.axis]))
-        for name, one in coords.items()
-        if name not in value.dims and (edge := _edge_of(one, str(name)))
-    ]
+    found: dict[str, tuple[Any, tuple[int, ...]]] = {
+        scale.name: (scale, (axis,))
+        for axis, dimension in enumerate(value.dims)
+        for scale in dimension.values()[1:]
+    }
+    scales = [_scale_of(dimension) for dimension in value.dims]
+    listed = " ".join(map(text, np.ravel(value.attrs.get("coordinates", ""))))
+    for name in listed.replace(",", " ").split():
+        one = value.parent.get(name)
+        if not _is_h5py(one) or one.name in {*scales, *found, value.name}:
+            continue
+        own = [_scale_of(dimension) for dimension in one.dims][: _rank(one)]
+        if one.size == 1 or not all(own):
+            found[one.name] = one, ()
+        elif {*own} <= {*scales}:
+            found[one.name] = one, tuple(map(scales.index, own))
+    return [(path.rpartition("/")[2], one, axes) for path, (one, axes) in found.items()]
 
 
-def _edge_of(coordinate: Any, name: str) -> _Edge | None:
-    """The one axis along which it runs, as a place from `meshgrid` does too, and that line."""
-    rank = coordinate.ndim
-    lines = [tuple(slice(None) if i == axis else 0 for i in range(rank)) for axis in range(rank)]
-    if rank == 1:
-        return _Edge(0, lines[0]) if coordinate.dtype.kind in "OUSTbiufmM" else None
-    if _core.axis_meaning(name) != "place" or coordinate.dtype.kind not in "iuf":
-        return None
-    given = _known_attributes(coordinate)
-    marks = [mark for key in {"_FillValue", "missing_value"} & {*given} for mark in given[key][0]]
-
-    def seen(part: Any) -> NDArray[Any]:
-        places = numbers(coordinate[part]).astype(float)
-        return np.where(np.isin(places, marks), np.nan, places)
-
-    spans = [np.ptp(seen(line)) for line in lines]
-    if np.isnan(spans).any():
-        mesh = seen(...)
-        edges = [
-            _Edge(i, line, at) for i, line in enumerate(lines) if (at := _seen_places(mesh, i))
-        ]
-    else:
-        rounding = _ROUNDING * max(spans, default=0)
-        edges = [_Edge(i, line) for i, line in enumerate(lines) if not spans[i] <= rounding]
-    return edges[0] if len(edges) == 1 else None
+def _holds_letters(dataset: Any) -> bool:
+    """netCDF stores a list of names as a matrix of single letters, with a row for each."""
+    return _is_h5py(dataset) and dataset.ndim == 2 and dataset.dtype == "S1"
 
 
-def _seen_places(mesh: NDArray[Any], axis: int) -> list[float]:
-    """Along that axis, or none if they change across it. Wholly hidden ones are evenly spaced."""
-    others = tuple(i for i in range(mesh.ndim) if i != axis)
-    places, least = np.fmax.reduce(mesh, others), np.fmin.reduce(mesh, others)
-    seen = np.flatnonzero(~np.isnan(places))
-    span = places[seen[-1]] - places[seen[0]] if seen.size else 0
-    if not (places - least)[seen].max(initial=0) < _ROUNDING * abs(span):
-        return []
-    even = places[seen[0]] + span / (seen[-1] - seen[0]) * (np.arange(len(places)) - seen[0])
-    return [float(place) for place in np.where(np.isnan(places), even, places)]
+def _rank(coordinate: Any) -> int:
+    return 1 if coordinate.size == 1 or _holds_letters(coordinate) else int(coordinate.ndim)
 
 
 def _scale_of(dimension: Any) -> str:
@@ -246,14 +256,19 @@ def axis_of_index(index: Any) -> Axis:
 def levels_of(index: Any, along: int) -> list[Axis]:
     """Each of several, since any may name the receivers."""
     levels = [index.get_level_values(number) for number in range(index.nlevels)]
-    varying = [level for level in levels if level.dtype.kind in "OUSTiu" and level.nunique() > 1]
-    return [_axis(str(one.name), one)._replace(along=along) for one in varying if len(levels) > 1]
+    return [
+        _axis(str(one.name or ""), np.asarray(one))._replace(along=along)
+        for one in levels
+        if len(levels) > 1 and one.dtype.kind in "OUSTiub" and one.nunique() > 1
+    ]
 
 
 def _axis(name: str, along: Any) -> Axis:
     kind = along.dtype.kind
     if kind in "OUST":
         return Axis(name, labels=[text(label) for label in np.ravel(np.asarray(along))])
+    if kind not in "biufmM":
+        return Axis(name)
     if kind in "mM":
         times = np.ravel(np.asarray(along))
         spans = times - times[:1] if kind == "M" else times
@@ -266,9 +281,11 @@ def _axis_of_scale(dimension: Any) -> Axis:
     return _axis_of_dataset(dimension.label, dimension[0]) if dimension else Axis(dimension.label)
 
 
-def _axis_of_dataset(label: str, scale: Any, line: Any = ...) -> Axis:
+def _axis_of_dataset(label: str, scale: Any) -> Axis:
     """netCDF names a dimension by a dataset, which holds its coordinates if it was ever written."""
-    axis = _axis(label, scale[line]) if scale.id.get_storage_size() else Axis(label)
+    axis = _axis(label, scale[...]) if scale.id.get_storage_size() else Axis(label)
+    if _holds_letters(scale):
+        axis = Axis(label, labels=[text(b"".join(row)) for row in scale[...]])
     return axis._replace(scale=scale.name.rpartition("/")[2], attributes=attributes_of(scale))
 
 

@@ -82,6 +82,18 @@ def axes_of_frame(frame: Any, columns: list[Column]) -> list[Axis]:
     return [down, Axis(across.name, labels=[heading for heading, _ in columns])]
 
 
+def axes_of_table(columns: list[Column]) -> list[Axis]:
+    return [Axis(""), Axis("", labels=[heading for heading, _ in columns])]
+
+
+def row_numbers(frame: Any) -> Axis | None:
+    """An index of numbers that is no clock may still tell receivers or a map's rows apart."""
+    index = frame.index
+    if index.dtype.kind not in "iuf" or np.array_equal(index, range(len(index))):
+        return None
+    return Axis("", labels=[*map(str, index)], along=0)
+
+
 def _may_be_clock(index: Any) -> bool:
     return (index.name is None and index.dtype.kind == "f") or skips_rows(index)
 

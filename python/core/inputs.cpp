@@ -30,8 +30,10 @@ using AttributeParts = std::map<std::string, std::tuple<std::vector<double>, boo
 using AxisParts =
     std::tuple<std::string, std::vector<double>, std::string, std::vector<std::string>, std::string,
                std::optional<AttributeParts>, std::optional<int>>;
-using MetadataParts = std::tuple<std::string, AttributeParts, std::vector<AxisParts>,
-                                 std::vector<AxisParts>, bool, std::optional<double>>;
+using MeshParts = std::tuple<AxisParts, std::vector<int>, py::buffer>;
+using MetadataParts =
+    std::tuple<std::string, AttributeParts, std::vector<AxisParts>, std::vector<AxisParts>,
+               std::vector<MeshParts>, bool, std::optional<double>>;
 using Column = std::pair<std::string, decltype(formats::TableColumn::cells)>;
 
 /// Reads the NumPy array where it lies.
@@ -64,19 +66,33 @@ std::vector<formats::StoredAxis> axes_from(const std::vector<AxisParts>& parts) 
   return axes;
 }
 
+char kind_of(const py::buffer& values) { return values.attr("dtype").attr("kind").cast<char>(); }
+
+std::vector<formats::StoredMesh> meshes_from(const std::vector<MeshParts>& parts) {
+  std::vector<formats::StoredMesh> meshes;
+  meshes.reserve(parts.size());
+  for (const auto& [about, axes, values] : parts) {
+    meshes.push_back({axes_from({about}).front(), axes, borrow(values), kind_of(values),
+                      values.attr("itemsize").cast<int>()});
+  }
+  return meshes;
+}
+
 Input described(const py::buffer& values, const MetadataParts& parts, bool in_grid_order) {
-  const auto& [unit, attributes, axes, others, netcdf, fill] = parts;
+  const auto& [unit, attributes, axes, others, meshes, netcdf, fill] = parts;
   const formats::Metadata metadata{.attributes = attributes_from(attributes, unit),
                                    .axes = axes_from(axes),
                                    .others = axes_from(others),
-                                   .kind = values.attr("dtype").attr("kind").cast<char>(),
+                                   .meshes = meshes_from(meshes),
+                                   .kind = kind_of(values),
                                    .bytes = values.attr("itemsize").cast<int>(),
                                    .netcdf = netcdf,
                                    .fill = fill};
   const auto array = std::make_shared<formats::Array>(formats::decoded(
       *formats::make_array(borrow(values), {.in_grid_order = in_grid_order}), metadata));
   return {.array = std::make_shared<formats::Array>(formats::by_labels(*array)),
-          .unlabelled = array};
+          .unlabelled = array,
+          .metadata = metadata};
 }
 
 Input placed(const py::buffer& values, const Point& spacing, const Point& origin) {
@@ -178,7 +194,7 @@ void bind_inputs(py::module_& module) {
       .def("field", as_field)
       .def("points", points_of)
       .def("write", [](const Input& self, const std::filesystem::path& path) {
-        formats::blaming(path, [&] { formats::write_hdf5(path, *self.unlabelled); });
+        formats::blaming(path, [&] { formats::write_hdf5(path, *self.unlabelled, self.metadata); });
       });
   module.attr("attribute_names") =
       std::vector<std::string>(formats::attribute_names.begin(), formats::attribute_names.end());
@@ -186,6 +202,7 @@ void bind_inputs(py::module_& module) {
     return formats::hash_in_memory(borrow(values)).hex();
   });
   module.def("axis_meaning", formats::axis_meaning);
+  module.def("refuse_mesh_of_text", formats::refuse_mesh_of_text);
   module.def("with_tables_unit", formats::with_tables_unit);
   module.def("array_file_of", formats::array_file_of);
   module.def("is_table_of_points", [](std::vector<Column> given) {

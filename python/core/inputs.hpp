@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "formats/array.hpp"
+#include "formats/arrays/conventions.hpp"
 #include "grid/grid.hpp"
 
 namespace adhex::python {
@@ -14,6 +14,7 @@ struct Input {
   formats::ArrayPtr array;
   std::optional<Grid> grid;      ///< Of an earlier result's field.
   formats::ArrayPtr unlabelled;  ///< As it was before its labels were applied, to save it.
+  formats::Metadata metadata;    ///< What described that.
 };
 
 void bind_inputs(pybind11::module_& module);

@@ -102,7 +102,9 @@ ArrayPtr transposed(Array array) {
   std::ranges::reverse(array.view.shape);
   std::ranges::reverse(array.view.strides);
   std::ranges::reverse(array.description.axes);
+  for (Mesh& mesh : array.description.meshes) mesh.values = transposed(*mesh.values);
   array.headings.clear();
+  array.lists.clear();
   return std::make_shared<Array>(std::move(array));
 }
 

@@ -37,9 +37,7 @@ struct Axis {
   std::vector<double> coordinates;  ///< One for each index, or none.
   std::string unit;                 ///< Of the coordinates.
   std::vector<std::string> labels;  ///< In place of coordinates.
-  /// Further lists that tell its indices apart. They count only where they name the receivers.
-  std::vector<std::vector<std::string>> other_labels;
-  std::vector<Axis> beside;  ///< Further coordinates, if it lists points.
+  std::vector<Axis> beside;         ///< The further coordinates along it.
 };
 
 /// 0, 1 or 2 for the name x, y or z.
@@ -52,12 +50,22 @@ struct Storage {
   std::array<bool, 3> falling{};
 };
 
+struct Array;
+using ArrayPtr = std::shared_ptr<const Array>;
+
+/// A coordinate that changes along several axes, as x(row, col) does in a turned map.
+struct Mesh {
+  std::string name;
+  ArrayPtr values;  ///< In the shape of the array that it describes, and with their unit.
+};
+
 /// What came with an array's numbers. The key that takes the array uses it, or refuses it.
 struct Description {
   std::vector<Axis> axes;      ///< One for each axis, or none.
   std::string unit;            ///< Empty if none was given.
   bool in_grid_order = false;  ///< Whether adhex laid it out, with x, y and z rising.
   std::vector<Axis> scalars;   ///< Coordinates that all of it shares, as a slice does.
+  std::vector<Mesh> meshes;
 };
 
 /// The directions of a vector's three components. `itk` is most likely LPS, but does not say.
@@ -72,14 +80,12 @@ struct Gaps {
   std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
 };
 
-/// What a table of points calls them.
-struct PointNames {
-  std::vector<std::string> own;                  ///< By a column such as "name". It may be empty.
-  std::vector<std::vector<std::string>> others;  ///< By each other column that tells them apart.
+/// A column of a table, a row of its header or a coordinate, which may name points or traces.
+struct NameList {
+  std::string heading;  ///< It may be empty.
+  std::vector<std::string> names;
+  bool main = false;  ///< Whether it is meant to: a header, an axis's labels or a column "name".
 };
-
-struct Array;
-using ArrayPtr = std::shared_ptr<const Array>;
 
 struct Array {
   ArrayView view;                ///< Its strides are never empty.
@@ -99,10 +105,10 @@ struct Array {
   bool unknown_headings = false;  ///< Whether a table's columns have names that mean nothing here.
   ArrayPtr trimmed;               ///< A table without its empty rows and columns, if it has any.
   std::string note;               ///< What its user should know about how it was read.
-  std::vector<std::string> headings;   ///< One for each column of a matrix in a table, or none.
-  std::vector<std::string> row_names;  ///< One for each electrode or row, or none.
-  std::vector<std::vector<std::string>> other_names;  ///< See PointNames.
-  std::size_t numbered_columns = 0;  ///< How many are headed 0, 1, 2, ..., as pandas does unasked.
+  std::vector<std::string> headings;  ///< One for each column of a matrix in a table, or none.
+  /// For points, the columns beside x, y and z. For a matrix, each row of its header.
+  std::vector<NameList> lists;
+  std::string title;  ///< The text above a matrix that has no cell for each column.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.

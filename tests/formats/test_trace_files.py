@@ -168,7 +168,7 @@ def test_traces_columns_follow_the_receivers_names(tmp_path: Path) -> None:
     ("header", "receivers", "cause"),
     [
         ("r1,r0", POSITIONS, '"r1" before "r0"'),
-        ("V02 (mV),V01 (mV)", POSITIONS, '"V02 (mV)" before "V01 (mV)"'),
+        ("V02 (mV),V01 (mV)", POSITIONS, '"V02" before "V01"'),
         ("base,apx", NAMED.format("apex", "base"), '"base", which is receiver 2'),
     ],
 )

@@ -1,6 +1,5 @@
 """A table's rows, flags, numbers and units are understood, or it is refused."""
 
-import json
 from pathlib import Path
 
 import numpy as np
@@ -50,6 +49,8 @@ def test_each_form_gives_the_clean_electrodes(tmp_path: Path) -> None:
         named("SD", "SD", "SD").replace("name", "patient"),
         "x,y,z,lat,note\n" + "".join(f'{row},"RF\n30,45,60"\n' for row in ROWS),
         named("#1", "#2", "#3"),
+        "x,y,z,lat,ticks,tick 1,...\n"
+        + "".join(f"{row},{2 * i}{',7' * 2 * i}\n" for i, row in enumerate(ROWS)),
         named("E1", "E2", "E3", after=f"#E4,{WRONG}\n# apex,{WRONG}\n"),
         "x,y,z,lat,tags\n" + "".join(f'{row},"scar; paced"\n' for row in ROWS),
         "x,y,z,lat,tags\n" + "".join(f'{row},"two\nlines, 2"\n' for row in ROWS),
@@ -135,7 +136,7 @@ def test_channels_may_be_named_by_numbers(tmp_path: Path) -> None:
     assert loss(job("0,1", "AB", RECORDED)) == expected
     assert loss(job("1,0", "01", RECORDED[::-1])) == expected
     assert loss(job("0,7", "70", RECORDED[::-1])) == expected
-    assert "receivers' names" in json.dumps(adhex_json("check", job("0,1", "10", RECORDED), code=2))
+    assert "another order" in adhex_json("check", job("0,1", "10", RECORDED), code=2)["error"]
 
 
 def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
@@ -145,7 +146,9 @@ def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
         return write_job(tmp_path, f"{header}\n{values}", EVERY_HALF_MS, receivers)
 
     assert loss(job("His 1,CS 1,CS 2")) == loss(job("a,b,c"))
-    assert "which is receiver 2" in refusal(job("His 2,CS 1,RV 3"))
+    assert loss(job("His 2,CS 1,RV 3")) == loss(job("a,b,c"))
+    for header in "E2,E1,E3", "2-His,1-CS,3-RV":
+        assert "traces" in refusal(job(header))
 
 
 def test_a_title_does_not_outvote_rows_of_missing_values(tmp_path: Path) -> None:

@@ -148,7 +148,7 @@ def test_traces_go_to_their_receivers_in_every_form(local: adhex.Cluster, tmp_pa
     mixed = pd.DataFrame(traces, ["a (mV)", "b (V)", "c (mV)"])
     for form, cause in [
         (early, "start at 0"),
-        (misplaced, "which is receiver 3"),
+        (misplaced, "do not match"),
         (late, "may hold its times"),
         (mixed, "differ in their units"),
     ]:

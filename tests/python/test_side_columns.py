@@ -81,15 +81,21 @@ def test_any_column_may_name_the_receivers(local: adhex.Cluster) -> None:
         assert loss(local, tracing(receivers, traces)) < 1e-20
     in_order = traces[NAMES]
     ring = PLAIN.assign(to=np.roll(NAMES, 1), start=NAMES, rank=[3, 1, 2]).set_axis([2, 0, 1])
-    for form in in_order, in_order.set_axis(list("pqr"), axis=1), pd.DataFrame(in_order.to_numpy()):
-        assert loss(local, tracing(ring, form)) < 1e-20
+    assert loss(local, tracing(ring, pd.DataFrame(in_order.to_numpy()))) < 1e-20
+    assert loss(local, tracing(ring.rename(columns={"start": "name"}), traces)) < 1e-20
     by_id = traces.set_axis([11, 12, 13], axis=1)
     counted = {"channel": range(3), "name": ("channel", list("pqr"))}
     for receivers, form, cause in [
-        (PLAIN.assign(name=NAMES, id=[12, 13, 11]), by_id, "call that column"),
-        (PLAIN.set_axis([12, 13, 11]), by_id, "call that column"),
-        (PLAIN.assign(site=NAMES), traces.rename(columns={"apex": "tip"}), "which is receiver 3"),
-        (PLAIN.assign(id=[1, 2, 0]), xr.DataArray(traces, counted, ["t", "channel"]), "headed 0"),
+        (PLAIN.assign(name=NAMES, id=[12, 13, 11]), by_id, "may count something else"),
+        (PLAIN.set_axis([12, 13, 11]), by_id, "may count something else"),
+        (PLAIN.assign(site=NAMES), traces.rename(columns={"apex": "tip"}), "do not match"),
+        (ring, in_order, "two orders"),
+        (ring, in_order.set_axis(list("pqr"), axis=1), "do not match"),
+        (
+            PLAIN.assign(id=[1, 2, 0]),
+            xr.DataArray(traces, counted, ["t", "channel"]),
+            "another order",
+        ),
     ]:
         with pytest.raises(adhex.BadInputError, match=cause):
             tracing(receivers, form).check()
@@ -120,8 +126,8 @@ def test_any_list_along_a_recording_may_name_its_receivers(
         assert loss(local, tracing(receivers, form)) < 1e-20
     for form, cause in [
         (beside("n", lead=order, other=order[::-1]), "two orders"),
-        (beside("n", lead=["CS 1", "His 2", "RV 1"]), "which is receiver 3"),
-        (pd.DataFrame(traces, ["a CS_1", "bb His_2", "c CS_2"]), "which is receiver 3"),
+        (beside("n", lead=["CS 1", "His 2", "RV 1"]), "do not match"),
+        (pd.DataFrame(traces, ["a CS_1", "bb His_2", "c CS_2"]), "do not match"),
     ]:
         with pytest.raises(adhex.BadInputError, match=cause):
             tracing(receivers, form).check()
@@ -137,10 +143,8 @@ def test_coordinates_along_points_are_columns(local: adhex.Cluster, tmp_path: Pa
         for form in [*forms, pd.DataFrame(POINTS.to_numpy())[valid]]:
             assert loss(local, observing(form)) == pytest.approx(right, rel=1e-12)
     unlabelled = listed(POINTS, valid=valid).drop_vars("c")
-    for form in unlabelled[valid], unlabelled.where(unlabelled.valid):
+    for form in unlabelled, unlabelled[valid], unlabelled.where(unlabelled.valid):
         assert local.run(observing(form)).loss == pytest.approx(right, rel=1e-12)
-    with pytest.raises(adhex.BadInputError, match="label them"):
-        observing(unlabelled).check()
 
 
 def test_a_tables_unit_is_that_of_its_positions_or_its_times(local: adhex.Cluster) -> None:
@@ -158,18 +162,19 @@ def test_a_tables_unit_is_that_of_its_positions_or_its_times(local: adhex.Cluste
         observing(clashing).check()
 
 
-def test_numbers_tell_a_summary_from_a_point(local: adhex.Cluster) -> None:
+def test_only_final_rows_sum_up_the_points(local: adhex.Cluster) -> None:
     right = local.run(observing(POINTS)).loss
     named = POINTS.assign(name=[f"CS{i}" for i in range(5)])
     mean = POINTS.agg(["mean"]).round(1).assign(name="CS10")
-    for table in pd.concat([named, mean]), POINTS.set_axis(["LV max", *"abcd"]):
-        assert local.run(observing(as_csv(table))).loss == right
+    assert local.run(observing(as_csv(pd.concat([named, mean])))).loss == right
     greatest = POINTS[:3].agg(["max"]).round(1).set_axis(["LV max"])
     dittos = POINTS.assign(note=list("nAnBn"), more=list("mmmmm")).to_csv(index=False)
     Path("dittos.csv").write_text(dittos.replace("A,m", '"').replace("B", '"'))
     for file, cause in [
         (as_csv(pd.concat([POINTS.set_axis(list("abcde")), greatest])), "sum up the others"),
         (as_csv(POINTS.set_axis(["single", "avg", *["single"] * 3])), "sum up the others"),
+        (as_csv(POINTS.set_axis(["LV max", *"abcd"])), "sum up the others"),
+        (as_csv(pd.concat([named[:3], mean, named[3:]])), "sum up the others"),
         ("dittos.csv", "ditto"),
     ]:
         with pytest.raises(adhex.BadInputError, match=cause):
@@ -227,8 +232,10 @@ def test_unlabelled_points_refuse_only_what_would_count(local: adhex.Cluster) ->
         assert local.run(beside(rows, **sides)).loss == right
     assert local.run(observing(np.c_[rows, [2.0] * 5])).loss == pytest.approx(right, rel=1e-12)
     beside(np.c_[rows, uneven], weight=uneven).check()
-    for sides in {"valid": [*"yynyy"]}, {"valid": [1, 1, np.nan, 1, 1]}, {"weight": uneven}:
-        with pytest.raises(adhex.BadInputError, match="label them"):
+    without_third = local.run(observing(rows[[0, 1, 3, 4]])).loss
+    assert local.run(beside(rows, valid=[*"yynyy"])).loss == without_third
+    for sides in {"valid": [1, 1, np.nan, 1, 1]}, {"weight": uneven}:
+        with pytest.raises(adhex.BadInputError, match=r"label the columns|does not say"):
             beside(rows, **sides).check()
 
 

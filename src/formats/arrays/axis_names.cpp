@@ -112,6 +112,18 @@ std::optional<Axis> understood_axis(const std::string& name) {
   return Axis{.name = known.front(), .unit = unit};
 }
 
+Axis with_numbers_from_labels(Axis axis) {
+  std::vector<double> numbers;
+  for (const std::string& label : axis.labels) {
+    const auto number = parse_number(trimmed(label));
+    if (!number) return axis;
+    numbers.push_back(*number);
+  }
+  if (!numbers.empty()) axis.coordinates = std::move(numbers);
+  axis.labels.clear();
+  return axis;
+}
+
 Axis component_of(const std::string& label) {
   const std::optional<Axis> axis = understood_axis(label);
   if (axis || label.empty()) return axis.value_or(Axis{});

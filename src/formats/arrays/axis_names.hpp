@@ -20,6 +20,9 @@ std::string axis_meaning(const std::string& name);
 /// Whether it has coordinates, and they are `first`, `first + 1`, and so on.
 bool counts_from(double first, const std::vector<double>& coordinates);
 
+/// With coordinates in place of labels such as "0.25", if all are numbers.
+Axis with_numbers_from_labels(Axis axis);
+
 /// A label such as "y (cm)", "fx" or "z_fibre", as an axis.
 Axis component_of(const std::string& label);
 

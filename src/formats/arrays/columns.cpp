@@ -5,6 +5,7 @@
 #include <cctype>
 
 #include "base/error.hpp"
+#include "formats/arrays/spellings.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -33,7 +34,11 @@ std::map<std::string, Name> known_names() {
                            "localactivationtime"}) {
     names[word] = names[std::string(word) + 's'] = {Role::time};
   }
-  names["w"] = names["weight"] = names["weights"] = {Role::weight};
+  names["w"] = {Role::weight};
+  for (const std::string of : {"", "lat", "time", "point", "fit", "electrode"}) {
+    for (const char* word : {"weight", "weights", "weighting"})
+      names[of + word] = names[word + of] = {Role::weight};
+  }
   return names;
 }
 
@@ -133,9 +138,16 @@ std::optional<Role> role_of_heading(const std::string& heading) {
   return meaning ? std::optional(meaning->name.role) : std::nullopt;
 }
 
-bool heads_flags(const std::string& heading) {
-  return column_called({"valid", "utilized", "include", "included", "accepted"}, {heading})
-      .has_value();
+bool may_head_weights(const std::string& heading) {
+  const auto weighs = [](const std::string& word) {
+    return word == "weight" || word == "weights" || word == "weighting" || word == "wt";
+  };
+  return std::ranges::any_of(words_of_name(heading), weighs) ||
+         role_of_heading(heading) == Role::weight;
+}
+
+void refuse_unclear_weights(const std::string& heading) {
+  bad_input(R"(its "{}" may weigh the points; call it "weight", or remove it)", excerpt(heading));
 }
 
 std::string with_tables_unit(const std::string& heading, const std::string& unit) {

@@ -24,8 +24,11 @@ Columns point_columns(const std::vector<std::string>& headings);
 
 std::optional<Role> role_of_heading(const std::string& heading);
 
-/// Whether its column says which points count, as "valid" does.
-bool heads_flags(const std::string& heading);
+/// Whether it has the word "weight", though perhaps among words that mean nothing here.
+bool may_head_weights(const std::string& heading);
+
+/// For such a column whose values differ, where it is not understood.
+[[noreturn]] void refuse_unclear_weights(const std::string& heading);
 
 /// A unit of a whole table of points is that of its positions or of its times.
 std::string with_tables_unit(const std::string& heading, const std::string& unit);

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <set>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
-#include "formats/arrays/point_rows.hpp"
+#include "formats/arrays/flags.hpp"
+#include "formats/arrays/meshes.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/side_coordinates.hpp"
 #include "formats/arrays/unit.hpp"
@@ -147,8 +150,7 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
         "its axis {} of {} has {} coordinates, which may be its pixels' edges; give their centres",
         axis.name, extent, extent + 1);
   }
-  axis.coordinates = stored.coordinates;
-  std::ranges::transform(axis.coordinates, axis.coordinates.begin(), Packing(stored.attributes));
+  axis.coordinates = unpacked_coordinates(stored);
   const auto cut = [&](auto& list) {
     if (!list.empty() && std::ssize(list) < extent) {
       bad_input("its axis \"{}\" of {} has only {} coordinates", excerpt(axis.name), extent,
@@ -156,6 +158,8 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
     }
     if (!list.empty()) list.resize(extent);
   };
+  // pandas reads the headings of a map's columns as text.
+  if (spatial_axis(axis.name)) axis = with_numbers_from_labels(std::move(axis));
   cut(axis.coordinates);
   cut(axis.labels);
   take_ids_as_labels(axis);
@@ -164,61 +168,50 @@ Axis axis_from(const StoredAxis& stored, std::int64_t extent) {
 
 /// Along a list of points, further coordinates describe the points, and stand for no axis.
 Axis axis_of(const Metadata& metadata, int number, std::int64_t extent) {
-  if (!lists_points(metadata, number)) {
-    Axis told = axis_from(telling_axis(metadata, number), extent);
-    if (!is_time_axis(told.name)) told.other_labels = lists_of_names(metadata, number, extent);
-    std::erase(told.other_labels, told.labels);
-    return told;
-  }
-  Axis axis = axis_from(metadata.axes[number], extent);
+  const StoredAxis& own = metadata.axes[number];
+  const StoredAxis& told = lists_points(metadata, number) ? own : telling_axis(metadata, number);
+  Axis axis = axis_from(told, extent);
+  const auto add = [&](const StoredAxis& side) {
+    if (&side == &told || (side.coordinates.empty() && side.labels.empty())) return;
+    axis.beside.push_back(axis_from(side, extent));
+  };
   for (const StoredAxis& other : metadata.others) {
-    if (other.along != number || (other.coordinates.empty() && other.labels.empty())) continue;
-    axis.beside.push_back(axis_from(other, extent));
+    if (other.along == number) add(other);
   }
+  add(own);
   return axis;
 }
 
-/// Whether a flag or a weight beside rows of x, y, z and time would change how they count.
-bool changes_points(const StoredAxis& side, bool are_flags, const Numbers& values,
-                    std::size_t width) {
-  Numbers said = side.coordinates;
-  for (const std::string& label : side.labels) {
-    const std::optional<bool> flag = are_flags ? flag_in(label) : std::nullopt;
-    said.push_back(flag ? static_cast<double>(*flag) : cell_value(label).value_or(0));
+/// A coordinate that names none of the array's axes follows the one that has its length.
+void attach_by_length(StoredAxis& other, const Shape& shape) {
+  const auto length = std::max(std::ssize(other.coordinates), std::ssize(other.labels));
+  if (other.along || length <= 1) return;
+  if (std::ranges::count(shape, length) != 1) {
+    bad_input(
+        "it does not say along which axis its coordinate \"{}\" runs; attach that as a dimension "
+        "scale, or remove it from the attribute \"coordinates\"",
+        excerpt(named_axis(other).name));
   }
-  if (std::ranges::all_of(said, [](double one) { return std::isnan(one); })) return false;
-  std::optional<double> common;  // Equal weights change nothing.
-  for (std::size_t row = 0; row < std::min(said.size(), values.size() / width); ++row) {
-    const double own = are_flags || width == 4 ? 1 : values[row * width + 4];
-    if (is_missing_time(values[row * width + 3]) || (own == 0 && said[row] == 0)) continue;
-    if (!are_flags && width == 4 && !common) common = said[row];
-    if (said[row] != common.value_or(own) || said[row] <= 0) return true;
-  }
-  return false;
+  other.along = std::ranges::find(shape, length) - shape.begin();
 }
 
-/// Without labels, rows of four or five numbers may be electrodes or not, so no flag can apply.
-void refuse_unused_flags(const Array& array, const Metadata& metadata) {
-  const Shape& shape = array.view.shape;
-  const std::vector<Axis>& axes = array.description.axes;
-  const auto has_meaning = [](const Axis& axis) {
-    return spatial_axis(axis.name) || is_time_axis(axis.name);
-  };
-  if (axes.size() != 2 || (shape[1] != 4 && shape[1] != 5) || !axes[1].labels.empty() ||
-      std::ranges::any_of(axes, has_meaning)) {
-    return;
+/// Places from `meshgrid` become coordinates along one axis. Returns the other meshes.
+std::vector<Mesh> take_meshes(Metadata& metadata, const Shape& shape) {
+  std::vector<Mesh> meshes;
+  for (const StoredMesh& mesh : metadata.meshes) {
+    Array values = values_of_mesh(mesh, metadata, shape);
+    const std::string name = named_axis(mesh.about).name;
+    auto line = line_of(values);
+    if (!line || (line->along && !spatial_axis(name)) || may_head_flags(name)) {
+      meshes.push_back({name, std::make_shared<Array>(std::move(values))});
+      continue;
+    }
+    metadata.others.push_back({.label = name,
+                               .attributes = {{"units", {.text = values.description.unit}}},
+                               .coordinates = std::move(line->places),
+                               .along = line->along});
   }
-  for (const StoredAxis& side : metadata.others) {
-    const std::string name = named_axis(side).name;
-    if (side.along != 0) continue;
-    const bool are_flags = heads_flags(name);
-    if (!are_flags && role_of_heading(name) != Role::weight) continue;
-    if (!changes_points(side, are_flags, all_values(array), shape[1])) continue;
-    bad_input(
-        "its coordinate {} counts only if its columns are labelled x, y, z and lat; label them, "
-        "or {}",
-        excerpt(name), are_flags ? "leave out those rows" : "drop it");
-  }
+  return meshes;
 }
 
 /// That of adhex's own results.
@@ -244,7 +237,48 @@ std::string unit_in(const Attributes& attributes) {
   return {};
 }
 
-Array decoded(Array array, const Metadata& metadata) {
+std::vector<double> unpacked_coordinates(const StoredAxis& stored) {
+  const Packing unpacked(stored.attributes);
+  Numbers marks{netcdf_fill};
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    if (stored.attributes.contains(name))
+      std::ranges::copy(stored.attributes.at(name).numbers, std::back_inserter(marks));
+  }
+  Numbers places = stored.coordinates;
+  for (double& place : places) place = std::ranges::count(marks, place) > 0 ? NAN : unpacked(place);
+  return places;
+}
+
+Array values_of_mesh(const StoredMesh& mesh, const Metadata& metadata, const Shape& shape) {
+  std::vector<int> axes = mesh.axes;
+  if (axes.empty() && mesh.view.shape == shape) {
+    axes.resize(shape.size());
+    std::iota(axes.begin(), axes.end(), 0);
+  }
+  bool fits = std::set(axes.begin(), axes.end()).size() == mesh.view.shape.size();
+  for (std::size_t i = 0; fits && i < axes.size(); ++i)
+    fits = mesh.view.shape[i] == 1 || mesh.view.shape[i] >= shape.at(axes[i]);
+  if (!fits) {
+    bad_input("its coordinate \"{}\" has the shape {}, which does not fit its own",
+              excerpt(named_axis(mesh.about).name), to_string(mesh.view.shape));
+  }
+  // No place is as far out as the default fill, whoever wrote the file.
+  Array values = decoded(*make_array(mesh.view), {.attributes = mesh.about.attributes,
+                                                  .kind = mesh.kind,
+                                                  .bytes = mesh.bytes,
+                                                  .netcdf = metadata.netcdf || mesh.kind == 'f'});
+  values.view = broadcast(values.view, axes, shape);
+  values.description.unit = named_axis(mesh.about).unit;
+  values.affine.reset();
+  return values;
+}
+
+void refuse_mesh_of_text(const std::string& name) {
+  if (!may_head_flags(name) && !role_of_heading(name)) return;
+  bad_input("its coordinate \"{}\" holds text; give it numbers, or drop it", excerpt(name));
+}
+
+Array decoded(Array array, Metadata metadata) {
   const Packing packing(metadata.attributes);
   array = scaled(with_validity(std::move(array), metadata), packing.slope, packing.intercept,
                  metadata.kind != 'f');
@@ -255,13 +289,17 @@ Array decoded(Array array, const Metadata& metadata) {
   if (!metadata.axes.empty() && metadata.axes.size() != shape.size()) {
     bad_input("an array needs a name for each axis, or for none");
   }
+  for (StoredAxis& other : metadata.others) attach_by_length(other, shape);
+  description.meshes = take_meshes(metadata, shape);
+  const auto follows_an_axis = [](const StoredAxis& other) { return other.along.has_value(); };
+  if (!description.meshes.empty() || std::ranges::any_of(metadata.others, follows_an_axis))
+    metadata.axes.resize(shape.size());
   for (int i = 0; i < std::ssize(metadata.axes); ++i) {
     description.axes.push_back(axis_of(metadata, i, shape[i]));
   }
   for (const StoredAxis& other : metadata.others) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
-  refuse_unused_flags(array, metadata);
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;
 }

@@ -36,20 +36,40 @@ struct StoredAxis {
   Attributes attributes;
   std::vector<double> coordinates;
   std::vector<std::string> labels;  ///< In place of coordinates.
-  std::optional<int> along;         ///< For one of Metadata::others, the axis that it follows.
+  /// For one of Metadata::others, the axis that it follows, if the file says so.
+  std::optional<int> along;
+  std::optional<std::string> saved_name;  ///< If adhex wrote it. That holds against the others.
+};
+
+/// A coordinate that spans several axes.
+struct StoredMesh {
+  StoredAxis about;       ///< Its names and attributes.
+  std::vector<int> axes;  ///< The array's axis for each of its own. Empty if the file does not say.
+  ArrayView view;
+  char kind = 'f';  ///< As in Metadata.
+  int bytes = 8;
 };
 
 struct Metadata {
   Attributes attributes;
   std::vector<StoredAxis> axes;    ///< One for each axis, or none.
   std::vector<StoredAxis> others;  ///< Further coordinates: along an axis, or of the whole.
-  char kind = 'f';                 ///< Of the stored numbers, as in numpy.dtype.kind.
+  std::vector<StoredMesh> meshes;
+  char kind = 'f';  ///< Of the stored numbers, as in numpy.dtype.kind.
   int bytes = 8;
   bool netcdf = false;         ///< Whether the default fill of the type marks a missing value.
   std::optional<double> fill;  ///< What unwritten values read as, if the writer chose it.
 };
 
+/// Both apply the coordinate's packing, and give NaN for its fill value. A mesh gets the array's
+/// `shape`.
+std::vector<double> unpacked_coordinates(const StoredAxis& stored);
+Array values_of_mesh(const StoredMesh& mesh, const Metadata& metadata, const Shape& shape);
+
+/// Text that spans several axes is not read, so it must be no flag and no place.
+void refuse_mesh_of_text(const std::string& name);
+
 /// With its marks for no value, its scale and offset, its unit, and its axes or geometry.
-Array decoded(Array array, const Metadata& metadata);
+Array decoded(Array array, Metadata metadata);
 
 }  // namespace adhex::formats

@@ -184,6 +184,15 @@ void require_own_values(const Hdf5Id& dataset) {
       is_virtual ? "virtual dataset" : "dataset in external storage");
 }
 
+ArrayView numbers_of(const Hdf5Id& dataset) {
+  require_own_values(dataset);
+  require_numbers(Hdf5Id(H5Dget_type(*dataset)));
+  const Shape shape = shape_of(dataset);
+  const Writable room = make_scratch(packed_size(shape, sizeof(double)));
+  read_in_slabs(dataset, shape, room.data.get());
+  return packed_array(room.bytes(), "<f8", shape, Order::c).view;
+}
+
 Array read_hdf5(const ArraySource& source) {
   const auto lock = lock_hdf5();
   const Hdf5Id file(H5Fopen(source.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/fork.hpp"
+#include "formats/array.hpp"
 
 namespace adhex::formats {
 
@@ -31,5 +32,8 @@ class Hdf5Id {
 
 /// Refuses a dataset whose values lie elsewhere: what is missing there reads as 0, with no error.
 void require_own_values(const Hdf5Id& dataset);
+
+/// All values of a dataset of numbers, as doubles.
+ArrayView numbers_of(const Hdf5Id& dataset);
 
 }  // namespace adhex::formats

@@ -1,9 +1,7 @@
 #include "formats/arrays/hdf5_attributes.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <filesystem>
-#include <functional>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -11,13 +9,14 @@
 
 #include "base/error.hpp"
 #include "formats/arrays/conventions.hpp"
+#include "formats/arrays/hdf5_writer.hpp"
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/side_coordinates.hpp"
+#include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
 
-constexpr double rounding = 1e-5;  ///< Of a mesh's places, as a share of their span.
 constexpr hssize_t most_entries = 64;
 constexpr std::size_t most_text_bytes = std::size_t{1} << 26;
 
@@ -78,11 +77,48 @@ std::filesystem::path path_of(const Hdf5Id& object) {
   return path.data();
 }
 
+Shape extents_of(const Hdf5Id& dataset) {
+  std::array<hsize_t, H5S_MAX_RANK> extents{};
+  const int rank =
+      H5Sget_simple_extent_dims(*Hdf5Id(H5Dget_space(*dataset)), extents.data(), nullptr);
+  return {extents.begin(), extents.begin() + std::max(rank, 0)};
+}
+
+/// netCDF stores a list of names as a matrix of single letters, with a row for each.
+bool holds_letters(const Hdf5Id& dataset) {
+  const Hdf5Id type(H5Dget_type(*dataset));
+  return H5Tget_class(*type) == H5T_STRING && H5Tget_size(*type) == 1 &&
+         extents_of(dataset).size() == 2;
+}
+
+std::vector<std::string> rows_of_letters(const Hdf5Id& dataset) {
+  const Hdf5Id type(H5Dget_type(*dataset));
+  const Shape shape = extents_of(dataset);
+  const hssize_t count = H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*dataset)));
+  const std::vector<std::string> letters = strings_by(type, count, [&](void* to) {
+    return H5Dread(*dataset, *type, H5S_ALL, H5S_ALL, H5P_DEFAULT, to);
+  });
+  std::vector<std::string> rows(letters.empty() ? 0 : shape[0]);
+  for (std::size_t i = 0; i < letters.size(); ++i) rows[i / shape[1]] += letters[i];
+  return rows;
+}
+
+StoredAxis names_of(const Hdf5Id& dataset) {
+  StoredAxis names{.scale = path_of(dataset).filename(), .attributes = attributes_of(dataset)};
+  if (H5Aexists(*dataset, saved_name_attribute) > 0)
+    names.saved_name = text_attribute(dataset, saved_name_attribute);
+  return names;
+}
+
 /// netCDF names a dimension by a dataset, which holds its coordinates if it was ever written. Only
 /// enough are read to tell whether there are `extent`, one more, or many.
 StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
   require_own_values(scale);
-  StoredAxis axis{.scale = path_of(scale).filename(), .attributes = attributes_of(scale)};
+  StoredAxis axis = names_of(scale);
+  if (holds_letters(scale)) {
+    axis.labels = rows_of_letters(scale);
+    return axis;
+  }
   const Hdf5Id all(H5Dget_space(*scale));
   const int rank = H5Sget_simple_extent_ndims(*all);
   const hssize_t held = H5Sget_simple_extent_npoints(*all);
@@ -103,8 +139,9 @@ StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
   return axis;
 }
 
-/// By h5py's labels, and by the first dimension scale of each axis.
-std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape) {
+/// By h5py's labels, and by the first dimension scale of each axis. Further scales go to `others`.
+std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape,
+                                std::vector<StoredAxis>& others) {
   std::vector<StoredAxis> axes(shape.size());
   const Hdf5Id attribute(H5Aopen(*dataset, "DIMENSION_LIST", H5P_DEFAULT));
   const Hdf5Id type(H5Tvlen_create(H5T_STD_REF_OBJ));
@@ -112,12 +149,19 @@ std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape) {
   if (attribute && entries_in(attribute) == std::ssize(shape) &&
       H5Aread(*attribute, *type, scales.data()) >= 0) {
     for (std::size_t i = 0; i < axes.size(); ++i) {
-      if (scales[i].len == 0) continue;
-      const Hdf5Id scale(H5Rdereference2(*dataset, H5P_DEFAULT, H5R_OBJECT, scales[i].p));
+      const auto* first = static_cast<const hobj_ref_t*>(scales[i].p);
+      const std::vector<hobj_ref_t> references(first, first + scales[i].len);
       H5free_memory(scales[i].p);
-      if (!scale)
-        bad_input("the coordinates of its axis {} are damaged, or of a newer HDF5", i + 1);
-      axes[i] = stored_axis(scale, shape[i]);
+      for (const hobj_ref_t& reference : references) {
+        const Hdf5Id scale(H5Rdereference2(*dataset, H5P_DEFAULT, H5R_OBJECT, &reference));
+        if (!scale)
+          bad_input("the coordinates of its axis {} are damaged, or of a newer HDF5", i + 1);
+        if (&reference == references.data()) {
+          axes[i] = stored_axis(scale, shape[i]);
+        } else {
+          others.emplace_back(stored_axis(scale, shape[i])).along = i;
+        }
+      }
     }
   }
   const std::vector<std::string> labels = texts(dataset, "DIMENSION_LABELS");
@@ -126,144 +170,72 @@ std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape) {
   return std::ranges::all_of(axes, unnamed) ? std::vector<StoredAxis>() : axes;
 }
 
-/// The axis that a dataset of one dimension shares with `axes`.
-std::optional<int> axis_followed(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes) {
-  if (H5Sget_simple_extent_ndims(*Hdf5Id(H5Dget_space(*dataset))) != 1) return std::nullopt;
-  const std::vector<StoredAxis> own = axes_of(dataset, {1});
-  if (own.empty() || own.front().scale.empty()) return std::nullopt;
-  const auto same = std::ranges::find(axes, own.front().scale, &StoredAxis::scale);
-  return same == axes.end() ? std::nullopt : std::optional<int>(same - axes.begin());
+/// For each of a coordinate's first `rank` axes, the one of `axes` that has its scale. Empty if
+/// it has no scales, and nothing if they are not those of `axes`.
+std::optional<std::vector<int>> axes_followed(const Hdf5Id& coordinate, std::size_t rank,
+                                              const std::vector<StoredAxis>& axes) {
+  std::vector<StoredAxis> further;
+  const std::vector<StoredAxis> own =
+      axes_of(coordinate, Shape(extents_of(coordinate).size(), 1), further);
+  std::vector<int> followed;
+  for (std::size_t i = 0; i < std::min(rank, own.size()); ++i) {
+    if (own[i].scale.empty()) return std::vector<int>();
+    const auto same = std::ranges::find(axes, own[i].scale, &StoredAxis::scale);
+    if (same == axes.end()) return std::nullopt;
+    followed.push_back(static_cast<int>(same - axes.begin()));
+  }
+  return followed;
 }
 
-bool is_hidden(double place, const Attributes& attributes) {
-  return std::isnan(place) ||
-         std::ranges::any_of(std::array{"_FillValue", "missing_value"}, [&](const char* name) {
-           return attributes.contains(name) &&
-                  std::ranges::count(attributes.at(name).numbers, place) > 0;
-         });
+char kind_of(const Hdf5Id& type) {
+  if (H5Tget_class(*type) == H5T_FLOAT) return 'f';
+  return H5Tget_sign(*type) == H5T_SGN_NONE ? 'u' : 'i';
 }
 
-/// The places of a partly hidden mesh along one axis, or none if they change across it. Those that
-/// are wholly hidden are evenly spaced.
-std::vector<double> seen_places(const std::vector<double>& mesh, std::size_t extent,
-                                std::size_t stride) {
-  std::vector<double> places(extent, NAN);
-  std::vector<double> least(extent, NAN);
-  double across = 0;
-  for (std::size_t at = 0; at < mesh.size(); ++at) {
-    const std::size_t i = at / stride % extent;
-    places[i] = std::fmax(places[i], mesh[at]);
-    least[i] = std::fmin(least[i], mesh[at]);
-    across = std::fmax(across, places[i] - least[i]);
+void add_coordinate(const Hdf5Id& coordinate, const Shape& shape, Metadata& metadata) {
+  const Shape own = extents_of(coordinate);
+  const std::size_t rank = holds_letters(coordinate) ? 1 : own.size();
+  const hssize_t count = H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*coordinate)));
+  const auto followed = axes_followed(coordinate, rank, metadata.axes);
+  const Hdf5Id type(H5Dget_type(*coordinate));
+  if (count == 1) {
+    metadata.others.push_back(stored_axis(coordinate, 1));
+  } else if (!followed || count <= 0) {
+    return;  // It describes other arrays of the file.
+  } else if (rank == 1 && followed->empty()) {
+    metadata.others.push_back(stored_axis(coordinate, std::min(own[0], std::ranges::max(shape))));
+  } else if (rank == 1) {
+    const int axis = followed->front();
+    metadata.others.emplace_back(stored_axis(coordinate, shape[axis])).along = axis;
+  } else if (H5Tget_class(*type) != H5T_STRING) {
+    metadata.meshes.push_back({names_of(coordinate), *followed, numbers_of(coordinate),
+                               kind_of(type), static_cast<int>(H5Tget_size(*type))});
+  } else {
+    refuse_mesh_of_text(named_axis(names_of(coordinate)).name);
   }
-  std::vector<std::int64_t> seen;
-  for (std::int64_t i = 0; i < std::ssize(places); ++i) {
-    if (!std::isnan(places[i])) seen.push_back(i);
-  }
-  if (seen.empty()) return {};
-  const double span = places[seen.back()] - places[seen.front()];
-  if (!(across < rounding * std::abs(span))) return {};
-  const double step = span / static_cast<double>(seen.back() - seen.front());
-  for (std::int64_t i = 0; i < std::ssize(places); ++i) {
-    if (std::isnan(places[i]))
-      places[i] = places[seen.front()] + step * static_cast<double>(i - seen.front());
-  }
-  return places;
 }
 
-/// `alongs` has the array's axis for each of the mesh's.
-std::optional<StoredAxis> masked_axis(const Hdf5Id& mesh, StoredAxis found,
-                                      const std::vector<int>& alongs, const Shape& shape) {
-  std::size_t stride = 1;
-  for (const int along : alongs) stride *= shape[along];
-  std::vector<double> all(stride);
-  if (all.empty() ||
-      H5Dread(*mesh, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, all.data()) < 0) {
-    return {};
-  }
-  std::ranges::replace_if(
-      all, [&](double one) { return is_hidden(one, found.attributes); }, NAN);
-  int count = 0;
-  for (const int along : alongs) {
-    stride /= shape[along];
-    std::vector<double> places = seen_places(all, shape[along], stride);
-    if (places.empty()) continue;
-    ++count;
-    found.along = along;
-    found.coordinates = std::move(places);
-  }
-  return count == 1 ? std::optional(found) : std::nullopt;
+/// Opens a path within the file, and follows no link out of it.
+hid_t open_beside(const Hdf5Id& dataset, const std::string& name) {
+  const Hdf5Id access(H5Pcreate(H5P_DATASET_ACCESS));
+  const H5L_elink_traverse_t stay = [](auto... /*link*/) -> herr_t { return -1; };
+  H5Pset_elink_cb(*access, stay, nullptr);
+  const std::filesystem::path path = (path_of(dataset).parent_path() / name).lexically_normal();
+  return H5Dopen2(*dataset, path.c_str(), *access);
 }
 
-/// A place for each value, as `meshgrid` gives it, if that changes along one axis only.
-std::optional<StoredAxis> meshed_axis(const Hdf5Id& mesh, const std::vector<StoredAxis>& axes,
-                                      const Shape& shape) {
-  const Hdf5Id all(H5Dget_space(*mesh));
-  const int rank = H5Sget_simple_extent_ndims(*all);
-  StoredAxis found{.scale = path_of(mesh).filename(), .attributes = attributes_of(mesh)};
-  if (rank < 2 || rank > std::ssize(axes) || !spatial_axis(named_axis(found).name)) return {};
-  require_own_values(mesh);
-  std::vector<hsize_t> extents(rank);
-  H5Sget_simple_extent_dims(*all, extents.data(), nullptr);
-  const std::vector<StoredAxis> own = axes_of(mesh, Shape(rank, 1));
-  std::vector<int> alongs;
-  bool is_masked = false;
-  double widest = 0;
-  double next_widest = 0;
-  for (int axis = 0; axis < std::ssize(own); ++axis) {
-    const auto same = std::ranges::find(axes, own[axis].scale, &StoredAxis::scale);
-    if (own[axis].scale.empty() || same == axes.end()) return {};
-    if (std::cmp_not_equal(extents[axis], shape[same - axes.begin()])) return {};
-    std::vector<hsize_t> first(rank, 0);
-    std::vector<hsize_t> count(rank, 1);
-    count[axis] = extents[axis];
-    H5Sselect_hyperslab(*all, H5S_SELECT_SET, first.data(), nullptr, count.data(), nullptr);
-    std::vector<double> edge(extents[axis]);
-    if (H5Dread(*mesh, H5T_NATIVE_DOUBLE, *Hdf5Id(H5Screate_simple(1, &count[axis], nullptr)), *all,
-                H5P_DEFAULT, edge.data()) < 0) {
-      return {};
-    }
-    alongs.push_back(static_cast<int>(same - axes.begin()));
-    for (const double place : edge) is_masked |= is_hidden(place, found.attributes);
-    const double span = edge.empty() ? 0 : std::ranges::max(edge) - std::ranges::min(edge);
-    next_widest = std::max(next_widest, std::min(span, widest));
-    if (!(span > widest)) continue;
-    widest = span;
-    found.along = same - axes.begin();
-    found.coordinates = std::move(edge);
-  }
-  if (is_masked) {
-    // Each of its axes must be another of the array's, so that it is no larger.
-    if (std::set(alongs.begin(), alongs.end()).size() != extents.size()) return {};
-    return masked_axis(mesh, std::move(found), alongs, shape);
-  }
-  return found.along && next_widest <= rounding * widest ? std::optional(found) : std::nullopt;
-}
-
-/// Of the datasets beside it that its attribute "coordinates" lists, those with one number, and
-/// those along one of its axes.
-std::vector<StoredAxis> others_of(const Hdf5Id& dataset, const std::vector<StoredAxis>& axes,
-                                  const Shape& shape) {
-  std::vector<StoredAxis> others;
-  std::istringstream names(text_attribute(dataset, "coordinates"));
-  for (std::string name; names >> name;) {
-    const std::filesystem::path path = path_of(dataset).parent_path() / name;
-    H5L_info_t link{};
-    if (name.find('/') != std::string::npos ||
-        H5Lget_info(*dataset, path.c_str(), &link, H5P_DEFAULT) < 0 || link.type != H5L_TYPE_HARD) {
-      continue;
-    }
-    const Hdf5Id other(H5Dopen2(*dataset, path.c_str(), H5P_DEFAULT));
-    if (!other) continue;
-    if (H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*other))) == 1) {
-      others.push_back(stored_axis(other, 1));
-    } else if (const auto axis = axis_followed(other, axes)) {
-      others.emplace_back(stored_axis(other, shape[*axis])).along = axis;
-    } else if (const auto meshed = meshed_axis(other, axes, shape)) {
-      others.push_back(*meshed);
+/// Those that its attribute "coordinates" lists. Tools that copy one array leave stale names there.
+void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
+  std::set<std::string> seen{path_of(dataset).filename()};
+  for (const StoredAxis& axis : metadata.axes) seen.insert(axis.scale);
+  for (const StoredAxis& other : metadata.others) seen.insert(other.scale);
+  for (const std::string& listed : texts(dataset, "coordinates")) {
+    std::istringstream names(replaced(listed, ",", " "));
+    for (std::string name; !shape.empty() && names >> name;) {
+      const Hdf5Id coordinate(seen.insert(name).second ? open_beside(dataset, name) : -1);
+      if (coordinate) add_coordinate(coordinate, shape, metadata);
     }
   }
-  return others;
 }
 
 bool is_netcdf(const Hdf5Id& dataset) {
@@ -290,16 +262,14 @@ std::optional<double> chosen_fill(const Hdf5Id& dataset) {
 
 Array with_attributes(Array array, const Hdf5Id& dataset) {
   const Hdf5Id type(H5Dget_type(*dataset));
-  const char whole = H5Tget_sign(*type) == H5T_SGN_NONE ? 'u' : 'i';
-  const std::vector<StoredAxis> axes = axes_of(dataset, array.view.shape);
-  const Metadata metadata{.attributes = attributes_of(dataset),
-                          .axes = axes,
-                          .others = others_of(dataset, axes, array.view.shape),
-                          .kind = H5Tget_class(*type) == H5T_FLOAT ? 'f' : whole,
-                          .bytes = static_cast<int>(H5Tget_size(*type)),
-                          .netcdf = is_netcdf(dataset),
-                          .fill = chosen_fill(dataset)};
-  return by_labels(decoded(std::move(array), metadata));
+  Metadata metadata{.attributes = attributes_of(dataset),
+                    .kind = kind_of(type),
+                    .bytes = static_cast<int>(H5Tget_size(*type)),
+                    .netcdf = is_netcdf(dataset),
+                    .fill = chosen_fill(dataset)};
+  metadata.axes = axes_of(dataset, array.view.shape, metadata.others);
+  add_coordinates(dataset, array.view.shape, metadata);
+  return by_labels(decoded(std::move(array), std::move(metadata)));
 }
 
 }  // namespace adhex::formats

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/hdf5.hpp"
+#include "formats/arrays/side_coordinates.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -55,51 +56,63 @@ hid_t new_dataset(const Hdf5Id& file, const std::string& name, hid_t type, const
   return dataset;
 }
 
-hobj_ref_t put_scale(const Hdf5Id& file, const std::string& name, const Axis& axis) {
-  const Texts labels(axis.labels);
-  const Hdf5Id scale(
-      axis.labels.empty()
-          ? new_dataset(file, name, H5T_NATIVE_DOUBLE, axis.coordinates.data(),
-                        {axis.coordinates.size()})
-          : new_dataset(file, name, *labels.type, labels.data(), {axis.labels.size()}));
-  put_texts(scale, "CLASS", {"DIMENSION_SCALE"});
-  put_texts(scale, "NAME", {axis.name});
-  put_texts(scale, "units", {axis.unit});
-  hobj_ref_t reference = 0;
-  must_succeed(H5Rcreate(&reference, *file, name.c_str(), H5R_OBJECT, -1));
-  return reference;
+/// As a scale, it does not count among the file's arrays.
+void put_names(const Hdf5Id& dataset, const StoredAxis& stored) {
+  put_texts(dataset, "CLASS", {"DIMENSION_SCALE"});
+  put_texts(dataset, saved_name_attribute, {named_axis(stored).name});
+  put_texts(dataset, "units", {named_axis(stored).unit});
 }
 
-/// For each of its axes, one scale or none.
-void attach_scales(const Hdf5Id& dataset, const std::vector<hvl_t>& scales) {
+hid_t put_line(const Hdf5Id& file, const std::string& name, const StoredAxis& stored) {
+  const Texts labels(stored.labels);
+  const std::vector<double> numbers = unpacked_coordinates(stored);
+  return stored.labels.empty()
+             ? new_dataset(file, name, H5T_NATIVE_DOUBLE, numbers.data(), {numbers.size()})
+             : new_dataset(file, name, *labels.type, labels.data(), {stored.labels.size()});
+}
+
+/// For each of its axes, one scale.
+void attach_scales(const Hdf5Id& dataset, std::vector<hobj_ref_t> references) {
+  std::vector<hvl_t> scales;
+  scales.reserve(references.size());
+  for (hobj_ref_t& reference : references) scales.push_back({1, &reference});
   const Hdf5Id type(H5Tvlen_create(H5T_STD_REF_OBJ));
   put_attribute(dataset, "DIMENSION_LIST", *type, scales.data(), scales.size());
 }
 
-/// Returns the names of the further lists of labels.
-std::vector<std::string> put_axes(const Hdf5Id& file, const Hdf5Id& dataset,
-                                  const std::vector<Axis>& axes) {
+std::vector<hobj_ref_t> put_axes(const Hdf5Id& file, const std::vector<StoredAxis>& axes) {
   std::vector<hobj_ref_t> references(axes.size());
-  std::vector<hvl_t> scales(axes.size());
-  std::vector<std::string> names;
-  std::vector<std::string> lists;
   for (std::size_t i = 0; i < axes.size(); ++i) {
-    const Axis& axis = axes[i];
-    names.push_back(axis.name);
-    if (axis.coordinates.empty() && axis.labels.empty() && axis.other_labels.empty()) continue;
-    references[i] = put_scale(file, fmt::format("axis_{}", i), axis);
-    scales[i] = {1, &references[i]};
-    for (const std::vector<std::string>& labels : axis.other_labels) {
-      const Texts texts(labels);
-      const std::string& name = lists.emplace_back(fmt::format("list_{}", lists.size()));
-      const Hdf5Id list(new_dataset(file, name, *texts.type, texts.data(), {labels.size()}));
-      put_texts(list, "CLASS", {"DIMENSION_SCALE"});
-      attach_scales(list, {scales[i]});
-    }
+    const std::string name = fmt::format("axis_{}", i);
+    const Hdf5Id scale(put_line(file, name, axes[i]));
+    put_names(scale, axes[i]);
+    must_succeed(H5Rcreate(&references[i], *file, name.c_str(), H5R_OBJECT, -1));
   }
-  put_texts(dataset, "DIMENSION_LABELS", names);
-  attach_scales(dataset, scales);
-  return lists;
+  return references;
+}
+
+/// Returns their datasets' names.
+std::vector<std::string> put_coordinates(const Hdf5Id& file, const Metadata& metadata,
+                                         const Shape& shape,
+                                         const std::vector<hobj_ref_t>& scales) {
+  std::vector<std::string> names;
+  const auto next_name = [&] { return names.emplace_back(fmt::format("list_{}", names.size())); };
+  for (const StoredAxis& other : metadata.others) {
+    const Hdf5Id line(put_line(file, next_name(), other));
+    put_names(line, other);
+    if (other.along) attach_scales(line, {scales.at(*other.along)});
+  }
+  for (const StoredMesh& mesh : metadata.meshes) {
+    Array once = values_of_mesh(mesh, metadata, shape);
+    for (std::size_t i = 0; i < shape.size(); ++i) {
+      if (once.view.strides[i] == 0) once.view.shape[i] = 1;
+    }
+    const Hdf5Id values(new_dataset(file, next_name(), H5T_NATIVE_DOUBLE, all_values(once).data(),
+                                    Extents(once.view.shape.begin(), once.view.shape.end())));
+    put_names(values, mesh.about);
+    if (!scales.empty()) attach_scales(values, scales);
+  }
+  return names;
 }
 
 void put_affine(const Hdf5Id& dataset, const Affine& affine) {
@@ -111,7 +124,7 @@ void put_affine(const Hdf5Id& dataset, const Affine& affine) {
 
 }  // namespace
 
-void write_hdf5(const std::filesystem::path& path, const Array& array) {
+void write_hdf5(const std::filesystem::path& path, const Array& array, const Metadata& metadata) {
   const std::vector<double> values = all_values(array);
   const Description& description = array.description;
   const auto lock = lock_hdf5();
@@ -122,12 +135,10 @@ void write_hdf5(const std::filesystem::path& path, const Array& array) {
   if (array.resolution > 0) {
     put_attribute(dataset, "stored_step", H5T_NATIVE_DOUBLE, &array.resolution, 1);
   }
-  std::vector<std::string> others;
-  if (!description.axes.empty()) others = put_axes(file, dataset, description.axes);
+  const std::vector<hobj_ref_t> scales = put_axes(file, metadata.axes);
+  if (!scales.empty()) attach_scales(dataset, scales);
   if (array.affine) put_affine(dataset, *array.affine);
-  for (const Axis& scalar : description.scalars) {
-    put_scale(file, others.emplace_back(fmt::format("scalar_{}", others.size())), scalar);
-  }
+  const auto others = put_coordinates(file, metadata, array.view.shape, scales);
   put_texts(dataset, "coordinates", {fmt::to_string(fmt::join(others, " "))});
   must_succeed(H5Fflush(*file, H5F_SCOPE_GLOBAL));
 }

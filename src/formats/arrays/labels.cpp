@@ -7,7 +7,9 @@
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
+#include "formats/arrays/flags.hpp"
 #include "formats/arrays/table_kinds.hpp"
+#include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -23,12 +25,19 @@ std::optional<Array> in_order_of_components(Array array, std::size_t axis) {
     if (const auto slot = spatial_axis(component.name)) places[*slot] = place;
     units.insert(component.unit);
   }
-  if (std::ranges::count(places, labels.size()) > 0) return std::nullopt;
+  if (std::ranges::count(places, labels.size()) > 0) {
+    if (array.view.shape.size() > 2 && !is_axis_of_ids(array.description.axes[axis].name))
+      refuse_misplaced_components(labels);
+    return std::nullopt;
+  }
   std::string& unit = array.description.unit;
   if (!unit.empty() && units != std::set<std::string>{""}) units.insert(unit);
   if (units.size() > 1) bad_input("its components differ in their units; give them one");
   if (unit.empty()) unit = *units.begin();
-  return std::ranges::is_sorted(places) ? array : picked(array, axis, places);
+  if (std::ranges::is_sorted(places)) return array;
+  // What stands beside the components has served, or would now be in the wrong order.
+  array.description.axes[axis] = {.name = array.description.axes[axis].name};
+  return picked(array, axis, places);
 }
 
 /// Under the labels of its second axis.
@@ -53,6 +62,11 @@ std::vector<TableColumn> points_in_rows(const Array& matrix) {
   const Axis& rows = matrix.description.axes[0];
   const std::vector<std::string>& headings = matrix.description.axes[1].labels;
   if (point_columns(headings).empty()) return {};
+  for (const Mesh& mesh : matrix.description.meshes) {
+    if (!may_head_flags(mesh.name) && !role_of_heading(mesh.name)) continue;
+    bad_input("its coordinate \"{}\" has several values for each point; give it one, or drop it",
+              excerpt(mesh.name));
+  }
   std::vector<TableColumn> columns = labelled_columns(matrix);
   for (TableColumn& column : columns)
     column.heading = with_tables_unit(column.heading, matrix.description.unit);
@@ -70,15 +84,17 @@ Array matrix_by_labels(Array matrix) {
   if (const auto points = columns_of_points(matrix); !points.empty()) return *make_table(points);
   const Description& description = matrix.description;
   if (description.axes[1].labels.empty()) {
-    matrix.row_names = description.axes[0].labels;
+    const std::vector<std::string> names = description.axes[0].labels;
     const auto has_unit = [](const std::string& name) { return !unit_in_brackets(name).empty(); };
-    if (matrix.row_names.size() > 1 && std::ranges::all_of(matrix.row_names, has_unit))
-      take_unit(matrix.row_names, matrix);
+    if (names.size() > 1 && std::ranges::all_of(names, has_unit)) take_unit(names, matrix);
     return matrix;
   }
   Array table = *make_table(labelled_columns(matrix));
   if (table.description.unit.empty()) table.description.unit = description.unit;
-  if (!table.electrodes) table.description.axes = description.axes;
+  if (table.electrodes) return table;
+  table.description.axes = description.axes;
+  table.description.scalars = description.scalars;
+  table.description.meshes = description.meshes;
   return table;
 }
 
@@ -89,6 +105,15 @@ bool is_matrix(const Array& array) {
 }
 
 }  // namespace
+
+void refuse_misplaced_components(const std::vector<std::string>& labels) {
+  for (int place = 0; place < std::ssize(labels); ++place) {
+    const auto slot = spatial_axis(component_of(labels[place]).name);
+    if (!slot || *slot == place) continue;
+    bad_input("its component {} is called \"{}\"; call the three x, y and z", place + 1,
+              excerpt(labels[place]));
+  }
+}
 
 std::vector<TableColumn> columns_of_points(const Array& array) {
   if (!is_matrix(array)) return {};

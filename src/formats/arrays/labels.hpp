@@ -5,6 +5,9 @@
 
 namespace adhex::formats {
 
+/// For three labels that are not just x, y and z: none may name another's axis.
+void refuse_misplaced_components(const std::vector<std::string>& labels);
+
 /// None unless it is a matrix whose labels head points. Further coordinates are further columns.
 std::vector<TableColumn> columns_of_points(const Array& array);
 

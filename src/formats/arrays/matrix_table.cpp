@@ -192,10 +192,21 @@ std::set<std::string> naming_letters(const std::vector<std::string>& headings) {
 void take_numbers(const Row& header, Array& array) {
   if (std::cmp_not_equal(header.size(), array.view.shape[1])) return;
   const auto numbers = std::views::iota(std::size_t{0}, header.size());
-  if (std::ranges::all_of(numbers, [&](auto i) { return header[i] == std::to_string(i); })) {
-    array.numbered_columns = header.size();
-  } else if (header[0] != "0" || are_different_whole_numbers(header.cells())) {
-    array.headings = header.headings();
+  const bool unasked =
+      std::ranges::all_of(numbers, [&](auto i) { return header[i] == std::to_string(i); });
+  if (!unasked && header[0] == "0" && !are_different_whole_numbers(header.cells())) return;
+  if (!unasked) array.headings = header.headings();
+  if (!header.headings().empty()) array.lists.push_back({"", header.headings(), true});
+}
+
+/// A row above the values is a list of names if most of the columns have a cell in it.
+void take_names(const Row& row, const std::vector<std::string>& filled, Array& array) {
+  const auto width = static_cast<std::size_t>(array.view.shape[1]);
+  std::vector<std::string> cells = filled.size() == width ? filled : row.headings();
+  if (cells.size() == width && 2 * filled.size() > width) {
+    array.lists.push_back({.names = std::move(cells)});
+  } else {
+    for (const std::string& cell : filled) array.title += cell + ' ';
   }
 }
 
@@ -206,6 +217,7 @@ Array headed(Array array, const Body& body) {
     std::erase(headings, std::string());
     if (body.table.spaced()) headings = rejoined(headings);
     if (names_in(title) == 0) continue;
+    take_names(title, headings, array);
     if (std::ssize(headings) != array.view.shape[1]) {
       // Some columns may be empty, or have no heading.
       const auto has_unit = [](const std::string& text) { return !unit_in_brackets(text).empty(); };
@@ -223,6 +235,10 @@ Array headed(Array array, const Body& body) {
       array.headings = headings;
     }
   }
+  // Of several rows, such as a catheter's and a pole's, none need name the columns alone.
+  for (NameList& list : array.lists)
+    list.main =
+        array.headings.empty() ? &list == &array.lists.back() : list.names == array.headings;
   if (body.numeric_header) take_numbers(*body.numeric_header, array);
   return array;
 }

@@ -1,4 +1,4 @@
-// Which rows of a table of points count: remarks and summaries do not, nor rows that are flagged.
+// Which rows of a table of points count: remarks and summaries do not.
 // A row that may or may not count is refused.
 #pragma once
 
@@ -13,12 +13,6 @@ namespace adhex::formats {
 /// Those from `first_row` on, without blank ones, remarks, repeated headers and summaries.
 std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
                                 std::optional<std::size_t> name_column);
-
-/// What "yes", "no", 1, 0 or the like says.
-std::optional<bool> flag_in(std::string_view cell);
-
-/// By a column such as "valid".
-bool is_flagged_true(const Row& row, std::size_t column);
 
 inline std::string_view cell_in(const Row& row, std::optional<std::size_t> column) {
   return column && *column < row.size() ? row[*column] : "";

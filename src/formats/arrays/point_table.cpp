@@ -3,9 +3,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
+#include <map>
 
 #include "formats/arrays/columns.hpp"
+#include "formats/arrays/flags.hpp"
 #include "formats/arrays/point_rows.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/limits.hpp"
@@ -14,8 +15,6 @@
 
 namespace adhex::formats {
 namespace {
-
-using Words = std::vector<std::string>;
 
 struct Header {
   Words headings;
@@ -67,15 +66,18 @@ void check_widths(const Table& table, const Header& header, const std::vector<Ro
   const auto last =
       std::ranges::find_if_not(headings.rbegin(), headings.rend(), &std::string::empty);
   const auto headed = static_cast<std::size_t>(headings.rend() - last);
+  // EnSite ends each row with as many detections as it made, and its header with "...".
+  const bool open_ended = headed > 0 && *last == "...";
+  const auto needed = open_ended ? headed - std::min<std::size_t>(headed, 2) : headed;
   std::optional<Row> widest;
   for (const Row& row : rows) {
-    if (row.filled() > headings.size()) {
+    if (row.filled() > headings.size() && !open_ended) {
       bad_input("line {} has more cells than the header; do commas mark its decimals?", row.line);
     }
     if (!widest || row.size() > widest->size() || table.spaced()) widest = row;
-    if (table.spaced() && row.size() < headed) break;
+    if (table.spaced() && row.size() < needed) break;
   }
-  if (widest && widest->size() < headed) {
+  if (widest && widest->size() < needed) {
     bad_input(
         "its header has {} columns, but line {} has {} cells; put a heading of several words in "
         "quotes, and write NaN for a missing value",
@@ -87,15 +89,11 @@ void check_widths(const Table& table, const Header& header, const std::vector<Ro
 struct SideColumns {
   explicit SideColumns(const Words& headings)
       : name(column_called({"name", "label", "channel", "electrode", "receiver", "id"}, headings)),
-        beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {
-    for (std::size_t i = 0; i < headings.size(); ++i) {
-      if (heads_flags(headings[i])) flags.push_back(i);
-    }
-  }
+        beat(column_called({"beat", "map", "pacing", "pacingsite"}, headings)) {}
 
   std::optional<std::size_t> name;
   std::optional<std::size_t> beat;
-  std::vector<std::size_t> flags;  ///< A point counts if all of them say so.
+  std::map<std::size_t, FlagSense> flags;  ///< By column. A point counts if all of them say so.
 };
 
 /// Times of several beats at one place would be fitted as one beat's. Sequential mapping is sound:
@@ -122,51 +120,51 @@ bool starts_with_names(const Words& headings, const std::vector<Row>& rows) {
   return unheaded && std::ranges::any_of(rows, [](const Row& row) { return !cell_value(row[0]); });
 }
 
-/// The unused columns that have another text or whole number in each row, and the pairs that
-/// do so together, as a catheter's name and a pole's number.
-std::vector<Words> other_names(const Words& headings, const std::vector<Row>& rows,
-                               const Columns& columns, const SideColumns& side) {
-  const auto are_different = [](const Words& names) {
-    return std::set(names.begin(), names.end()).size() == names.size();
-  };
-  constexpr std::size_t most_groups = 16;
-  std::vector<Words> found;
-  std::vector<Words> groups;
-  for (std::size_t i = 0; i < headings.size() && rows.size() <= limits::receivers_per_beat; ++i) {
-    const auto is_here = [i](const auto& column) { return column.second.place == i; };
-    if (std::ranges::any_of(columns, is_here)) continue;
-    Words names;
+bool has_role(const Columns& columns, std::size_t place) {
+  return std::ranges::any_of(columns, [&](const auto& one) { return one.second.place == place; });
+}
+
+/// Only rows with a time have a say in what a column means.
+void find_flags(const Words& headings, const std::vector<Row>& rows, const Columns& columns,
+                SideColumns& side) {
+  for (std::size_t i = 0; i < headings.size() && columns.contains(Role::time); ++i) {
+    if (has_role(columns, i) || i == side.name) continue;
+    FlagCells cells;
     for (const Row& row : rows) {
-      const std::string_view cell = cell_in(row, i);
-      const double number = parse_number(cell).value_or(0);
-      if (cell.empty() || number > std::floor(number)) break;
-      names.emplace_back(cell);
+      const auto time = cell_value(cell_in(row, columns.at(Role::time).place));
+      if (!is_missing_time(time.value_or(0)) && !cells.add(cell_in(row, i))) break;
     }
-    if (names.size() != rows.size()) continue;
-    if (are_different(names)) {
-      if (i != side.name) found.push_back(std::move(names));
-    } else if (groups.size() < most_groups) {
-      groups.push_back(std::move(names));
-    }
+    if (const auto sense = sense_of_flags(headings[i], cells, headings)) side.flags[i] = *sense;
+    if (may_head_weights(headings[i]) && cells.all().size() > 1 && !columns.contains(Role::weight))
+      refuse_unclear_weights(headings[i]);
   }
-  std::ranges::stable_partition(groups, [](const Words& names) { return !parse_number(names[0]); });
-  for (auto first = groups.begin(); first != groups.end(); ++first) {
-    for (auto second = first + 1; second != groups.end(); ++second) {
-      Words pairs = *first;
-      for (std::size_t row = 0; row < pairs.size(); ++row) pairs[row] += ' ' + (*second)[row];
-      if (are_different(pairs)) found.push_back(std::move(pairs));
-    }
+}
+
+/// The columns beside x, y and z, if the points are few enough to be receivers.
+std::vector<NameList> side_lists(const Words& headings, const std::vector<Row>& rows,
+                                 const Columns& columns, const SideColumns& side) {
+  constexpr std::size_t most_lists = 256;
+  std::vector<NameList> lists;
+  if (rows.size() > limits::receivers_per_beat) return lists;
+  for (std::size_t i = 0; i < headings.size(); ++i) {
+    if (lists.size() >= most_lists && i != side.name) continue;
+    const auto is_here = [&](Role role) { return columns.at(role).place == i; };
+    if (std::ranges::any_of(std::array{Role::x, Role::y, Role::z}, is_here)) continue;
+    NameList list{headings[i].starts_with("Unnamed: ") ? "" : headings[i], {}, i == side.name};
+    for (const Row& row : rows) list.names.emplace_back(cell_in(row, i));
+    lists.push_back(std::move(list));
   }
-  return found;
+  return lists;
 }
 
 std::string note_on_unused(Words headings, const Columns& columns, const SideColumns& side) {
   for (const auto& column : columns) headings[column.second.place].clear();
   if (columns.contains(Role::time)) {
-    for (const std::size_t flag : side.flags) headings[flag].clear();
+    for (const auto& flag : side.flags) headings[flag.first].clear();
   } else if (side.name) {
     headings[*side.name].clear();
   }
+  if (!columns.contains(Role::time)) std::erase_if(headings, may_head_flags);
   std::erase(headings, std::string());
   if (headings.empty()) return {};
   return "columns not used: " + excerpt(fmt::to_string(fmt::join(headings, ", ")), 200);
@@ -174,7 +172,14 @@ std::string note_on_unused(Words headings, const Columns& columns, const SideCol
 
 void read_point(const Row& row, const Columns& columns, const SideColumns& side,
                 NumberReader& numbers, std::vector<double>& values) {
-  const auto allows = [&](std::size_t flag) { return is_flagged_true(row, flag); };
+  const auto allows = [&](const auto& flag) {
+    const std::string_view cell = cell_in(row, flag.first);
+    if (const auto keeps = flag_keeps(cell, flag.second)) return *keeps;
+    bad_input(
+        "line {}, column {}: \"{}\" does not say whether the point is valid; write 1 or 0, or "
+        "remove that column",
+        row.line, flag.first + 1, excerpt(cell));
+  };
   for (const auto& [role, column] : columns) {
     const double value = numbers.read(row, column.place);
     const bool no_time =
@@ -194,29 +199,21 @@ std::optional<Array> points_in(const Table& table) {
   const std::vector<Row> rows = rows_of_points(table, header->first_row, columns, side.name);
   if (header->complete) check_widths(table, *header, rows);
   if (!side.name && header->complete && starts_with_names(header->headings, rows)) side.name = 0;
-  // A column that nobody filled in says nothing.
-  std::erase_if(side.flags, [&](std::size_t flag) {
-    return std::ranges::all_of(rows, [&](const Row& row) {
-      return std::isnan(cell_value(cell_in(row, flag)).value_or(0)) && cell_in(row, flag) != "-";
-    });
-  });
+  find_flags(header->headings, rows, columns, side);
   NumberReader numbers;
   BeatCheck beats;
   std::vector<double> values;
-  Words names;
   for (const Row& row : rows) {
     const std::size_t at = values.size();
     read_point(row, columns, side, numbers, values);
     if (columns.contains(Role::time) && !std::isnan(values[at + 3])) {
       beats.add(row, {values[at], values[at + 1], values[at + 2]}, cell_in(row, side.beat));
     }
-    if (side.name) names.emplace_back(cell_in(row, side.name));
   }
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
-  array.row_names = std::move(names);
-  array.other_names = other_names(header->headings, rows, columns, side);
+  array.lists = side_lists(header->headings, rows, columns, side);
   array.note = note_on_unused(header->headings, columns, side);
   return array;
 }

@@ -8,18 +8,24 @@
 #include "base/error.hpp"
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
+#include "formats/arrays/flags.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
 
-using Words = std::vector<std::string>;
 using Sides = std::vector<const StoredAxis*>;
 
 /// "x", "y", "z", "time", "ids" or nothing.
 std::string role_of(const StoredAxis& stored) {
   const std::string name = named_axis(stored).name;
   return spatial_axis(name) ? lowercase(name) : axis_meaning(name);
+}
+
+/// Flags and weights stand for no axis.
+bool describes_values(const StoredAxis& stored) {
+  const std::string name = named_axis(stored).name;
+  return may_head_flags(name) || may_head_weights(name);
 }
 
 bool only_counts(const StoredAxis& stored) {
@@ -34,19 +40,6 @@ bool rises(const StoredAxis* stored) {
          stored->coordinates.end();
 }
 
-bool are_different(const Words& words) {
-  return std::set(words.begin(), words.end()).size() == words.size();
-}
-
-/// Its text, or its ids unless those only count from 0.
-Words names_along(const StoredAxis& stored) {
-  Words words = stored.labels;
-  if (words.empty() && role_of(stored) == "ids" && !counts_from(0, stored.coordinates)) {
-    for (const double id : stored.coordinates) words.push_back(fmt::to_string(id));
-  }
-  return words;
-}
-
 /// Whether it names components or the columns of points, or gives each index a unit.
 bool heads_values(const StoredAxis* text) {
   std::set<int> places;
@@ -58,13 +51,6 @@ bool heads_values(const StoredAxis* text) {
   return (places.size() == 3 && text->labels.size() == 3) ||
          std::ranges::count_if(text->labels, has_role) >= 3 ||
          std::ranges::all_of(text->labels, has_unit);
-}
-
-StoredAxis named_by(const StoredAxis& text, const StoredAxis& own) {
-  StoredAxis named{.label = "name", .labels = text.labels};
-  // They may be the receivers' names too, or only count.
-  if (role_of(own) == "ids" && counts_from(0, own.coordinates)) named.coordinates = own.coordinates;
-  return named;
 }
 
 /// Null if there is none, or if they are the places of a list of points.
@@ -100,8 +86,9 @@ Sides places_in_image(const Metadata& metadata, int number) {
 
 Axis named_axis(const StoredAxis& stored) {
   const std::string unit = unit_in(stored.attributes);
+  if (stored.saved_name) return {.name = *stored.saved_name, .unit = unit};
   for (const std::string& name : {stored.label, stored.scale, text_in(stored.attributes, "NAME")}) {
-    if (auto axis = understood_axis(name))
+    if (auto axis = understood_axis(name); axis && !may_head_flags(name))
       return {.name = axis->name, .unit = unit.empty() ? axis->unit : unit};
   }
   return {.name = stored.label.empty() ? stored.scale : stored.label, .unit = unit};
@@ -115,17 +102,18 @@ bool lists_points(const Metadata& metadata, int number) {
   return !point_columns(telling_axis(metadata, 1 - number).labels).empty();
 }
 
-StoredAxis telling_axis(const Metadata& metadata, int number) {
+const StoredAxis& telling_axis(const Metadata& metadata, int number) {
   const StoredAxis& own = metadata.axes[number];
   const std::string own_role = role_of(own);
   if (const Sides places = places_in_image(metadata, number); !places.empty()) {
-    if (const StoredAxis* place = one_place(places)) return *place;
-    bad_input("several of x, y and z change along one of its axes; keep the one that places it");
+    // Where several of x, y and z change along it, its values are points.
+    const StoredAxis* place = one_place(places);
+    return place == nullptr ? own : *place;
   }
   if (!own.labels.empty()) return own;
   std::map<std::string, Sides> sides;
   for (const StoredAxis& other : metadata.others) {
-    if (other.along != number) continue;
+    if (other.along != number || describes_values(other)) continue;
     const bool is_text = !other.labels.empty();
     const std::string role = is_text ? "ids" : role_of(other);
     const bool is_free = own_role.empty() && std::ranges::count(metadata.axes, role, role_of) == 0;
@@ -133,11 +121,10 @@ StoredAxis telling_axis(const Metadata& metadata, int number) {
     const char* text = role_of(other) == "ids" ? "names" : "text";
     sides[is_text ? text : spatial_axis(role) ? "place" : role].push_back(&other);
   }
-  if (!sides["names"].empty() && sides["place"].size() != 1)
-    return named_by(*sides["names"].front(), own);
+  if (!sides["names"].empty() && sides["place"].size() != 1) return *sides["names"].front();
   const Sides& texts = sides["text"];
   if (const auto heads = std::ranges::find_if(texts, heads_values); heads != texts.end())
-    return named_by(**heads, own);
+    return **heads;
   if (!own_role.empty() && !only_counts(own)) return own;
   if (!sides["time"].empty() && (texts.empty() || rises(sides["time"].front())))
     return *sides["time"].front();
@@ -147,47 +134,6 @@ StoredAxis telling_axis(const Metadata& metadata, int number) {
   if (sides[""].size() == 1 && sides["ids"].empty() && only_counts(own)) return *sides[""].front();
   const bool has_own_ids = own_role == "ids" && !own.coordinates.empty() && own.coordinates[0] != 0;
   return sides["ids"].size() == 1 && !has_own_ids ? *sides["ids"].front() : own;
-}
-
-std::vector<Words> lists_of_names(const Metadata& metadata, int number, std::size_t extent) {
-  std::vector<Words> lists;
-  const auto add = [&](const StoredAxis& stored) {
-    if (Words words = names_along(stored); words.size() >= extent) {
-      words.resize(extent);
-      lists.push_back(std::move(words));
-    }
-  };
-  for (const StoredAxis& other : metadata.others) {
-    if (other.along == number) add(other);
-  }
-  if (lists.empty() || metadata.axes.size() != 2) return {};
-  add(metadata.axes[number]);
-  std::vector<Words> groups;  // As a catheter's name and a pole's number.
-  std::ranges::copy_if(lists, std::back_inserter(groups), std::not_fn(are_different));
-  if (!groups.empty()) {
-    for (const StoredAxis& other : metadata.others) {
-      const auto is_whole = [](double number) { return number == std::floor(number); };
-      if (other.along != number || !role_of(other).empty() || other.coordinates.size() < extent ||
-          !std::ranges::all_of(other.coordinates, is_whole)) {
-        continue;
-      }
-      Words poles;
-      for (std::size_t i = 0; i < extent; ++i)
-        poles.push_back(fmt::to_string(other.coordinates[i]));
-      if (!are_different(poles)) groups.push_back(std::move(poles));
-    }
-    Words spaced = groups.front();
-    Words joined = groups.front();
-    for (std::size_t list = 1; list < groups.size(); ++list) {
-      for (std::size_t i = 0; i < extent; ++i) {
-        spaced[i] += ' ' + groups[list][i];
-        joined[i] += groups[list][i];
-      }
-    }
-    lists.insert(lists.end(), {spaced, joined});
-  }
-  std::erase_if(lists, std::not_fn(are_different));
-  return lists;
 }
 
 }  // namespace adhex::formats

@@ -13,10 +13,6 @@ Axis named_axis(const StoredAxis& stored);
 bool lists_points(const Metadata& metadata, int number);
 
 /// The axis itself, or what stands for it. Text of an unknown name does only if it heads values.
-StoredAxis telling_axis(const Metadata& metadata, int number);
-
-/// Along an axis of a matrix that has further text or ids: each list that tells its indices apart.
-std::vector<std::vector<std::string>> lists_of_names(const Metadata& metadata, int number,
-                                                     std::size_t extent);
+const StoredAxis& telling_axis(const Metadata& metadata, int number);
 
 }  // namespace adhex::formats

@@ -6,6 +6,7 @@
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/inputs/headings.hpp"
+#include "formats/inputs/side_values.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 
@@ -216,7 +217,8 @@ bool may_be_electrodes(const Array& array) {
 }
 
 std::vector<std::array<double, 4>> timed_points(const ArrayPtr& listed) {
-  const ArrayPtr table = in_order_of_axes(listed->trimmed ? listed->trimmed : listed);
+  const ArrayPtr table = in_order_of_axes(
+      std::make_shared<Array>(without_flagged(listed->trimmed ? *listed->trimmed : *listed)));
   const Shape& shape = table->view.shape;
   if (shape.size() != 2 || shape[1] < 3 || shape[1] > 5) {
     bad_input("it has the shape {}, and not rows of x, y, z and time", to_string(shape));

@@ -39,7 +39,7 @@ struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;
   Moves moves;
-  PointNames names;
+  std::vector<NameList> columns;  ///< The further ones of their table.
 };
 
 /// The same for receivers.

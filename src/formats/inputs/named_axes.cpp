@@ -7,8 +7,10 @@
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
+#include "formats/arrays/meshes.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/side_values.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -34,10 +36,8 @@ Ticks ticks_of(const Axis& axis, const std::string& unit) {
     const std::vector<double>& places = axis.coordinates;
     const double gaps = std::max(static_cast<double>(places.size()) - 1, 1.0);
     const double step = (places.back() - places.front()) / gaps;
-    for (std::size_t i = 0; i < places.size(); ++i) {
-      const double off = std::abs(places[i] - places[0] - step * static_cast<double>(i));
-      if (off <= 0.01 * std::abs(step) && (step != 0 || i == 0)) continue;
-      bad_input("its coordinates are not evenly spaced: number {} is {}", i + 1, places[i]);
+    if (const auto i = first_uneven(places)) {
+      bad_input("its coordinates are not evenly spaced: number {} is {}", *i + 1, places[*i]);
     }
     return Ticks{tidied(change(places.front())), tidied(change(step))};
   });
@@ -160,7 +160,8 @@ void refuse_unknown_clock(const Array& array, std::optional<double> step) {
   for (std::size_t i = 0; i < array.description.axes.size(); ++i) {
     const Axis& axis = array.description.axes[i];
     if (!axis.labels.empty() || !axis_meaning(axis.name).empty()) continue;
-    if (!axis.other_labels.empty() && axis.coordinates.empty()) continue;
+    const auto has_labels = [](const Axis& side) { return !side.labels.empty(); };
+    if (std::ranges::any_of(axis.beside, has_labels) && axis.coordinates.empty()) continue;
     if (array.view.shape[i] >= extent) {
       longest = &axis;
       extent = array.view.shape[i];
@@ -187,10 +188,12 @@ void refuse_unknown_clock(const Array& array, std::optional<double> step) {
 }  // namespace
 
 Array with_axes_as_xyz(Array array, int components, const GridSpec& grid) {
+  refuse_unused_places(array, components, grid);
   const auto slots = find_slots(array, components);
   if (!slots) return array;
   const ArrayView given = array.view;
   const std::vector<Axis> axes = std::exchange(array.description.axes, {});
+  array.description.meshes.clear();
   array.view.shape.assign(components > 1 ? 4 : 3, 1);
   array.view.strides.assign(components > 1 ? 4 : 3, 0);
   std::array<std::optional<Ticks>, 3> places;
@@ -235,7 +238,7 @@ ArrayPtr with_time_last(Array array, std::optional<double> step, std::string_vie
           ticks.first, ticks.step, key);
     }
   }
-  // rows_by_name() turns one with headings.
+  // rows_of_receivers() turns one with headings.
   const bool time_first = axes.size() == 2 && axis == axes.begin() && array.headings.empty();
   return time_first ? transposed(std::move(array)) : std::make_shared<Array>(std::move(array));
 }

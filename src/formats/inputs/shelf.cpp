@@ -6,7 +6,6 @@
 #include "formats/blame.hpp"
 #include "formats/inputs/fibre_axes.hpp"
 #include "formats/inputs/mask_values.hpp"
-#include "formats/inputs/named_axes.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/text.hpp"
@@ -72,10 +71,8 @@ Reporter ArrayShelf::reporter_for(const FieldSpec& spec) {
 
 ArrayPtr ArrayShelf::read(const FieldSpec& spec, const Use& use, const Reporter& reporter) {
   Array array = *open(spec);
-  return blaming(describe(spec), [&] {
-    if (use.is_field()) array = with_axes_as_xyz(std::move(array), use.components(), grid_);
-    return read_for(use, std::move(array), file_, reporter);
-  });
+  return blaming(describe(spec),
+                 [&] { return read_for(use, std::move(array), file_, grid_, reporter); });
 }
 
 ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
@@ -94,7 +91,7 @@ void ArrayShelf::settle(const Grid& grid) {
   grid_.origin = grid.origin;
   std::vector<std::string> said_before;
   for (const FieldSpec& spec : fields_) {
-    if (open(spec)->description.axes.empty()) continue;
+    if (open(spec)->description.axes.empty() && open(spec)->headings.empty()) continue;
     const Use use = use_of(spec, file_);
     try {
       read_[{*spec.array(), use}] = read(spec, use, {describe(spec), file_.accepted, said_before});

@@ -6,7 +6,6 @@
 
 #include "base/hash.hpp"
 #include "formats/blame.hpp"
-#include "formats/inputs/headings.hpp"
 #include "formats/inputs/time_step.hpp"
 #include "formats/limits.hpp"
 #include "model/readout.hpp"
@@ -44,15 +43,6 @@ ArrayPtr without_padding(const ArrayPtr& array, std::int64_t receivers) {
   return fits ? array->trimmed : array;
 }
 
-/// Recorders and spreadsheets give each receiver a column. Where both would fit, rows win unless
-/// the headings are the receivers' `names`.
-ArrayPtr by_receiver(const ArrayPtr& array, std::int64_t receivers, const PointNames& names) {
-  if (!array || array->view.shape.size() != 2) return array;
-  if (ArrayPtr rows = rows_by_name(*array, names)) return rows;
-  const Shape& shape = array->view.shape;
-  return shape[0] == receivers || shape[1] != receivers ? array : transposed(*array);
-}
-
 }  // namespace
 
 Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view wanted) {
@@ -84,16 +74,20 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
   const ArrayPtr array = shelf.get(*file);
   PlacedReceivers placed = blaming(
       describe(*file), [&] { return place_receivers(read_positions(array), grid, mask, reach); });
-  placed.names = {array->row_names, array->other_names};
+  if (array->electrodes) placed.columns = array->lists;
+  // Rows of x, y and z whose columns have no labels may still have names along them.
+  const Array& table = array->trimmed ? *array->trimmed : *array;
+  if (!array->electrodes) placed.columns = lists_along(table, 0);
   return placed;
 }
 
 TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
-                         const PointNames& names)
+                         const ListedReceivers& receivers)
     : beat_(beat), name_(describe(spec)) {
   const auto rows = std::ssize(beat.receivers);
   const ArrayPtr table = without_padding(shelf.get(spec), rows);
-  const ArrayPtr array = blaming(name_, [&] { return by_receiver(table, rows, names); });
+  const ArrayPtr array =
+      blaming(name_, [&] { return table ? rows_of_receivers(table, receivers) : table; });
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", name_);
   const auto wanted = fmt::format(
       "a row or a column for each of the {} receivers, and no other, not even of times", rows);
@@ -101,6 +95,9 @@ TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::
   columns_ = values_.size() / rows;
   const auto starts_empty = [&](auto row) { return std::isnan(values_[row * columns_]); };
   has_blanks_ = array->trimmed || std::ranges::all_of(std::views::iota(0L, rows), starts_empty);
+  if (!is_recording()) return;
+  for (const std::size_t row : blaming(name_, [&] { return flagged_receivers(receivers); }))
+    std::ranges::fill(std::span(values_).subspan(row * columns_, columns_), NAN);
 }
 
 void TraceCutter::lay_on_steps(const model::Problem& problem, std::optional<double> interval,

@@ -7,6 +7,7 @@
 
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/trace_rows.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::formats {
@@ -21,9 +22,9 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
 /// A beat's recorded traces, or their cotangent: a row for each receiver.
 class TraceCutter {
  public:
-  /// Reads them all. `beat` must outlive it. `names` are its receivers', if they have any.
+  /// Reads them all. `beat` must outlive it.
   TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
-              const PointNames& names);
+              const ListedReceivers& receivers);
   /// A cotangent of seeded noise.
   explicit TraceCutter(const model::Beat& beat) : beat_(beat) {}
 

@@ -9,6 +9,8 @@
 #include "formats/arrays/unit.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/side_values.hpp"
+#include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
 #include "model/equation.hpp"
 
@@ -110,9 +112,7 @@ void weigh_square(const Array& array, const Reporter& reporter) {
   const Shape& shape = array.view.shape;
   if (shape.size() != 2 || shape[0] != shape[1] || shape[0] == 1) return;
   if (array.description.in_grid_order || has_time_axis(array)) return;
-  const auto has_names = [](const Axis& axis) { return !axis.other_labels.empty(); };
-  if (!array.headings.empty() || !array.row_names.empty()) return;
-  if (std::ranges::any_of(array.description.axes, has_names)) return;
+  if (has_names_along(array, 0) || has_names_along(array, 1)) return;
   reporter.doubt({"orientation",
                   fmt::format("it has the shape {}, so a receiver may have a row, as is assumed, "
                               "or a column",
@@ -130,6 +130,8 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
   for (const BeatSpec& beat : file.beats) {
     if (beat.observed_traces && beat.observed_traces->key == spec.key)
       return {.kind = Use::recording, .interval = file.time.trace_interval};
+    if (beat.observed && beat.observed->key == spec.key && beat.weights)
+      return {.kind = Use::times, .weighted = true};
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
     for (const StimulusSpec& stimulus : beat.stimuli) {
       if (!stimulus.wavelet || stimulus.wavelet->key != spec.key) continue;
@@ -151,8 +153,23 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
   return {by_key.contains(name) ? by_key.at(name) : Use::factors};
 }
 
-ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter) {
+ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
+                  const Reporter& reporter) {
   weigh_gaps(use, array, file, reporter);
+  if (use.kind == Use::times) {
+    array = as_times(without_flagged(std::move(array)));
+    if (auto points = map_as_points(array, grid)) {
+      reporter.note("its coordinates are no grid's, so its values are read as electrodes");
+      return std::make_shared<Array>(*std::move(points));
+    }
+    if (!use.weighted) refuse_side_weights(array, "give it as the beat's weights");
+  } else if (use.kind == Use::recording) {
+    array = without_flagged(std::move(array));
+    refuse_side_weights(array, "write NaN for what is not to count");
+  } else if (use.kind != Use::factors) {
+    refuse_flagged(array);  // Weights may carry the flags of their map.
+  }
+  if (use.is_field()) array = with_axes_as_xyz(std::move(array), use.components(), grid);
   if (use.is_field() && array.affine && !Volume::own_shape(array, use.components())) {
     bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array.view.shape),
               use.kind == Use::fibres ? ", 3" : "");
@@ -173,7 +190,6 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Report
       array = with_zeros_in_range(std::move(array));
       break;
     case Use::times:
-      array = as_times(std::move(array));
       break;
     case Use::positions:
       return in_order_of_axes(std::make_shared<Array>(in_unit(std::move(array), "mm")));

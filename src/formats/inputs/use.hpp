@@ -27,6 +27,7 @@ struct Use {
   std::string unit;                ///< Of a parameter.
   bool positive = false;           ///< Whether it is a parameter that can't be 0.
   std::optional<double> interval;  ///< Between the values of a wavelet or a recording, if given.
+  bool weighted = false;           ///< Whether recorded times have weights under a key.
 
   bool is_field() const { return kind <= factors; }
   int components() const { return kind == fibres ? 3 : 1; }
@@ -35,7 +36,8 @@ struct Use {
 
 Use use_of(const FieldSpec& spec, const JobFile& file);
 
-/// A field's named axes must be in order by now.
-ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const Reporter& reporter);
+/// `grid` is as much of the grid as is known.
+ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
+                  const Reporter& reporter);
 
 }  // namespace adhex::formats

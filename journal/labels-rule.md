@@ -1,0 +1,54 @@
+# Labels, coordinates and flags are used or refused
+
+## The problem
+
+0.3.0 gave wrong results with exit code 0 wherever it met a label that it could not use. A model, working as a tester, showed these:
+
+| input | 0.3.0 | now |
+|---|---|---|
+| traces `LVB, RVA, His` for the receivers `RV apex, LV base, His` | a loss of 0.053 for 0 | refused, with both lists |
+| a map with `x(row, col)`, turned by 15 degrees | a residual of 1.24 ms | 1e-15 ms, as points |
+| a meshgrid under netCDF's default fill | transposed: a loss of 3.3 for 0 | 0 |
+| a column `LAT valid` | a loss of 20.2 for 0.716 | 0.716 |
+
+They had one cause. The readers' default was to pass over what they did not understand, and three batches of patches had each added refusals for the
+inputs that had been seen. Every further column found a way round those.
+
+## The options
+
+**More patches** were not tried again.
+
+**The plain rule, taken literally:** any text on both sides must match. That refuses sound tables, which the earlier cases hold on to: a column `type` that says
+`uni` or `bi`, pandas' row numbers after a filter, headings `ch1, ch2`. So the rule has to say what a name is, and most of the work went there.
+
+**What was built** turns the default round, and keeps all lists instead of choosing one while reading.
+
+- Reading only collects: each column, header row, index level and coordinate. Python hands over meshes whole, so its copy of the meshgrid logic is gone.
+  A saved job holds the coordinates as they were given, so it is read by the same steps.
+- `name_matches` compares every list, and every two or three together, with every one of the other side. A match is sure, likely or weak, and a weak one moves no trace.
+- `receiver_order` takes the best match, and refuses if another as good disagrees, or if both sides are left with names.
+- `flags` is one vocabulary for tables, coordinates and receivers. `side_values` applies it, and turns a map whose places are no grid's into electrodes.
+- Other fields on such places are refused. Resampling a turned mesh as an image would serve only the affine ones, and NIfTI already does that.
+
+## What went, and what could not
+
+The sums by which `point_rows.cpp` told totals from points are gone: only final rows are summaries. That refuses subtotals, and a point called `LV max`, which 0.3.0 read.
+
+The plan was to end with 450 fewer lines for receivers. There are more. The guesses went, but the rule reaches inputs that were not read at all: places and flags beside traces,
+names in three columns, headers with an empty or a repeated cell, netCDF's matrices of letters, and further dimension scales.
+
+The search for units among an axis's remarks stays. Refusing `x (L-R)` and `x (mm from apex)` would undo two fixed bugs, whose cases demand that these be read.
+
+## Wrong guesses
+
+- Dropping the letters that all names share, so that `Vapex` matches `apex`, also matches `channel2` with `A2`, since an `a` is shared. Only whole words are dropped.
+- Joining any lists on both sides lets a constant or a running number pass for a name: `uni` + `pole` equals `uni` + `channel`. Such joins need the same headings.
+- Text that repeats was first taken for a kind, and never for names. `tests/python/test_labels.py` draws shuffled, respelled and decorated inputs; 2 of 26 further seeds drew
+  abbreviations that collide, and those went by position. Repeating text with figures, or with few repeats, now counts as names.
+- A column `chamber` was refused as soon as one label lacked its chamber. It now objects only to a label that names another.
+- `selected` was first a flag that keeps points. In a viewer's export it would drop nearly all in silence, so it is refused.
+
+## What no rule can see
+
+Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So are labels such as `CS 3, His 1` beside the ids 1, 2, 3, ... (headings-10).
+A flag under a word that is not in the vocabulary, with cells of 0 and 1, is an unused column.

@@ -1,0 +1,39 @@
+// A flag says whether a point or a value counts, as a column "valid" or "rejected" does. It is the
+// same in a table and beside an array.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "formats/arrays/spellings.hpp"
+
+namespace adhex::formats {
+
+/// What a yes does to its point.
+enum class FlagSense : std::uint8_t { keeps, drops };
+
+/// The different cells of a column, as far as they are needed to tell whether they are flags.
+class FlagCells {
+ public:
+  /// False once there are so many that further ones tell nothing.
+  bool add(std::string_view cell);
+  const std::set<std::string>& all() const { return cells_; }
+
+ private:
+  std::set<std::string> cells_;
+};
+
+/// Whether it has a word such as "valid", "exclude" or "flag".
+bool may_head_flags(const std::string& heading);
+
+/// Nothing if the column holds no flags, or those of a column in `headings` that is not used, as
+/// "voltage valid" does. Refuses flags that may or may not leave points out.
+std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCells& cells,
+                                        const Words& headings = {});
+
+/// Nothing if the cell does not say.
+std::optional<bool> flag_keeps(std::string_view cell, FlagSense sense);
+
+}  // namespace adhex::formats

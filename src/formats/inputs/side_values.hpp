@@ -1,0 +1,28 @@
+// What stands beside an array's values, and says where they are or whether they count: x(row, col),
+// valid(n), weight(n). It is used or refused.
+#pragma once
+
+#include <optional>
+
+#include "formats/job_file.hpp"
+
+namespace adhex::formats {
+
+/// With NaN for each recorded value that a flag leaves out.
+Array without_flagged(Array array);
+
+/// For a field that needs all its values.
+void refuse_flagged(const Array& array);
+
+/// Refuses weights that would make some recorded values count more than others. `advice` says
+/// where they belong.
+void refuse_side_weights(const Array& array, std::string_view advice);
+
+/// A map's times as rows of x, y, z, time and perhaps weight, if its coordinates are no grid's.
+/// The times must be in ms.
+std::optional<Array> map_as_points(const Array& map, const GridSpec& grid);
+
+/// Refuses a field with coordinates that would be passed over if it were laid on the grid.
+void refuse_unused_places(const Array& field, int components, const GridSpec& grid);
+
+}  // namespace adhex::formats
