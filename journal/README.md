@@ -72,6 +72,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Moving pieces between nodes](store-transfers.md)
 - [No piece or job is taken for another](piece-identity.md)
 - [No etcd member ever restarts](records-guard.md)
+- [Records replace others only if they have their saves](records-saves.md)
 - [The records: old etcd, long fits and damage](records-size-and-damage.md)
 - [What `restore` and `accept-loss` keep](repair-commands.md)
 - [Ids after the records are set back](setbacks.md)

@@ -13,3 +13,5 @@
 **Cost.** A field is appended to the roster. If such a restart must begin again, or a former keeper's copy is from before two of them, a sound copy may be set aside.
 
 **Left.** The unnoted `restore` itself is undone by that restart. By reading, no mark is added if the stand-in is an older image of the same disk.
+
+**Since then,** [the rule of saves](../records-saves.md) has replaced this mark.

@@ -1,7 +1,11 @@
-# orders-11: `status` can warn of a fork though nothing is lost
+# orders-11: `status` could warn of a fork though nothing was lost
 
-**Open.** Seed 2759 of the keepers' model found it, the only one of 10,000. Real nodes have not shown it.
+**Found** by seed 2759 of the keepers' model, the only one of 10,000. Real nodes have not shown it.
 
-**Cause.** See [the leads](../leads-records.md). No fix was tried: it needs a further step before a second keeper's vote, and each late change to the keepers had brought new bugs.
+**Cause.** The write that gave a second keeper its vote reached only that keeper's disk, and both stopped. The first restarted alone, and took another second. Two voters counted as having saved, so the former second stayed apart.
 
-**Test.** `keepers/model_shows_a_false_fork`, which is expected to fail.
+**Fix.** [Saves are counted](../records-saves.md), and counting begins with one more write of the roster, after the vote is confirmed. No disk has that write unless both know of the vote.
+
+**Test.** `Lines.OneWhoseVoteReachedOnlyItsOwnDiskHasSavedNothing`. It replaces the case that ran seed 2759, since any change to the guard moves a seed's story.
+
+**Cost.** One write, whenever the records go from one voter to two.

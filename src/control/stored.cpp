@@ -46,6 +46,12 @@ std::string keys::of(std::string_view prefix, JobId id) {
   return fmt::format("{}{:012}", prefix, id);
 }
 
+bool keys::is_upkeep(std::string_view key) {
+  const auto upkeep = {leader, count, forgotten, job,   life,
+                       node,   parts, run,       token, setback_prefix};
+  return std::ranges::any_of(upkeep, [&](const char* prefix) { return key.starts_with(prefix); });
+}
+
 JobId keys::id_in(std::string_view key) {
   JobId id = 0;
   std::from_chars(key.data() + key.rfind('/') + 1, key.data() + key.size(), id);

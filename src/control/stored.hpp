@@ -180,6 +180,9 @@ inline constexpr const char* body = "body/";
 /// Ids have one width, so that keys sort as ids do, and none is a prefix of another.
 std::string of(std::string_view prefix, JobId id);
 JobId id_in(std::string_view key);
+/// Whether a leader may write it though no job was submitted, saved, ended or removed. Records that
+/// differ only in such keys may replace each other (etcd/lines.hpp).
+bool is_upkeep(std::string_view key);
 }  // namespace keys
 
 Hash checksum_of(Job job);

@@ -155,7 +155,8 @@ Holding Folder::read() const {
 
 void Folder::keep_if_better(const Copy& copy, Holding& holding) const {
   if (holding.copy && !is_better_copy(copy.roster, *holding.copy, holding.known)) {
-    if (is_set_back(*holding.copy, copy.roster)) set_aside(copy);
+    if (is_set_back(*holding.copy, copy.roster) || are_rivals(copy.roster, holding.known))
+      set_aside(copy);
     return;
   }
   // The marks that a generation has gained since it was entered have cost it nothing.

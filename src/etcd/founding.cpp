@@ -171,9 +171,9 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
                                 fmt::join(missing, ", "), way_out(verdict.source)));
   }
   const auto reason = doubt(roster, reports);
-  // A lone keeper's disk has no other keeper to contradict it, and any node may know of a better.
-  const bool wants_witnesses = reason || roster.voters() < 2;
-  if (wants_witnesses && !canvassed && count_heard(origin, reports) < origin.nodes.size()) {
+  // These keepers may have been replaced long ago, and any node may know of that.
+  const bool is_listed = std::ranges::count(origin.nodes, verdict.passed_over) > 0;
+  if (!canvassed && count_heard(origin, reports) + is_listed < origin.nodes.size()) {
     return conclude(verdict, Verdict::Kind::canvass, "the records are restarting");
   }
   if (reason) {
@@ -213,25 +213,18 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   const bool grows = verdict.roster.voters() < 2 && roster.voters() >= 2;
   const bool is_unmarked = roster.marks.empty();
   if (is_unmarked) roster.marks = latest_known(reports).marks;
-  // Or that line would replace this one, whenever a disk of it returned.
-  const bool passes_a_line = std::ranges::any_of(reports, [&](const auto& one) {
+  // An order that was noted and never carried out must not take effect when its disk returns.
+  const bool passes_an_order = std::ranges::any_of(reports, [&](const auto& one) {
     return kin_of(one.second.holding.entered, verdict.roster) == Kin::later;
   });
-  // The disk that is gone may hold the line of an order that nobody could note.
-  const bool lacks_a_disk = std::ranges::any_of(holders(verdict.roster), [&](const Seat& seat) {
-    const auto now = std::ranges::find(roster.seats, seat.node, &Seat::node);
-    return now != roster.seats.end() && now->disk != seat.disk;
-  });
-  if (is_unmarked || grows || sets_back || passes_a_line) {
-    roster.marks.push_back(founder);
-  } else if (lacks_a_disk) {
-    roster.marks.push_back(roster.past.harmless = founder);
-  }
-  // An older release saved with one voter too.
-  if (is_unmarked && !verdict.roster.seats.empty()) roster.past.saved_in = {roster.cluster_life.id};
-  if (is_unmarked) roster.past.last_unmarked = verdict.roster.position.generation;
-  note_passed(roster, reports);
-  roster.note_saving();
+  if (is_unmarked || grows || sets_back || passes_an_order) roster.marks.push_back(founder);
+  Past& past = roster.past;
+  // Releases without marks saved with one voter too.
+  if (is_unmarked && !verdict.roster.seats.empty()) past.saved_in = {roster.cluster_life.id};
+  if (past.founder == 0) past.taken_over = verdict.roster.position.generation;
+  if (sets_back && past.saves.contains(past.founder)) past.saves[past.founder].voters = 0;
+  past.founder = founder;
+  if (roster.voters() > 1) roster.count_saves();
   return {std::move(roster), founder, true};
 }
 

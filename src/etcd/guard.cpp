@@ -116,7 +116,7 @@ RecordsHealth Guard::health() const {
   RecordsHealth health{nodes_of(without_learner(holding_.known.seats)), warning_,
                        lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
   health.with_set_aside = with_set_aside_;
-  health.lone = life_.launch.roster.voters() < 2;
+  health.lone = !life_.launch.roster.is_for_saving();
   health.replaced = life_.launch.roster.past.noted_by;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
     health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
@@ -157,14 +157,16 @@ std::optional<NodeName> Guard::first_awaited() const {
 
 Line Guard::line() const {
   const Roster& roster = life_.launch.roster;
-  return {roster.marks, roster.growth(), roster.cluster_life};
+  return {roster.marks, roster.growth(), roster.cluster_life, roster.past.founder,
+          roster.past.saves};
 }
 
 bool Guard::follows(const Line& line) const {
-  return knows_its_line() && etcd::follows(line_of(holding_), line);
+  const bool is_rival = line.founder != 0 && line.founder == standoff_.rival.past.founder;
+  return knows_its_line() && !is_rival && etcd::follows(line_of(holding_), line);
 }
 
-/// A running member may be getting a second voter, so the line is changed only once it has ended.
+/// A running member may save at any moment. So it is ended first, and its copy is then judged too.
 void Guard::face_rivals() {
   const std::set<NodeName> silent = survey_.silent_for(rival_patience);
   std::erase_if(strangers_, [&](const NodeName& node) { return silent.contains(node); });
@@ -173,8 +175,8 @@ void Guard::face_rivals() {
   if (standoff_.kind != Standoff::Kind::gives_way || life_.state == State::opening) return;
   const std::string keepers = fmt::format("{}", fmt::join(nodes_of(standoff_.rival.seats), ", "));
   if (life_.state != State::idle) return end_life("other records are kept by " + keepers);
+  if (!follow(standoff_.rival)) return;
   spdlog::warn("records: this node leaves the records that it knew, for those kept by {}", keepers);
-  holding_.known = after_giving_way(holding_.known, standoff_.rival);
   replica_.remember(holding_.known);
   strangers_.clear();
   view_ = {};
@@ -334,18 +336,24 @@ void Guard::hear_of(const NodeName& from, const Roster& known) {
   strangers_.insert(from);
 }
 
+/// The node's copy may hold a save that it never heard confirmed. It then follows that copy
+/// instead.
+bool Guard::follow(const Roster& line) {
+  const bool may_follow = !holding_.copy || !is_ahead(*holding_.copy, line);
+  holding_.known = may_follow ? line : *holding_.copy;
+  return may_follow;
+}
+
 void Guard::learn(const Roster& known) {
   if (are_rivals(known, holding_.known)) return;
   const Roster before = holding_.known;
-  if (is_later(known, before)) holding_.known = known;
+  if (is_later(known, before)) follow(known);
   if (holding_.known.cluster_life.id == 0) holding_.known.cluster_life = before.cluster_life;
-  for (const Roster* either : {&before, &known})
-    holding_.known.outlived.insert(either->outlived.begin(), either->outlived.end());
-  if (holding_.known.outlived != before.outlived) replica_.remember(holding_.known);
   if (!is_later(known, before)) return;
   const bool changed = known.seats != before.seats || known.marks != before.marks;
   if (changed) survey_.introduce(known);
-  if (changed || host_.now() - remembered_at_ >= remember_period) {
+  const bool has_saved = is_keeper() && known.past.saves != before.past.saves;
+  if (changed || has_saved || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
     replica_.remember(holding_.known);
   }
@@ -381,6 +389,7 @@ void Guard::opened(Holding holding) {
   if (are_rivals(heard, holding_.known)) holding_.known = {};
   learn(heard);
   if (holding_.known.seats.empty() && holding_.copy) learn(*holding_.copy);
+  if (!follow(Roster(holding_.known))) replica_.remember(holding_.known);
   learn(Roster(line_of(holding_)));
   survey_.introduce(holding_.copy.value_or(Roster{}));
   survey_.introduce(holding_.entered);
@@ -422,8 +431,7 @@ void Guard::enter(const Launch& launch) {
   if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
   const Kin kin = kin_of(launch.roster, line_of(holding_));
   if (launch.founder != life_.id && (kin == Kin::rival || kin == Kin::earlier)) return;
-  if (launch.founding && launch.founder != life_.id && has_missed_a_note(launch.roster, holding_))
-    return;
+  if (holding_.copy && is_ahead(*holding_.copy, launch.roster)) return;
   spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
   life_.state = State::waiting;

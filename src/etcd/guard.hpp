@@ -91,6 +91,7 @@ class Guard {
   std::string warning(const Reports& reports) const;
   bool knows_its_line() const { return has_read_disk_ || !holding_.known.seats.empty(); }
   void hear_of(const NodeName& from, const Roster& known);
+  bool follow(const Roster& line);
   void learn(const Roster& known);
   void face_rivals();
   std::set<NodeName> whom_to_ask(const Reports& reports);

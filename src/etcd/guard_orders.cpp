@@ -61,7 +61,8 @@ void Guard::be_awaited(const Scene& scene) {
   Roster roster = holding_.known;
   roster.position = {next_generation(scene.reports)};
   roster.seats = {scene.own().seat};
-  roster.marks.push_back(life_.id);
+  roster.marks.push_back(roster.past.founder = life_.id);
+  roster.past.saves = scene.saves(obedience_->order());
   for (const NodeName& node : scene.keepers()) {
     if (node != host_.name()) survey_.tell_to_await(node, roster);
   }
@@ -77,7 +78,6 @@ void Guard::await_order(Roster roster) {
     roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());
     roster.position = std::max(roster.position, entered.position);
   }
-  note_passed(roster, {{host_.name(), report()}});
   survey_.introduce(roster);
   replica_.await(roster, in_this_life([this, roster](bool worked) {
                    if (worked) holding_.entered = roster;

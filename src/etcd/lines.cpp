@@ -23,6 +23,7 @@ bool serves(const Roster& line, const Reports& reports) {
   });
 }
 
+/// Whether too many of its voters have lost their disks, or follow a rival, for it to restart.
 bool is_dead(const Roster& line, const Reports& reports) {
   const std::size_t gone = std::ranges::count_if(line.seats, [&](const Seat& seat) {
     const auto found = reports.find(seat.node);
@@ -31,15 +32,6 @@ bool is_dead(const Roster& line, const Reports& reports) {
     return (holding.disk != 0 && holding.disk != seat.disk) || are_rivals(holding.known, line);
   });
   return gone > bad_disks_survived(line) && !serves(line, reports);
-}
-
-/// Those that answer from their own disks, and follow it.
-std::size_t voters_at_hand(const Roster& line, const Reports& reports) {
-  return std::ranges::count_if(line.seats, [&](const Seat& seat) {
-    const auto found = reports.find(seat.node);
-    return seat.votes() && found != reports.end() && found->second.holding.disk == seat.disk &&
-           !are_rivals(found->second.holding.known, line);
-  });
 }
 
 bool is_lone_voter(const Report& own) {
@@ -53,26 +45,12 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
   return std::ranges::count(line.marks, mark) > 0;
 }
 
-/// But for what an order has dropped. Rosters without marks are rivals only of other lives. What an
-/// older release has saved is not in records that were taken over from an earlier generation.
-bool has_all_saves_of(const Roster& line, const Roster& other) {
-  if (planted("forget-what-was-saved")) return true;
-  const std::int64_t theirs = other.past.last_unmarked;
-  const bool is_behind = theirs > 0 && theirs < line.past.last_unmarked;
-  return !line.marks.empty() && std::ranges::all_of(line.past.saved_in, [&](std::uint64_t mark) {
-    return has_mark(other, mark) || (mark == other.cluster_life.id && !is_behind);
-  });
-}
-
-/// Of two orders that had no witness in common, only the clocks tell.
-bool is_ordered_before(const Roster& rival, const Roster& line) {
-  return !has_mark(rival, line.past.order) && !rival.past.passed.contains(line.past.order) &&
-         rival.past.ordered_at < line.past.ordered_at;
-}
-
-/// An older release, to which the operator has gone back, shows an order only by its leap.
+/// Whether the operator has gone back to an older release since `line`, and restored a backup
+/// there. Such a release counts no saves, so its order shows only as a leap in the generations.
 bool has_leapt(const Roster& rival, const Roster& line) {
-  return rival.past.last_unmarked - line.position.generation >= setback_leap &&
+  const std::int64_t old =
+      rival.past.founder == 0 ? rival.position.generation : rival.past.taken_over;
+  return old - line.position.generation > setback_leap &&
          may_be_one_life(rival.cluster_life, line.cluster_life);
 }
 
@@ -88,50 +66,52 @@ bool was_rolled_back(const Roster& line, const Roster& rival, const Reports& rep
          });
 }
 
-bool overrules(const Roster& rival, const Roster& line) {
-  const std::uint64_t order = rival.past.order;
-  const bool is_ordered = order != 0 && !has_mark(line, order) && !line.outlived.contains(order) &&
-                          !line.past.passed.contains(order) && !is_ordered_before(rival, line);
-  return (is_ordered && may_be_one_life(rival.cluster_life, line.cluster_life)) ||
-         (rival.voters() > 1 && has_leapt(rival, line));
-}
-
-bool has_outlived(const Roster& line, const Roster& rival) {
-  return !rival.marks.empty() && line.outlived.contains(rival.marks.back());
-}
-
-/// Whether even a node that has the records of `line` may leave it, once it is dead or lone.
-bool may_yield(const Roster& line, const Roster& rival, bool is_dead) {
-  return !has_outlived(line, rival) &&
-         (has_all_saves_of(line, rival) || (is_dead && overrules(rival, line)));
-}
-
-/// Whether a node may have records of `line`: a silent keeper, or one that answers and follows it.
-bool is_held(const Roster& line, const Reports& reports) {
-  const auto is_silent = [&](const Seat& seat) { return !reports.contains(seat.node); };
-  return std::ranges::any_of(line.seats, is_silent) ||
-         std::ranges::any_of(reports, [&](const auto& one) {
-           const Holding& holding = one.second.holding;
-           if (holding.known.seats.empty() || are_rivals(holding.known, line)) return false;
-           return one.second.state != State::idle || holding.damaged ||
-                  (holding.copy && !are_rivals(*holding.copy, line));
-         });
-}
-
-/// Once nobody has its records, only the memory of their loss is left. That stops a lone line,
-/// which one empty or old disk may have begun, but none that saves already.
-bool may_leave(const Roster& line, const Roster& rival, const Reports& reports) {
-  const bool dead = is_dead(line, reports);
-  return may_yield(line, rival, dead) || (dead && rival.voters() > 1 && !is_held(line, reports));
-}
-
-/// Of two lone lines, one must stay. Only the first keeper can have started one by itself.
-bool beats_lone(const Roster& rival, const Roster& lone, const Origin& origin) {
-  const auto rank = [&](const Roster& one) {
-    return std::tuple(one.marks.size(), !one.has(origin.keepers.front()), one.marks,
-                      one.cluster_life.id);
+/// Whether `line` loses nothing if `rival` replaces it. What older releases have saved is in a
+/// rival that has the marks of those saves, unless it took over an earlier generation of theirs.
+bool may_yield(const Roster& line, const Roster& rival) {
+  if (planted("forget-what-was-saved")) return true;
+  const bool is_behind = rival.past.taken_over > 0 && rival.past.taken_over < line.past.taken_over;
+  const auto is_in_rival = [&](std::uint64_t mark) {
+    return has_mark(rival, mark) || (mark == rival.cluster_life.id && !is_behind);
   };
-  return rival.voters() > 1 || rank(rival) > rank(lone);
+  return includes(rival.past.saves, line.past.saves) && !line.marks.empty() &&
+         std::ranges::all_of(line.past.saved_in, is_in_rival);
+}
+
+/// Whether a node that answers may have records of `line` that `rival` lacks.
+bool is_held(const Roster& line, const Roster& rival, const Reports& reports) {
+  return std::ranges::any_of(reports, [&](const auto& one) {
+    const Holding& holding = one.second.holding;
+    if (holding.known.seats.empty() || are_rivals(holding.known, line)) return false;
+    return one.second.state != State::idle || holding.damaged ||
+           (holding.copy && !are_rivals(*holding.copy, line) && !may_yield(*holding.copy, rival));
+  });
+}
+
+/// Whether the nodes that follow `line` only remember saves whose records are gone. That memory
+/// stops a lone rival, which one empty or old disk may have begun. It stops no rival that has two
+/// voters once all keepers of `line` have answered, nor an order that knew of all its generations.
+bool is_given_up(const Roster& line, const Roster& rival, const Reports& reports) {
+  if (may_yield(line, rival)) return false;
+  const bool cannot_restart = is_dead(line, reports) && rival.voters() > 1;
+  if (cannot_restart && has_leapt(rival, line)) return true;
+  const auto answers = [&](const Seat& seat) { return reports.contains(seat.node); };
+  const auto is_known = [&](const auto& saved) { return rival.past.saves.contains(saved.first); };
+  const bool is_ordered = rival.past.order != 0 && !has_mark(line, rival.past.order) &&
+                          may_be_one_life(rival.cluster_life, line.cluster_life) &&
+                          std::ranges::all_of(line.past.saves, is_known);
+  return !is_held(line, rival, reports) &&
+         (is_ordered || (cannot_restart && std::ranges::all_of(line.seats, answers)));
+}
+
+/// Breaks the tie between lines with equal saves. Only the first keeper can start one by itself.
+bool outranks(const Roster& rival, const Roster& line, const Origin& origin) {
+  const auto rank = [&](const Roster& one) {
+    const bool is_lone = one.voters() < 2;
+    return std::tuple(!is_lone, one.past.ordered_at, one.marks.size(),
+                      is_lone && !one.has(origin.keepers.front()), one.marks, one.cluster_life.id);
+  };
+  return rank(rival) > rank(line);
 }
 
 /// The latest roster of each.
@@ -158,37 +138,55 @@ Standoff::Kind face(const Roster& rival, const Report& own, const Origin& origin
   const Roster& line = own.holding.known;
   if (planted("follow-whoever-serves") && serves(rival, reports)) return gives_way;
   if (was_rolled_back(line, rival, reports)) return gives_way;
-  const bool is_free = is_dead(line, reports);
-  // The node that took it for dead may have known only keepers that were replaced since.
-  const bool lives_on = !is_free && voters_at_hand(line, reports) > 1;
-  if (has_outlived(rival, line) && !has_outlived(line, rival) && !lives_on) return gives_way;
-  const bool is_lone = is_lone_voter(own);
-  const bool may_go = may_leave(line, rival, reports);
-  const bool rival_may_go = may_leave(rival, line, reports);
-  if (is_dead(rival, reports)) {
-    if (rival_may_go) return none;
-    return may_go && (is_free || is_lone) ? gives_way : apart;
-  }
-  // A rival can't restart without the nodes that have its seats.
-  const bool joins = is_free && (serves(rival, reports) || rival.has(own.seat.node));
-  const bool loses = is_lone && (!rival_may_go || beats_lone(rival, line, origin));
-  return may_go && (joins || loses) ? gives_way : apart;
+  if (is_given_up(rival, line, reports)) return none;
+  if (is_given_up(line, rival, reports)) return gives_way;
+  const bool rival_may_yield = may_yield(rival, line);
+  if (rival_may_yield && is_dead(rival, reports)) return none;
+  if (!may_yield(line, rival)) return apart;
+  if (!rival_may_yield) return gives_way;
+  // They have the same saves. A line that can go on is preferred, and then the one of higher rank.
+  if (is_dead(line, reports))
+    return serves(rival, reports) || rival.has(own.seat.node) ? gives_way : apart;
+  return outranks(rival, line, origin) ? gives_way : apart;
 }
 
+/// Whether that node will stay with a rival that is not served, so that a restart need not wait.
 bool is_stray(const Report& report, const Roster& line, const Reports& reports) {
   const Roster& known = report.holding.known;
   if (!are_rivals(known, line) || (known.voters() > 1 && serves(known, reports))) return false;
-  const bool is_about_to_yield =
-      (is_lone_voter(report) || is_dead(known, reports)) && may_leave(known, line, reports);
-  return !is_about_to_yield;
+  return !may_yield(known, line) && !is_given_up(known, line, reports);
+}
+
+Kin kin_by_marks(const Roster& one, const Roster& other) {
+  if (are_marked(one, other)) return kin_of(one.marks, other.marks);
+  return may_be_one_life(one.cluster_life, other.cluster_life) ? Kin::same : Kin::rival;
+}
+
+/// Whether the node has given up that copy, or may do so.
+bool is_left(const Roster& copy, const Roster& known) {
+  return are_rivals(copy, known) && !is_ahead(copy, known);
 }
 
 }  // namespace
 
 Kin kin_of(const Roster& one, const Roster& other) {
   if (one.seats.empty() || other.seats.empty() || planted("compare-by-position")) return Kin::same;
-  if (are_marked(one, other)) return kin_of(one.marks, other.marks);
-  return may_be_one_life(one.cluster_life, other.cluster_life) ? Kin::same : Kin::rival;
+  const Kin kin = kin_by_marks(one, other);
+  if (kin == Kin::rival || planted("later-records-win")) return kin;
+  const bool is_newer = kin == Kin::later || (kin == Kin::same && one.position > other.position);
+  const auto& [newer, older] = is_newer ? std::tie(one, other) : std::tie(other, one);
+  return includes(newer.past.saves, older.past.saves) || has_leapt(newer, older) ? kin : Kin::rival;
+}
+
+/// A disk may hold a last write that was never confirmed. That is no save, if the records have
+/// since restarted from the best copy of those very voters.
+bool is_ahead(const Roster& copy, const Roster& line) {
+  if (!are_rivals(copy, line) || has_leapt(line, copy) || planted("forget-what-was-saved"))
+    return false;
+  return std::ranges::any_of(copy.past.saves, [&](const auto& own) {
+    const LastSave theirs = last_save(line.past.saves, own.first);
+    return theirs.revision < own.second.revision && theirs.voters != own.second.voters;
+  });
 }
 
 bool is_later(const Roster& one, const Roster& other) {
@@ -197,9 +195,6 @@ bool is_later(const Roster& one, const Roster& other) {
 }
 
 bool is_set_back(const Roster& winner, const Roster& loser) {
-  if (kin_of(winner, loser) == Kin::later && winner.marks.size() == loser.marks.size() + 1 &&
-      winner.marks.back() == winner.past.harmless)
-    return false;
   return kin_of(winner, loser) != Kin::same ||
          (!are_marked(winner, loser) &&
           winner.position.generation - loser.position.generation >= setback_leap);
@@ -211,25 +206,27 @@ bool must_make_way(const Roster& copy, const Roster& entered) {
 }
 
 bool has_left_its_copy(const Holding& holding) {
-  return holding.copy && are_rivals(*holding.copy, holding.known) &&
+  return holding.copy && is_left(*holding.copy, holding.known) &&
          std::ranges::count(holding.known.seats, holding.disk, &Seat::disk) == 0;
 }
 
 bool is_better_copy(const Roster& one, const Roster& other, const Roster& known) {
-  if (are_rivals(one, known) != are_rivals(other, known)) return are_rivals(other, known);
+  if (is_left(one, known) != is_left(other, known)) return is_left(other, known);
+  if (is_ahead(one, known) != is_ahead(other, known)) return is_ahead(one, known);
   return is_later(one, other);
 }
 
 const Roster& line_of(const Holding& holding) {
   const auto& copy = holding.copy;
   const bool grew = copy && copy->voters() > 1 && kin_of(*copy, holding.known) == Kin::later;
-  return grew ? *copy : holding.known;
+  return grew || (copy && is_ahead(*copy, holding.known)) ? *copy : holding.known;
 }
 
 bool follows(const Roster& known, const Line& line) {
   if (known.seats.empty()) return true;
   if (known.marks.empty()) return may_be_one_life(known.cluster_life, line.life);
-  return line.leads_to(known.marks) || kin_of(line.marks, known.marks) == Kin::later;
+  return (line.leads_to(known.marks) || kin_of(line.marks, known.marks) == Kin::later) &&
+         line.shares_saves_with(known.past.founder, known.past.saves);
 }
 
 std::size_t bad_disks_survived(const Roster& roster) {
@@ -252,24 +249,6 @@ Reports seen_from(const Roster& line, Reports reports) {
   return reports;
 }
 
-void note_passed(Roster& founded, const Reports& reports) {
-  std::set<std::uint64_t>& passed = founded.past.passed;
-  for (const auto& [node, report] : reports) {
-    const Roster& entered = report.holding.entered;
-    passed.insert(entered.marks.begin(), entered.marks.end());
-    for (const Roster* roster : {&entered, &report.holding.known})
-      passed.insert(roster->past.passed.begin(), roster->past.passed.end());
-  }
-  std::erase_if(passed, [&](std::uint64_t mark) { return has_mark(founded, mark); });
-}
-
-bool has_missed_a_note(const Roster& founded, const Holding& holding) {
-  const Roster& entered = holding.entered;
-  if (entered.is_for_saving() || kin_of(entered, line_of(holding)) != Kin::later) return false;
-  const std::uint64_t order = entered.marks.back();
-  return !has_mark(founded, order) && !founded.past.passed.contains(order);
-}
-
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports) {
   std::vector<NodeName> nodes;
   for (const auto& [node, report] : reports) {
@@ -277,15 +256,6 @@ std::vector<NodeName> followers_of(const Roster& line, const Reports& reports) {
     if (!known.seats.empty() && !are_rivals(known, line)) nodes.push_back(node);
   }
   return nodes;
-}
-
-/// A node with no records may leave a line that others must stay with, so its going proves nothing.
-Roster after_giving_way(const Roster& line, Roster rival) {
-  if (line.past.saved_in.empty() || !may_yield(line, rival, true)) return rival;
-  for (const std::uint64_t mark : line.marks) {
-    if (!has_mark(rival, mark)) rival.outlived.insert(mark);
-  }
-  return rival;
 }
 
 Standoff settle(const NodeName& self, const Origin& origin, const Reports& reports,

@@ -1,10 +1,9 @@
-// How rosters compare when the records have forked (protocol/line.hpp), and which of two rival
-// lines gives way.
+// How the records of two nodes compare, and which of two rival lines gives way. protocol/line.hpp
+// defines lines and saves. A node follows one line, which is that of its `known`.
 //
-// A node follows one line: that of its `known`. Only a line that can save nothing more is left: one
-// that is dead, and can never restart, or that of a lone voter. And while a node may have its
-// records, it is left only for a line that has all it has ever saved, or, if it is dead, for one
-// that an operator has since ordered in the same cluster life. Other rivals stay apart.
+// The rule: records replace others only if they have all the saves of those, or come from an
+// operator's order that knew of the rest. Otherwise the two are *rivals*. A rival that has saved
+// nothing of its own gives way, and two that both have saved stay apart until the operator chooses.
 #pragma once
 
 #include <set>
@@ -14,7 +13,7 @@
 namespace adhex::etcd {
 
 using adhex::kin_of;
-/// Rosters of an older release have no marks, and are rivals only if their lives differ.
+/// The one place that holds the rule. Nodes learn, join and copy only records that are no rivals.
 Kin kin_of(const Roster& one, const Roster& other);
 inline bool are_rivals(const Roster& one, const Roster& other) {
   return kin_of(one, other) == Kin::rival;
@@ -29,15 +28,17 @@ bool is_set_back(const Roster& winner, const Roster& loser);
 /// Whether a copy must go once it is set aside, since it could outrank what `entered` will hold.
 bool must_make_way(const Roster& copy, const Roster& entered);
 
-/// Whether its copy must go once it is set aside, since it is of a line that the node has left. It
-/// would count as damage when the node gets a seat. It stays only to show that a seat's disk is
-/// old.
+/// Whether the node has left the line of its copy, which must go once it is set aside. It would
+/// count as damage when the node gets a seat. On a disk that has a seat already, it should.
 bool has_left_its_copy(const Holding& holding);
+
+/// Whether `copy` may hold a save that `line` lacks, so that its node must not follow `line`.
+bool is_ahead(const Roster& copy, const Roster& line);
 
 /// Whether a node that follows `known` keeps the copy `one` in place of `other`.
 bool is_better_copy(const Roster& one, const Roster& other, const Roster& known);
 
-/// Its `known`, unless its copy shows a second voter that it had no time to note.
+/// Its `known`, unless its copy shows a second voter or a save that it had no time to note.
 const Roster& line_of(const Holding& holding);
 
 /// Whether a node that follows `known` obeys a leader of `line`.
@@ -48,12 +49,6 @@ std::size_t bad_disks_survived(const Roster& roster);
 
 /// A rival's nodes become `apart`, and its copies count as damage.
 Reports seen_from(const Roster& line, Reports reports);
-
-/// Fills in Past::passed of a roster that is about to be founded, or to replace `entered`.
-void note_passed(Roster& founded, const Reports& reports);
-
-/// Whether `founded` was planned before this disk noted an order. To enter it would erase the note.
-bool has_missed_a_note(const Roster& founded, const Holding& holding);
 
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports);
 
@@ -73,9 +68,6 @@ struct Standoff {
 
   bool holds_back() const { return kind == Kind::asking || kind == Kind::gives_way; }
 };
-
-/// The `known` of a node that leaves `line` for `rival`.
-Roster after_giving_way(const Roster& line, Roster rival);
 
 /// `reports` are as they came. `strangers` have named a rival as their `known`, and the `silent`
 /// have been asked for long enough.

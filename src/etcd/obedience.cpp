@@ -82,6 +82,7 @@ bool Obedience::has_heard_all(const Scene& scene, const std::set<NodeName>& sile
   for (const Seat& seat : scene.own().holding.known.seats) asked_.insert(seat.node);
   for (const Seat& seat : order_.backup.seats) asked_.insert(seat.node);
   for (const auto& [node, report] : scene.reports) {
+    for (const auto& [giver, id] : report.orders) asked_.insert(giver);
     const Roster& entered = report.holding.entered;
     if (!is_later(entered, scene.own().holding.known)) continue;
     for (const Seat& seat : entered.seats) asked_.insert(seat.node);

@@ -56,6 +56,26 @@ std::vector<NodeName> Scene::keepers() const {
   return known.seats.empty() ? origin.keepers : nodes_of(holders(known));
 }
 
+Saves Scene::saves(const Override& order) const {
+  std::vector<const Roster*> heard{&order.backup};
+  for (const auto& [node, report] : reports) {
+    heard.push_back(&report.holding.known);
+    if (report.holding.copy) heard.push_back(&*report.holding.copy);
+  }
+  Saves all;
+  for (const Roster* roster : heard) {
+    for (const auto& [founder, last] : roster->past.saves) {
+      if (last.revision >= all[founder].revision) all[founder] = last;
+    }
+  }
+  if (order.seed == Seed::backup) return all;
+  // Unlike a restore, this order need not hear most voters, so the others may have saved more.
+  for (const Roster* roster : heard) {
+    if (all.contains(roster->past.founder)) all[roster->past.founder].voters = 0;
+  }
+  return all;
+}
+
 void check(const Override& order, const Scene& scene) {
   if (order.seed != Seed::backup) return check_loss(scene);
   const Roster& known = scene.own().holding.known;
@@ -109,22 +129,18 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   if (scene.own().holding.known.seats.empty()) extend(order.backup);
   // The keepers may have noted it already.
   if (std::ranges::count(roster.marks, self.life) == 0) roster.marks.push_back(self.life);
-  roster.past = {
-      .saved_in = {roster.cluster_life.id}, .order = self.life, .ordered_at = order.given_at};
-  for (const Roster* source : {&order.backup, &scene.own().holding.known}) {
-    std::ranges::copy_if(
-        source->past.saved_in, std::back_inserter(roster.past.saved_in),
-        [&](auto mark) { return std::ranges::count(roster.past.saved_in, mark) == 0; });
-  }
-  const Roster& known = scene.own().holding.known;
-  roster.past.last_unmarked =
-      known.marks.empty() ? known.position.generation : known.past.last_unmarked;
-  // An order that has no second keeper yet may be given again.
-  roster.past.noted_by = known.past.noted_by;
+  const Holding& own = scene.own().holding;
+  Past& past = roster.past = own.known.past;  // With `noted_by`, if an order is given again.
+  if (past.founder == 0) past.taken_over = own.known.position.generation;
+  past.founder = past.order = self.life;
+  past.ordered_at = order.given_at;
+  past.saves = scene.saves(order);
+  past.has_unsaved |= order.backup.past.has_unsaved || (own.copy && own.copy->past.has_unsaved);
+  past.saved_in.insert(roster.cluster_life.id);
+  past.saved_in.insert(order.backup.past.saved_in.begin(), order.backup.past.saved_in.end());
   for (const auto& [node, report] : scene.reports) {
     if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);
   }
-  note_passed(roster, scene.reports);
   return {std::move(roster), self.life, true};
 }
 

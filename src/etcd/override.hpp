@@ -20,7 +20,7 @@ struct Override {
   std::uint64_t id = 0;     ///< Random.
   Hash sum;                 ///< Of the backup's records.
   bool holds_life = false;  ///< The node has pieces or set-aside records of the backup's life.
-  /// By its command's clock, in microseconds. That can only keep an order from overruling another.
+  /// By its command's clock, in microseconds. It only breaks ties between lines with equal saves.
   std::int64_t given_at = 0;
   /// False once the command that gave the order has ended. It does not block.
   std::function<bool()> is_wanted = [] { return true; };
@@ -37,6 +37,8 @@ struct Scene {
   const Report& own() const { return reports.at(self); }
   /// Those without which the records do not restart.
   std::vector<NodeName> keepers() const;
+  /// All that the order knows of, and so may drop.
+  Saves saves(const Override& order) const;
 };
 
 /// Throws a Failure if what has been heard speaks against the order.

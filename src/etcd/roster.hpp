@@ -4,10 +4,13 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/fields.hpp"
@@ -45,28 +48,33 @@ struct Position {
   std::int64_t revision = 0;
   ADHEX_FIELDS(generation, revision)
   auto operator<=>(const Position&) const = default;
+
+  static constexpr int revision_bits = 36;
+  std::int64_t as_number() const { return (generation << revision_bits) + revision; }
 };
 
 /// A generation that may lack acknowledged writes is this far above all known ones, so that its
 /// jobs and epochs are numbered above those that only unreachable nodes have seen.
 inline constexpr std::int64_t setback_leap = 100;
 
-/// What is at stake in a line, should it meet a rival.
+/// Where the records come from. lines.hpp uses it to decide which records may replace which.
 struct Past {
-  /// The marks of the lines in which its records were last saved. A cluster life's id stands in
-  /// where those are not known. None if it began empty, and has never had two voters.
-  Marks saved_in;
+  /// Older releases counted no saves. These are the marks of the lines in which they last saved,
+  /// or the cluster life's id where those are not known.
+  std::set<std::uint64_t> saved_in;
   std::uint64_t order = 0;  ///< The last of its marks that an operator's order has added.
-  /// Marks that keepers had noted, and that it has gone on without. Their orders are older than it.
-  std::set<std::uint64_t> passed;
-  std::int64_t last_unmarked = 0;  ///< The generation that it took over from an older release.
-  std::int64_t ordered_at = 0;     ///< See Override::given_at.
+  Marks unused_marks;       ///< Release 0.3.0 stored these two.
+  std::uint64_t unused_mark = 0;
+  std::int64_t taken_over = 0;  ///< The last generation that an older release ran.
+  std::int64_t ordered_at = 0;  ///< See Override::given_at.
   /// Until its second voter: the keepers that noted its order, and may not know that it was
   /// founded.
   std::set<NodeName> noted_by;
-  /// The last mark that a restart has added only since a disk was replaced. It dropped nothing.
-  std::uint64_t harmless = 0;
-  ADHEX_FIELDS(saved_in, order, passed, last_unmarked, ordered_at, noted_by, harmless)
+  Life founder = 0;  ///< Of this generation. It is 0 if an older release runs it.
+  Saves saves;
+  bool has_unsaved = false;  ///< A lone voter has changed jobs. That is saved once there are two.
+  ADHEX_FIELDS(saved_in, order, unused_marks, taken_over, ordered_at, noted_by, unused_mark,
+               founder, saves, has_unsaved)
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before
@@ -77,9 +85,7 @@ struct Roster {
   ClusterLife cluster_life;
   Marks marks;  ///< Compare rosters by lines.hpp, never by their positions alone.
   Past past;
-  /// Only in `known`: marks of the rivals that have given way. An old disk may bring one back.
-  std::set<std::uint64_t> outlived;
-  ADHEX_FIELDS(position, seats, cluster_life, marks, past, outlived)
+  ADHEX_FIELDS(position, seats, cluster_life, marks, past)
 
   /// Anything may belong to a cluster whose life is not known.
   bool belongs_to(const ClusterLife& ours) const {
@@ -96,26 +102,52 @@ struct Roster {
   }
 
   /// With other seats. A lone voter's old disk can restart by itself, so a second vote begins a
-  /// later line, which that voter's life marks.
+  /// later line, which that voter's life marks. Saving begins with the next write of the roster,
+  /// when both disks are sure to know of that vote.
   Roster reseated(std::vector<Seat> others) const {
     Roster next{position, std::move(others), cluster_life, marks, past};
     if (voters() == 1 && next.voters() > 1) next.marks.push_back(growth());
-    next.note_saving();
+    if (voters() > 1 || past.saves.contains(past.founder)) next.count_saves();
     return next;
   }
 
-  /// Two voters may save at any moment.
-  void note_saving() {
-    if (voters() > 1 && !marks.empty()) past.saved_in = {marks.back()};
-    if (voters() > 1) past.noted_by.clear();
+  std::uint64_t hash_of_voters() const {
+    std::uint64_t hash = 0;
+    for (const Seat& seat : seats) hash += seat.votes() ? mix(seat.life) : 0;
+    return hash;
   }
 
-  /// Whether it was made for two voters or more. The note of an order was not, whatever its seats.
-  bool is_for_saving() const {
-    return voters() > 1 && !marks.empty() && past.saved_in == Marks{marks.back()};
+  /// Runs after decoding. Release 0.3.0 counted no saves, so each of its writes counts as one,
+  /// under the mark of its line. That line has replaced all of those before it.
+  void unfold() {
+    if (past.founder != 0 || !past.saves.empty() || marks.empty()) return;
+    for (const std::uint64_t mark : marks | std::views::take(marks.size() - 1))
+      past.saves[mark] = {std::numeric_limits<std::int64_t>::max()};
+    if (past.saved_in.contains(marks.back()))
+      past.saves[marks.back()] = {position.as_number(), hash_of_voters()};
   }
 
-  /// Of an `entered`. A restart may have given that life a seat just before it got its order.
+  /// From now on, this generation's changes of jobs count as saves.
+  void count_saves() {
+    LastSave& last = past.saves[past.founder];
+    if (std::exchange(past.has_unsaved, false)) last.revision = 1;
+    last.voters = hash_of_voters();
+    past.noted_by.clear();
+  }
+
+  /// A job was changed at this revision.
+  void note_change(std::int64_t revision) {
+    const auto last = past.saves.find(past.founder);
+    past.has_unsaved = last == past.saves.end();
+    if (last != past.saves.end()) last->second.revision = revision;
+  }
+
+  /// Whether a write is on two disks, and counts as saved. The note of an order is never for
+  /// saving, whatever its seats.
+  bool is_for_saving() const { return voters() > 1 && past.saves.contains(past.founder); }
+
+  /// Whether this `entered` is the note of that life's order, and not a restart that gave it a
+  /// seat.
   bool notes_order_of(Life life) const { return has(life) && !is_for_saving(); }
 };
 

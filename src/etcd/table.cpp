@@ -14,7 +14,9 @@ using namespace std::chrono_literals;
 
 const std::string records_prefix = "record/";
 const std::string roster_key = "roster";
-/// It begins with `roster_key`, so one read gives both.
+/// These two begin with `roster_key`, so one read gives all three. Each change of a job writes the
+/// first, whose revision is thus that of the last save.
+const std::string change_key = "roster-change";
 const std::string marks_key = "roster-marks";
 const std::string life_key = "life";
 const std::string seals_prefix = "seal/";
@@ -30,7 +32,6 @@ constexpr Duration bulk_timeout = 30s;
 constexpr std::size_t batch_bytes = std::size_t{128} << 10;
 constexpr Duration batch_limit = 60s;
 constexpr std::size_t largest_batch = 2000;
-constexpr int revision_bits = 36;
 /// In place of a revision: whatever this member has. After an election, etcd 3.4 can hold up all
 /// linearizable reads for 6 s, while it takes writes. So the calls that others wait for make none.
 constexpr std::int64_t as_held = -1;
@@ -83,6 +84,13 @@ std::vector<std::string> listed_keys_of(const Transaction& transaction) {
   for (const std::string& key : transaction.erases) keys.push_back(records_prefix + key);
   std::erase(keys, unlisted_key);
   return keys;
+}
+
+/// Whether users will rely on it. That is all but what any new leader writes, as it places jobs.
+bool changes_a_job(const std::vector<std::string>& listed_keys) {
+  return std::ranges::any_of(listed_keys, [](std::string_view key) {
+    return !control::keys::is_upkeep(key.substr(records_prefix.size()));
+  });
 }
 
 /// Adds the seals that it puts to `sum`.
@@ -144,6 +152,7 @@ Committed Table::commit(const Transaction& transaction, Duration timeout) {
       conditions.push_back(compare(records_prefix + key, "EQUAL", narrow(revision)));
     }
     Json operations = operations_of(transaction, digest.sum);
+    if (changes_a_job(keys)) add_listed(operations, {change_key, Bytes()});
     if (!keys.empty()) {
       conditions.push_back(compare(digest_key, "EQUAL", digest.version));
       add_put(operations, digest_key, encode(digest.sum).view());
@@ -244,6 +253,8 @@ VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
   confirm(reply.at("header"), call_timeout);
   const std::int64_t revision = number_at(reply.at("header"), "revision");
   roster.position = {generation_, revision};
+  for (const Record& change : read(change_key, revision, call_timeout).records)
+    roster.note_change(change.revision);
   return {std::move(roster), revision};
 }
 
@@ -377,7 +388,10 @@ std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
                 decode<std::vector<Seat>>(record.value)};
   if (const Record& last = range.records.back(); last.key == marks_key) {
     std::tie(roster.marks, roster.past) = decode<std::pair<Marks, Past>>(last.value);
+    roster.unfold();
   }
+  const auto change = std::ranges::find(range.records, change_key, &Record::key);
+  if (change != range.records.end()) roster.note_change(change->revision);
   return VersionedRoster{std::move(roster), record.revision};
 }
 
@@ -405,13 +419,13 @@ void Table::confirm(Json header, Duration timeout) {
 }
 
 std::int64_t Table::widen(std::int64_t revision) const {
-  return (generation_ << revision_bits) + revision;
+  return Position{generation_, revision}.as_number();
 }
 
 /// No key is at revision -1, so a condition from another generation fails.
 std::int64_t Table::narrow(std::int64_t revision) const {
   if (revision == 0) return 0;
-  return revision >> revision_bits == generation_ ? revision - widen(0) : -1;
+  return revision >> Position::revision_bits == generation_ ? revision - widen(0) : -1;
 }
 
 }  // namespace adhex::etcd

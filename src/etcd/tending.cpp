@@ -102,6 +102,8 @@ std::optional<Change> repair(const Situation& now, const View& view) {
   }
   const auto learner = std::ranges::find(roster.seats, true, &Seat::learner);
   if (learner != roster.seats.end()) return tend_learner(*learner, now, view);
+  if (roster.voters() > 1 && !roster.is_for_saving())
+    return Change{Kind::promote, roster.seats.back()};
   if (roster.seats.size() < 3) return std::nullopt;  // Both of two answered just now.
   for (const Seat& seat : roster.seats) {
     if (should_lose(seat, now, view)) return Change{Kind::remove, seat};
@@ -148,7 +150,8 @@ std::vector<Step> steps_of(const Change& change, const Roster& roster) {
   }
   if (change.kind == Kind::promote) {
     for (Seat& seat : seats) seat.learner = false;
-    return {{promote_member}, {set_seats, seats}};
+    if (roster.voters() != 1) return {{promote_member}, {set_seats, seats}};
+    return {{promote_member}, {set_seats, seats}, {set_seats, seats}};  // See Roster::reseated().
   }
   // Even if the life has no seat, the first step keeps whoever is adding it from giving it one.
   for (Seat& seat : seats) seat.doomed |= seat.life == change.seat.life;

@@ -17,8 +17,10 @@ enum class Orders : std::uint8_t { none, restores, all };
 
 enum class Twist : std::uint8_t {
   none,
-  five_keepers,   ///< A round may begin with a power cut that spoils two disks.
-  lost_founders,  ///< A node is cut off in the midst of its order, and its disk returns later.
+  five_keepers,    ///< A round may begin with a power cut that spoils two disks.
+  lost_founders,   ///< A node is cut off in the midst of its order, and its disk returns later.
+  former_keepers,  ///< Keepers that were replaced long ago restart while the present ones are off.
+  unnoted_orders,  ///< The keepers can't note an order, and restart while its node is away.
 };
 
 /// Each round spoils no more disks than the keepers bear, amid any number of other faults, and then
@@ -29,10 +31,13 @@ class Forks {
       : seed_(seed),
         orders_(orders),
         twist_(twist),
-        listed_(twist == Twist::five_keepers ? 5
-                : seed % 4 == 3              ? 3
-                                             : 1),
-        cluster_(seed, listed_ == 5 ? 6 : 3 + static_cast<int>(seed % 3), listed_, listed_),
+        listed_(twist == Twist::five_keepers                      ? 5
+                : seed % 4 == 3 || twist == Twist::former_keepers ? 3
+                                                                  : 1),
+        cluster_(
+            seed,
+            listed_ == 5 || twist == Twist::former_keepers ? 6 : 3 + static_cast<int>(seed % 3),
+            listed_, listed_),
         random_(cluster_.world.random),
         ledger_(cluster_) {
     cluster_.world.network.loss = 0.05;
@@ -45,7 +50,7 @@ class Forks {
   std::string run() {
     const sim::SimLog log(cluster_.world, true);
     bool goes_on = grow();
-    if (goes_on && seed_ % 5 == 0) goes_on = drop_the_marks();
+    if (goes_on && seed_ % 5 < 2) goes_on = upgrade(seed_ % 5 == 1);
     const bool is_made_afresh = seed_ % (twist_ == Twist::five_keepers ? 2 : 7) == 0;
     if (goes_on && is_made_afresh && cluster_.nodes.size() > 3) goes_on = start_afresh();
     for (int round = 0; goes_on && round < 3; ++round) {
@@ -53,6 +58,11 @@ class Forks {
       backups_.push_back(cluster_.contents());
       if (twist_ == Twist::five_keepers && random_.chance(0.6)) spoil_two();
       if (twist_ == Twist::lost_founders && round < 2 && random_.chance(0.7)) lose_a_founder();
+      if (twist_ == Twist::former_keepers || twist_ == Twist::unnoted_orders) {
+        twist_ == Twist::former_keepers ? revive_former_keepers() : leave_an_order_unnoted();
+        goes_on = heal();
+        continue;
+      }
       for (int count = 0; count < 20; ++count) {
         strike();
         cluster_.world.run_for(random_.up_to(random_.chance(0.25) ? 15s : 1s));
@@ -76,13 +86,17 @@ class Forks {
     return heal();
   }
 
-  /// As if all so far had run on a release without them.
-  bool drop_the_marks() {
-    const auto drop = [](ModelDisk& disk) {
-      for (Roster* roster : {&disk.known, &disk.entered, disk.copy ? &disk.copy->roster : nullptr,
-                             disk.member ? &disk.member->roster : nullptr}) {
-        if (roster != nullptr) *roster = {roster->position, roster->seats, roster->cluster_life};
-      }
+  /// As if all so far had run on a release that counted no saves, or on one without marks too.
+  bool upgrade(bool had_marks) {
+    const auto drop = [&](ModelDisk& disk) {
+      disk.edit_rosters([&](Roster& roster) {
+        const bool has_saved =
+            roster.past.saves.contains(roster.past.founder) || roster.voters() > 1;
+        roster.past = {};
+        if (!had_marks) roster.marks.clear();
+        if (has_saved && !roster.marks.empty()) roster.past.saved_in = {roster.marks.back()};
+        roster.unfold();
+      });
     };
     for (ModelNode& node : cluster_.nodes) {
       ModelCluster::kill(node);
@@ -175,6 +189,86 @@ class Forks {
     end_faults();
   }
 
+  ModelNode& node_of(const Seat& seat) { return cluster_.nodes.at(seat.node.back() - '0'); }
+
+  void kill_all() {
+    for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
+    outlast_late_messages();
+  }
+
+  /// The nodes that are off come back one by one, and a job may be saved in between.
+  void start_in_turn() {
+    const bool stays_quiet = random_.chance(0.6);
+    for (int count = 0; count < 10; ++count) {
+      cluster_.is_quiet = stays_quiet || random_.chance(0.5);
+      cluster_.world.run_for(random_.up_to(random_.chance(0.4) ? 15s : 1s));
+      cluster_.start(cluster_.nodes[random_.below(cluster_.nodes.size())]);
+    }
+    end_faults();
+    cluster_.world.run_for(20s);
+    cluster_.is_quiet = false;
+    if (stays_quiet && first_to_warn("have forked") != nullptr)
+      ledger_.note("a side that has saved nothing stays apart");
+  }
+
+  /// Two keepers of three are replaced in turn. Later the third gets back its disk of before, and
+  /// so does the second unless it gets an empty one. So only one present keeper has a bad disk.
+  void revive_former_keepers() {
+    std::vector<Seat> seats = cluster_.roster().seats;
+    std::swap(seats.front(), seats[random_.below(seats.size())]);
+    ModelNode& stayer = node_of(seats.at(0));
+    ModelNode& second = node_of(seats.at(2));
+    const ModelDisk stayers_disk = stayer.disk;
+    const ModelDisk seconds_disk = random_.chance(0.5) ? second.disk : ModelDisk{};
+    for (const Seat& seat : {seats.at(1), seats.at(2)}) {
+      ModelCluster::kill(node_of(seat));
+      cluster_.world.run_for(30s);
+    }
+    if (random_.chance(0.5)) {
+      kill_all();
+      for (ModelNode& node : cluster_.nodes) {
+        if (&node != &node_of(seats.at(1)) && &node != &second) cluster_.start(node);
+      }
+      cluster_.world.run_for(20s);
+    }
+    kill_all();
+    may_spoil_ = false;
+    ledger_.let_sides_part();
+    stayer.disk = stayers_disk;
+    second.disk = seconds_disk;
+    for (const Seat& seat : seats) cluster_.start(node_of(seat));
+    start_in_turn();
+  }
+
+  /// A keeper that gave the order has a snapshot of its disk, or an empty one, in the meantime.
+  void leave_an_order_unnoted() {
+    kill_all();
+    ModelNode& giver = cluster_.nodes[random_.below(cluster_.nodes.size())];
+    ModelDisk stand_in = random_.chance(0.5) ? giver.disk : ModelDisk{};
+    const bool is_keeper = cluster_.roster().has(giver.host.name());
+    for (ModelNode& node : cluster_.nodes) {
+      if (&node != &giver && !cluster_.roster().has(node.host.name())) continue;
+      cluster_.start(node);
+      if (&node != &giver) node.replica->take_no_writes();
+    }
+    cluster_.is_quiet = true;
+    cluster_.world.run_for(200ms);
+    order(giver);
+    cluster_.world.run_until([&] { return giver.serves(); }, 100s);
+    kill_all();
+    cluster_.is_quiet = false;
+    may_spoil_ = false;
+    ledger_.let_sides_part();
+    if (is_keeper) std::swap(giver.disk, stand_in);
+    for (ModelNode& node : cluster_.nodes) {
+      if (&node != &giver || is_keeper) cluster_.start(node);
+    }
+    cluster_.world.run_for(random_.up_to(30s));
+    if (is_keeper || random_.chance(0.5)) kill_all();
+    if (is_keeper) giver.disk = stand_in;
+    start_in_turn();
+  }
+
   void bring_back_the_founder() {
     const auto [node, disk] = *std::exchange(lost_founder_, std::nullopt);
     spdlog::info("{} gets back the disk of its order", node->host.name());
@@ -246,17 +340,31 @@ class Forks {
     return wanted;
   }
 
-  /// No machine is new here, so the manual leaves two causes: records from before a fresh start,
-  /// and an order while keepers were merely away. A restore hears most keepers that it knows of, so
-  /// it needs a bad disk too, and both sides must have had two voters.
+  /// No machine is new here, so the manual leaves three causes: records from before a fresh start,
+  /// an order while keepers were merely away, and a restart that could not hear of later records. A
+  /// restore hears most keepers that it knows of, so it needs a bad disk too. Both sides must have
+  /// saved something that the other never knew of.
   bool may_fork(const Roster& unwanted, const Roster& wanted) const {
     const auto has_left = [&](const Marks& one, const Marks& other) {
       return ledger_.has_rashly_left(one, other) ||
              (!may_spoil_ && ledger_.was_ordered_since(one, other) &&
-              ledger_.has_grown_since(one, other) && ledger_.has_grown_since(other, one));
+              ledger_.has_grown_since(one, other));
     };
-    return unwanted.cluster_life == former_life_ || has_left(unwanted.marks, wanted.marks) ||
-           has_left(wanted.marks, unwanted.marks);
+    const bool both_have_saved = !includes(unwanted.past.saves, wanted.past.saves) &&
+                                 !includes(wanted.past.saves, unwanted.past.saves);
+    return unwanted.cluster_life == former_life_ ||
+           (both_have_saved && (ledger_.may_be_apart() || has_left(unwanted.marks, wanted.marks) ||
+                                has_left(wanted.marks, unwanted.marks)));
+  }
+
+  /// An order that has not heard of all saves gives way, and its nodes have then lost their copies.
+  bool has_undone_an_order(const Roster& line) const {
+    return std::ranges::any_of(cluster_.etcd(), [&](const auto& generation) {
+      const std::optional<ModelSetback>& order = generation.second.setback;
+      return order && order->at > healed_at_ &&
+             std::ranges::count(line.marks, generation.first) == 0 &&
+             !includes(generation.second.contents.roster.past.saves, line.past.saves);
+    });
   }
 
   /// Disks from before a fresh start hold up no more than empty ones, given three keepers.
@@ -297,7 +405,7 @@ class Forks {
     for (ModelNode* node : unwanted) {
       spdlog::info("the records of {} are moved away", node->host.name());
       ModelCluster::kill(*node);
-      ledger_.move_away(std::exchange(node->disk, {}), wanted.marks);
+      ledger_.move_away(std::exchange(node->disk, {}), wanted);
     }
     outlast_late_messages();
     for (ModelNode* node : unwanted) {
@@ -322,14 +430,15 @@ class Forks {
   }
 
   /// The operator does only what `status` says. It may say that too much is lost only if a disk was
-  /// lost while it had the one vote, or the operator has emptied some.
+  /// lost while it had the one vote, the operator has emptied some, or an order was undone.
   bool heal() {
     end_faults();
     cluster_.world.run_for(40s);
     const bool has_forked = first_to_warn("have forked") != nullptr;
     if (has_forked) end_the_fork();
     while (const ModelNode* warner = first_to_warn("too much is lost")) {
-      if (!has_forked && (may_spoil_ || warner->disk.known.voters() > 1))
+      if (!has_forked && (may_spoil_ || warner->disk.known.voters() > 1) &&
+          !has_undone_an_order(warner->disk.known))
         ledger_.note("too much is said to be lost");
       if (!ledger_.first_wrong.empty() || ++losses_accepted_ > 10) break;
       accept_the_loss(*warner);
@@ -339,6 +448,7 @@ class Forks {
     if (!cluster_.world.run_until([&] { return is_whole(); }, 200s)) ledger_.note("lines remain");
     cluster_.world.run_for(5s);
     ledger_.close_round();
+    healed_at_ = cluster_.world.now();
     for (auto& [node, disks] : std::exchange(new_disks_, {}))
       old_disks_[node].insert(old_disks_[node].end(), disks.begin(), disks.end());
     return ledger_.first_wrong.empty();
@@ -353,6 +463,7 @@ class Forks {
   Ledger ledger_;
   bool may_spoil_ = false;
   int losses_accepted_ = 0;
+  Duration healed_at_{};
   ClusterLife life_;
   std::optional<ClusterLife> former_life_;
   std::vector<Contents> backups_;
@@ -361,18 +472,18 @@ class Forks {
   std::map<ModelNode*, std::vector<ModelDisk>> new_disks_;  ///< Of this round.
 };
 
-void expect_all_seeds_to_hold(Orders orders, Twist twist = Twist::none) {
-  spdlog::set_level(seeds(40).size() == 1 ? spdlog::level::info : spdlog::level::off);
-  for (const std::uint64_t seed : seeds(40)) {
+void expect_all_seeds_to_hold(Orders orders, Twist twist = Twist::none, int count = 40) {
+  spdlog::set_level(seeds(count).size() == 1 ? spdlog::level::info : spdlog::level::off);
+  for (const std::uint64_t seed : seeds(count)) {
     EXPECT_EQ(Forks(seed, orders, twist).run(), "") << "seed " << seed;
   }
 }
 
-bool some_seed_catches(std::string_view bug, Orders orders) {
+bool some_seed_catches(std::string_view bug, Orders orders, Twist twist = Twist::none) {
   spdlog::set_level(spdlog::level::off);
   const PlantBug plant(bug);
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
-    if (Forks(seed, orders).run().find("write") != std::string::npos) return true;
+    if (Forks(seed, orders, twist).run().find("write") != std::string::npos) return true;
   }
   return false;
 }
@@ -393,6 +504,19 @@ TEST(ForkFaults, FiveKeepersBearTwoBadDisks) {
 
 TEST(ForkFaults, ARestoreWhoseNodeIsLostDropsNothingLater) {
   expect_all_seeds_to_hold(Orders::restores, Twist::lost_founders);
+}
+
+TEST(ForkFaults, FormerKeepersEraseNoSave) {
+  expect_all_seeds_to_hold(Orders::none, Twist::former_keepers, 15);
+}
+
+TEST(ForkFaults, AnUnnotedRestoreErasesNoLaterSave) {
+  expect_all_seeds_to_hold(Orders::restores, Twist::unnoted_orders);
+}
+
+TEST(ForkFaults, LaterRecordsMustHaveTheSavesOfThoseThatTheyReplace) {
+  EXPECT_TRUE(some_seed_catches("later-records-win", Orders::none, Twist::former_keepers));
+  EXPECT_TRUE(some_seed_catches("later-records-win", Orders::restores, Twist::unnoted_orders));
 }
 
 TEST(ForkFaults, PositionsAreNotEnough) {

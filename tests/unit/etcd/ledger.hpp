@@ -1,10 +1,6 @@
-// Holds the records of a ModelCluster to what they have acknowledged with two voters. By
-// docs/operating.md such a write may go only if:
-//
-//   - a later `restore` had a backup without it, or
-//   - `accept-loss` was given while keepers were merely away, on a node without it.
-//
-// It must then be set aside. Records from before a fresh start are another cluster's.
+// Holds the records of a ModelCluster to what they have saved. By docs/operating.md such a write
+// may go only if an operator's order came after it and lacked it, or if the operator ends a fork
+// against it. It must then be set aside. Records from before a fresh start are another cluster's.
 #pragma once
 
 #include "model_cluster.hpp"
@@ -49,12 +45,16 @@ class Ledger {
   }
 
   /// The operator ends a fork in favour of `wanted`, and moves this disk's records away.
-  void move_away(const ModelDisk& disk, const Marks& wanted) {
+  void move_away(const ModelDisk& disk, const Roster& wanted) {
     note_aside(disk);
     for (const auto* held : {&disk.copy, &disk.member}) {
       if (*held) aside_.insert((*held)->writes.begin(), (*held)->writes.end());
     }
-    for (Saved& write : due_) write.is_unwanted |= kin_of(write.line, wanted) == Kin::rival;
+    for (Saved& write : due_) {
+      const bool came_later = write.founder != wanted.past.founder &&
+                              write.revision > last_save(wanted.past.saves, write.founder).revision;
+      write.is_unwanted |= came_later || kin_of(write.line, wanted.marks) == Kin::rival;
+    }
   }
 
   /// Call it once all is healed.
@@ -70,7 +70,13 @@ class Ledger {
     });
     aside_.clear();
     former_.reset();
+    may_be_apart_ = false;
   }
+
+  /// In this round, two sides may serve without knowing of each other. No write may be lost to
+  /// that.
+  void let_sides_part() { may_be_apart_ = true; }
+  bool may_be_apart() const { return may_be_apart_; }
 
   void forget_all() { due_.clear(); }
   void note(const std::string& wrong) {
@@ -84,6 +90,8 @@ class Ledger {
     int value;
     Marks line;
     Duration at;
+    Life founder;
+    std::int64_t revision;
     bool is_unwanted = false;
   };
 
@@ -106,8 +114,8 @@ class Ledger {
     return std::ranges::any_of(line, [&](std::uint64_t mark) {
       const ModelSetback* order = order_of(mark);
       return order != nullptr && !has(write.line, mark) &&
-             !std::ranges::binary_search(order->writes, write.value) &&
-             (is_rash(mark) || (order->seed == Seed::backup && write.at <= order->at));
+             !std::ranges::binary_search(order->writes, write.value) && write.at <= order->at &&
+             (is_rash(mark) || order->seed == Seed::backup);
     });
   }
 
@@ -127,14 +135,17 @@ class Ledger {
 
   void answered(const ModelNode& keeper, const Contents& held) {
     const Marks& line = held.roster.marks;
-    if (held.roster.voters() > 1 && held.roster.cluster_life == former_)
-      return due_.push_back({held.writes.back(), line, cluster_.world.now(), true});
+    const bool is_former = held.roster.cluster_life == former_;
+    if (held.roster.is_for_saving() && !cluster_.is_quiet)
+      due_.push_back({held.writes.back(), line, cluster_.world.now(), held.roster.past.founder,
+                      held.roster.position.revision, is_former});
+    if (held.roster.voters() > 1 && is_former) return;
     const bool is_whole = std::ranges::all_of(lacked_by(held), [&](const Saved* write) {
-      return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line);
+      return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line) ||
+             has_rashly_left(line, write->line) || may_be_apart_;
     });
     if (held.roster.voters() > 1) {
       if (!is_whole) note("two voters have answered without a write");
-      due_.push_back({held.writes.back(), line, cluster_.world.now()});
     } else if (!is_whole) {
       for (const ModelNode& node : cluster_.nodes) {
         const bool knows_better = node.disk.known.voters() > 1 &&
@@ -151,6 +162,7 @@ class Ledger {
   std::set<int> aside_;
   std::set<std::uint64_t> vouched_;
   std::optional<ClusterLife> former_;
+  bool may_be_apart_ = false;
 };
 
 }  // namespace adhex::etcd::test

@@ -98,6 +98,33 @@ class Lines : public testing::Test {
   std::string restore(int index, const Contents& backup) { return carry_out(index, backup); }
   std::string accept_loss(int index) { return carry_out(index, {}); }
 
+  /// Nothing is saved meanwhile, and all nodes are then switched off.
+  std::string restore_quietly(int index) {
+    cluster->is_quiet = true;
+    std::string outcome = restore(index, cluster->contents());
+    for (ModelNode& each : cluster->nodes) ModelCluster::kill(each);
+    pass(1s);
+    cluster->is_quiet = false;
+    return outcome;
+  }
+
+  /// n3 and n4 take the seats of n1 and n2, and save what is returned. All are then off, n0 has its
+  /// disk of before, and n2 an empty one.
+  std::vector<int> replace_two_keepers_and_bring_back_their_time() {
+    begin(5);
+    const ModelDisk snapshot = node(0).disk;
+    for (const int index : {1, 2}) {
+      kill({index});
+      pass(30s);
+    }
+    std::vector<int> writes = served();
+    kill({0, 1, 3, 4});
+    empty({2});
+    pass(1s);
+    node(0).disk = snapshot;
+    return writes;
+  }
+
   /// Gives the order to n0 or n1 while the founder's word is on its way there. Returns which.
   int restore_as_a_restart_begins() {
     const auto founds = [](const ModelNode& any) {
@@ -180,6 +207,29 @@ TEST_F(Lines, ASecondKeeperThatHadNoTimeToNoteItsVoteStillHasTheRecords) {
   start({1});
   pass(20s);
   EXPECT_THAT(served(), Has(writes));
+}
+
+TEST_F(Lines, OneWhoseVoteReachedOnlyItsOwnDiskHasSavedNothing) {
+  begin(3, 1, 1);
+  start({1});
+  ModelDisk first;
+  const auto has_its_vote = [&] {
+    const auto& member = node(1).disk.member;
+    if (member && member->roster.voters() == 2) return true;
+    first = node(0).disk;
+    return false;
+  };
+  ASSERT_TRUE(cluster->world.run_until(has_its_vote, 20s));
+  kill({0, 1});
+  pass(1s);
+  node(0).disk = first;
+  start({0, 2});
+  pass(20s);
+  const std::vector<int> writes = served();
+  start({1});
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 3U);
 }
 
 TEST_F(Lines, ASleeperJoinsAClusterThatWasMadeAfresh) {
@@ -393,24 +443,35 @@ TEST_F(Lines, NorIsItEndedByOneThatIsThenRefused) {
   EXPECT_TRUE(cluster->takes_a_write());
 }
 
-TEST_F(Lines, AKeeperThatKnowsOfAnEarlierRestoreJoinsTheLaterOne) {
-  begin(3);
-  const Contents backup = cluster->contents();
-  ASSERT_EQ(restore(0, backup), "");
-  pass(20s);
-  kill({2});
-  empty({0, 1});
-  start({0, 1});
-  pass(5s);
-  ASSERT_EQ(restore(0, backup), "");
-  pass(20s);
-  const std::vector<int> writes = served();
-  kill({0, 1});
-  start({2, 0, 1});
-  pass(20s);
-  EXPECT_THAT(served(), Has(writes));
-  EXPECT_EQ(cluster->keepers().size(), 3U);
-  EXPECT_GT(node(2).disk.aside.back().roster.position.generation, setback_leap);
+TEST_F(Lines, AKeeperThatKnowsOfAnEarlierRestoreJoinsTheLaterOneUnlessItHasSavedSince) {
+  for (const bool has_saved : {false, true}) {
+    begin(3);
+    cluster->is_quiet = true;
+    const Contents backup = cluster->contents();
+    ASSERT_EQ(restore(0, backup), "");
+    cluster->is_quiet = !has_saved;
+    pass(20s);
+    const std::vector<int> earlier = served_and_held_by(2);
+    kill({2});
+    empty({0, 1});
+    start({0, 1});
+    pass(5s);
+    ASSERT_EQ(restore(0, backup), "");
+    cluster->is_quiet = false;
+    pass(20s);
+    const std::vector<int> writes = served();
+    kill({0, 1});
+    start({2, 0, 1});
+    pass(20s);
+    EXPECT_THAT(served(), Has(writes));
+    EXPECT_EQ(cluster->keepers().size(), has_saved ? 2U : 3U);
+    if (has_saved) {
+      EXPECT_THAT(warning(0), HasSubstr("have forked"));
+      EXPECT_THAT(node(2).disk.copy.value().writes, Has(earlier));
+    } else {
+      EXPECT_GT(node(2).disk.aside.back().roster.position.generation, setback_leap);
+    }
+  }
 }
 
 TEST_F(Lines, AKeeperThatARestoreReplacedServesNothing) {
@@ -557,6 +618,109 @@ TEST_F(Lines, ARestoreThatNoOtherKeeperCouldNoteDoesNotReturnEither) {
   EXPECT_THAT(served(), Has(writes));
 }
 
+TEST_F(Lines, NorIfASnapshotOfItsDiskStoodIn) {
+  begin(3);
+  kill({0, 1, 2});
+  const ModelDisk snapshot = node(0).disk;
+  start({0, 1});
+  calm_down({0});
+  node(1).replica->take_no_writes();
+  ASSERT_EQ(restore_quietly(0), "");
+  const ModelDisk own = std::exchange(node(0).disk, snapshot);
+  start({0, 1, 2});
+  const std::vector<int> writes = served();
+  kill({0, 1, 2});
+  node(0).disk = own;
+  start({0, 1, 2});
+  pass(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 3U);
+}
+
+TEST_F(Lines, NorIfItWasGivenOnANodeThatIsNoKeeper) {
+  begin(4);
+  kill({0, 1, 2});
+  start({0, 1});
+  calm_down({3});
+  for (const int index : {0, 1}) node(index).replica->take_no_writes();
+  ASSERT_EQ(restore_quietly(3), "");
+  start({0, 1, 2});
+  const std::vector<int> writes = served();
+  start({3});
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(warning(3), IsEmpty());
+}
+
+TEST_F(Lines, FormerKeepersAskEveryNodeBeforeTheyRestart) {
+  const std::vector<int> writes = replace_two_keepers_and_bring_back_their_time();
+  const std::size_t generations = cluster->etcd().size();
+  cluster->world.network.deaf = {"n3", "n4"};
+  cluster->world.network.mute = {"n3", "n4"};
+  start({0, 1, 2, 3, 4});
+  pass(2s);
+  EXPECT_EQ(cluster->etcd().size(), generations);
+  cut_off({});
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
+TEST_F(Lines, IfTheyRestartUnheardTheyGiveWayUnlessTheyHaveSaved) {
+  for (const bool has_saved : {false, true}) {
+    const std::vector<int> writes = replace_two_keepers_and_bring_back_their_time();
+    cluster->is_quiet = !has_saved;
+    start({0, 1, 2});
+    const std::vector<int> stale = served();
+    ASSERT_THAT(stale, Not(Has(writes)));
+    const Line stale_line = node(0).guard->line();
+    start({3, 4});
+    EXPECT_FALSE(node(3).guard->follows(stale_line));
+    cluster->pass_to_calm(30s);
+    if (has_saved) {
+      for (const int index : {0, 3}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+      EXPECT_THAT(node(1).disk.member.value().writes, Has(stale));
+      empty({0, 1, 2});
+      start({0, 1, 2});
+      cluster->pass_to_calm(30s);
+    }
+    EXPECT_THAT(served(), Has(writes));
+    EXPECT_THAT(warning(0), IsEmpty());
+    EXPECT_FALSE(node(1).guard->follows(stale_line));
+  }
+}
+
+TEST_F(Lines, AlsoIfThatRestartIsTheFirstAfterAReleaseThatCountedNoSaves) {
+  const std::vector<int> writes = replace_two_keepers_and_bring_back_their_time();
+  for (ModelNode& each : cluster->nodes) {
+    each.disk.edit_rosters([](Roster& roster) {
+      roster.past = {.saved_in = {roster.marks.begin(), roster.marks.end()}};
+      roster.unfold();
+    });
+  }
+  cluster->is_quiet = true;
+  start({0, 1, 2});
+  ASSERT_THAT(served(), Not(Has(writes)));
+  start({3, 4});
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(warning(0), IsEmpty());
+}
+
+// A node that could not follow its leader any more would drop its jobs, and count as restarted.
+TEST_F(Lines, ADiskThatIsLostWhileAKeeperLeavesPartsNoNodeFromItsLeader) {
+  begin(4);
+  const Line before = node(0).guard->line();
+  const std::int64_t generation = cluster->generation();
+  kill({1});
+  empty({2});
+  start({1, 2});
+  pass(20s);
+  served();
+  ASSERT_GT(cluster->generation(), generation);
+  EXPECT_TRUE(node(3).guard->follows(before));
+  EXPECT_TRUE(node(0).guard->line().is_continuous_with(before));
+}
+
 TEST_F(Lines, ARestartWithAnEmptiedDiskSetsNothingAside) {
   begin(3);
   for (const int emptied : {-1, 0, 1, -1}) {
@@ -576,7 +740,6 @@ TEST_F(Lines, KeepersThatServeStayThoughANodeHasTakenThemForDead) {
   const std::vector<int> writes = served();
   kill({3});
   Roster& other = node(3).disk.known;
-  other.outlived = {other.marks.back()};
   other.marks = {7};
   other.seats = {{"n3", "here", 7, node(3).disk.identity}};
   other.past = {.saved_in = {7}, .order = 7};
@@ -702,7 +865,7 @@ TEST_F(Lines, AnOrderOnRecordsWithoutMarksNotesTheirGeneration) {
   calm_down({0});
   ASSERT_EQ(accept_loss(0), "");
   served();
-  EXPECT_EQ(cluster->roster().past.last_unmarked, 2 + setback_leap);
+  EXPECT_EQ(cluster->roster().past.taken_over, 2 + setback_leap);
 }
 
 TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
@@ -869,6 +1032,31 @@ TEST_F(Lines, FourOfFiveRestartAfterAMinute) {
   EXPECT_EQ(cluster->wrong_answers, 0);
 }
 
+// Only n0, n1 and n4 hold the last writes, so nothing can tell the four that they lack them.
+TEST_F(Lines, AWriteThatTwoOldDisksHideFromThemIsNotLostWhenTheFifthComes) {
+  for (const bool has_saved : {false, true}) {
+    begin(5, 5);
+    const std::map<int, ModelDisk> old{{0, node(0).disk}, {1, node(1).disk}};
+    cut_off({"n2", "n3"});
+    const std::vector<int> writes = served();
+    kill({0, 1, 2, 3, 4});
+    pass(1s);
+    cut_off({});
+    for (const auto& [index, disk] : old) node(index).disk = disk;
+    cluster->is_quiet = !has_saved;
+    start({0, 1, 2, 3});
+    pass(70s);
+    ASSERT_THAT(served(), Not(Has(writes)));
+    start({4});
+    pass(30s);
+    EXPECT_THAT(node(4).disk.copy.value().writes, Has(writes));
+    EXPECT_THAT(warning(0), HasSubstr(has_saved ? "have forked" : "on n4"));
+    if (has_saved) continue;
+    ASSERT_EQ(accept_loss(4), "");
+    EXPECT_THAT(served(), Has(writes));
+  }
+}
+
 TEST_F(Lines, AlsoIfTheFifthDiesAsTheyRestart) {
   for (const int dead : {0, 1, 2, 3, 4}) {
     begin(5, 5);
@@ -955,7 +1143,7 @@ TEST_F(Lines, NorIfThatRestoreCameJustAsTheyBeganToRestart) {
   }
 }
 
-TEST_F(Lines, NorIfAFounderThatMissedItReturns) {
+TEST_F(Lines, IfAFounderThatMissedItReturnsTheRestoreSavesNothingAndGivesWay) {
   begin(5, 5);
   kill({0, 1, 2, 3, 4});
   for (ModelNode& each : cluster->nodes) each.disk.member = cluster->contents();
@@ -970,7 +1158,15 @@ TEST_F(Lines, NorIfAFounderThatMissedItReturns) {
   pass(5s);
   start({4});
   pass(200s);
-  for (const int index : {0, 2, 3, 4}) EXPECT_FALSE(node(index).serves());
+  EXPECT_TRUE(node(1).guard->health().lone);
+  kill({1});
+  const std::vector<int> writes = served();
+  cut_off({});
+  start({1});
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_EQ(cluster->keepers().size(), 5U);
+  EXPECT_THAT(warning(1), IsEmpty());
 }
 
 TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {

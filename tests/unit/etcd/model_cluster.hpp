@@ -120,13 +120,15 @@ class ModelCluster {
   std::deque<ModelNode> nodes;
   /// How often an answer lacked an acknowledged write, or had an older position than the last.
   int wrong_answers = 0;
-  /// Sees each answer, whose last write is the one that it acknowledges.
+  bool is_quiet = false;  ///< No job is changed, so the only writes are the leader's heartbeats.
+  /// Sees each answer, whose last write is the one that it acknowledges, unless it is quiet.
   std::function<void(const ModelNode&, const Contents&)> on_answer;
 
  private:
   void tick() {
     ModelNode& node = nodes[world.random.below(nodes.size())];
-    if (const auto held = node.serves() ? node.replica->write(++last_value_) : std::nullopt) {
+    const auto value = is_quiet ? std::nullopt : std::optional(++last_value_);
+    if (const auto held = node.serves() ? node.replica->write(value) : std::nullopt) {
       check(*held);
       if (on_answer) on_answer(node, *held);
       send_view(node.host.name());

@@ -23,7 +23,8 @@ Holding ModelReplica::recall() {
 
 void ModelReplica::keep_if_better(const Contents& left) {
   if (disk_.copy && !is_better_copy(left.roster, disk_.copy->roster, disk_.known)) {
-    if (is_set_back(disk_.copy->roster, left.roster)) disk_.aside.push_back(left);
+    if (is_set_back(disk_.copy->roster, left.roster) || are_rivals(left.roster, disk_.known))
+      disk_.aside.push_back(left);
     return;
   }
   disk_.copy = left;
@@ -67,6 +68,7 @@ void ModelReplica::start(const Seat& self, const Launch& launch) {
     ADHEX_CHECK(self.life != life_);
     life_ = self.life;
     launch_ = launch;
+    if (is_read_only_) return;
     set_copy_aside_for(launch.roster);
     if (disk_.copy && must_make_way(disk_.copy->roster, launch.roster)) disk_.copy.reset();
     disk_.entered = launch.roster;
@@ -127,8 +129,13 @@ bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
   return confirmed;
 }
 
-std::optional<Contents> ModelReplica::write(int value) {
-  if (!commit([&](ModelGeneration& all) { all.contents.writes.push_back(value); })) return {};
+std::optional<Contents> ModelReplica::write(std::optional<int> value) {
+  const auto append = [&](ModelGeneration& all) {
+    if (!value) return;
+    all.contents.writes.push_back(*value);
+    all.contents.roster.note_change(all.contents.roster.position.revision + 1);
+  };
+  if (!commit(append)) return {};
   return generation_->contents;
 }
 
@@ -204,6 +211,7 @@ void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
 
 void ModelReplica::remember(const Roster& known) {
   later([this, known] {
+    if (is_read_only_) return;
     disk_.known = known;
     if (generation_ == nullptr) set_copy_aside_for(known);
   });

@@ -27,6 +27,14 @@ struct ModelDisk {
   Roster known;
   std::uint64_t identity = 0;
   std::vector<Contents> aside;
+
+  /// As if another release had written them.
+  void edit_rosters(const std::function<void(Roster&)>& edit) {
+    edit(known);
+    edit(entered);
+    if (copy) edit(copy->roster);
+    if (member) edit(member->roster);
+  }
 };
 
 class ModelReplica;
@@ -68,14 +76,17 @@ class ModelReplica final : public Replica {
   void await(const Roster& roster, std::function<void(bool)> done) override;
   void remember(const Roster& known) override;
 
-  /// Appends `value`. Gives all that is then held, if that is confirmed.
-  std::optional<Contents> write(int value);
+  /// Appends `value`, as a change of a job. With none, it is only the leader's heartbeat. Gives all
+  /// that is then held, if that is confirmed.
+  std::optional<Contents> write(std::optional<int> value);
   std::size_t voters() const { return generation_->members.size(); }
   /// It becomes a leader whose heartbeats pass, and whose entries do not.
   void lead_in_vain() { generation_->stuck_leader = life_; }
   /// Its member finds damage in its log.
   void damage() { damaged_ = life_; }
   bool is_damaged() const { return damaged_ == life_; }
+  /// Its disk can only be read, until the node restarts.
+  void take_no_writes() { is_read_only_ = notes_fail = etcd_fails = true; }
   /// The member's process ends.
   void crash();
 
@@ -101,6 +112,7 @@ class ModelReplica final : public Replica {
   sim::SimHost& host_;
   ModelDisk& disk_;
   ModelEtcd& etcd_;
+  bool is_read_only_ = false;
   Life life_ = 0;
   std::optional<Life> damaged_;
   Launch launch_;

@@ -1,7 +1,7 @@
 """A cluster has grown from one machine to three, was once restored, and has since saved a result.
-The first two lose their disks, and boot before the third, so `status` warns of a fork. The two are
-then restarted, and no order is given. The third has the only records, so it must still stay apart.
-`control` has no restore in the cluster's past."""
+The first two lose their disks, and save a job before the third boots, so `status` warns of a fork.
+The two are then restarted, and no order is given. The third has the only records of the result, so
+it must still stay apart. `control` has no restore in the cluster's past."""
 
 import shutil
 import time
@@ -29,9 +29,12 @@ with lab(1) as c:
     c.kill(*c.nodes)
     for node in ["h0", "h1"]:
         shutil.rmtree(c.data(node))
-    for node in c.nodes:
+    for node in ["h0", "h1"]:
         begin(c, node)
         time.sleep(5)
+    settle(c, ["h0", "h1"])
+    finish(c, 2)
+    begin(c, "h2")
     assert until(lambda: "forked" in words(c), 20), words(c)
     stop(c, "h0", "h1")
     begin(c, "h0", "h1")
