@@ -18,7 +18,7 @@ from scipy.optimize import minimize
 Array = NDArray[np.float64]
 HEALTHY = {"sigma_l": 0.2, "sigma_t": 0.1}
 DEFAULT_WEIGHTS = {"smoothness": 0.005, "total_variation": 0.03}  # For dense maps.
-GENTLE_GRADIENT = 0.05
+ROUNDING = 0.003
 ITERATIONS = 50
 
 
@@ -95,8 +95,8 @@ def regulariser(case: Case, levels: Array) -> tuple[float, Array]:
     if case.regulariser == "smoothness":
         cost, stiffness = squared / 2, np.ones_like(squared)
     else:
-        length = np.sqrt(squared + GENTLE_GRADIENT**2)
-        cost, stiffness = length - GENTLE_GRADIENT, 1 / length
+        length = np.sqrt(squared + ROUNDING**2)
+        cost, stiffness = length - ROUNDING, 1 / length
     pulls = [np.diff(stiffness * r, axis=a, prepend=0) for a, r in zip(axes, rises, strict=True)]
     cell_weight = weight / levels[0].size
     return cell_weight * cost.sum(), -cell_weight / case.spacing * np.sum(pulls, axis=0)

@@ -91,6 +91,10 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [What a job takes from an earlier fit](taking-a-fit.md)
 - [Fitting the fibres](fibres.md)
 - [A fit's trust](trust.md)
+- [Trust counts what the other fields could explain](marginal-trust.md)
+- [The weight of a fit to traces](trace-weight.md)
+- [No step loses a front](keeping-the-front.md)
+- [Advice that helps, and what `smoothness` means](advice.md)
 - [Error bars](error-bars.md)
 
 ## Files, the command and Python

@@ -20,9 +20,13 @@ class Site {
 
   bool has_strayed() const { return !smooth_.found && !suits(given_); }
 
-  std::string describe(const Grid& grid) const {
-    std::string text = fmt::format("from ({:.3g}) to ({:.3g}) mm", fmt::join(given_, ", "),
-                                   fmt::join(fitted_, ", "));
+  std::string describe() const {
+    return fmt::format("from ({:.3g}) to ({:.3g}) mm", fmt::join(given_, ", "),
+                       fmt::join(fitted_, ", "));
+  }
+
+  /// Flipping the map helps only if that would bring the site back.
+  std::string cure(const Grid& grid) const {
     const Point last = grid.position(grid.shape - Index{1, 1, 1});
     for (const std::string_view axes : {"x", "y", "z", "xy", "xz", "yz", "xyz"}) {
       Point image = given_;
@@ -30,11 +34,13 @@ class Site {
         const int axis = letter - 'x';
         image[axis] = grid.origin[axis] + last[axis] - image[axis];
       }
-      if (suits(image))
-        return fmt::format("{}, as in a map that is mirrored in {}", text,
-                           fmt::join(axes, " and "));
+      if (!suits(image)) continue;
+      return fmt::format(
+          "That is as in a map that is mirrored in {}: flip the map, or correct the stimulus's "
+          "center.",
+          fmt::join(axes, " and "));
     }
-    return text;
+    return "Correct the stimulus's center, or if that is right, the map's axes and origin.";
   }
 
  private:
@@ -62,20 +68,21 @@ class Site {
 
 std::string moved_sites(const model::Problem& problem, std::span<const double> sources) {
   std::string first;
+  std::string cure;
   int count = 0;
   for (std::size_t beat = 0; beat < problem.beats.size() && !sources.empty(); ++beat) {
     for (const model::Stimulus& source : problem.beats[beat].stimuli) {
       if (!source.smooth) continue;
       const Site site(source, *source.smooth, sources);
       sources = sources.subspan(model::source_numbers);
-      if (site.has_strayed() && count++ == 0)
-        first = fmt::format("In beat {}, a given site moved {}", beat, site.describe(problem.grid));
+      if (!site.has_strayed() || count++ > 0) continue;
+      first = fmt::format("In beat {}, a given site moved {}", beat, site.describe());
+      cure = site.cure(problem.grid);
     }
   }
   if (count == 0) return {};
-  return fmt::format(
-      "{}{}. So nothing has any trust: flip the map, or correct the stimulus's center.", first,
-      count > 1 ? fmt::format("; likewise {} more", count - 1) : "");
+  return fmt::format("{}{}. So nothing has any trust. {}", first,
+                     count > 1 ? fmt::format("; likewise {} more", count - 1) : "", cure);
 }
 
 }  // namespace adhex::driver

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+
+#include "fit/objective.hpp"
 
 namespace adhex::driver {
 
@@ -63,7 +66,48 @@ void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
   if (timed > 0) result.count = timed * timed / inverses;
 }
 
+/// The beats' noises are independent, so their pulls add up as squares. Noise that is smooth over
+/// several steps pulls as much as fewer, independent values would.
+void add_trace_pulls(const model::Problem& problem, std::span<const BeatState> beats,
+                     fit::Evaluated& result) {
+  double on_size = 0;
+  double on_speed = 0;
+  for (std::size_t number = 0; number < beats.size(); ++number) {
+    const BeatState& beat = beats[number];
+    const std::optional<fit::Findings>& found = beat.outcome.findings;
+    if (!found || found->trace_values == 0 || !(beat.trace_weight > 0)) continue;
+    const double noise = problem.beats[number].trace_weight *
+                         std::max(beat.outcome.trace_rms.value_or(0), fit::least_trace_residual);
+    const double correlation = std::clamp(found->trace_correlation.value_or(0), 0.0, 0.9999);
+    const double steps_alike = std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
+    const double variance = noise * noise * steps_alike / found->trace_values;
+    on_size += variance;
+    on_speed += variance * found->trace_stretch / beat.trace_weight;
+  }
+  result.pull_on_size = std::sqrt(on_size);
+  result.pull_on_speed = std::sqrt(on_speed);
+}
+
 }  // namespace
+
+fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome) {
+  using State = fit::Front::State;
+  constexpr double unexplained = 0.9;  // Traces that stay at 0 leave a relative residual of 1.
+  const State state = outcome.late > 0 ? State::travelling : State::ended;
+  if (problem.beats[beat].timed()) return {1 - outcome.unreached, state};
+  double cells = 0;
+  for (const model::BlockInfo& block : problem.blocks) cells += static_cast<double>(block.cells);
+  return {1 - static_cast<double>(outcome.unactivated) / cells,
+          outcome.trace_rms.value_or(0) < unexplained ? State::optional : state};
+}
+
+fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatState> beats) {
+  fit::Evaluated result = pooled(beats);
+  for (int beat = 0; beat < std::ssize(beats); ++beat)
+    result.fronts.push_back(front_of(problem, beat, beats[beat].outcome));
+  add_trace_pulls(problem, beats, result);
+  return result;
+}
 
 fit::Evaluated pooled(std::span<const BeatState> beats) {
   Mean square;

@@ -9,4 +9,9 @@ namespace adhex::driver {
 
 fit::Evaluated pooled(std::span<const saves::BeatState> beats);
 
+/// The same, with the beats' fronts and the pull of their traces' noise.
+fit::Evaluated evaluated(const model::Problem& problem, std::span<const saves::BeatState> beats);
+
+fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome);
+
 }  // namespace adhex::driver

@@ -181,11 +181,17 @@ class Program {
   sweep::Names summed_squares() const;
   Routine coarsen_fitted(Ops& ops);
   Routine probe_coarsely(bool restored, Ops& ops);
+  Routine sum_over_regions(std::string name, Ops& ops);
   Routine add_probe(Ops& ops);
   bool is_heart() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;
-  void add_density(Ops& ops) const;
+  /// Of a beat's times, in ms.
+  double time_noise(int beat) const;
+  void add_density(int beat, Ops& ops) const;
+  void add_signatures(Ops& ops) const;
+  /// Writes the products of each two unknowns' slopes, as a fit::Marginalise needs them.
+  Routine finish_products(Ops& ops);
   Routine add_nearness(Ops& ops);
   /// Multiplies every trust by a register, and drops that.
   void add_trust_only_in(const std::string& name, Ops& ops) const;

@@ -3,6 +3,7 @@
 // They are too short to save within, and run on the first team alone. Their tapes take memory
 // that the job's own grid needs only for exact gradients.
 #include "driver/measures.hpp"
+#include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/registers.hpp"
@@ -68,6 +69,8 @@ Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
         (sums[model::sum_square].value() + offset * sums[model::sum_residual].value()) / 2;
     found.count += sums[model::sum_weight].value() * fit::coarse_response * fit::coarse_response /
                    static_cast<double>(beats.size());
+    found.fronts.push_back(front_of(coarse_.value().problem, beat,
+                                    saves::beat_state(beats[beat], sums, offset).outcome));
     ops = {sweep::OnGrid{true}, sweep::Pull{offset, 1, pull_name(0)}, sweep::Reverse{pull_name(0)}};
   }
   ops.emplace_back(sweep::OnGrid{false});

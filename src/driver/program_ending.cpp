@@ -98,13 +98,13 @@ Routine Program::begin_ending() {
   std::vector<BeatOutcome> beats;
   for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
   const std::vector<fit::Iteration> history = search_history();
-  const Evidence evidence{optimiser_->verdict(), optimiser_->converged(), beats, settings.noise,
-                          history.empty() ? 0 : history.back().on_bound};
-  saves::Ending ending{
-      .history = history,
-      .verdict = verdict(evidence),
-      .beats = beats_,
-      .ended_early = fit::ended_early(history, optimiser_->converged(), settings.iterations)};
+  Evidence evidence{optimiser_->verdict(),
+                    optimiser_->converged(),
+                    beats,
+                    settings.noise,
+                    history.empty() ? 0 : history.back().on_bound,
+                    fit::ended_early(history, optimiser_->converged(), settings.iterations)};
+  saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();
   for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)
     ending.beats[beat].outcome.at_guess = state_.at_guess[beat];
@@ -119,8 +119,13 @@ Routine Program::begin_ending() {
   std::span<const double> rest = sums;
   const fit::Extent extent = fit::Extent::take(rest);
   ending.radius = extent.radius;
-  // A turn keeps a cell's tensor, but not the regulariser.
   const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
+  if (!history.empty()) {
+    const double pull = objective.pull_of_noise(weighed(settings), history.back().evaluated);
+    evidence.stiffness = stiffness_of(settings, pull);
+  }
+  ending.verdict = verdict(evidence);
+  // A turn keeps a cell's tensor, but not the regulariser.
   if (turned > 0) co_await appraise(objective, history.back().evaluated, ending.loss.emplace());
   state_.ending = std::move(ending);
 }

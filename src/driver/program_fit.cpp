@@ -100,7 +100,7 @@ Routine Program::iterate(bool restored) {
       co_await evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
       if (request.then == Then::finish) co_return;
       if (iterations_done() == 0 && !state_.ending) note_captures();
-      optimiser_->tell(pooled(beats_));
+      optimiser_->tell(evaluated(problem_, beats_));
     }
   }
 }

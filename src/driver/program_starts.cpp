@@ -32,7 +32,7 @@ void add_set_aside(const saves::BeatState& beat, std::vector<std::uint64_t>& poi
 double growth_of_weight(const fit::Settings& settings, const saves::Ending& search,
                         const fit::Evaluated& at) {
   const fit::Objective objective(settings, 1, {.radius = search.radius});
-  const fit::Unknown unknown = std::ranges::min(settings.unknowns, {}, &fit::Unknown::is_fibre);
+  const fit::Unknown& unknown = weighed(settings);
   const double own = objective.weight(unknown, search.history.back().evaluated);
   return own > 0 ? objective.weight(unknown, at) / own : 1;
 }

@@ -40,20 +40,33 @@ fit::Trust Program::trust() const {
           ending().radius, fit::probe_size(problem_)};
 }
 
+double Program::time_noise(int beat) const {
+  const double rms = ending().beats[beat].outcome.rms;
+  return assignment_.job.fit.noise.value_or(std::max(rms, fit::least_noise));
+}
+
 /// `total_weight` is that of the beat's times.
 sweep::Rerecord Program::probing(int beat, double total_weight) const {
   const saves::BeatState& fitted = ending().beats[beat];
   const model::Beat& given = problem_.beats[beat];
-  const double noise =
-      assignment_.job.fit.noise.value_or(std::max(fitted.outcome.rms, fit::least_noise));
   const double trace_noise = std::max(fitted.outcome.trace_rms.value_or(0), least_trace_noise);
   const double trace_values = values_in_trace * static_cast<double>(given.receivers.size());
   const double for_traces = std::sqrt(trace_values * fitted.trace_weight) / trace_noise;
   sweep::Rerecord op = rerecording(beat, fmt::format("probe.{}", ending().probes));
   const double size = fit::probe_size(problem_);
-  op.sizes = {size * std::sqrt(points_of(fitted) * total_weight) / noise,
+  op.sizes = {size * std::sqrt(points_of(fitted) * total_weight) / time_noise(beat),
               given.trace_weight > 0 ? size * for_traces / given.trace_weight : 0};
   return op;
+}
+
+/// Has each cell of a register take the sum over its region.
+Routine Program::sum_over_regions(std::string name, Ops& ops) {
+  ops.emplace_back(fit::SumRegions{name, assignment_.job.fit.regions});
+  Values sums;
+  co_await add_up(std::exchange(ops, {}), sums);
+  fit::FillRegions fill{name};
+  for (std::size_t i = 0; i < sums.size(); i += 2) fill.values.push_back(sums[i]);
+  ops.emplace_back(std::move(fill));
 }
 
 /// After a probe's gradient, on the grid that `ops` end on.
@@ -62,19 +75,15 @@ Routine Program::add_probe(Ops& ops) {
   for (const fit::Unknown& unknown : settings.unknowns) {
     for (int part = 0; part < std::ssize(unknown.components()); ++part) {
       add_all({fit::Trust::slopes(unknown, part)}, ops);
-      if (settings.regions > 0) {
-        ops.emplace_back(fit::SumRegions{fit::solution_name, settings.regions});
-        Values sums;
-        co_await add_up(std::exchange(ops, {}), sums);
-        fit::FillRegions fill{fit::solution_name};
-        for (std::size_t i = 0; i < sums.size(); i += 2) fill.values.push_back(sums[i]);
-        ops.emplace_back(std::move(fill));
-      }
+      if (settings.regions > 0) co_await sum_over_regions(fit::solution_name, ops);
       fit::AnyOps squaring;
       trust().add_slopes(unknown, part, ending().probes, squaring);
       add_all(squaring, ops);
     }
   }
+  fit::AnyOps multiplying;
+  if (!is_heart()) trust().add_products(ending().probes, multiplying);
+  add_all(multiplying, ops);
   ++ending().probes;
 }
 
@@ -93,12 +102,12 @@ Routine Program::probe_exactly(bool restored) {
 }
 
 sweep::Names Program::summed_squares() const {
+  if (ending().probes == 0) return {};
   sweep::Names names;
-  if (ending().probes == 0) return names;
-  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
-    names.push_back((probes().coarse ? fit::coarse_prefix : "") +
-                    fit::Trust::squares_name(unknown, ending().probes));
-  }
+  if (!is_heart()) names = fit::Trust::product_names(assignment_.job.fit, ending().probes);
+  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns)
+    names.push_back(fit::Trust::squares_name(unknown, ending().probes));
+  for (std::string& name : names) name.insert(0, probes().coarse ? fit::coarse_prefix : "");
   return names;
 }
 
@@ -155,23 +164,61 @@ bool Program::has_too_few_points() const {
          freedom_of(problem_, started_settings(), ending().beats).left() < 0;
 }
 
-/// Writes the fitted points in each cell.
-void Program::add_density(Ops& ops) const {
+/// Adds a beat's fitted points in each cell to the density.
+void Program::add_density(int beat, Ops& ops) const {
   const std::string shares = density_name + ".beat";
-  ops.emplace_back(fit::Combine{density_name});
+  const saves::BeatState& fitted = beats_[beat];
+  const model::Beat& given = problem_.beats[beat];
+  if (given.of_traces() == model::Observation::traces)
+    ops.emplace_back(sweep::CountReceivers{beat, density_name});
+  if (fitted.weight == 0) return;
+  const sweep::Anchor exact{beat, fitted.outcome.offset - given.clock, fitted.weight,
+                            state_.set_aside[beat]};
+  const sweep::Anchor coarse{beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
+  ops.insert(ops.end(),
+             {sweep::Weigh{probes().coarse ? coarse : exact, shares},
+              fit::Combine{density_name, {{1, density_name}, {points_of(fitted), shares}}},
+              fit::Drop{{shares}}});
+}
+
+/// A beat counts in a cell by its points nearby, over the square of their noise.
+void Program::add_signatures(Ops& ops) const {
+  const fit::Settings& settings = assignment_.job.fit;
+  const model::Problem& problem = probes().coarse ? coarse_.value().problem : problem_;
+  fit::AddSignatures op{.weights = density_name,
+                        .unknowns = settings.unknowns,
+                        .products = fit::Trust::product_names(settings, probes().count)};
+  for (const model::Parameter& parameter : problem.parameters) {
+    if (parameter.uniform) op.uniform[parameter.name] = *parameter.uniform;
+  }
+  for (const std::string& name : op.products) ops.emplace_back(fit::Combine{name});
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-    const saves::BeatState& fitted = beats_[beat];
     const model::Beat& given = problem_.beats[beat];
-    if (given.of_traces() == model::Observation::traces)
-      ops.emplace_back(sweep::CountReceivers{beat, density_name});
-    if (fitted.weight == 0) continue;
-    const sweep::Anchor exact{beat, fitted.outcome.offset - given.clock, fitted.weight,
-                              state_.set_aside[beat]};
-    const sweep::Anchor coarse{beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
-    ops.insert(ops.end(),
-               {sweep::Weigh{probes().coarse ? coarse : exact, shares},
-                fit::Combine{density_name, {{1, density_name}, {points_of(fitted), shares}}},
-                fit::Drop{{shares}}});
+    op.times = model::activation_name(beat);
+    op.has_traces = given.of_traces() == model::Observation::traces;
+    const double points =
+        points_of(beats_[beat]) + (op.has_traces ? static_cast<double>(given.receivers.size()) : 0);
+    const double worth = 1 / (time_noise(beat) * time_noise(beat));
+    ops.emplace_back(fit::Combine{density_name});
+    add_density(beat, ops);
+    ops.emplace_back(fit::Combine{density_name, {{worth, density_name}}});
+    fit::AnyOps adding;
+    trust().add_beat(op, worth * points / static_cast<double>(problem.grid.box().size()), adding);
+    add_all(adding, ops);
+  }
+}
+
+Routine Program::finish_products(Ops& ops) {
+  const fit::Settings& settings = assignment_.job.fit;
+  const sweep::Names products = fit::Trust::product_names(settings, probes().count);
+  if (products.empty()) co_return;
+  if (is_heart()) add_signatures(ops);
+  if (settings.regions > 0) {
+    for (const std::string& name : products) co_await sum_over_regions(name, ops);
+  } else if (!is_heart()) {
+    fit::AnyOps smoothing;
+    trust().add_smooth_products(probes().count, smoothing);
+    add_all(smoothing, ops);
   }
 }
 
@@ -182,7 +229,8 @@ Routine Program::add_nearness(Ops& ops) {
     ops.emplace_back(fit::Combine{fit::Trust::near_name, {}, is_heart() ? 0.0 : 1.0});
     co_return;
   }
-  add_density(ops);
+  ops.emplace_back(fit::Combine{density_name});
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) add_density(beat, ops);
   if (regions == 0) {
     fit::AnyOps spreading;
     trust().add_nearness(density_name, spreading);
@@ -234,6 +282,7 @@ Routine Program::find_trust(bool restored) {
   beats_ = ending().beats;
   if (planned.coarse) co_await probe_coarsely(restored, ops);
   co_await add_nearness(ops);
+  co_await finish_products(ops);
   fit::AnyOps rating;
   trust().add_rating(planned.count, rating);
   add_all(rating, ops);

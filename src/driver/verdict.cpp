@@ -30,6 +30,13 @@ constexpr double most_over_noise = 1.5;
 constexpr double most_suspects = 0.1;
 constexpr double most_held_out_over_fitted = 1.5;
 constexpr double most_on_bound = 0.001;
+/// A stimulus that starts no front still activates the cells around it.
+constexpr double nearly_all = 0.9;
+/// A weight within this factor of the one from the data gives much the same fields.
+constexpr double weight_leeway = 2;
+
+constexpr std::string_view to_the_default =
+    "leave fit.regulariser and fit.smoothness out, so that the weight comes from the data.";
 
 /// A clause that says how a beat's residuals are unlike noise, or nothing.
 using Test = std::function<std::string(const BeatOutcome&, const fit::Findings&)>;
@@ -37,13 +44,21 @@ using Test = std::function<std::string(const BeatOutcome&, const fit::Findings&)
 /// Each is made only if those before it have found nothing in the beat.
 struct Fault {
   Test test;
-  std::string_view cure;
+  std::string cure;
 };
 
 std::string unreached(const BeatOutcome& beat, const fit::Findings& /*found*/) {
   if (beat.unreached <= most_unreached) return {};
   return fmt::format("no front reached {:.3g}% of the observations, so they were not fitted",
                      100 * beat.unreached);
+}
+
+std::string cut_off(const BeatOutcome& beat, const fit::Findings& found) {
+  return beat.late > 0 ? unreached(beat, found) : "";
+}
+
+std::string not_captured(const BeatOutcome& beat, const fit::Findings& found) {
+  return beat.unreached > nearly_all ? unreached(beat, found) : "";
 }
 
 std::string many_suspects(const BeatOutcome& /*beat*/, const fit::Findings& found) {
@@ -92,19 +107,48 @@ std::string too_few(const fit::Findings& found, std::optional<double> noise) {
                      found.rms);
 }
 
-std::vector<Fault> faults(std::optional<double> noise) {
+/// The residuals are too large for fit.noise, but are noise by every other test.
+std::string noisier_than_given(const BeatOutcome& beat, const fit::Findings& found,
+                               std::optional<double> noise) {
+  const std::string other =
+      too_large(found, std::nullopt) + patterned(beat, found) + uneven(beat, found);
+  return found.correlation && other.empty() ? too_large(found, noise) : "";
+}
+
+/// For residuals that the fields have left unexplained. The model is blamed, with `of_model`, only
+/// if the search was free to explain them.
+std::string cure_of_misfit(const Evidence& evidence, std::string_view of_model) {
+  if (evidence.still_gaining) return "The loss was still falling: raise fit.iterations.";
+  if (evidence.stiffness == Stiffness::higher)
+    return "The weight is higher than the data call for: leave fit.smoothness out.";
+  if (evidence.stiffness == Stiffness::quadratic)
+    return fmt::format("{} Or the weight is too high: {}", of_model, to_the_default);
+  return std::string(of_model);
+}
+
+std::vector<Fault> faults(const Evidence& evidence) {
+  const std::optional<double> noise = evidence.noise;
+  const auto cure = std::bind_front(cure_of_misfit, std::cref(evidence));
   return {
+      {cut_off, fmt::format("A front was still travelling at the end: lengthen the run{}.",
+                            evidence.on_bound > most_on_bound ? ", and widen fit.bounds" : "")},
+      {not_captured,
+       "No front left the stimuli: make them stronger, longer or wider, and check that the guess "
+       "and the bounds allow tissue that conducts."},
       {unreached,
-       "The tissue is too slow or the run too short: start from faster tissue, widen the bounds, "
-       "lengthen the run, or check that the stimuli capture."},
+       "The front was blocked: check the mask, the scar and the spacing, or write NaN for those "
+       "times."},
       {many_suspects, "Check the annotations."},
+      {[=](const auto& beat, const auto& found) { return noisier_than_given(beat, found, noise); },
+       cure("It looks like noise all the same: leave fit.noise out.")},
       {[=](const auto&, const auto& found) { return too_large(found, noise); },
-       "Check the pacing sites, the bounds and the annotations."},
+       cure("Check the pacing sites, the bounds and the annotations.")},
       {patterned,
-       "The model misses something, or the noise is correlated, so the fields may have false "
-       "detail: check the pacing sites, the fibres and the bounds."},
-      {uneven, "See where they lie: the model misses something there, or they need less weight."},
-      {patterned_traces, "Check the first guess, the stimuli and the bounds."},
+       cure("The model misses something, or the noise is correlated, so the fields may have false "
+            "detail: check the pacing sites, the fibres and the bounds.")},
+      {uneven,
+       cure("See where they lie: the model misses something there, or they need less weight.")},
+      {patterned_traces, cure("Check the first guess, the stimuli and the bounds.")},
       {[=](const auto&, const auto& found) { return too_few(found, noise); }, "Give fit.noise."}};
 }
 
@@ -112,7 +156,7 @@ std::vector<Fault> faults(std::optional<double> noise) {
 std::string unlike_noise(const Evidence& evidence) {
   std::string text;
   std::vector<bool> named(evidence.beats.size());
-  for (const Fault& fault : faults(evidence.noise)) {
+  for (const Fault& fault : faults(evidence)) {
     std::string first;
     int count = 0;
     for (std::size_t number = 0; number < named.size(); ++number) {
@@ -128,7 +172,7 @@ std::string unlike_noise(const Evidence& evidence) {
   return text;
 }
 
-bool overfitted(const BeatOutcome& beat) {
+bool predicts_worse(const BeatOutcome& beat) {
   const auto exceeds = [](std::optional<double> held_out, std::optional<double> fitted) {
     return held_out && fitted && *held_out > most_held_out_over_fitted * *fitted;
   };
@@ -148,21 +192,39 @@ std::string set_aside(std::span<const BeatOutcome> beats) {
                      suspects == 1 ? "" : "s");
 }
 
+/// A weight above the one from the data makes both the field and its predictions worse.
+std::string cure_of_prediction(Stiffness stiffness) {
+  if (stiffness == Stiffness::lower)
+    return "The weight is too low, so the fields follow the noise: leave fit.smoothness out.";
+  if (stiffness == Stiffness::quadratic) {
+    return fmt::format("The fields may follow the noise: {}", to_the_default);
+  }
+  return "Unless wrong annotations cause that, since held-out points are not screened, the fitted "
+         "ones are too sparse to show all detail: leave fit.held_out out, or record more.";
+}
+
 std::string remarks(const Evidence& evidence) {
   std::string text = set_aside(evidence.beats);
   if (evidence.on_bound > most_on_bound) {
     text += fmt::format(" {:.3g}% of the fitted cells lie on a bound.", 100 * evidence.on_bound);
   }
-  if (std::ranges::any_of(evidence.beats, overfitted)) {
-    text +=
-        " The held-out residual is well above the fitted one, so the fields have detail that the "
-        "data do not support, or lack some that only held-out points show. Raise fit.smoothness, "
-        "or fit regions, unless a few of those points hold most of it: they are not screened.";
+  if (std::ranges::any_of(evidence.beats, predicts_worse)) {
+    text += fmt::format(" The held-out residual is well above the fitted one. {}",
+                        cure_of_prediction(evidence.stiffness));
   }
   return text;
 }
 
 }  // namespace
+
+Stiffness stiffness_of(const fit::Settings& settings, double called_for) {
+  if (settings.regions > 0) return Stiffness::as_default;
+  if (settings.weight == 0) return Stiffness::lower;
+  if (!settings.automatic) return Stiffness::quadratic;
+  const double given = settings.weight.value_or(called_for);
+  if (given > weight_leeway * called_for) return Stiffness::higher;
+  return weight_leeway * given < called_for ? Stiffness::lower : Stiffness::as_default;
+}
 
 std::string verdict(const Evidence& evidence) {
   const std::string found = unlike_noise(evidence);

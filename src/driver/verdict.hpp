@@ -1,5 +1,6 @@
 // What a finished fit says of itself. A search that has ended at a minimum has "converged" only if
-// every beat's residuals look like noise, in size and in pattern.
+// every beat's residuals look like noise, in size and in pattern. Its advice follows from the
+// evidence, so that doing as it says helps. See journal/advice.md.
 #pragma once
 
 #include <optional>
@@ -10,12 +11,25 @@
 
 namespace adhex::driver {
 
+/// How the regulariser stands to the default one, whose weight comes from the data.
+enum class Stiffness : std::uint8_t {
+  as_default,  ///< Or near it. Regions need none, and count as this too.
+  lower,       ///< fit.smoothness is well below that weight, or is 0.
+  higher,
+  quadratic,  ///< Another term, whose weight can't be compared.
+};
+
+/// `called_for` is the weight that the fit's last residuals would give.
+Stiffness stiffness_of(const fit::Settings& settings, double called_for);
+
 struct Evidence {
   std::string reason;  ///< Why the search ended.
   bool at_minimum = false;
   std::span<const BeatOutcome> beats;
   std::optional<double> noise;  ///< In ms, if the user has given it.
   double on_bound = 0;          ///< The share of the fitted cells.
+  bool still_gaining = false;   ///< Whether more iterations would lower the loss much further.
+  Stiffness stiffness = Stiffness::as_default;
 };
 
 std::string verdict(const Evidence& evidence);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/numerics.hpp"
+#include "fit/marginal.hpp"
 #include "fit/registers.hpp"
 #include "model/problem.hpp"
 
@@ -81,6 +82,22 @@ class CellBlock {
     const Values& by_x = read(model::gradient_name(next));
     const Values& by_y = read(model::gradient_name(last));
     write(op.into, [&](std::size_t i) { return x[i] * by_y[i] - y[i] * by_x[i]; });
+  }
+
+  void operator()(const Marginalise& op) {
+    std::vector<const Values*> products;
+    std::vector<Values*> curvatures;
+    for (const std::string& name : op.products) products.push_back(&read(name));
+    for (const std::string& name : op.curvatures) curvatures.push_back(&registers_.at(name));
+    Marginals marginals(op.parts);
+    Values mixed(products.size());
+    Values own(curvatures.size());
+    for (std::size_t i = 0; i < cells_.owned_count(); ++i) {
+      for (std::size_t k = 0; k < mixed.size(); ++k) mixed[k] = (*products[k])[i];
+      for (std::size_t k = 0; k < own.size(); ++k) own[k] = (*curvatures[k])[i];
+      marginals.reduce(mixed, own);
+      for (std::size_t k = 0; k < own.size(); ++k) (*curvatures[k])[i] = own[k];
+    }
   }
 
  private:

@@ -78,7 +78,15 @@ struct TakeTorque {
   ADHEX_FIELDS(fibre, axis, into)
 };
 
-using CellOp = std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque>;
+/// Replaces each of several fields' curvatures by its marginal one. See marginal.hpp.
+struct Marginalise {
+  std::vector<std::string> curvatures;
+  std::vector<int> parts;             ///< For each of those fields.
+  std::vector<std::string> products;  ///< The lower triangle, over all parts.
+  ADHEX_FIELDS(curvatures, parts, products)
+};
+
+using CellOp = std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque, Marginalise>;
 
 void apply(const CellOp& op, const Cells& cells, Fields& registers);
 

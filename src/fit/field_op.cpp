@@ -9,6 +9,7 @@
 #include "fit/memory.hpp"
 #include "fit/registers.hpp"
 #include "fit/regulariser.hpp"
+#include "fit/signatures.hpp"
 #include "fit/smoother.hpp"
 #include "fit/turn.hpp"
 #include "model/problem.hpp"
@@ -264,6 +265,11 @@ class Block {
             ExactSum(static_cast<double>(on_bound))};
   }
 
+  Sums operator()(const AddSignatures& op) {
+    add_signatures(op, padded_.at(op.times), cells_, registers_);
+    return {};
+  }
+
  private:
   /// The cells in the order of their regions, and where each region's end. No regions are one.
   std::array<std::vector<std::uint32_t>, 2> by_region(int regions) const {
@@ -353,6 +359,7 @@ class Block {
 
 std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   if (std::holds_alternative<Sweep>(op)) return {solution_name};
+  if (const auto* signatures = std::get_if<AddSignatures>(&op)) return {signatures->times};
   if (const auto* stiffen = std::get_if<Stiffen>(&op)) return level_names(stiffen->unknown);
   const auto regularised = [](const Unknown& unknown) {
     return unknown.is_fibre() ? unknown.targets : level_names(unknown);

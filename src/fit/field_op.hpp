@@ -4,6 +4,7 @@
 // An op on an unknown acts on each of its components, and adds up their sums.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -251,11 +252,22 @@ struct SumEntries {
   ADHEX_FIELDS(name)
 };
 
+/// Adds the products of one beat's signatures, with a weight for each cell. See signatures.hpp.
+struct AddSignatures {
+  std::string times;  ///< The beat's activation times.
+  std::string weights;
+  bool has_traces = false;
+  std::vector<Unknown> unknowns;
+  std::map<std::string, double> uniform;  ///< The parameters that are no registers.
+  std::vector<std::string> products;      ///< As in a Marginalise.
+  ADHEX_FIELDS(times, weights, has_traces, unknowns, uniform, products)
+};
+
 using FieldOp =
     std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
                  Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
                  StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
-                 Appraise, Write, SumEntries, Subtract>;
+                 Appraise, Write, SumEntries, Subtract, AddSignatures>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

@@ -37,12 +37,6 @@ std::vector<std::string> components_of(const Settings& settings) {
   return names;
 }
 
-/// The one whose weight the history gives.
-const Unknown& weighed(const Settings& settings) {
-  const auto found = std::ranges::find_if_not(settings.unknowns, &Unknown::is_fibre);
-  return found == settings.unknowns.end() ? settings.unknowns.front() : *found;
-}
-
 class Lbfgs final : public Descent {
  public:
   Lbfgs(Settings settings, State state, Beginning beginning)
@@ -50,7 +44,9 @@ class Lbfgs final : public Descent {
         beginning_(beginning),
         components_(components_of(settings_)),
         anisotropy_(settings_.staged ? fitted_anisotropy(settings_) : std::nullopt),
-        state_(std::move(state)) {}
+        state_(std::move(state)) {
+    state_.search.limit(settings_.sources);
+  }
 
   Request ask() const override {
     Request request{{Drop{state_.stale}}};
@@ -320,6 +316,7 @@ class Lbfgs final : public Descent {
       }
     }
     const Search::Next next = state_.search.judge(trial, settings_);
+    state_.search.limit(settings_.sources);
     for (const std::string& name : kept()) std::erase(state_.stale, name);
     state_.stage = next == Search::Next::evaluate ? Stage::evaluate
                    : next == Search::Next::aim    ? Stage::aim

@@ -27,12 +27,22 @@ double Objective::spread(const Evaluated& at) const {
 
 // The weight from the data is about the pull of pure noise on the largest regions, so no region
 // gives way to noise alone. It has no spacing in it. See journal/default-objective.md.
+double Objective::pull_of_noise(const Unknown& unknown, const Evaluated& at) const {
+  constexpr double trace_share = 0.4;  // See journal/trace-weight.md.
+  const double noise = settings_.noise.value_or(std::max(at.rms, least_noise));
+  const double of_times = 0.5 * settings_.timed_beats * noise * spread(at) * extent_.radius /
+                          std::sqrt(std::max<double>(at.count, 1));
+  if (!settings_.weighs_traces) return of_times;
+  // A field that sets no speed, such as a damping, only changes how large the waves are.
+  const double on_field = unknown.lift() != 0 ? at.pull_on_speed : at.pull_on_size;
+  const double of_traces = trace_share * on_field * extent_.radius;
+  return std::sqrt(of_times * of_times + of_traces * of_traces);
+}
+
 double Objective::weight(const Unknown& unknown, const Evaluated& at) const {
   const double fixed = regulariser_weight(settings_, unknown);
   if (!settings_.automatic || (unknown.is_fibre() && settings_.fibre_weight)) return fixed;
-  const double noise = settings_.noise.value_or(std::max(at.rms, least_noise));
-  const double pull = 0.5 * settings_.timed_beats * noise * spread(at) * extent_.radius /
-                      std::sqrt(std::max<double>(at.count, 1));
+  const double pull = settings_.weight.value_or(pull_of_noise(unknown, at));
   // True fibres turn across every wall, which a stiffer term would straighten.
   return unknown.is_fibre() ? std::clamp(pull, fixed, most_growth * fixed) : pull;
 }

@@ -20,6 +20,8 @@ struct Extent {
 
 /// No recorded time is taken to be more exact than this, in ms.
 inline constexpr double least_noise = 0.02;
+/// Nor does a trace's residual count as less than this share of it.
+inline constexpr double least_trace_residual = 1e-3;
 
 class Objective {
  public:
@@ -29,6 +31,8 @@ class Objective {
 
   /// The regulariser's weight, where the fields leave these residuals.
   double weight(const Unknown& unknown, const Evaluated& at) const;
+  /// The one that the data call for, whether or not the user has given another.
+  double pull_of_noise(const Unknown& unknown, const Evaluated& at) const;
   Term term(const Unknown& unknown, const Evaluated& at) const;
 
   /// The ops that write its targets from its levels, and those that write its slopes. With

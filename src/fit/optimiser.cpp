@@ -8,7 +8,10 @@
 namespace adhex::fit {
 
 void forget_earlier_sources(std::vector<Iteration>& history) {
-  for (std::size_t row = 0; row + 1 < history.size(); ++row) history[row].sources = Values();
+  for (std::size_t row = 0; row + 1 < history.size(); ++row) {
+    history[row].sources = Values();
+    history[row].evaluated.fronts = std::vector<Front>();
+  }
 }
 
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {

@@ -11,6 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "fit/field_op.hpp"
+#include "fit/front.hpp"
 #include "fit/settings.hpp"
 
 namespace adhex::fit {
@@ -31,8 +32,16 @@ struct Evaluated {
   double spread = 0;  ///< The deviation of their times, in ms.
   /// The greatest of any beat between its residuals and their neighbours', beyond chance.
   double correlation = 0;
+  /// The deviation of the misfit's derivative by a number, if the traces' residuals were pure
+  /// noise: by the logarithm of their size, and by that of their speed.
+  double pull_on_size = 0;
+  double pull_on_speed = 0;
+  std::vector<Front> fronts;  ///< By beat. In a history, only the last row has them.
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
-               misfit_as_before, count, spread, correlation)
+               misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts)
+  std::uint32_t unwritten_fields() const {
+    return !fronts.empty() ? 0 : (pull_on_size > 0 ? 1 : 3);
+  }
 };
 
 /// One line of a fit's history. Iteration 0 is the first guess.
@@ -56,7 +65,8 @@ struct Iteration {
   std::uint32_t unwritten_fields() const { return inside.empty() ? 1 : 0; }
 };
 
-/// A history is in every save's record, which has no room for the sources of every row.
+/// A history is in every save's record, which has no room for the sources and the fronts of
+/// every row.
 void forget_earlier_sources(std::vector<Iteration>& history);
 
 struct Request {
@@ -69,8 +79,8 @@ struct Request {
     finish,
     run,   ///< As `evaluate`, but with no gradient.
     done,  ///< The last run is the result.
-    /// As `evaluate`, on the coarse grid. Tell only its misfit, and as the count the share of the
-    /// recordings' weight that it has.
+    /// As `evaluate`, on the coarse grid. Tell only its misfit, its fronts, and as the count the
+    /// share of the recordings' weight that it has.
     evaluate_coarse,
   };
   std::vector<FieldOp> ops;

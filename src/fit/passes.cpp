@@ -35,6 +35,7 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
   if (history.empty())
     return {true, covers_enough(1 - now.evaluated.unreached) ? pass : exact_gradients};
   const Iteration& before = history.back();
+  if (loses_a_front(before.evaluated.fronts, now.evaluated.fronts)) return {false, exact_gradients};
   const double gain = (before.loss - outcome.loss_as_before) / now.loss;
   if (gain > 0) return {true, after_accepting(outcome, before, gain), gain < large_gain};
   const bool nothing_left = gain > -slight_gain && outcome.settled &&

@@ -130,7 +130,12 @@ void Screening::measure_sizes(std::span<const Residual> points) {
   }
 }
 
-void Screening::add_trace_step(double before, double now) {
+void Screening::add_trace_value(const model::TraceValue& value) {
+  sums_[trace_values].add(1);
+  sums_[trace_stretch].add(value.stretch * value.stretch);
+  if (!value.residual_before) return;
+  const double before = *value.residual_before;
+  const double now = value.residual;
   sums_[trace_square].add((before * before + now * now) / 2);
   sums_[trace_product].add(before * now);
 }
@@ -164,6 +169,8 @@ Findings Screening::findings(double shift) const {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
   };
   Findings found{.set_aside = set_aside(), .suspects = suspects_, .count = sum(count)};
+  found.trace_values = sum(trace_values);
+  found.trace_stretch = sum(trace_stretch);
   if (sum(trace_square) > 0) found.trace_correlation = sum(trace_product) / sum(trace_square);
   if (sum(ww) == 0) return found;
   found.points = sum(w) * sum(w) / sum(ww);

@@ -54,9 +54,11 @@ struct Findings {
   /// Their deviation over the one that their mean size implies. It is 1 for normal noise, and more
   /// where a few points hold most of the residual.
   std::optional<double> unevenness;
-  double count = 0;  ///< Of the fitted points, whatever their weights. 0 in a save of 0.2.0.
+  double count = 0;         ///< Of the fitted points, whatever their weights. 0 in a save of 0.2.0.
+  double trace_values = 0;  ///< How many values of traces are fitted.
+  double trace_stretch = 0;  ///< The sum of the squares of their model::TraceValue::stretch.
   ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
-               count)
+               count, trace_values, trace_stretch)
   double fitted() const { return count > 0 ? count : points; }
   bool operator==(const Findings&) const = default;
 };
@@ -74,8 +76,7 @@ class Screening {
   /// Keeps them for screen_gathered(), with each pixel's parts as one.
   void gather(std::vector<model::Residual> points);
   void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }
-  /// A trace's residual, and the one of the step before.
-  void add_trace_step(double before, double now);
+  void add_trace_value(const model::TraceValue& value);
 
   void add(const Screening& other);
 
@@ -108,6 +109,8 @@ class Screening {
     trace_square,
     trace_product,
     count,
+    trace_values,
+    trace_stretch,
     sums
   };
 

@@ -9,6 +9,7 @@
 
 #include "fit/objective.hpp"
 #include "fit/turn.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -23,6 +24,7 @@ constexpr int most_rejected_shifts = 3;
 constexpr std::size_t settling_iterations = 5;
 constexpr double settled_gain = 1e-6;
 constexpr double settled_gain_in_noise = 1e-3;
+constexpr double settled_gain_in_traces = 1e-4;  // They have far more values than a map has.
 
 /// The fields are lifted while more than this share of the observations is unreached.
 constexpr double lift_above = 0.05;
@@ -35,11 +37,35 @@ constexpr int most_turns = 4;
 constexpr int turn_interval = 10;
 constexpr double many_crossed = 0.05;
 
+/// One step that loses a front may just be too long. After more, fitted sites grow by this factor.
+constexpr int losses_before_widening = 2;
+constexpr double widening = 1.5;
+
+const char* const no_step_lowers = "Stopped: no step lowers the loss.";
+
 /// The change in the loss that the slope at a step's start promised.
 double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
 
-double slight_gain_at(double loss) {
+double slight_gain_at(double loss, const Settings& settings) {
+  if (settings.timed_beats == 0)
+    return settled_gain_in_traces * std::max(loss, least_trace_residual * least_trace_residual / 2);
   return settled_gain_in_noise * std::max(loss, least_noise * least_noise / 2);
+}
+
+bool is_fitted_radius(const std::vector<SourceRange>& sources, std::size_t number) {
+  return number % model::source_numbers == model::source_radius &&
+         sources[number].bounds[0] < sources[number].bounds[1];
+}
+
+/// The least of the fitted radii that can still grow, if there is any.
+std::optional<double> narrowest_radius(const std::vector<SourceRange>& sources,
+                                       const Values& numbers) {
+  std::optional<double> least;
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    if (is_fitted_radius(sources, i) && numbers[i] < sources[i].bounds[1])
+      least = std::min(least.value_or(numbers[i]), numbers[i]);
+  }
+  return least;
 }
 
 }  // namespace
@@ -73,17 +99,27 @@ Search::Next Search::judge(const Trial& trial, const Settings& settings) {
   if (history_.empty() || (finite && is_better(trial, trial.loss_as_before()))) {
     return accept(trial, iteration, settings);
   }
-  if (renewing_) return finish("Stopped: the loss is not finite.");
+  if (renewing_) return finish(finite ? no_step_lowers : "Stopped: the loss is not finite.");
+  if (loses_front(trial) && ++fronts_lost_ >= losses_before_widening) {
+    const std::optional<double> radius =
+        narrowest_radius(settings.sources, history_.back().sources);
+    if (radius) return widen_sites(widening * *radius);
+  }
   if (turning_) return descend();
   if (!lifting()) return shorten(trial, trial.loss_as_before(), settings);
   if (lift_further(trial)) return Next::evaluate;
   return before_lift_ ? go_on(Trial(*before_lift_), settings) : descend();
 }
 
+bool Search::loses_front(const Trial& trial) const {
+  return loses_a_front(history_.back().evaluated.fronts, trial.evaluated.fronts);
+}
+
 // Where little conducts, the loss says little: with a fitted clock it is the times' variance.
 bool Search::is_better(const Trial& trial, double loss) const {
   const double before = history_.back().evaluated.unreached;
   const double now = trial.evaluated.unreached;
+  if (loses_front(trial)) return false;
   if (renewing_) return true;
   if (turning_) return now <= before + lift_above;
   if (lifting() && (whole_ || length_ < 0)) {
@@ -135,7 +171,7 @@ bool Search::has_settled(const Settings& settings) const {
   if (settings.automatic) {
     return gains_.size() == settling_iterations &&
            std::accumulate(gains_.begin(), gains_.end(), 0.0) <
-               slight_gain_at(history_.back().loss);
+               slight_gain_at(history_.back().loss, settings);
   }
   if (history_.size() <= settling_iterations) return false;
   const double earlier = history_[history_.size() - 1 - settling_iterations].loss;
@@ -153,12 +189,30 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
   }
   if (whole_) return descend();
   // The loss has slight kinks, which end a search that has nothing left to gain.
-  const double slight = slight_gain_at(history_.back().loss) / settling_iterations;
+  const double slight = slight_gain_at(history_.back().loss, settings) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
-  if (curvature_.evaluations().size() == 1) return finish("Stopped: no step lowers the loss.");
+  if (curvature_.evaluations().size() == 1) return finish(no_step_lowers);
   curvature_.forget();
   clear_move();
   return Next::aim;
+}
+
+/// The next move is none but what the new bounds force, and is accepted whatever its loss.
+Search::Next Search::widen_sites(double least_radius) {
+  clear_move();
+  least_radius_ = least_radius;
+  fronts_lost_ = 0;
+  renewing_ = true;
+  gains_.clear();
+  if (whole_) whole_.emplace();
+  return Next::evaluate;
+}
+
+void Search::limit(std::vector<SourceRange>& sources) const {
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    auto& [lower, upper] = sources[i].bounds;
+    if (is_fitted_radius(sources, i)) lower = std::clamp(least_radius_, lower, upper);
+  }
 }
 
 /// Where conduction is blocked, a small lift changes nothing and a larger one may. Then it tries

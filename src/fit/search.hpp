@@ -7,6 +7,10 @@
 //            the sources.
 //   turns    Crossed fibres are turned (see turn.hpp), here and now and then later.
 //   descent  Projected L-BFGS. A step that does not lower the loss enough is shortened.
+//
+// No step of any kind is accepted if it loses a front (see front.hpp). A small site starts no front
+// in fast tissue, and the search would stall at that limit. So where steps keep losing a front, the
+// sites whose radii are fitted grow, and never shrink back.
 #pragma once
 
 #include <span>
@@ -56,15 +60,19 @@ class Search {
                       const SourceMemory& sources) const;
   /// Above this ratio of sigma_t to sigma_l, a cell counts as crossed.
   double crossed_above() const;
+  /// Narrows the ranges of the fit's sources to those that it still allows.
+  void limit(std::vector<SourceRange>& sources) const;
   std::optional<int> step() const { return step_; }
 
  private:
   bool lifting() const { return direction_.lift != 0; }
+  bool loses_front(const Trial& trial) const;
   bool is_better(const Trial& trial, double loss) const;
   bool has_settled(const Settings& settings) const;
   Next accept(const Trial& trial, Iteration iteration, const Settings& settings);
   Next go_on(const Trial& trial, const Settings& settings);
   Next shorten(const Trial& trial, double loss, const Settings& settings);
+  Next widen_sites(double least_radius);
   bool lift_further(const Trial& trial);
   Next turn();
   Next descend();
@@ -90,11 +98,13 @@ class Search {
   Values gains_;  ///< Of the last steps of descent, each on the objective that it began with.
   bool converged_ = false;
   bool renewing_ = false;
+  int fronts_lost_ = 0;      ///< Trials that lost one, since the sites last grew.
+  double least_radius_ = 0;  ///< mm. All sites lie in much the same tissue, so they share it.
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
                reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_,
-               converged_, renewing_)
+               converged_, renewing_, fronts_lost_, least_radius_)
 };
 
 }  // namespace adhex::fit

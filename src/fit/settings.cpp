@@ -10,7 +10,7 @@ namespace {
 double plain_weight(const Settings& settings) {
   constexpr double smoothness = 0.005;      // ms^2 mm^2
   constexpr double total_variation = 0.03;  // ms^2 mm
-  if (settings.weight) return *settings.weight;
+  if (settings.weight && !settings.automatic) return *settings.weight;
   if (settings.regions > 0) return 0;
   return settings.regulariser == Regulariser::smoothness ? smoothness : total_variation;
 }
@@ -22,6 +22,11 @@ double fibre_weight(const Settings& settings) {
 }
 
 }  // namespace
+
+const Unknown& weighed(const Settings& settings) {
+  const auto found = std::ranges::find_if_not(settings.unknowns, &Unknown::is_fibre);
+  return found == settings.unknowns.end() ? settings.unknowns.front() : *found;
+}
 
 double regulariser_weight(const Settings& settings, const Unknown& unknown) {
   return unknown.is_fibre() ? fibre_weight(settings) : plain_weight(settings);

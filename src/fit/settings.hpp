@@ -80,8 +80,8 @@ struct Settings {
   /// Whether whole fields are fitted first, crossed fibres turned, and total variation
   /// preconditioned. See search.hpp.
   bool staged = false;
-  /// Whether the weights come from the data, and every unknown but a fibre takes sharp total
-  /// variation. See objective.hpp.
+  /// Whether it has the default objective: every unknown but a fibre takes sharp total variation,
+  /// and unless `weight` is set, the weights come from the data. See objective.hpp.
   bool automatic = false;
   int timed_beats = 0;               ///< Those with recorded times. Set if `staged`.
   double blur = 0;                   ///< The deviation of the Gaussian that smooths changes, in mm.
@@ -93,17 +93,21 @@ struct Settings {
   int members = 0;   ///< Of the ensemble that gives error bars, if any. See error_bars.hpp.
   double grain = 0;  ///< What `blur` would be, whether or not the fit has one. See trust.hpp.
   std::vector<InsideStart> inside;  ///< In the beats' order.
+  /// Whether the noise of traces adds to a weight from the data. It did not before 0.4.0.
+  bool weighs_traces = false;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
-               timed_beats, blur, noise, coarse, planted, sources, members, grain, inside)
+               timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
+               weighs_traces)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (!inside.empty()) return 0;
-    if (members > 0 || grain > 0) return 1;
-    if (!sources.empty()) return 3;
-    if (coarse || planted) return 4;
-    return staged || noise ? 6 : (fibre_weight ? 11 : 12);
+    if (weighs_traces) return 0;
+    if (!inside.empty()) return 1;
+    if (members > 0 || grain > 0) return 2;
+    if (!sources.empty()) return 4;
+    if (coarse || planted) return 5;
+    return staged || noise ? 7 : (fibre_weight ? 12 : 13);
   }
 };
 
@@ -113,6 +117,9 @@ inline std::string guess_name(const std::string& parameter) { return "guess_" + 
 /// An optional input for a fit of a factor: its first target, as an earlier fit of the same job
 /// left it. The factor then starts there, and its bounds and its regulariser stay what they were.
 inline const char* const continued_name = "continued";
+
+/// The unknown whose weight a history gives: the first that is no fibre, if there is any.
+const Unknown& weighed(const Settings& settings);
 
 /// The regulariser's weight on one unknown: the one given, or the fixed default.
 double regulariser_weight(const Settings& settings, const Unknown& unknown);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/marginal.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
 
@@ -29,6 +30,21 @@ double widest_spacing(const Grid& grid) {
     if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
   }
   return widest;
+}
+
+/// Holds one part's blurred slopes until a probe's products are made.
+std::string part_name(const Unknown& unknown, int part) {
+  return fmt::format("trust.slopes.{}.{}", unknown.name, part);
+}
+
+int parts_of(const Unknown& unknown) { return static_cast<int>(unknown.components().size()); }
+
+std::vector<std::string> part_names(const Settings& settings) {
+  std::vector<std::string> names;
+  for (const Unknown& unknown : settings.unknowns) {
+    for (int part = 0; part < parts_of(unknown); ++part) names.push_back(part_name(unknown, part));
+  }
+  return names;
 }
 
 }  // namespace
@@ -98,6 +114,14 @@ std::string Trust::squares_name(const Unknown& unknown, int probes) {
   return fmt::format("trust.squares.{}.{}", unknown.name, probes);
 }
 
+std::vector<std::string> Trust::product_names(const Settings& settings, int probes) {
+  const std::size_t parts = settings.unknowns.size() > 1 ? part_names(settings).size() : 0;
+  std::vector<std::string> names;
+  for (std::size_t place = 0; place < triangle_place(parts, 0); ++place)
+    names.push_back(fmt::format("trust.products.{}.{}", place, probes));
+  return names;
+}
+
 void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const {
   if (settings_.regions == 0) add_blur(grain_, grid_, ops);
   const std::string before = squares_name(unknown, probe);
@@ -106,16 +130,62 @@ void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops)
   ops.insert(ops.end(), {Map{Map::square, solution_name}, sum, Drop{{before}}, drop_smoother()});
 }
 
-// A wide blur would cost too much. Across a front's paths the slopes of a patch's grains are taken
-// to be independent, and along them equal.
-void Trust::add_seen(const Unknown& unknown, int probes, AnyOps& ops) const {
+void Trust::add_products(int probe, AnyOps& ops) const {
+  if (settings_.unknowns.size() == 1) return;
+  for (const Unknown& unknown : settings_.unknowns) {
+    for (int part = 0; part < parts_of(unknown); ++part) {
+      ops.push_back(slopes(unknown, part));
+      add_blur(grain_, grid_, ops);
+      ops.insert(ops.end(), {Copy{solution_name, part_name(unknown, part)}, drop_smoother()});
+    }
+  }
+  const std::vector<std::string> parts = part_names(settings_);
+  const std::vector<std::string> before = product_names(settings_, probe);
+  const std::vector<std::string> after = product_names(settings_, probe + 1);
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    for (std::size_t j = 0; j <= i; ++j) {
+      const std::size_t place = triangle_place(i, j);
+      const std::string& sum = after[place];
+      ops.emplace_back(Pair{sum, Pair::product, parts[i], parts[j]});
+      if (probe > 0)
+        ops.insert(ops.end(),
+                   {Combine{sum, {{1, sum}, {1, before[place]}}}, Drop{{before[place]}}});
+    }
+  }
+  ops.emplace_back(Drop{parts});
+}
+
+void Trust::add_smooth_products(int probes, AnyOps& ops) const {
+  for (const std::string& products : product_names(settings_, probes)) {
+    ops.emplace_back(Copy{products, solution_name});
+    add_blur(4 * grain_, grid_, ops);
+    ops.emplace_back(Copy{solution_name, products});
+  }
+}
+
+void Trust::add_beat(const AddSignatures& signatures, double mean, AnyOps& ops) const {
+  constexpr double far_share = 0.01;
+  ops.emplace_back(Combine{solution_name, {{1, signatures.weights}}, far_share * mean});
+  add_blur(reach_, grid_, ops);
+  ops.insert(ops.end(), {Copy{solution_name, signatures.weights}, signatures,
+                         Drop{{signatures.weights}}, drop_smoother()});
+}
+
+// Turns each unknown's squares into the marginal curvature by a patch's level. A wide blur would
+// cost too much. Across a front's paths the slopes of a patch's grains are taken to be independent,
+// and along them equal.
+void Trust::add_curvatures(int probes, AnyOps& ops) const {
   const bool whole = settings_.regions > 0;
   const double gathered = whole ? 1 : cells_in(grain_) * cells_in(patch_) * patch_ / grain_;
   const double factor = contrast * contrast * gathered / (probe_size_ * probe_size_ * probes);
-  const std::string squares = squares_name(unknown, probes);
-  ops.insert(ops.end(), {Combine{solution_name, {{factor, squares}}}, Drop{{squares}},
-                         Map{Map::saturation, solution_name}});
-  if (!whole) add_blur(2 * grain_, grid_, ops);
+  Marginalise marginalise{.products = product_names(settings_, probes)};
+  for (const Unknown& unknown : settings_.unknowns) {
+    const std::string& squares = marginalise.curvatures.emplace_back(squares_name(unknown, probes));
+    marginalise.parts.push_back(parts_of(unknown));
+    ops.emplace_back(Combine{squares, {{factor, squares}}});
+  }
+  if (marginalise.products.empty()) return;
+  ops.insert(ops.end(), {marginalise, Drop{marginalise.products}});
 }
 
 void Trust::add_nearness(const std::string& density, AnyOps& ops) const {
@@ -128,8 +198,12 @@ void Trust::add_nearness(const std::string& density, AnyOps& ops) const {
 
 void Trust::add_rating(int probes, AnyOps& ops) const {
   ops.emplace_back(Combine{trust_name, {}, 1});
+  add_curvatures(probes, ops);
   for (const Unknown& unknown : settings_.unknowns) {
-    add_seen(unknown, probes, ops);
+    const std::string curvature = squares_name(unknown, probes);
+    ops.insert(ops.end(), {Copy{curvature, solution_name}, Drop{{curvature}},
+                           Map{Map::saturation, solution_name}});
+    if (settings_.regions == 0) add_blur(2 * grain_, grid_, ops);
     const std::string own = trust_name_of(settings_, unknown);
     ops.insert(ops.end(),
                {Combine{own, {{0.5, near_name}}, 0.5}, Pair{own, Pair::product, own, solution_name},

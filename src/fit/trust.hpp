@@ -5,6 +5,10 @@
 // is the misfit's curvature. But a front that is timed only further on tells the delay along its
 // whole path, and not where it arose. So seen tissue gets a half, and the other half by how *near*
 // it is to recorded times.
+//
+// With several unknowns, a change counts as seen only so far as the others could not have made it.
+// That follows from how their slopes correlate: see marginal.hpp. A heart's fronts give the
+// products of those slopes (see signatures.hpp). For any other model the probes do.
 #pragma once
 
 #include <span>
@@ -47,20 +51,30 @@ class Trust {
   static AnyOp slopes(const Unknown& unknown, int part);
   /// Adds to the probes' squares. With regions, u must first be made each one's sum.
   void add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const;
+  /// Adds to the products of each two parts' slopes, from a probe's gradient.
+  void add_products(int probe, AnyOps& ops) const;
+  /// After the last probe: smooths those products, of which each cell has only a few samples.
+  void add_smooth_products(int probes, AnyOps& ops) const;
+  /// Adds a beat's `signatures`, whose weights have its points in each cell. Tissue far from any
+  /// counts with a little of `mean`, which is that of the weights over the grid.
+  void add_beat(const AddSignatures& signatures, double mean, AnyOps& ops) const;
   /// The register that has an unknown's squares after so many probes.
   static std::string squares_name(const Unknown& unknown, int probes);
+  /// Those that have the products, as a lower triangle. A fit of one unknown has none.
+  static std::vector<std::string> product_names(const Settings& settings, int probes);
 
   /// The register that says how near each cell is to recorded points, from 0 to 1.
   static constexpr const char* near_name = "trust.near";
   /// Writes it from a register with the recorded points in each cell, and drops that.
   void add_nearness(const std::string& density, AnyOps& ops) const;
-  /// Writes trust_names(), from the probes' squares and that.
+  /// Writes trust_names(), from that and the probes' squares and products. With regions, the
+  /// products must first be made each one's sum.
   void add_rating(int probes, AnyOps& ops) const;
 
  private:
   /// How many cells a Gaussian of this deviation covers.
   double cells_in(double width) const;
-  void add_seen(const Unknown& unknown, int probes, AnyOps& ops) const;
+  void add_curvatures(int probes, AnyOps& ops) const;
 
   const Settings& settings_;
   Grid grid_;

@@ -249,7 +249,8 @@ class TwoGrids final : public Optimiser {
     coarse_->tell(Evaluated{.misfit = misfit,
                             .rms = std::sqrt(2 * misfit / settings_.timed_beats),
                             .count = exact.count,
-                            .spread = exact.spread});
+                            .spread = exact.spread,
+                            .fronts = coarse.fronts});
   }
 
   void descend(const std::vector<double>& sums) {

@@ -270,12 +270,23 @@ Values TraceLoss::pull(const Values& traces, double gain, double total_weight) c
   return pull;
 }
 
-void TraceLoss::for_each_step(const Values& traces, double gain,
-                              const std::function<void(double, double)>& visit) const {
+void TraceLoss::for_each_value(const Values& traces, double gain,
+                               const std::function<void(const TraceValue&)>& visit) const {
   if (beat_.of_traces() != Observation::traces) return;
+  std::vector<int> since_stimulus(steps_, 1);
+  for (const Stimulus& stimulus : beat_.stimuli) {
+    if (stimulus.first_step < steps_) since_stimulus[std::max(stimulus.first_step, 0)] = 0;
+  }
+  for (int step = 1; step < steps_; ++step) since_stimulus[step] *= since_stimulus[step - 1] + 1;
   for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (held_out || i % steps_ == 0 || std::isnan((*observed_)[i - 1])) return;
-    visit(gain * traces[i - 1] - (*observed_)[i - 1], gain * traces[i] - observed);
+    if (held_out) return;
+    TraceValue value{gain * traces[i] - observed};
+    if (const std::size_t step = i % steps_; step > 0) {
+      value.stretch = gain * (traces[i] - traces[i - 1]) * since_stimulus[step];
+      const double before = (*observed_)[i - 1];
+      if (!std::isnan(before)) value.residual_before = gain * traces[i - 1] - before;
+    }
+    visit(value);
   });
 }
 

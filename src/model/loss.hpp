@@ -93,9 +93,9 @@ class TraceLoss {
   /// d loss / d trace. `total_weight` is that of all blocks.
   Values pull(const Values& traces, double gain, double total_weight) const;
 
-  /// Calls visit(before, now) with the fitted residuals of each two recorded steps in a row.
-  void for_each_step(const Values& traces, double gain,
-                     const std::function<void(double, double)>& visit) const;
+  /// Visits the recorded values that are not held out.
+  void for_each_value(const Values& traces, double gain,
+                      const std::function<void(const TraceValue&)>& visit) const;
 
  private:
   template <class Visit>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "grid/box.hpp"
@@ -27,5 +28,14 @@ struct Residual {
 /// Sorts them by point, and joins the parts of each pixel in their weighted mean. No bit depends on
 /// the order in which they come.
 void join_pixels(std::vector<Residual>& residuals);
+
+/// One fitted value of a trace.
+struct TraceValue {
+  double residual = 0;
+  std::optional<double> residual_before;  ///< That of the step before, if it was recorded.
+  /// The simulated value's derivative by the logarithm of the time since the last stimulus began.
+  /// That is how much it would change if all waves were faster by a factor of e.
+  double stretch = 0;
+};
 
 }  // namespace adhex::model

@@ -261,7 +261,8 @@ void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings
 void validate_fit(const Job& job) {
   within("the number of iterations", job.fit.iterations, 0, limits::iterations);
   within("the number of regions", job.fit.regions, 0, limits::regions);
-  within("the number of beats with times", job.fit.timed_beats, int{job.fit.automatic},
+  within("the number of beats with times", job.fit.timed_beats,
+         int{job.fit.automatic && !job.fit.weighs_traces},
          static_cast<int>(job.problem.beats.size()));
   within("the number of members", job.fit.members, 0, fit::most_members);
   if (job.fit.grain != 0) positive("a fit's grain", job.fit.grain);

@@ -75,8 +75,8 @@ Routine Block::run(const Screen& op) {
   });
   !gathers&& are_enough(pool) ? screening.screen(std::move(pool), fit::sets_aside(beat))
                               : screening.gather(std::move(pool));
-  trace_loss_->for_each_step(loss_traces(), op.gain, [&](double before, double now) {
-    screening.add_trace_step(before, now);
+  trace_loss_->for_each_value(loss_traces(), op.gain, [&](const model::TraceValue& value) {
+    screening.add_trace_value(value);
   });
   co_return;
 }

@@ -89,7 +89,7 @@ def test_a_small_fit_has_none_unless_asked(tmp_path: Path, coarse: bool) -> None
     ("keys", "cause"),
     [
         ({"coarse": 3}, "true, false, 2, 4 or 8"),
-        ({"smoothness": 0.1}, "only the default objective"),
+        ({"regulariser": "smoothness"}, "only the default objective"),
         ({"parameters": ["tau_in"], "bounds": {"tau_in": [0.2, 0.4]}}, "only fits of conductiv"),
     ],
 )

@@ -101,7 +101,7 @@ def test_a_smoothed_fit_has_one_digest_on_one_node_and_on_two(tmp_path: Path, tr
 
 def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
     fit = run_strip(tmp_path / "fit", 0.01, "bounds.scale = [0.5, 2]\niterations = 10")
-    assert "too slow" in fit["verdict"]
+    assert "widen fit.bounds" in fit["verdict"]
 
 
 def test_a_continued_fit_starts_where_it_stopped(tmp_path: Path, truth: Any) -> None:

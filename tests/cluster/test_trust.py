@@ -239,3 +239,41 @@ def test_the_report_summarises_each_field_by_its_own_trust() -> None:
     text = re.sub(r"<[^>]*>", " ", (run(job, "--threads=1") / "report.html").read_text())
     along, across = (int(re.findall(rf"{name}, S/m[^%]*?(\d+)%", text)[0]) for name in bounds)
     assert along > 90 > 10 > across
+
+
+def both_conductivities(*sites: tuple[float, float], **fit: Any) -> dict[str, Array]:
+    """A fit of `sigma_l` and `sigma_t` to a noisy map from each site."""
+    tables = TABLES | {"tissue": {"sigma_l": SIGMA, "sigma_t": 0.25}}
+    beats = [{"stimulus": [pace((x, y, 0))]} for x, y in sites]
+    maps = arrays(sheet(beat=beats, **tables))
+    for number, beat in enumerate(beats):
+        noise = np.random.default_rng(number).normal(0, 0.2, (36, 32, 1))
+        beat["observed"] = save(maps[f"activation_{number}"] + noise)  # type: ignore[assignment]
+    bounds = {"sigma_l": [0.1, 1], "sigma_t": [0.1, 1]}
+    table = {"parameters": list(bounds), "bounds": bounds} | fit
+    return arrays(sheet(kind="fit", beat=beats, fit=table, **tables))
+
+
+@pytest.mark.parametrize("fit", [{}, {"coarse": 2}], ids=str)
+@pytest.mark.parametrize("sites", [[(1, 1)], [(1, 1), (1.5, 1)]], ids=["one", "two alike"])
+def test_one_direction_settles_only_the_conductivity_along_it(sites: Any, fit: Keys) -> None:
+    found = both_conductivities(*sites, **fit)
+    along, across = np.s_[20:32, 1:4], np.s_[1:4, 18:28]
+    assert found["trust_sigma_l"][along].mean() > 0.7 > 0.3 > found["trust_sigma_l"][across].mean()
+    assert found["trust_sigma_t"][across].mean() > 0.7 > 0.3 > found["trust_sigma_t"][along].mean()
+    assert np.median(found["trust"]) < 0.4
+
+
+@pytest.mark.parametrize("fit", [{}, {"coarse": 2}], ids=str)
+def test_beats_that_cross_settle_both_conductivities(fit: Keys) -> None:
+    assert np.median(both_conductivities((1, 8), (9, 1), (16, 14), **fit)["trust"]) > 0.8
+
+
+def test_one_front_that_bends_within_a_region_settles_both_of_its_conductivities() -> None:
+    assert both_conductivities((1, 1), regions=save(np.ones((36, 32, 1))))["trust"].min() > 0.9
+
+
+def test_no_beats_tell_two_fields_with_one_effect_apart() -> None:
+    bounds = {"scale": [0.5, 2], "tau_in": [0.2, 0.45]}
+    found = both_conductivities((1, 8), (9, 1), parameters=list(bounds), bounds=bounds)
+    assert np.median(found["trust"]) < 0.5

@@ -135,7 +135,10 @@ def regulariser(mesh: Mesh, kind: str, levels: Array) -> Any:
         here, there = mesh.neighbours(offset)
         a, b = levels[here], levels[there]
         q[here] += ((np.cross(a, b) if a.shape[1] == 3 else b - a) ** 2).sum(1) / spacing**2
-    return (q / 2 if kind == "smoothness" else np.sqrt(q + 0.05**2) - 0.05)[mesh.live].mean()
+    rounding = 0.05 if levels.shape[1] == 3 else 0.003
+    return (q / 2 if kind == "smoothness" else np.sqrt(q + rounding**2) - rounding)[
+        mesh.live
+    ].mean()
 
 
 def check_fit(case: Case, run: Run) -> None:

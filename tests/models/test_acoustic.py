@@ -95,6 +95,44 @@ def test_a_fit_finds_the_speed_from_traces_with_gaps(tmp_path: Path) -> None:
     assert "recorded in red" in (tmp_path / "o/report.html").read_text()
 
 
+def noisy_ring(folder: Path, model: Job, noise: float, bounds: Job) -> Path:
+    """The result of a fit to the noisy traces of this model, from uniform water."""
+    angles = np.linspace(0, 2 * np.pi, 24, endpoint=False)
+    ring = np.stack([9.75 + 8 * np.cos(angles), 9.75 + 8 * np.sin(angles), 0 * angles], axis=1)
+    job = pulse_job([40, 40, 1], 1e-4, 200, ring.tolist())
+    job["beat"][0]["stimulus"][0]["center"] = [4, 4, 0]
+    job["model"]["damping"] = 60.0
+    clean = traces(folder, f"truth-{noise:.0%}", job | {"model": job["model"] | model})
+    recorded = clean + np.random.default_rng(0).normal(0, noise * clean.std(), clean.shape)
+    job["beat"][0]["observed"] = save(folder, "recorded", recorded)
+    job |= {"kind": "fit", "fit": {"parameters": list(bounds), "bounds": bounds}}
+    adhex("run", write(folder, "fit", job), "--threads", 1, "--out", folder / f"fit-{noise:.0%}")
+    return folder / f"fit-{noise:.0%}"
+
+
+@pytest.mark.parametrize(
+    ("name", "guess", "inside", "bounds"),
+    [("speed", SPEED, 1560, [1300, 1800]), ("damping", 60, 200, [0, 400])],
+)
+def test_the_weight_of_a_fit_follows_the_noise_of_its_traces(
+    name: str, guess: float, inside: float, bounds: list[float], tmp_path: Path
+) -> None:
+    x, y, _ = SPACING * np.indices((40, 40, 1))
+    truth = np.where(np.hypot(x - 11, y - 9) < 3.5, inside, guess)
+    weights = []
+    for noise, most in (0.02, 0.45), (0.2, 0.95):
+        out = noisy_ring(tmp_path, {name: save(tmp_path, name, truth)}, noise, {name: bounds})
+        error = np.load(out / f"{name}.npy") - truth
+        assert np.linalg.norm(error) < most * np.linalg.norm(guess - truth)
+        weights.append(read_result(out)["history"][-1]["weight"])
+    assert weights[1] == pytest.approx(10 * weights[0], rel=0.3)
+
+
+def test_traces_tell_speed_from_damping(tmp_path: Path) -> None:
+    out = noisy_ring(tmp_path, {}, 0.01, {"speed": [1300, 1800], "damping": [0, 400]})
+    assert np.median(np.load(out / "trust.npy")[10:30, 10:30]) > 0.8
+
+
 def test_a_fit_finds_damping_from_a_guess_of_zero(tmp_path: Path) -> None:
     job = pulse_job([32, 32, 1], 1e-4, 200, [[x, y, 0] for x in (2, 13) for y in (2, 13)])
     labels = np.indices((32, 32, 1))[0] // 16

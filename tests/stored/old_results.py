@@ -29,6 +29,6 @@ def assert_close_result(old: Path, new: Path, within: float = 1e-12) -> None:
 def with_first_defaults(folder: Path) -> Path:
     """A stored fit's file, with the keys that say what its release did by default."""
     text = (folder / "job.toml").read_text().replace("[[beat]]", "[[beat]]\noffset = 0")
-    keys = '[fit]\nregulariser = "smoothness"\nscreen = false'
+    keys = '[fit]\nregulariser = "smoothness"\nscreen = false\npinned = true'
     (folder / "first.toml").write_text(text.replace("[fit]", keys))
     return folder / "first.toml"

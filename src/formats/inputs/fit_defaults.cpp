@@ -81,7 +81,13 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   settings.timed_beats = static_cast<int>(
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
   settings.staged = true;
-  settings.automatic = settings.timed_beats > 0 && !settings.weight && settings.regions == 0;
+  const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
+    return beat.of_traces() == model::Observation::traces;
+  });
+  // A given weight changes nothing else, unless it is 0: then there is no regulariser at all.
+  settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&
+                       settings.weight != 0 && settings.regions == 0;
+  settings.weighs_traces = settings.automatic && traced;
   if (settings.automatic) settings.blur = settings.grain;
 }
 

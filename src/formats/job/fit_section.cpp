@@ -129,11 +129,9 @@ std::vector<StimulusSpec*> movable_sites(JobFile& job) {
   return sites;
 }
 
-/// Only a fit that goes on as in 0.1.0 pins its sites unasked.
+/// Only a fit that continues one of 0.1.0 pins its sites unasked.
 void read_pinned(const Section& table, JobFile& job) {
   FitSpec& fit = job.fit;
-  if (fit.quadratic && !fit.settings.weight && table["screen"] && !fit.recording.screened)
-    fit.pinned_as_in = R"(0.1.0, which regulariser = "smoothness" and screen = false stand for)";
   const std::vector<StimulusSpec*> sites = movable_sites(job);
   if (table["pinned"] || sites.empty()) fit.pinned_as_in.clear();
   // Pinning a true site gives a closer field: 0.16% off, not 0.74%, on a noise-free sheet. It is

@@ -11,6 +11,7 @@ namespace {
 
 using ::testing::AllOf;
 using ::testing::HasSubstr;
+using ::testing::Not;
 using ::testing::StartsWith;
 
 const std::string converged = "Converged: the loss has stopped falling.";
@@ -102,7 +103,37 @@ TEST(Verdict, NamesBoundsAndOverfitting) {
   EXPECT_THAT(verdict({converged, true, {}, {}, 0.25}),
               HasSubstr("25% of the fitted cells lie on a"));
   EXPECT_EQ(with_second({.rms = 1, .held_out_rms = 1.2}), converged);
-  EXPECT_THAT(with_second({.rms = 1, .held_out_rms = 2}), HasSubstr("Raise fit.smoothness"));
+  EXPECT_THAT(with_second({.rms = 1, .held_out_rms = 2}), HasSubstr("leave fit.held_out out"));
+}
+
+std::string advice(const BeatOutcome& beat, Stiffness stiffness, bool still_gaining = false) {
+  return verdict({.beats = {&beat, 1}, .still_gaining = still_gaining, .stiffness = stiffness});
+}
+
+TEST(Verdict, BlamesTheWeightOnlyIfItWasGivenAndIsWrong) {
+  const BeatOutcome overfitted{.rms = 1, .held_out_rms = 2};
+  const BeatOutcome patterned = changed([](auto& found) { found.correlation = 0.5; });
+  const auto blames_it = HasSubstr("fit.smoothness");
+  EXPECT_THAT(advice(overfitted, Stiffness::lower), blames_it);
+  EXPECT_THAT(advice(overfitted, Stiffness::quadratic), HasSubstr("fit.regulariser"));
+  EXPECT_THAT(advice(overfitted, Stiffness::as_default), Not(blames_it));
+  EXPECT_THAT(advice(patterned, Stiffness::higher), blames_it);
+  EXPECT_THAT(advice(patterned, Stiffness::as_default), Not(blames_it));
+  EXPECT_THAT(advice(patterned, Stiffness::as_default, true), HasSubstr("raise fit.iterations"));
+}
+
+TEST(Verdict, SaysWhyNoFrontCame) {
+  EXPECT_THAT(with_second({.late = 9, .unreached = 0.95}), stops_for("lengthen the run"));
+  EXPECT_THAT(with_second({.unreached = 0.95}), stops_for("No front left the stimuli"));
+  EXPECT_THAT(with_second({.unreached = 0.3}), stops_for("The front was blocked"));
+}
+
+TEST(Verdict, BlamesTheGivenNoiseOnlyForResidualsThatLookLikeNoise) {
+  BeatOutcome beat{.findings = noise};
+  beat.findings->rms = 1;
+  EXPECT_THAT(with_second(beat, 0.5), stops_for("leave fit.noise out"));
+  beat.findings->correlation = 0.5;
+  EXPECT_THAT(with_second(beat, 0.5), stops_for("Check the pacing sites"));
 }
 
 TEST(Pooling, BeatsCountAlikeWhateverTheirWeights) {

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "fit/passes.hpp"
 #include "rig.hpp"
 
 namespace adhex::fit {
@@ -229,6 +230,39 @@ TEST(Optimiser, AGuessTooHighToCaptureIsLowered) {
     return recorded_times(Values(cells, 1), 55)(fields);
   });
   EXPECT_THAT(rig.gather("a"), Each(DoubleNear(1, 0.01)));
+}
+
+TEST(Optimiser, NoStepLosesTheFrontOfAnyBeatThoughThatLowersTheLoss) {
+  for (const Settings& settings : {from_data(20), Settings{{a}, 20}}) {
+    Rig rig = rig_from(0.2);
+    rig.fit(settings, [&](Fields& fields) {
+      const bool captures = std::ranges::max(fields.at("a")) < 0.7;
+      Evaluated found = recorded_times(Values(cells, 1))(fields);
+      found.fronts = std::vector<Front>(30, {1});
+      if (!captures) found.misfit = found.fronts[7].reach = 0;
+      return found;
+    });
+    EXPECT_THAT(std::ranges::max(rig.gather("a")), DoubleNear(0.65, 0.05));
+  }
+}
+
+TEST(Passes, OneThatLosesAFrontIsRejectedAndOneThatSlowsItIsNot) {
+  const std::vector<Iteration> history{{.loss = 9, .evaluated = {.fronts = {{1}}}}};
+  for (const auto state : {Front::State::ended, Front::State::travelling}) {
+    const PassOutcome outcome{{.loss = 1, .evaluated = {.fronts = {{0.5, state}}}}, 1};
+    EXPECT_EQ(rule_on(outcome, history).accepted, state == Front::State::travelling);
+  }
+}
+
+TEST(Optimiser, GivingTheWeightThatTheDataGiveChangesNothing) {
+  Settings settings = from_data(12, 0.7);
+  settings.noise = 0.3;
+  Rig from_noise = rig_from(0.5);
+  settings.weight = from_noise.fit(settings, recorded_times(scar))->history().back().weight;
+  settings.noise = 7;
+  Rig given = rig_from(0.5);
+  given.fit(settings, recorded_times(scar));
+  EXPECT_EQ(given.gather("a"), from_noise.gather("a"));
 }
 
 TEST(Optimiser, TheWeightFollowsTheResidualUnlessTheNoiseIsGiven) {

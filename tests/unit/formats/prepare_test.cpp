@@ -173,11 +173,15 @@ TEST(Prepare, TheQuadraticWeightsGrowWithTheCellsForEachTime) {
             settings_for(8, quadratic).weight);
 }
 
-TEST(Prepare, TheWeightComesFromTheDataUnlessOneIsFixed) {
+TEST(Prepare, AGivenWeightKeepsTheDefaultObjective) {
   EXPECT_TRUE(settings_for(8).automatic);
   EXPECT_TRUE(settings_for(8, R"("regulariser": "total_variation",)").automatic);
-  for (const std::string keys :
-       {R"("smoothness": 0.1,)", R"("regions": "one",)", quadratic.c_str()}) {
+  const fit::Settings weighted = settings_for(8, R"("smoothness": 0.1,)");
+  EXPECT_TRUE(weighted.automatic);
+  EXPECT_EQ(weighted.blur, settings_for(8).blur);
+  const std::string weighted_quadratic = quadratic + R"("smoothness": 0.1,)";
+  for (const std::string keys : {R"("smoothness": 0,)", weighted_quadratic.c_str(),
+                                 R"("regions": "one",)", quadratic.c_str()}) {
     EXPECT_FALSE(settings_for(8, keys).automatic) << keys;
     EXPECT_EQ(settings_for(8, keys).blur, 0) << keys;
   }

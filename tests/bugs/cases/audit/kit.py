@@ -43,6 +43,7 @@ def long_fit(folder, shape=(24, 20, 1), steps=500):
             "parameters": ["sigma_l", "sigma_t"],
             "bounds": {"sigma_l": [0.05, 0.45], "sigma_t": [0.02, 0.2]},
             "iterations": 3000,
+            "regulariser": "smoothness",
             "smoothness": 1e-5,
             "pinned": True,
             "screen": False,

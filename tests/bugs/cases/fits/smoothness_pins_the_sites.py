@@ -1,8 +1,7 @@
 """`fit.pinned` is false by default, so a site that is 2 mm off is moved, whichever regulariser
 is named.
 
-A note is no fix. Only the whole recipe of 0.1.0, with `screen = false`, may pin the sites, and
-this job is not that. The controls are the default regulariser, and "smoothness" with `pinned =
+A note is no fix. The controls are the default regulariser, and "smoothness" with `pinned =
 false`."""
 
 from cases.fits.common import fit, main, noisy, pace, sheet

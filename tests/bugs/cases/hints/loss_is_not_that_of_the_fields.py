@@ -20,7 +20,8 @@ forward = {
 maps = run(forward).arrays
 said, wrong = [], 0
 with tempfile.TemporaryDirectory() as root:
-    for seed, weight in (1, {}), (2, {}), (3, {}), (0, {"smoothness": 0.05}):
+    quadratic = {"regulariser": "smoothness", "smoothness": 0.05}
+    for seed, weight in (1, {}), (2, {}), (3, {}), (0, quadratic):
         beats = [
             beat
             | {

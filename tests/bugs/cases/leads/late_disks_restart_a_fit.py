@@ -24,7 +24,7 @@ with lab(5) as c:
         "[[beat]]\nobserved=10.0\noffset=0\n"
         "stimulus=[{center=[6,6,2],radius=1.2,duration=2,amplitude=0.5}]\n"
         '[fit]\nparameters=["sigma_l"]\nbounds={sigma_l=[0.05,0.4]}\niterations=400\n'
-        "smoothness=0.005\npinned=true\n"
+        'regulariser="smoothness"\nsmoothness=0.005\npinned=true\n'
     )
     id = c.submit(file)
 

@@ -36,7 +36,7 @@ def long_fit(c, masked=False):
     np.save(c.root / "mask.npy", mask)
     more = (
         '[fit]\nparameters=["sigma_l"]\nbounds={sigma_l=[0.05,0.4]}\niterations=400\n'
-        "smoothness=0.005\npinned=true"
+        'regulariser="smoothness"\nsmoothness=0.005\npinned=true'
     )
     grid = 'mask="mask.npy"' * masked
     id = c.submit(sheet(c.root / "fit.toml", "fit", shape, (2, 2, 1), 700, grid, more))

@@ -42,7 +42,7 @@ def job(
 def fit(iterations, more=""):
     return (
         f'[fit]\nparameters=["sigma_l"]\nbounds={{sigma_l=[0.05,0.4]}}\niterations={iterations}\n'
-        f"smoothness=0.005\npinned=true\n{more}\n"
+        f'regulariser="smoothness"\nsmoothness=0.005\npinned=true\n{more}\n'
     )
 
 

@@ -25,6 +25,7 @@ def findings():
         "parameters": ["sigma_l"],
         "bounds": {"sigma_l": [0.05, 0.5]},
         "iterations": 60,
+        "regulariser": "smoothness",
         "smoothness": 1e-6,
     }
     Path("fit.json").write_text(
