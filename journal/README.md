@@ -115,6 +115,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 
 ## Runs of the main job
 
+- [A timeline that is always on](timeline.md)
 - [The baseline](baseline.md)
 - [Inputs for the Larchmont run and its stand-ins](larchmont-inputs.md)
 - [The Larchmont run against its budget](larchmont-budget.md)

@@ -71,6 +71,12 @@ class Future:
         self.wait()
         self._connection.write(self._ref, Path(folder), array_format, False, even_if_doubted)
 
+    def write_timeline(self, file: StrPath) -> None:
+        """Waits, then writes the new file that `adhex result --timeline` does."""
+        _core.check_timeline_file(Path(file))
+        self.wait()
+        _core.write_timeline(Path(file), self._connection.fetch_timeline(self._ref))
+
     def cancel(self) -> bool:
         """Drops the job. False if it had ended otherwise."""
         return bool(json.loads(self._connection.cancel(self._ref))["state"] == "cancelled")
@@ -101,8 +107,8 @@ class Future:
     def _fetch(
         self, *, preview: bool = False, paused: bool = False, even_if_doubted: bool = False
     ) -> Result:
-        info, arrays = self._connection.fetch(self._ref, preview, paused, even_if_doubted)
-        return Result(json.loads(info), arrays, self._inputs)
+        info, arrays, timeline = self._connection.fetch(self._ref, preview, paused, even_if_doubted)
+        return Result(json.loads(info), arrays, self._inputs, timeline)
 
 
 def _reconnected(

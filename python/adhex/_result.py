@@ -25,6 +25,7 @@ class Result:
     info: dict[str, Any]
     arrays: dict[str, Array] = field(repr=False)
     inputs: dict[str, Input] = field(default_factory=dict, repr=False)
+    _timeline: bytes = field(default=b"", repr=False)
 
     @property
     def job(self) -> Job:
@@ -52,6 +53,10 @@ class Result:
                 _write_json(draft / "job.json", self._keys_with(self._save_inputs(draft, target)))
 
         _core.write_folder(target, fill)
+
+    def write_timeline(self, file: StrPath) -> None:
+        """Writes where each node's time went to a new file, which Perfetto opens."""
+        _core.write_timeline(Path(file), self._timeline)
 
     def _save_inputs(self, draft: Path, target: Path) -> dict[str, str]:
         for name in self._lacking():

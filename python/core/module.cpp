@@ -14,6 +14,7 @@
 #include "formats/memo.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
+#include "formats/timeline_file.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 #include "os/process.hpp"
@@ -116,15 +117,30 @@ py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool
   py::dict arrays;
   std::string json;
   std::set<int> unlisted;
+  Bytes timeline;
   connection.call([&](Client& client) {
     client.with_result(job_of(job), download, [&](formats::Result& result) {
       formats::assemble_outputs(result, allocate(result, arrays), client.streams());
       json = formats::result_json(result);
       unlisted = result.unlisted;
+      timeline = result.outcome.timeline;
     });
   });
   for (const int beat : unlisted) arrays.attr("pop")(formats::held_out_name(beat));
-  return py::make_tuple(json, arrays);
+  return py::make_tuple(json, arrays, py::bytes(timeline.view()));
+}
+
+py::bytes fetch_timeline(Connection& connection, Ref job) {
+  Bytes timeline;
+  connection.call([&](Client& client) {
+    client.with_result(job_of(job), {.even_if_doubted = true},
+                       [&](const formats::Result& result) { timeline = result.outcome.timeline; });
+  });
+  return {timeline.view()};
+}
+
+void write_timeline(const std::filesystem::path& file, const py::bytes& packed) {
+  formats::write_timeline_file(file, Bytes::copy(packed));
 }
 
 void write(Connection& connection, Ref job, const std::filesystem::path& folder,
@@ -269,6 +285,7 @@ void bind_connection(py::module_& module) {
       .def("is_temporary", &Connection::is_temporary)
       .def("can_compute", &Connection::can_compute)
       .def("fetch", fetch)
+      .def("fetch_timeline", fetch_timeline)
       .def("write", write)
       .def("cancel", change<Action::cancel>)
       .def("stop", change<Action::stop>)
@@ -299,6 +316,8 @@ void bind(py::module_& module) {
       .def("set", &Interrupt::set);
   module.def("check_result_folder", formats::check_result_folder);
   module.def("write_folder", write_folder);
+  module.def("check_timeline_file", formats::check_timeline_file);
+  module.def("write_timeline", write_timeline);
   module.def("raise_doubt", doubt);
   module.def("doubt_names", doubt_names);
   bind_inputs(module);

@@ -109,7 +109,7 @@ void bench(const BenchOptions& options) {
   const client::Submission submission(larchmont_job(options));
   if (options.detach) return print_accepted(connect(options).submit(submission), options);
   const bool download = !options.output.folder.empty();
-  if (download) options.output.check();
+  if (download || options.output.timeline) options.output.check();
   Session session(options, submission);
   session.wait();
   BenchReport report{session.result()};
@@ -119,6 +119,7 @@ void bench(const BenchOptions& options) {
     report.download_seconds = std::chrono::duration<double>(client::Clock::now() - start).count();
   }
   report.print(options.json);
+  options.output.write_timeline(report.result);
   require_passed(report.result);
 }
 
@@ -166,10 +167,11 @@ void add_bench_command(CLI::App& app) {
   add_node_options(command, options);
   add_client_options(command, options);
   add_output_options(command, options.output);
+  add_timeline_option(command, options.output);
   // For loading a cluster with many jobs. It is off because a benchmark waits for its time. No gain
   // was measured, and it has no journal entry.
   command.add_flag("--detach", options.detach, "Print the job's id, and leave it on the cluster")
-      ->excludes("--nodes", "--threads", "--out");
+      ->excludes("--nodes", "--threads", "--out", "--timeline");
 }
 
 }  // namespace adhex::app

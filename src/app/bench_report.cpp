@@ -1,8 +1,6 @@
 #include "app/bench_report.hpp"
 
-#include <algorithm>
-#include <array>
-
+#include "app/pace_report.hpp"
 #include "app/progress.hpp"
 #include "app/result_output.hpp"
 #include "app/terminal.hpp"
@@ -31,26 +29,6 @@ Figures figures_of(const formats::Result& result) {
           .nanoseconds = 1e9 * outcome.seconds * outcome.threads / cell_steps,
           .activated = 1 - static_cast<double>(beat.unactivated) / cells,
           .late = static_cast<double>(beat.late) / cells};
-}
-
-auto thread_seconds(const Effort& effort) {
-  return std::to_array<std::pair<const char*, double>>({{"computing", effort.computing},
-                                                        {"recomputing", effort.recomputing},
-                                                        {"packing", effort.packing},
-                                                        {"saving", effort.saving},
-                                                        {"other", effort.other},
-                                                        {"waiting", effort.waiting}});
-}
-
-Table effort_table(const Effort& effort) {
-  double total = 0;
-  for (const auto& [name, spent] : thread_seconds(effort)) total += spent;
-  Table rows{{"threads' time", "   seconds", " share"}};
-  for (const auto& [name, spent] : thread_seconds(effort)) {
-    rows.push_back({name, fmt::format("{:10.3f}", spent),
-                    fmt::format("{:5.1f}%", total > 0 ? 100 * spent / total : 0)});
-  }
-  return rows;
 }
 
 Table figure_table(const BenchReport& report) {
@@ -87,6 +65,7 @@ Table figure_table(const BenchReport& report) {
   if (const auto& spent = report.download_seconds) {
     rows.push_back({"download", fmt::format("{:.3f} s", *spent)});
   }
+  add_pace_rows(rows, outcome);
   for (const Recovery& recovery : outcome.recoveries) rows.push_back({"", describe(recovery)});
   return rows;
 }
@@ -113,7 +92,7 @@ void BenchReport::print(bool json) const {
   if (json) return print_json(report_json(*this));
   print_table(figure_table(*this));
   print_line("");
-  print_table(effort_table(result.outcome.effort));
+  print_table(time_table(result.outcome));
   if (result.job.kind != JobKind::verify) return;
   print_line("");
   print_checks(result.outcome.checks);

@@ -56,14 +56,26 @@ void rerun(const RerunOptions& options) {
   print_accepted(client.rerun({options.id}, options.queue), options);
 }
 
+/// It fetches no array.
+void write_only_timeline(client::Client& client, client::JobRef job, const ResultOptions& options) {
+  client.with_result(job, {.even_if_doubted = true},
+                     [&](const formats::Result& found) { options.output.write_timeline(found); });
+  const std::string& file = options.output.timeline.value();
+  options.json ? print_json({{"written_to", file}}) : print_table({{"written to", file}});
+}
+
 void result(const ResultOptions& options) {
   os::keep_freed_memory();
+  const bool wants_folder = !options.output.folder.empty();
+  if (!wants_folder && !options.output.timeline) bad_input("--out or --timeline is required");
   options.output.check();
   client::Client client = connect(options);
   const client::JobRef job{options.id, options.preview ? 0 : watch(client, {options.id}).seal};
+  if (!wants_folder) return write_only_timeline(client, job, options);
   const client::Download download{.preview = options.preview, .format = options.output.format()};
   const formats::Result written = client.write_result(job, options.output.folder, download);
   print_result(written, options.output, options.json);
+  options.output.write_timeline(written);
   require_passed(written);
 }
 
@@ -136,10 +148,12 @@ void add_rerun(CLI::App& app) {
 void add_result(CLI::App& app) {
   auto [command, options] = add_command(app, "result", "Wait for a result, and write it", result);
   add_job_id(command, options.id)->required();
-  add_output_options(command, options.output)->required();
+  add_output_options(command, options.output);
+  add_timeline_option(command, options.output);
   // For looking at a long fit early, or saving a refused one. It is off because an unfinished fit
   // must not pass for the result. No gain was measured. See journal/bugs/clients-17.md.
-  command.add_flag("--preview", options.preview, "Take a running fit's last finished iteration");
+  command.add_flag("--preview", options.preview, "Take a running fit's last finished iteration")
+      ->excludes("--timeline");
   add_client_options(command, options);
 }
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "app/pace_report.hpp"
 #include "app/terminal.hpp"
 #include "formats/text.hpp"
+#include "formats/timeline_file.hpp"
 
 namespace adhex::app {
 namespace {
+
+namespace fs = std::filesystem;
 
 void add_checked_rows(Table& rows, const Outcome& outcome) {
   std::uint64_t unactivated = 0;
@@ -27,14 +31,39 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
   }
+  add_pace_rows(rows, outcome);
   if (!outcome.saved) rows.push_back({"saved", "no: only one machine has all of it"});
+}
+
+bool is_needed_by_result(const fs::path& file, const fs::path& folder) {
+  const auto whole = [](const fs::path& path) { return fs::weakly_canonical(fs::absolute(path)); };
+  const fs::path from_file = whole(folder).lexically_relative(whole(file));
+  const fs::path name = whole(file).lexically_relative(whole(folder));
+  return *from_file.begin() != ".." || name == "result.json" || name == "job.json" ||
+         name == "report.html";
 }
 
 }  // namespace
 
 void OutputOptions::check() const {
   format();
-  formats::check_result_folder(folder);
+  if (!folder.empty() || !timeline) formats::check_result_folder(folder);
+  if (!timeline) return;
+  formats::check_timeline_file(*timeline);
+  if (!folder.empty() && is_needed_by_result(*timeline, folder))
+    bad_input("the timeline's file {}: the result needs that name", *timeline);
+}
+
+void OutputOptions::write_timeline(const formats::Result& result) const {
+  if (timeline) formats::write_timeline_file(*timeline, result.outcome.timeline);
+}
+
+// It only writes what is always recorded, so it gains and costs the job nothing. It is off because
+// the file takes up to 20 MB. Turn it on to see why a job is slow. See journal/timeline.md.
+CLI::Option* add_timeline_option(CLI::App& command, OutputOptions& options) {
+  return command
+      .add_option("--timeline", options.timeline, "A new file: each node's time, for Perfetto")
+      ->type_name("FILE");
 }
 
 CLI::Option* add_output_options(CLI::App& command, OutputOptions& options) {

@@ -1,6 +1,7 @@
 // Where a command writes a result, and what it then says of it.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "app/command.hpp"
@@ -12,14 +13,18 @@ namespace adhex::app {
 struct OutputOptions {
   std::string folder;
   std::string format_name = "npy";
+  std::optional<std::string> timeline;
 
   formats::ArrayFormat format() const { return formats::parse_array_format(format_name); }
   /// Call it before the work, so that the work is not wasted.
   void check() const;
+  /// Does nothing without --timeline.
+  void write_timeline(const formats::Result& result) const;
 };
 
 /// Adds --format, and returns --out.
 CLI::Option* add_output_options(CLI::App& command, OutputOptions& options);
+CLI::Option* add_timeline_option(CLI::App& command, OutputOptions& options);
 
 /// How far off a front's speed is, if that is known.
 void add_speed_row(Table& rows, const Job& job);

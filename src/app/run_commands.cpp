@@ -28,6 +28,11 @@ struct RunOptions : JobOptions {
   double archive_seconds = client::default_archive_seconds;
 };
 
+void present(const formats::Result& result, const RunOptions& options) {
+  print_result(result, options.output, options.json);
+  options.output.write_timeline(result);
+}
+
 formats::Result wait_and_write(Session& session, const RunOptions& options) {
   const auto write = [&] {
     return session.write_result(options.output.folder, options.output.format());
@@ -43,7 +48,7 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
     }
     if (!session.stop()) throw;
   }
-  print_result(write(), options.output, options.json);
+  present(write(), options);
   throw Reported(FailureKind::other, "interrupted; what the job had finished is written");
 }
 
@@ -100,11 +105,16 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   return result;
 }
 
-void run(const RunOptions& options) {
+void run(const RunOptions& given) {
+  RunOptions options = given;
   const formats::JobFile file = formats::read_job_file(options.job);
-  if (!earlier_digest(options)) options.output.check();
+  if (!earlier_digest(options)) {
+    options.output.check();
+  } else if (std::filesystem::exists(options.output.timeline.value_or(""))) {
+    options.output.timeline.reset();  // The same command wrote that too.
+  }
   const auto runner = options.reference ? run_reference : run_on_nodes;
-  print_result(runner(options, file), options.output, options.json);
+  present(runner(options, file), options);
 }
 
 Table size_rows(const formats::Prepared& prepared) {
@@ -181,11 +191,12 @@ Command<Options> add_job_command(CLI::App& app, const std::string& name, const s
 void add_run_commands(CLI::App& app) {
   auto [command, options] = add_job_command(app, "run", "Run one job, and write its result", run);
   add_output_options(command, options.output)->required();
+  add_timeline_option(command, options.output);
   // A second opinion that shares no kernel or exchange with the engine; the two were at most
   // 7.1e-15 apart in the audits. It is off because it is slow: a gradient on 96 x 96 x 48 cells
   // took over ten minutes. Turn it on to check a small job. See journal/independent-check.md.
   command.add_flag("--reference", options.reference, "One block, plain loops, and no exchange")
-      ->excludes("--nodes", "--threads");
+      ->excludes("--nodes", "--threads", "--timeline");
   // It does not heed ADHEX_CLUSTER, so that `run` stays on this machine unless it is told
   // otherwise.
   command.add_option("--cluster", options.cluster, "Run it on this lasting cluster instead")

@@ -3,10 +3,35 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 namespace adhex {
+
+/// Nothing if the clock's thread has ended.
+std::optional<double> processor_seconds(clockid_t clock);
+
+/// The seconds for which this process's threads have polled.
+struct Polled {
+  double running = 0;
+  double elapsed = 0;  ///< With the time for which they gave their cores away.
+};
+Polled polled_so_far();
+
+/// Counts its own life as polling.
+class PollingTimer {
+ public:
+  PollingTimer();
+  ~PollingTimer();
+  PollingTimer(const PollingTimer&) = delete;
+  PollingTimer& operator=(const PollingTimer&) = delete;
+
+ private:
+  std::chrono::steady_clock::time_point began_;
+  double running_;
+};
 
 inline std::chrono::steady_clock::time_point end_of_polling() {
   return std::chrono::steady_clock::now() + std::chrono::milliseconds(3);
@@ -14,8 +39,12 @@ inline std::chrono::steady_clock::time_point end_of_polling() {
 
 /// Says whether done() became true in time. Any other thread that wants the core gets it.
 bool poll_until(const auto& done, std::chrono::steady_clock::time_point end = end_of_polling()) {
-  while (!done()) {
+  std::optional<PollingTimer> timer;
+  // Reading a thread's clock costs as much as a yield, so the shortest waits are not timed.
+  constexpr int untimed_yields = 8;
+  for (int yields = 0; !done(); ++yields) {
     if (std::chrono::steady_clock::now() >= end) return false;
+    if (yields == untimed_yields) timer.emplace();
     std::this_thread::yield();
   }
   return true;

@@ -246,10 +246,10 @@ struct ArchiveReply {
   ADHEX_FIELDS(id, has_errand, result)
 };
 
-using Message =
-    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
-                 Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport,
-                 Resume, Namesake, CopyReport, InLine, RollCall, Reach, ArchiveOrder, ArchiveReply>;
+using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
+                             Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
+                             Review, Echo, HealthReport, Resume, Namesake, CopyReport, InLine,
+                             RollCall, Reach, ArchiveOrder, ArchiveReply, TimelineCopy>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 /// Returns how long it may take over a slow link, where a repeat would only hold it up.

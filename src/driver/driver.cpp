@@ -43,6 +43,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
       pacer_(host.now()),
       log_(assignment_, host.now()),
+      chronicle_(host, assignment_),
       late_(host.now()),
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
       started_(host.now()),
@@ -113,15 +114,22 @@ void Driver::tick() {
   if (late_.was_absent(host_.now())) root_.forgive();
   report_ = root_.only_report();
   pace_saves();
-  root_.send(order_);
+  send_order();
   time_recoveries();
   watch();
+  if (!ended_ && chronicle_.is_copy_due()) leadership_.keep(chronicle_.copy());
   if (!ended_ && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
   const bool is_late = yield_by_ && host_.now() > *yield_by_;
   if (!ended_ && !recording_ && is_late) end_epoch({yielding_.value()});
 }
 
+void Driver::send_order() {
+  order_.clock = chronicle_.now();
+  root_.send(order_);
+}
+
 void Driver::hear(const NodeName& from, Report report) {
+  for (const TimeSample& sample : std::exchange(report.samples, {})) chronicle_.add(sample);
   if (need_ == nullptr) return;
   guarded([&] {
     root_.hear(from, std::move(report));
@@ -129,6 +137,7 @@ void Driver::hear(const NodeName& from, Report report) {
     work_->saves.hear(report_);
     watch();
     if (!ended_) advance();
+    follow_in_timeline();
   });
 }
 
@@ -152,6 +161,7 @@ void Driver::advance() {
     log_.stage_ended(host_.now(), (*dispatch)->stage);
     if (!loaded_) {
       pacer_.saved(*(loaded_ = host_.now()));
+      chronicle_.loaded();
       work_->fixed.link(report_.totals.links);
       work_->recoveries.count(report_.earlier_work);
       work_->recoveries.locate(host_.now(), report_.earlier_work, work_->plan);
@@ -192,11 +202,15 @@ void Driver::run_program() {
     beat_ended_ = host_.now();
     work_->fixed.end_beat(beat_ended_, report_);
   }
-  if (dispatch == nullptr) return advance();
+  if (dispatch == nullptr) {
+    follow_in_timeline();
+    return advance();
+  }
   fix_saves();
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
-  root_.send(order_);
+  send_order();
+  follow_in_timeline();
 }
 
 void Driver::record(Progress progress, const Callback& then) {
@@ -216,6 +230,7 @@ void Driver::record(Progress progress, const Callback& then) {
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
     last_record_ = host_.now();
+    chronicle_.saved(progress.position);
     log_.saved(last_record_, report_.save_seconds, seconds(last_record_ - asked));
     if (progress.position.phase == Phase::loading) pacer_.saved(host_.now());
     guarded(then);
@@ -386,6 +401,7 @@ void Driver::end_epoch(Trouble trouble) {
     trouble.last_beat = work_->program.last_running_beat();
     trouble.in_resumed_pass = work_->saves.first_save() && work_->saves.rest() != nullptr;
   }
+  leadership_.keep(close_timeline());
   leadership_.report(assignment_.id, epoch(), trouble);
 }
 
@@ -397,6 +413,7 @@ void Driver::finish() {
   outcome.effort = earlier_effort();
   outcome.effort.add(report_.effort);
   outcome.recoveries = work_->recoveries.all();
+  outcome.timeline = chronicle_.copy().packed;
   outcome.nodes = static_cast<std::uint32_t>(assignment_.shares.size());
   for (const Share& share : assignment_.shares) outcome.threads += share.threads;
   ended_ = true;
@@ -411,8 +428,9 @@ void Driver::dismiss() {
 }
 
 void Driver::leave() {
+  if (!ended_) leadership_.keep(close_timeline());
   order_.dismiss = true;
-  root_.send(order_);
+  send_order();
 }
 
 void Driver::stop_fit() {
@@ -436,12 +454,6 @@ void Driver::start_saving() {
   if (loaded_) yield_by_.reset();
 }
 
-std::optional<double> Driver::job_seconds() const {
-  if (assignment_.seconds_so_far > 0)
-    return assignment_.seconds_so_far + seconds(host_.now() - started_);
-  return loaded_ ? std::optional(seconds(host_.now() - *loaded_)) : std::nullopt;
-}
-
 Effort Driver::earlier_effort() const {
   Effort effort = saved_effort_;
   effort.add(work_->recoveries.ended_effort());
@@ -458,6 +470,18 @@ Position Driver::position() const {
   const bool current = report_.stage == order_.stage_number;
   return std::max(beat, work_->plan.at_tick(beat, current ? report_.slowest_tick : first_tick),
                   saves::comes_before);
+}
+
+void Driver::follow_in_timeline() {
+  if (!loaded_ || need_ == nullptr) return;
+  const auto is_pass = [](const sweep::Op& op) {
+    return std::holds_alternative<sweep::Forward>(op) ||
+           std::holds_alternative<sweep::Reverse>(op) || std::holds_alternative<sweep::Tangent>(op);
+  };
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  const bool in_pass =
+      dispatch != nullptr && std::ranges::any_of((*dispatch)->stage.ops.front(), is_pass);
+  chronicle_.follow(position(), in_pass);
 }
 
 void Driver::time_recoveries() {

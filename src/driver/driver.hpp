@@ -8,6 +8,7 @@
 #include "recovery/epoch_log.hpp"
 #include "recovery/recoveries.hpp"
 #include "saves/fixed_saves.hpp"
+#include "timeline/chronicle.hpp"
 
 namespace adhex::driver {
 
@@ -23,8 +24,9 @@ class Driver {
   void start_saving();
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
+  TimelineCopy close_timeline() { return chronicle_.close(); }
   Standing standing() const;
-  std::optional<double> job_seconds() const;
+  std::optional<double> job_seconds() const { return chronicle_.job_seconds(); }
 
  private:
   struct Work {
@@ -41,6 +43,7 @@ class Driver {
   void plan();
   void begin(saves::CheckpointPlan planned);
   void tick();
+  void send_order();
   void advance();
   void make_room();
   void pause(AwaitCotangents& need);
@@ -62,6 +65,7 @@ class Driver {
   void plan_for_large_checkpoints(const std::string& cause);
   void end_epoch(Trouble trouble);
   Position position() const;
+  void follow_in_timeline();
   void time_recoveries();
   Effort earlier_effort() const;
 
@@ -73,6 +77,7 @@ class Driver {
   Branches root_;
   saves::SavePacer pacer_;
   recovery::EpochLog log_;
+  timeline::Chronicle chronicle_;
   LateTicks late_;
   Order order_;
   Report report_;

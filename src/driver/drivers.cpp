@@ -38,7 +38,10 @@ Drivers::~Drivers() = default;
 void Drivers::start(const Assignment& assignment) {
   auto& driver = jobs_->drivers[assignment.id];
   if (driver && driver->epoch() >= assignment.epoch) return;
-  driver = std::make_unique<Driver>(jobs_->host, jobs_->leadership, assignment);
+  Assignment own = assignment;
+  // The assignment may overtake the word that the last epoch has ended.
+  if (driver && driver->epoch() + 1 == own.epoch) own.timeline = driver->close_timeline();
+  driver = std::make_unique<Driver>(jobs_->host, jobs_->leadership, std::move(own));
 }
 
 void Drivers::end(JobId job) {

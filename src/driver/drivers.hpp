@@ -35,6 +35,8 @@ class Leadership {
   virtual void suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) = 0;
   /// Asks for a new epoch.
   virtual void report(JobId job, Epoch epoch, const Trouble& trouble) = 0;
+  /// Keeps it for the job's next driver. This call is not retried, and may follow report().
+  virtual void keep(const TimelineCopy& /*copy*/) {}
 };
 
 class Drivers {

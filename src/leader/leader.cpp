@@ -54,7 +54,7 @@ class Leader::Parts {
         second_copies_(host_, context.services, members_,
                        std::bind_front(&Epochs::show_if_copied, &epochs_)),
         epochs_(host_, recorder, publisher_, members_, second_copies_, detector_, job_table_,
-                !context.settings.computes),
+                context.timelines, !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
         archiver_({host_, context.settings.open_archive, members_, job_table_, epochs_,
                    [this] { changed(); }}),

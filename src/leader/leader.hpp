@@ -12,6 +12,7 @@
 #include "control/recorder.hpp"
 #include "membership/heartbeat_tree.hpp"
 #include "queues/job_table.hpp"
+#include "timeline/copies.hpp"
 
 namespace adhex::leader {
 
@@ -23,6 +24,7 @@ class Leader {
     Records& records;
     control::LocalServices& services;
     membership::HeartbeatTree& tree;
+    const timeline::Copies& timelines;
   };
   /// `previous` led before, and fell silent. Once `ended` has run, destroy the leader in a later
   /// event. It gets the reason if the records can't be read.

@@ -36,6 +36,7 @@ class ForwardingHost : public Host {
   }
   void compute(Task task) override { host_.compute(std::move(task)); }
   int threads() const override { return host_.threads(); }
+  std::optional<Usage> usage() override { return host_.usage(); }
   Disk& disk() override { return host_.disk(); }
 
  protected:

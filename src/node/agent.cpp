@@ -30,7 +30,7 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
                    std::bind_front(&Agent::give_way, this)),
       copy_reporter_(host_, joiner_, tree_, services,
                      [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
-      driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, services),
+      driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, records, services),
       forwarder_(host_, joiner_, records),
       election_(host_, records, {settings_.address, settings_.machine}, settings_.silence,
                 {std::bind_front(&Agent::lead, this), std::bind_front(&Agent::hear_of, this),
@@ -62,6 +62,7 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::Order& order) { driver_link_.receive(order); },
                  [&](const control::Resume& resume) { driver_link_.receive(resume); },
                  [&](const control::Recorded& recorded) { driver_link_.receive(recorded); },
+                 [&](const TimelineCopy& copy) { driver_link_.receive(copy); },
                  [&](const control::Echo& echo) { monitor_.receive(from, echo); },
                  [&](const control::JobNotice& notice) { obey(notice); },
                  [&](const control::Answer& answer) { forwarder_.receive(answer); },
@@ -195,8 +196,9 @@ void Agent::lead(const control::LeaderId& self, const NodeName& previous) {
   if (!joiner_.moves_to(self.line)) return election_.stand(settings_.silence / 6);
   joiner_.hear_of(self);
   leader_ = std::make_unique<leader::Leader>(
-      leader::Leader::Context{host_, settings_, records_, services_, tree_}, self, previous,
-      std::bind_front(&Agent::step_down, this, self.term));
+      leader::Leader::Context{host_, settings_, records_, services_, tree_,
+                              driver_link_.timelines()},
+      self, previous, std::bind_front(&Agent::step_down, this, self.term));
 }
 
 /// A node that can't read the records leaves the others time to take over.

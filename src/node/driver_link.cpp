@@ -6,9 +6,10 @@
 namespace adhex::node {
 
 DriverLink::DriverLink(Host& host, Duration period, const membership::Joiner& joiner,
-                       control::LocalServices& services)
+                       const Records& records, control::LocalServices& services)
     : host_(host),
       joiner_(joiner),
+      records_(records),
       services_(services),
       send_soon_(host, [this] { send_calls(); }) {
   lifetime_.repeat(host, period, [this] { beat(); });
@@ -50,6 +51,19 @@ void DriverLink::report(JobId job, Epoch epoch, const Trouble& trouble) {
   call(job, epoch, trouble);
 }
 
+void DriverLink::keep(const TimelineCopy& copy) {
+  receive(copy);
+  if (joiner_.leader().name != host_.name()) control::send(host_, joiner_.leader().name, copy);
+}
+
+/// One of the other keepers leads next.
+void DriverLink::receive(const TimelineCopy& copy) {
+  if (!timelines_.keep(copy, host_.now()) || joiner_.leader().name != host_.name()) return;
+  for (const NodeName& keeper : records_.health().keepers) {
+    if (keeper != host_.name()) control::send(host_, keeper, copy);
+  }
+}
+
 DriverLink::Driven* DriverLink::find(JobId job, Epoch epoch) {
   const auto driven = driven_.find(job);
   return driven != driven_.end() && driven->second.report.epoch == epoch ? &driven->second
@@ -76,7 +90,10 @@ void DriverLink::receive(const control::Assign& assign) {
   if (assignment.epoch < fences_[assignment.id].first) return;
   fence(assignment.id, assignment.epoch + 1);
   driven_[assignment.id] = {.report = {assignment.id, assignment.epoch}};
-  services_.start(assignment);
+  timelines_.keep(assignment.timeline, host_.now());
+  Assignment with_latest = assignment;
+  with_latest.timeline = timelines_.of(assignment.id);
+  services_.start(with_latest);
 }
 
 void DriverLink::receive(const control::Order& order) {
@@ -110,10 +127,12 @@ void DriverLink::receive(const control::Resume& resume) {
 
 void DriverLink::receive(const control::JobNotice& notice) {
   const auto driven = driven_.find(notice.job);
-  if (driven == driven_.end() || driven->second.report.epoch >= notice.fence) return;
-  driven_.erase(driven);
-  fence(notice.job, notice.fence);
-  services_.end(notice.job);
+  if (driven != driven_.end() && driven->second.report.epoch < notice.fence) {
+    driven_.erase(driven);
+    fence(notice.job, notice.fence);
+    services_.end(notice.job);
+  }
+  if (notice.ended) timelines_.forget(notice.job);
 }
 
 void DriverLink::repeat_all() {
@@ -124,6 +143,7 @@ void DriverLink::repeat_all() {
 void DriverLink::forget_jobs() {
   driven_.clear();
   fences_.clear();
+  timelines_ = {};
   services_.forget_jobs();
 }
 

@@ -8,12 +8,13 @@
 #include "control/timing.hpp"
 #include "driver/drivers.hpp"
 #include "membership/joiner.hpp"
+#include "timeline/copies.hpp"
 
 namespace adhex::node {
 
 class DriverLink final : public driver::Leadership {
  public:
-  DriverLink(Host& host, Duration period, const membership::Joiner& joiner,
+  DriverLink(Host& host, Duration period, const membership::Joiner& joiner, const Records& records,
              control::LocalServices& services);
 
   void record(JobId job, const Progress& progress, Callback recorded) override;
@@ -24,7 +25,11 @@ class DriverLink final : public driver::Leadership {
             std::function<void(Inputs)> resumed) override;
   void give_up(JobId job, Epoch epoch, const std::string& reason) override;
   void report(JobId job, Epoch epoch, const Trouble& trouble) override;
+  void keep(const TimelineCopy& copy) override;
 
+  const timeline::Copies& timelines() const { return timelines_; }
+
+  void receive(const TimelineCopy& copy);
   void receive(const control::Assign& assign);
   void receive(const control::Order& order);
   void receive(const control::Recorded& recorded);
@@ -52,7 +57,9 @@ class DriverLink final : public driver::Leadership {
 
   Host& host_;
   const membership::Joiner& joiner_;
+  const Records& records_;
   control::LocalServices& services_;
+  timeline::Copies timelines_;
   std::map<JobId, Driven> driven_;
   /// For each job that was driven here lately, the lowest epoch that may still start, and when
   /// that was set. It keeps a repeated Assign from starting an epoch again.

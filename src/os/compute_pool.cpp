@@ -106,6 +106,14 @@ void ComputePool::stop() {
   groups_.clear();
 }
 
+Usage ComputePool::usage() {
+  Usage usage = meter_.read();
+  const std::lock_guard lock(mutex_);
+  usage.job_tasks = seconds(in_job_tasks_);
+  usage.chores = seconds(in_chores_);
+  return usage;
+}
+
 ComputePool::Group* ComputePool::neediest() {
   Group* best = nullptr;
   for (auto& [id, group] : groups_) {
@@ -155,6 +163,7 @@ void ComputePool::withdraw(Pipeline& pipeline) {
 void ComputePool::work(Thread& self) {
   ::pthread_setname_np(::pthread_self(), "adhex-compute");
   yield_to_event_thread();
+  meter_.add_compute_thread();
   const FlushSubnormals flush;
   Pipeline::set_helpers(this);
   std::unique_lock lock(mutex_);
@@ -189,6 +198,7 @@ void ComputePool::poll_for_news(Clock::time_point end, std::unique_lock<std::mut
 void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
   // The first task is taken under the lock, so that no other thread chooses the group for it.
   std::optional<Task> task = group.waiting.pop(self.number);
+  Duration& total = task && task->group == 0 ? in_chores_ : in_job_tasks_;
   ++group.served_by;
   lock.unlock();
   Duration spent{};
@@ -200,6 +210,7 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
   }
   lock_by_polling(lock);
   --group.served_by;
+  total += spent;
   charge(group, spent);
 }
 

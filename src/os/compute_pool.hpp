@@ -14,6 +14,7 @@
 
 #include "base/pipeline.hpp"
 #include "os/task_queues.hpp"
+#include "os/usage_meter.hpp"
 
 namespace adhex::os {
 
@@ -33,6 +34,8 @@ class ComputePool : private Pipeline::Helpers {
   std::vector<Callback> age(Duration elapsed);
   /// Waits for the running tasks. The waiting ones never run.
   void stop();
+  /// Of the whole process, whose event thread must be the caller.
+  Usage usage();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -89,6 +92,7 @@ class ComputePool : private Pipeline::Helpers {
   void charge(Group& group, Duration spent);
 
   Finished finished_;
+  UsageMeter meter_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::map<std::uint64_t, Group> groups_;
@@ -96,6 +100,8 @@ class ComputePool : private Pipeline::Helpers {
   int size_;
   Clock::time_point next_halving_;
   Duration neglect_{};  ///< For which tasks have waited while no thread worked.
+  Duration in_job_tasks_{};
+  Duration in_chores_{};  ///< The tasks of group 0.
   bool stopping_ = false;
   int polling_ = 0;  ///< Idle threads that need no waking.
   std::list<Thread> threads_;

@@ -216,6 +216,8 @@ void RealHost::compute(Task task) { parts_->pool.add(std::move(task)); }
 
 int RealHost::threads() const { return parts_->settings.threads; }
 
+std::optional<Usage> RealHost::usage() { return parts_->pool.usage(); }
+
 Disk& RealHost::disk() { return parts_->disk; }
 
 }  // namespace adhex::os

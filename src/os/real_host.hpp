@@ -62,6 +62,7 @@ class RealHost final : public Host {
   void serve(Service service, Handler handler) override;
   void compute(Task task) override;
   int threads() const override;
+  std::optional<Usage> usage() override;
   Disk& disk() override;
 
  private:

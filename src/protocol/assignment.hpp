@@ -32,6 +32,19 @@ struct Interruption {
   ADHEX_FIELDS(cause, standing, seconds_ago, unused, epoch)
 };
 
+/// An unfinished job's timeline, as far as it went. See timeline/copies.hpp.
+struct TimelineCopy {
+  JobId job = 0;
+  Epoch epoch = 0;
+  double seconds = 0;
+  Bytes packed;
+  ADHEX_FIELDS(job, epoch, seconds, packed)
+
+  bool is_later_than(const TimelineCopy& other) const {
+    return std::pair(epoch, seconds) > std::pair(other.epoch, other.seconds);
+  }
+};
+
 struct Assignment {
   JobId id = 0;
   Epoch epoch = 0;
@@ -51,9 +64,10 @@ struct Assignment {
   bool set_back = false;
   bool was_removed = false;  ///< In records that were set back. So may its inputs have been.
   std::optional<Duration> archive_period;  ///< See ArchiveUse.
+  TimelineCopy timeline;                   ///< Of the earlier epochs.
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
                single_machine, silence, pause, temporary, waited_for_holders, set_back, was_removed,
-               archive_period)
+               archive_period, timeline)
 };
 
 /// Why a driver can't go on in its epoch.

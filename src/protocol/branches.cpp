@@ -7,11 +7,13 @@ namespace {
 constexpr std::size_t fan_out = 8;
 }
 
+std::pair<std::size_t, std::size_t> children_places(std::size_t nodes, std::size_t place) {
+  return {std::min(place * fan_out + 1, nodes), std::min((place + 1) * fan_out + 1, nodes)};
+}
+
 std::vector<NodeName> children_of(const Placement& placement, std::size_t place) {
-  const std::size_t count = placement.nodes.size();
-  const auto first = static_cast<std::ptrdiff_t>(std::min(place * fan_out + 1, count));
-  const auto end = static_cast<std::ptrdiff_t>(std::min((place + 1) * fan_out + 1, count));
-  return {placement.nodes.begin() + first, placement.nodes.begin() + end};
+  const auto [first, end] = children_places(placement.nodes.size(), place);
+  return {placement.nodes.data() + first, placement.nodes.data() + end};
 }
 
 Branches::Branches(Host& host, const std::vector<NodeName>& children, Duration silence)

@@ -8,6 +8,8 @@
 
 namespace adhex {
 
+/// The first place of the children of `place`, among so many nodes, and the one after their last.
+std::pair<std::size_t, std::size_t> children_places(std::size_t nodes, std::size_t place);
 /// The children of the node at `place` in the placement.
 std::vector<NodeName> children_of(const Placement& placement, std::size_t place);
 

@@ -143,6 +143,23 @@ enum class Absence : std::uint8_t {
   cut_off,  ///< Its machine does not answer.
 };
 
+/// Seconds that the node's process has used, or has been denied, since it began.
+struct Usage {
+  // Of the compute threads together.
+  double pool = 0;       ///< Processor time.
+  double polling = 0;    ///< The part of that in which they waited for each other.
+  double run_delay = 0;  ///< For which they were ready, and had no core.
+  double job_tasks = 0;  ///< What the ended tasks of all jobs took.
+  double chores = 0;     ///< What those of no job took.
+  // The processor time of the event thread, and of all others, which are chiefly the disk's.
+  double event_own = 0;
+  double event_system = 0;
+  double background = 0;
+  // Of the mean core that it may use. These count from earlier.
+  double stolen = 0;
+  double other_processes = 0;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -177,6 +194,8 @@ class Host {
 
   virtual void compute(Task task) = 0;
   virtual int threads() const = 0;
+  /// Nothing if the host does not measure it. It takes some tens of microseconds.
+  virtual std::optional<Usage> usage() { return std::nullopt; }
   virtual Disk& disk() = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/assignment.hpp"
+#include "protocol/time_sample.hpp"
 #include "schedule/choose_shape.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/saves.hpp"
@@ -49,7 +50,9 @@ struct Order {
   std::uint32_t recorded = 0;  ///< Saves up to this one need no more reports.
   bool dismiss = false;        ///< The epoch is over.
   bool job_over = false;       ///< And no other will follow.
-  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over)
+  double clock = 0;            ///< That of the job's timeline, when this was sent.
+  ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
+               clock)
 };
 
 /// Why blocks have stopped.
@@ -127,9 +130,11 @@ struct Report {
   WrittenItems written;           ///< After the last recorded save, and up to the last of `saves`.
   std::optional<NodeName> stuck;  ///< As in a Standing.
   bool lacks_room = false;        ///< For a piece that must be written.
+  /// Those that are new. Unlike the rest, they are neither merged nor repeated.
+  std::vector<TimeSample> samples;
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
                effort, paces, silences, fault, note, writing, earlier_work, written, stuck,
-               lacks_room)
+               lacks_room, samples)
 
   void merge(const Report& other);
   void drop_unsaved_items();

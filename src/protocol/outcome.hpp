@@ -187,9 +187,10 @@ struct Outcome {
   /// In a fit to planted fields, each one's error as a share of the first guess's.
   std::map<std::string, double> field_errors;
   Values source_gradient;  ///< A gradient job's, by its sources' numbers: see model/sources.hpp.
+  Bytes timeline;          ///< See timeline/packing.hpp. Results from before 0.4.0 have none.
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads, dense_reruns, field_errors, source_gradient)
+               threads, dense_reruns, field_errors, source_gradient, timeline)
 
   /// The mean of the beats'.
   double computed_share() const;

@@ -50,13 +50,15 @@ control::ShownSave shown_beside(const LiveJob& live, const Progress& next) {
   return {shown, std::move(items)};
 }
 
-/// An outcome that is too large gives up the middle of its story, and keeps its arrays.
+/// An outcome that is too large gives up its timeline, then the middle of its story, and keeps its
+/// arrays.
 Record result_record(const LiveJob& live, Outcome outcome) {
   control::ResultRecord result{live.job, std::move(outcome)};
   fit::forget_earlier_sources(result.outcome.history);
   while (true) {
     Record record = to_record(keys::of(keys::result, live.id), result);
     if (record.value.size() <= largest_record) return record;
+    if (!std::exchange(result.outcome.timeline, {}).empty()) continue;
     if (!shorten(result.outcome.recoveries) && !shorten(result.outcome.history)) return record;
   }
 }

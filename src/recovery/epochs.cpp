@@ -36,7 +36,8 @@ constexpr Duration wait_for_unsure_members = 30s;
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
                membership::MemberTable& members, SecondCopies& second_copies,
-               membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary)
+               membership::FailureDetector& detector, queues::JobTable& job_table,
+               const timeline::Copies& timelines, bool temporary)
     : host_(host),
       recorder_(recorder),
       publisher_(publisher),
@@ -44,6 +45,7 @@ Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publ
       second_copies_(second_copies),
       detector_(detector),
       job_table_(job_table),
+      timelines_(timelines),
       temporary_(temporary) {
   lifetime_.repeat(host, detector.silence() / 6, [this] { tick(); });
 }
@@ -91,7 +93,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
              set_back, job_table_.forgotten().was_removed(id),
-             archive ? std::optional(archive->period) : std::nullopt}});
+             archive ? std::optional(archive->period) : std::nullopt, timelines_.of(id)}});
     live.assignment_arrived = host_.now() + transfer;
     if (!live.overdue_since) live.overdue_since = host_.now() + 4 * transfer;
     send_order(live);

@@ -5,6 +5,7 @@
 #include "membership/failure_detector.hpp"
 #include "queues/job_table.hpp"
 #include "recovery/second_copies.hpp"
+#include "timeline/copies.hpp"
 
 namespace adhex::recovery {
 
@@ -12,7 +13,8 @@ class Epochs {
  public:
   Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
          membership::MemberTable& members, SecondCopies& second_copies,
-         membership::FailureDetector& detector, queues::JobTable& job_table, bool temporary);
+         membership::FailureDetector& detector, queues::JobTable& job_table,
+         const timeline::Copies& timelines, bool temporary);
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
@@ -67,6 +69,7 @@ class Epochs {
   SecondCopies& second_copies_;
   membership::FailureDetector& detector_;
   queues::JobTable& job_table_;
+  const timeline::Copies& timelines_;
   bool temporary_;
   Lifetime lifetime_;
 };

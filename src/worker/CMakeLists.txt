@@ -1,1 +1,1 @@
-adhex_layer(worker adhex_store)
+adhex_layer(worker adhex_store adhex_timeline)

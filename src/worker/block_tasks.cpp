@@ -34,7 +34,11 @@ Fault fault_of(const std::exception& error, const NodeName& node) {
 }
 
 BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners)
-    : host_(host), node_(host.name()), job_(job), listeners_(std::move(listeners)) {
+    : host_(host),
+      node_(host.name()),
+      job_(job),
+      listeners_(std::move(listeners)),
+      is_alone_(setup.placement.nodes.size() == 1) {
   const model::Problem& problem = setup.job.problem;
   const double tasks = cost::passes * problem.rounds() * static_cast<double>(problem.beats.size());
   for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
@@ -167,6 +171,7 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
   member.awaited = (*await)->lane;
   member.waiting = true;
   const bool goes_on = member.wake();
+  if (!goes_on && !is_alone_) member.waiting_since = host_.now();
   lock.unlock();
 
   if (goes_on) sequel.tasks.push_back(task_of(member));
@@ -202,16 +207,34 @@ std::vector<std::size_t> BlockTasks::close() {
   return waiting;
 }
 
-void BlockTasks::deliver(halo::Message message) {
+Duration BlockTasks::deliver(halo::Message message) {
   Member* target = find(message.name.target);
-  if (target == nullptr) return;
+  if (target == nullptr) return {};
   std::unique_lock lock(target->mutex);
   Mailbox& mailbox = target->mailboxes[message.name.occasion.lane()];
-  if (!mailbox.lacks(message.name)) return;
+  if (!mailbox.lacks(message.name)) return {};
   mailbox.accept(std::move(message));
-  if (!target->wake()) return;
+  if (!target->wake()) return {};
+  const Duration since = target->waiting_since;
   lock.unlock();
   host_.compute(task_of(*target));
+  return host_.now() - since;
+}
+
+std::vector<std::pair<BlockId, Duration>> BlockTasks::take_waits() {
+  std::vector<std::pair<BlockId, Duration>> waits;
+  if (is_alone_) return waits;
+  for (auto& [index, member] : members_) {
+    const std::lock_guard lock(member.mutex);
+    if (!member.waiting) continue;
+    const std::vector<halo::Name> names = member.mailboxes[member.awaited.value()].missing();
+    const auto remote = std::ranges::find_if(
+        names, [this](const halo::Name& name) { return find(name.source) == nullptr; });
+    if (remote == names.end()) continue;
+    const Duration now = host_.now();
+    waits.emplace_back(remote->source, now - std::exchange(member.waiting_since, now));
+  }
+  return waits;
 }
 
 bool BlockTasks::lacks(const halo::Name& name) const {

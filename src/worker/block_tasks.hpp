@@ -55,8 +55,12 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   /// Starts no further task. Returns the blocks that were waiting for ghosts, which never stop.
   std::vector<std::size_t> close();
 
-  /// A message from another node. Drops it unless a block here lacks it.
-  void deliver(halo::Message message);
+  /// A message from another node. Drops it unless a block here lacks it. If it ends a block's wait,
+  /// returns how much of that take_waits() has not given.
+  Duration deliver(halo::Message message);
+  /// For each block that waits for another node's: one such block, and how long it has waited since
+  /// the last call.
+  std::vector<std::pair<BlockId, Duration>> take_waits();
   bool lacks(const halo::Name& name) const;
   /// What the block's open transfer in this lane still needs.
   std::vector<halo::Name> missing(std::size_t index, std::size_t lane) const;
@@ -72,6 +76,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     // These are guarded by the mutex.
     mutable std::mutex mutex;
     bool waiting = false;  ///< For the transfer in lane `awaited`, with no task.
+    Duration waiting_since{};
     bool closed = false;
     std::optional<std::size_t> awaited;
     std::array<Mailbox, halo::lanes> mailboxes;
@@ -106,6 +111,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   const Listeners listeners_;
   std::map<std::size_t, Member> members_;
   std::vector<Member*> by_id_;
+  const bool is_alone_;  ///< The job has no other node.
 };
 
 }  // namespace adhex::worker

@@ -15,7 +15,10 @@ EpochWorker::EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const O
       place_(std::ranges::find(setup_.placement.nodes, host.name()) -
              setup_.placement.nodes.begin()),
       branches_(host, children_of(setup_.placement, place_), setup_.silence),
-      local_(host, pieces, order.job, order.epoch, setup_, earlier, [this] { report_news(); }),
+      clock_(host, order.clock),
+      local_(host, pieces, order.job, order.epoch, setup_, clock_, earlier,
+             [this] { report_news(); }),
+      sampler_(host, setup_.placement, place_, clock_, local_),
       earlier_work_(std::move(earlier_work)),
       last_order_(host.now()),
       late_(host.now()) {
@@ -24,6 +27,7 @@ EpochWorker::EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const O
 
 void EpochWorker::obey(const Order& order) {
   last_order_ = host_.now();
+  clock_.hear(order.clock);
   if (order.stage_number < order_.stage_number && !order.dismiss) return;
   const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
   const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan;
@@ -35,13 +39,19 @@ void EpochWorker::obey(const Order& order) {
     order_.stage = order.stage;
     order_.stage_number = order.stage_number;
   }
-  if (news) branches_.send(order_);
+  if (news) pass_order_down();
   local_.set_save_plan(order_.save_plan);
   local_.save_io().forget_up_to(order_.recorded);
   if (new_stage) local_.begin(decode<Stage>(order.stage));
 }
 
+void EpochWorker::pass_order_down() {
+  order_.clock = clock_.now();
+  branches_.send(order_);
+}
+
 void EpochWorker::hear(const NodeName& child, Report report) {
+  sampler_.pass_on(std::exchange(report.samples, {}));
   branches_.hear(child, std::move(report));
   report_news();
 }
@@ -52,9 +62,10 @@ void EpochWorker::tick() {
     local_.router().forgive();
     last_order_ = host_.now();
   }
+  sampler_.tick();
   local_.tick();
   local_.router().chase();
-  branches_.send(order_);
+  pass_order_down();
   Report report = gather();
   if (host_.now() - last_order_ > setup_.silence)
     report.silences.push_back({host_.name(), parent_});
@@ -79,11 +90,14 @@ void EpochWorker::report_news() {
   const bool saved = !std::ranges::includes(last.saves, report.saves);
   const bool troubled =
       (report.fault && !last.fault) || report.silences.size() > last.silences.size();
-  if (finished || saved || troubled) send(std::move(report));
+  if (!finished && !saved && !troubled) return;
+  sampler_.catch_up();
+  send(std::move(report));
 }
 
 void EpochWorker::send(Report report) {
   last_report_ = report;
+  report.samples = sampler_.take();
   host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,
              encode_work(std::move(report)));
 }

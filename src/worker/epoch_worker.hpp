@@ -4,6 +4,7 @@
 
 #include "protocol/branches.hpp"
 #include "worker/local_blocks.hpp"
+#include "worker/sampler.hpp"
 
 namespace adhex::worker {
 
@@ -23,6 +24,7 @@ class EpochWorker {
 
  private:
   void tick();
+  void pass_order_down();
   Report gather() const;
   void send(Report report);
   /// Reports at once if there is something that the driver is waiting for.
@@ -34,7 +36,9 @@ class EpochWorker {
   Setup setup_;
   std::size_t place_;
   Branches branches_;
+  timeline::JobClock clock_;
   LocalBlocks local_;
+  Sampler sampler_;
   std::vector<EpochWork> earlier_work_;
   Duration last_order_;
   LateTicks late_;

@@ -25,7 +25,7 @@ void release(KeptBlock& slot, bool broken) {
 }  // namespace
 
 LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
-                         const Blocks& earlier, Callback changed)
+                         const timeline::JobClock& clock, const Blocks& earlier, Callback changed)
     : host_(host),
       job_(job),
       epoch_(epoch),
@@ -33,7 +33,7 @@ LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, 
       changed_(changed),
       problem_(std::make_shared<const model::Problem>(setup.job.problem)),
       tasks_(std::make_shared<BlockTasks>(host, job, setup, listeners())),
-      router_(host, job, epoch, setup, *tasks_),
+      router_(host, job, epoch, setup, clock, *tasks_),
       save_io_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       began_(host.now()),
       last_tick_(began_) {
@@ -84,6 +84,7 @@ void LocalBlocks::begin(Stage stage) {
   stage_ = stage.number;
   totals_ = {};
   unfinished_ = slots_->size();
+  in_stage_.change(host_.now(), 1);
   first_tick_ = stage.first_tick;
   position_ = stage.position;
   tasks_->set_tick(first_tick_);
@@ -140,7 +141,9 @@ void LocalBlocks::stopped(std::size_t index, const BlockTasks::Stop& stop) {
 
 void LocalBlocks::finish(std::size_t index) {
   totals_.add(slots_->at(index)->block->take_totals());
-  if (--unfinished_ == 0) changed_();
+  if (--unfinished_ > 0) return;
+  in_stage_.change(host_.now(), -1);
+  changed_();
 }
 
 void LocalBlocks::give_up_task() {
@@ -149,7 +152,11 @@ void LocalBlocks::give_up_task() {
 }
 
 void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
-  const auto go_on = [this, index] { resume(index); };
+  on_disk_.change(host_.now(), 1);
+  const auto go_on = [this, index] {
+    on_disk_.change(host_.now(), -1);
+    resume(index);
+  };
   std::visit(Overloaded{[](sweep::Await*) { ADHEX_CHECK(false); },
                         [&](sweep::Fetch* fetch) { save_io_.fetch(index, *fetch, go_on); },
                         [&](sweep::Flush* flush) { save_io_.flush(index, *flush, go_on); },
@@ -191,6 +198,17 @@ Report LocalBlocks::report() const {
   router_.add_to(report);
   save_io_.add_to(report);
   return report;
+}
+
+timeline::Reading LocalBlocks::reading() {
+  // The pool's tasks are read first, so that none of this job's passes for another job's.
+  timeline::Reading reading{.usage = host_.usage(), .effort = tasks_->tallies().effort};
+  const Duration now = host_.now();
+  reading.between_stages = seconds(now - began_) - in_stage_.above_zero(now);
+  reading.for_disk = on_disk_.summed(now);
+  router_.add_to(reading);
+  save_io_.add_to(reading);
+  return reading;
 }
 
 EpochWork LocalBlocks::work() const {

@@ -24,9 +24,9 @@ using Blocks = std::map<std::size_t, std::shared_ptr<KeptBlock>>;
 class LocalBlocks {
  public:
   /// Takes over those of `earlier` that stay here. `changed` is called when there is news for the
-  /// driver. `setup` must outlive it.
+  /// driver. `setup` and `clock` must outlive it.
   LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
-              const Blocks& earlier, Callback changed);
+              const timeline::JobClock& clock, const Blocks& earlier, Callback changed);
   ~LocalBlocks();
 
   void begin(Stage stage);
@@ -39,6 +39,9 @@ class LocalBlocks {
   /// Measures the pace since the last call.
   void tick();
   Report report() const;
+  /// What the blocks have done, and what they have waited for.
+  timeline::Reading reading();
+  bool is_finishing() const { return position_.phase == Phase::finishing; }
 
   /// The blocks that a later epoch can use again.
   Blocks blocks() const;
@@ -77,6 +80,8 @@ class LocalBlocks {
   sweep::PackedTotals totals_;
   std::optional<Fault> fault_;
 
+  timeline::Level in_stage_;  ///< 1 while any block is unfinished.
+  timeline::Level on_disk_;   ///< The blocks whose requests the store has yet to answer.
   Duration began_;
   Duration advanced_ = began_;  ///< Or was last told to wait.
   Tallies at_last_tick_;

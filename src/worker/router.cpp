@@ -33,8 +33,9 @@ const halo::Message* Router::Lane::find_sent(const halo::Name& name) const {
   return found == link->second.end() ? nullptr : &*found;
 }
 
-Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup, BlockTasks& tasks)
-    : host_(host), job_(job), epoch_(epoch), setup_(setup), tasks_(tasks) {}
+Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
+               const timeline::JobClock& clock, BlockTasks& tasks)
+    : host_(host), job_(job), epoch_(epoch), setup_(setup), clock_(clock), tasks_(tasks) {}
 
 Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
   const auto found = blocks_.find(index_of(block));
@@ -42,7 +43,7 @@ Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
 }
 
 void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
-  Bytes bytes = encode_ghosts({job_, epoch_, std::move(body)});
+  Bytes bytes = encode_ghosts({job_, epoch_, std::move(body), clock_.now()});
   if (to != host_.name()) bytes_sent_ += bytes.size();
   host_.send(to, Channel::ghosts, std::move(bytes));
 }
@@ -56,7 +57,7 @@ void Router::send(std::size_t block, std::vector<halo::Message> messages) {
     Lane& lane = lanes[number];
     lane.since = now;
     lane.keep(message);
-    const std::uint32_t node = setup_.placement.node_of_block[index_of(message.name.target)];
+    const std::uint32_t node = node_of(message.name.target);
     deliveries[{number, node}].messages.push_back(std::move(message));
   }
   for (auto& [to, delivery] : deliveries)
@@ -67,10 +68,19 @@ void Router::hear(const NodeName& from, GhostPacket packet) {
   if (const auto wait = overdue_.find(from); wait != overdue_.end())
     wait->second.answered = host_.now();
   if (auto* delivery = std::get_if<Delivery>(&packet.body)) {
-    for (halo::Message& message : delivery->messages) tasks_.deliver(std::move(message));
+    for (halo::Message& message : delivery->messages) deliver(std::move(message), packet.sent);
   } else {
     answer(from, std::get<Query>(packet.body));
   }
+}
+
+void Router::deliver(halo::Message message, double sent) {
+  const BlockId source = message.name.source;
+  const double waited = seconds(tasks_.deliver(std::move(message)));
+  if (waited <= 0) return;
+  const double in_transit = std::clamp(clock_.now() - sent, 0.0, waited);
+  in_transit_ += in_transit;
+  for_node_[node_of(source)] += waited - in_transit;
 }
 
 void Router::answer(const NodeName& from, const Query& query) {
@@ -126,6 +136,14 @@ void Router::add_to(Report& report) const {
     if (silent || sent_in_vain || unanswered)
       report.silences.push_back({host_.name(), node, sent_in_vain || !silent});
   }
+}
+
+void Router::add_to(timeline::Reading& reading) {
+  for (const auto& [source, waited] : tasks_.take_waits())
+    for_node_[node_of(source)] += seconds(waited);
+  reading.effort.ghost_bytes += bytes_sent_;
+  reading.in_transit = in_transit_;
+  reading.for_node = for_node_;
 }
 
 void Router::forgive() {

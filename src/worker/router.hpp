@@ -11,6 +11,8 @@
 #include <variant>
 
 #include "protocol/orders.hpp"
+#include "timeline/clocks.hpp"
+#include "timeline/meter.hpp"
 #include "worker/block_tasks.hpp"
 
 namespace adhex::worker {
@@ -32,15 +34,17 @@ struct GhostPacket {
   JobId job = 0;
   Epoch epoch = 0;
   std::variant<Delivery, Query> body;
-  ADHEX_FIELDS(job, epoch, body)
+  double sent = 0;  ///< On the clock of the job's timeline.
+  ADHEX_FIELDS(job, epoch, body, sent)
 };
 Bytes encode_ghosts(const GhostPacket& packet);
 GhostPacket decode_ghosts(const Bytes& bytes);
 
 class Router {
  public:
-  /// `setup` and `tasks` must outlive it.
-  Router(Host& host, JobId job, Epoch epoch, const Setup& setup, BlockTasks& tasks);
+  /// `setup`, `clock` and `tasks` must outlive it.
+  Router(Host& host, JobId job, Epoch epoch, const Setup& setup, const timeline::JobClock& clock,
+         BlockTasks& tasks);
 
   /// Those of a block's messages that leave the node.
   void send(std::size_t block, std::vector<halo::Message> messages);
@@ -50,6 +54,8 @@ class Router {
   void chase();
   /// Adds the peers that have not answered, or whose messages never arrive.
   void add_to(Report& report) const;
+  /// Adds how long blocks have waited for ghosts, and for whose.
+  void add_to(timeline::Reading& reading);
   void forgive();
 
  private:
@@ -74,6 +80,10 @@ class Router {
   };
 
   std::size_t index_of(BlockId block) const { return sweep::index_of(setup_.job.problem, block); }
+  std::uint32_t node_of(BlockId block) const {
+    return setup_.placement.node_of_block[index_of(block)];
+  }
+  void deliver(halo::Message message, double sent);
   /// Null unless the block is here, and has sent to another node.
   Lane* find_lane(BlockId block, const halo::Name& name);
   void send(const NodeName& to, std::variant<Delivery, Query> body);
@@ -83,12 +93,16 @@ class Router {
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
+  const timeline::JobClock& clock_;
   BlockTasks& tasks_;
   Duration began_ = host_.now();
   std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
   std::map<NodeName, Wait> overdue_;  ///< The peers that blocks are waiting for.
   std::map<NodeName, Loss> losses_;   ///< The oldest of each peer.
   std::uint64_t bytes_sent_ = 0;
+  // Seconds that blocks have waited: for ghosts that were on their way, and before, for each node.
+  double in_transit_ = 0;
+  std::map<std::uint32_t, double> for_node_;
 };
 
 }  // namespace adhex::worker

@@ -94,11 +94,13 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
                  bool is_new, store::PutDone done) {
+  writing_.change(host_.now(), 1);
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
     const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                               static_cast<std::uint32_t>(block),
                                               short_sum(sum, setup_.sum_length));
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
+      writing_.change(host_.now(), -1);
       note_ = error ? error->reason : "";
       if (!error && is_new) note_written(id, size);
       done(error);
@@ -178,6 +180,11 @@ void SaveIo::forget_up_to(std::uint32_t save) {
   written_.erase(written_.begin(), written_.lower_bound({save + 1, ""}));
   std::erase_if(
       saving_, [&](const auto& entry) { return entry.first <= save && entry.second.pending == 0; });
+}
+
+void SaveIo::add_to(timeline::Reading& reading) const {
+  reading.effort.saved_bytes += saved_bytes_;
+  reading.writing = writing_.above_zero(host_.now());
 }
 
 void SaveIo::add_to(Report& report) const {

@@ -8,6 +8,8 @@
 
 #include "protocol/orders.hpp"
 #include "sweep/requests.hpp"
+#include "timeline/clocks.hpp"
+#include "timeline/meter.hpp"
 #include "worker/read_ahead.hpp"
 
 namespace adhex::worker {
@@ -26,6 +28,7 @@ class SaveIo {
 
   void forget_up_to(std::uint32_t save);
   void add_to(Report& report) const;
+  void add_to(timeline::Reading& reading) const;
 
  private:
   struct Saving {
@@ -71,6 +74,7 @@ class SaveIo {
   std::string note_;
   double save_seconds_ = 0;
   std::uint64_t saved_bytes_ = 0;
+  timeline::Level writing_;  ///< Pieces.
   Lifetime lifetime_;
 };
 

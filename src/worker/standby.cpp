@@ -62,7 +62,8 @@ void WarmMemory::touch_more() {
 
 Preloaded::Preloaded(Host& host, ReadAhead& pieces, Preload preload)
     : preload_(std::move(preload)),
-      local_(host, pieces, preload_.job, preload_.epoch, preload_.setup, {}, [] {}) {
+      clock_(host, 0),
+      local_(host, pieces, preload_.job, preload_.epoch, preload_.setup, clock_, {}, [] {}) {
   const Setup& setup = preload_.setup;
   const int teams = setup.placement.teams(setup.job.problem.blocks.size());
   local_.begin({1, std::vector(teams, sweep::Ops{preload_.load})});

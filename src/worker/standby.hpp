@@ -36,6 +36,7 @@ class Preloaded {
 
  private:
   Preload preload_;
+  timeline::JobClock clock_;  ///< No timeline has its time.
   LocalBlocks local_;
 };
 

@@ -60,7 +60,7 @@ def test_bench_has_one_digest_and_live_fronts(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    ("kind", "word"), [("forward", "recomputing"), ("verify", "holds"), ("fit", "digest")]
+    ("kind", "word"), [("forward", "mean thread"), ("verify", "holds"), ("fit", "digest")]
 )
 def test_bench_runs_the_other_kinds(kind: str, word: str) -> None:
     assert word in adhex(*BENCH, "--threads", 2, "--kind", kind, "--iterations", 1).stdout

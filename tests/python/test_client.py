@@ -1,5 +1,6 @@
 """Jobs, futures and clusters from Python."""
 
+import json
 import os
 import signal
 import subprocess
@@ -31,6 +32,20 @@ def test_a_job_file_gives_the_commands_bits(job: Path, tmp_path: Path) -> None:
     np.testing.assert_array_equal(result.activation(), np.load(tmp_path / "out/activation_0.npy"))
     gradient = np.load(tmp_path / "out/grad_sigma_l.npy")
     np.testing.assert_array_equal(result.gradient("sigma_l"), gradient)
+
+
+def test_a_result_and_its_future_write_one_timeline(
+    local: adhex.Cluster, job: Path, tmp_path: Path
+) -> None:
+    future = local.submit(job)
+    future.write_timeline(tmp_path / "early.json")
+    result = future.result()
+    result.write_timeline(str(tmp_path / "late.json"))
+    text = (tmp_path / "late.json").read_text()
+    assert text == (tmp_path / "early.json").read_text()
+    assert json.loads(text)["metadata"]["pace"] == result.info["pace"]
+    with pytest.raises(adhex.BadInputError, match="already exists"):
+        result.write_timeline(tmp_path / "late.json")
 
 
 def test_an_arrays_layout_changes_nothing(local: adhex.Cluster, job: Path) -> None:

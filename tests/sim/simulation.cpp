@@ -249,6 +249,8 @@ class Story {
     verdict.left_for_later = audit_.resumptions().left_for_later;
     for (const Errand& errand : errands_) {
       verdict.widest_job = std::max<std::size_t>(verdict.widest_job, errand.outcome().nodes);
+      verdict.timeline =
+          std::ranges::max(verdict.timeline, errand.outcome().timeline, {}, &Bytes::size);
       const std::vector<fit::Iteration>& history = errand.outcome().history;
       for (const Recovery& recovery : errand.outcome().recoveries) {
         ++verdict.recoveries;

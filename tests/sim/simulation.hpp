@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/bytes.hpp"
+
 namespace adhex::sim {
 
 struct Scenario {
@@ -31,6 +33,7 @@ struct Verdict {
   std::size_t resumed = 0;  ///< Blocks that went on from a saved step, within the bound on work.
   std::size_t short_of_room = 0;   ///< Those of them that lacked the memory for the saved schedule.
   std::size_t left_for_later = 0;  ///< Blocks whose saved beat began again, for lack of a team.
+  Bytes timeline;                  ///< The largest of any job.
 };
 
 Verdict simulate(const Scenario& scenario);

@@ -23,6 +23,9 @@ def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path
         for job_id in (1, 2):
             cluster.result(job_id, tmp_path / f"result-{job_id}")
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
+        assert read_result(tmp_path / "result-1")["pace"] is None
+        refusal = cluster.run("result", 1, "--timeline", tmp_path / "trace.json", code=2).stderr
+        assert "has no timeline" in refusal
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
         assert cluster.submit(fit, "--key", "monday") == "2"

@@ -34,17 +34,40 @@ bool holds_nothing(const fs::path& folder) {
   });
 }
 
-}  // namespace
+[[noreturn]] void refuse_to_overwrite() {
+  bad_input("it already exists, and is never overwritten; remove it or choose another");
+}
 
-void check_vacant(const fs::path& folder) {
-  fs::path place = resolved(folder);
-  if (fs::exists(place) && !(fs::is_directory(place) && holds_nothing(place))) {
-    bad_input("it already exists, and is never overwritten; remove it or choose another");
-  }
+/// Of the nearest folder that exists.
+void check_writable(fs::path place) {
   while (!fs::exists(place)) place = place.parent_path();
   if (!fs::is_directory(place) || ::access(place.c_str(), W_OK | X_OK) != 0) {
     bad_input("{} is not a folder that you can write to", place.string());
   }
+}
+
+}  // namespace
+
+void check_vacant(const fs::path& folder) {
+  const fs::path place = resolved(folder);
+  if (fs::exists(place) && !(fs::is_directory(place) && holds_nothing(place)))
+    refuse_to_overwrite();
+  check_writable(place);
+}
+
+void check_new_file(const fs::path& file) {
+  if (!file.has_filename()) bad_input("it does not end in the name of a file");
+  if (fs::exists(fs::symlink_status(file)) || fs::exists(resolved(file))) refuse_to_overwrite();
+  check_writable(resolved(file));
+}
+
+void write_new_file(const fs::path& file, std::string_view text) {
+  check_new_file(file);
+  const Draft draft(file);
+  draft.write("file", text);
+  sync_to_disk(draft.path() / "file");
+  check_new_file(file);
+  fs::rename(draft.path() / "file", resolved(file));
 }
 
 Draft::Draft(const fs::path& folder) : target_(resolved(folder)) {

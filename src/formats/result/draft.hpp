@@ -14,6 +14,11 @@ namespace adhex::formats {
 /// Throws a bad-input Failure unless a Draft could be published as `folder`.
 void check_vacant(const std::filesystem::path& folder);
 
+/// Throws a bad-input Failure unless write_new_file() could make `file`.
+void check_new_file(const std::filesystem::path& file);
+/// It appears whole, and replaces nothing.
+void write_new_file(const std::filesystem::path& file, std::string_view text);
+
 /// It goes unless it is published.
 class Draft {
  public:

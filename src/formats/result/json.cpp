@@ -3,7 +3,9 @@
 
 #include "formats/job/record.hpp"
 #include "formats/result/sources.hpp"
+#include "formats/result/trace.hpp"
 #include "formats/result_folder.hpp"
+#include "timeline/packing.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -168,38 +170,40 @@ std::string result_json(const Result& result) {
   const Provenance& provenance = result.job.provenance;
   std::uint64_t unactivated = 0;
   for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
-  const Json json{{"format", result_format},
-                  {"id", result.id},
-                  {"sequence", result.sequence},
-                  {"name", result.job.label},
-                  {"kind", name_of(result.job.kind)},
-                  {"release", provenance.release.empty() ? Json() : Json(provenance.release)},
-                  {"date", json_of(date_text(provenance.date))},
-                  {"preview", result.preview},
-                  {"loss", outcome.loss},
-                  {"misfit", outcome.misfit},
-                  {"unactivated", unactivated},
-                  {"digest", result.preview ? Json() : Json(outcome.digest.sum.hex())},
-                  {"saved", outcome.saved},
-                  {"seconds", outcome.seconds},
-                  {"load_seconds", outcome.load_seconds},
-                  {"nodes", outcome.nodes},
-                  {"threads", outcome.threads},
-                  {"computed_cells", outcome.computed_cells},
-                  {"computed_share", outcome.computed_share()},
-                  {"dense_reruns", outcome.dense_reruns},
-                  {"outputs", json_of(arrays_of(result))},
-                  {"notes", result.notes},
-                  {"speed_error", json_of(result.job.provenance.appraisal.speed_error)},
-                  {"job", json_of(result.job)},
-                  {"keys", recorded_keys(result.job)},
-                  {"beats", beats_json(result)},
-                  {"receipt", json_of(outcome.receipt)},
-                  {"effort", json_of(outcome.effort)},
-                  {"recoveries", json_of(outcome.recoveries)},
-                  {"checks", json_of(outcome.checks)},
-                  {"verdict", outcome.verdict},
-                  {"history", json_of(outcome.history)}};
+  const Json json{
+      {"format", result_format},
+      {"id", result.id},
+      {"sequence", result.sequence},
+      {"name", result.job.label},
+      {"kind", name_of(result.job.kind)},
+      {"release", provenance.release.empty() ? Json() : Json(provenance.release)},
+      {"date", json_of(date_text(provenance.date))},
+      {"preview", result.preview},
+      {"loss", outcome.loss},
+      {"misfit", outcome.misfit},
+      {"unactivated", unactivated},
+      {"digest", result.preview ? Json() : Json(outcome.digest.sum.hex())},
+      {"saved", outcome.saved},
+      {"seconds", outcome.seconds},
+      {"load_seconds", outcome.load_seconds},
+      {"nodes", outcome.nodes},
+      {"threads", outcome.threads},
+      {"computed_cells", outcome.computed_cells},
+      {"computed_share", outcome.computed_share()},
+      {"dense_reruns", outcome.dense_reruns},
+      {"outputs", json_of(arrays_of(result))},
+      {"notes", result.notes},
+      {"speed_error", json_of(result.job.provenance.appraisal.speed_error)},
+      {"job", json_of(result.job)},
+      {"keys", recorded_keys(result.job)},
+      {"beats", beats_json(result)},
+      {"receipt", json_of(outcome.receipt)},
+      {"effort", json_of(outcome.effort)},
+      {"pace", outcome.timeline.empty() ? Json() : pace_json(timeline::unpack(outcome.timeline))},
+      {"recoveries", json_of(outcome.recoveries)},
+      {"checks", json_of(outcome.checks)},
+      {"verdict", outcome.verdict},
+      {"history", json_of(outcome.history)}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

@@ -5,6 +5,7 @@
 #include <latch>
 #include <limits>
 
+#include "base/polling.hpp"
 #include "test_cluster.hpp"
 
 namespace adhex::os {
@@ -31,6 +32,25 @@ class OneThread : public testing::Test {
     pool.add({.work = [this, label] { ran.put(label); }, .group = group, .rank = rank});
   }
 };
+
+TEST_F(OneThread, UsageTellsItsProcessorTimeFromTheCallersAndFromOtherThreads) {
+  const auto burn = [](double wanted) {
+    const auto used = [] { return processor_seconds(CLOCK_THREAD_CPUTIME_ID).value(); };
+    for (const double start = used(); used() < start + wanted;) continue;
+  };
+  const Usage before = pool.usage();
+  pool.add({.work = [&] { burn(0.1); }, .group = 1});
+  add(1, 1, 1);
+  std::jthread(burn, 0.2).join();
+  burn(0.05);
+  ran.take();
+  const Usage after = pool.usage();
+  EXPECT_NEAR(after.pool - before.pool, 0.1, 0.04);
+  EXPECT_NEAR(after.background - before.background, 0.2, 0.04);
+  EXPECT_NEAR(after.event_own + after.event_system - before.event_own - before.event_system, 0.05,
+              0.04);
+  EXPECT_GE(after.job_tasks, 0.1);
+}
 
 TEST_F(OneThread, RunsAGroupsLowestRankFirstAndEqualRanksInOrder) {
   hold(1);

@@ -1,0 +1,38 @@
+#include "base/polling.hpp"
+
+#include <atomic>
+
+namespace adhex {
+namespace {
+
+struct PollingTotals {
+  std::atomic<double> running = 0;
+  std::atomic<double> elapsed = 0;
+};
+
+PollingTotals& polling_totals() {
+  static constinit PollingTotals totals;
+  return totals;
+}
+
+}  // namespace
+
+std::optional<double> processor_seconds(clockid_t clock) {
+  timespec time{};
+  if (::clock_gettime(clock, &time) != 0) return std::nullopt;
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+Polled polled_so_far() { return {polling_totals().running, polling_totals().elapsed}; }
+
+PollingTimer::PollingTimer()
+    : began_(std::chrono::steady_clock::now()),
+      running_(processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0)) {}
+
+PollingTimer::~PollingTimer() {
+  polling_totals().running += processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0) - running_;
+  polling_totals().elapsed +=
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - began_).count();
+}
+
+}  // namespace adhex
