@@ -85,9 +85,15 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
                        const std::filesystem::path& data) {
   const std::string ours =
       fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
-  const auto read = [&](const char* file) {
-    return std::filesystem::exists(data / file) ? std::string(os::read_file(data / file).view())
-                                                : "";
+  std::optional<std::string> failure;
+  const auto read = [&](const char* file) -> std::string {
+    try {
+      if (std::filesystem::exists(data / file))
+        return std::string(os::read_file(data / file).view());
+    } catch (const std::exception& error) {
+      failure = error.what();
+    }
+    return "";
   };
   const auto is_blank = [&](const std::string& text) {
     return ours.starts_with(text.substr(0, text.find_last_not_of('\0') + 1));
@@ -99,10 +105,19 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
     bad_input("{} belongs to {:.200}; this is {}", data.string(),
               line(is_blank(first) ? second : first), line(ours));
   }
-  if (first != ours && !first.empty())
-    spdlog::warn("{}/identity was damaged, and is written again", data.string());
-  if (first != ours) os::write_file(data / "identity", ours);
-  if (second != ours) os::write_file(data / "identity-again", ours);
+  if (first != ours && second != ours) {
+    if (failure) fail("cannot tell whose folder {} is: {}", data.string(), *failure);
+    os::write_file(data / "identity", ours);
+    return os::write_file(data / "identity-again", ours);
+  }
+  if (first == second) return;
+  const std::filesystem::path other = data / (first == ours ? "identity-again" : "identity");
+  try {
+    os::write_file(other, ours);
+    if (first != ours) spdlog::warn("{} was damaged, and is written again", other.string());
+  } catch (const std::exception& error) {
+    spdlog::warn("{} is damaged, and can't be written again: {}", other.string(), error.what());
+  }
 }
 
 /// A task can compute for minutes, and the host waits for it. So this thread ends the process.

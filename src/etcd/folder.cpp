@@ -100,8 +100,8 @@ fs::path Folder::member(std::int64_t generation, Life life) const {
 
 std::vector<Folder::Leftover> Folder::members() const {
   std::vector<Leftover> found;
-  if (!fs::exists(path_)) return found;
-  for (const auto& entry : fs::directory_iterator(path_)) {
+  std::error_code error;  // read() reports it as damage.
+  for (const auto& entry : fs::directory_iterator(path_, error)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(member_prefix)) continue;
     Leftover leftover{entry.path(), 0, may_exist(keeping_note(entry.path()))};
@@ -148,6 +148,9 @@ Holding Folder::read_line() const {
 
 Holding Folder::read() const {
   Holding holding = read_line();
+  std::error_code error;
+  const fs::directory_iterator listing(path_, error);
+  holding.damaged |= static_cast<bool>(error);
   if (const auto copy = read_own("copy", holding)) describe(*copy, holding);
   holding.entered = read_own("entered", holding).value_or(Copy{}).roster;
   return holding;

@@ -397,14 +397,17 @@ void Guard::opened(Holding holding) {
   life_.state = State::idle;
 }
 
-void Guard::consider_founding(const Reports& reports, Duration period) {
+void Guard::consider_founding(Reports reports, Duration period) {
   if (anyone_is(State::serving, reports) && !holding_.known.has(host_.name())) failure_.clear();
   if (!is_concerned()) {
     life_.verdict = {};
     return;
   }
-  life_.verdict = judge(settings_.origin, reports, life_.canvassed >= canvass_time,
-                        survey_.silent_for(restart_patience), standoff_.strays);
+  // A node whose disk hangs is of no more use than one that is off.
+  const std::set<NodeName> unready = survey_.unready_for(restart_patience);
+  for (const NodeName& node : unready) reports.erase(node);
+  life_.verdict =
+      judge(settings_.origin, reports, life_.canvassed >= canvass_time, unready, standoff_.strays);
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};

@@ -107,7 +107,7 @@ class Guard {
   void be_awaited(const Scene& scene);
   void await_order(Roster roster);
   void conclude_order(std::optional<Failure> failure);
-  void consider_founding(const Reports& reports, Duration period);
+  void consider_founding(Reports reports, Duration period);
   void enter(const Launch& launch);
 
   void look_for_lag(const Reports& reports, Duration period);

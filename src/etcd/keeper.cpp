@@ -34,11 +34,11 @@ Origin origin_of(const os::ClusterConfig& cluster) {
 Folder prepared_folder(const KeeperSettings& settings) {
   Folder folder(settings.data);
   try {
+    std::filesystem::remove(folder.file("order"));  // An old disk may bring back an old order.
     os::write_file(folder.file("address"), settings.address);
-  } catch (const Failure& failure) {
+  } catch (const std::exception& failure) {
     spdlog::warn("records: {}", failure.what());  // Its pieces and its copy may still be needed.
   }
-  std::filesystem::remove(folder.file("order"));  // An old disk may bring back an old order.
   return folder;
 }
 

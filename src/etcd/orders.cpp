@@ -185,7 +185,7 @@ Setback accept_loss(const fs::path& data) {
 }
 
 std::shared_ptr<TakenOrder> TakenOrder::take(const Folder& folder) {
-  if (!fs::exists(folder.file("order"))) return nullptr;
+  if (std::error_code error; !fs::exists(folder.file("order"), error)) return nullptr;
   os::exit_if_folder_is_lost();
   fs::rename(folder.file("order"), folder.file("order-taken"));
   return std::make_shared<TakenOrder>(folder, folder.file("order-taken"));

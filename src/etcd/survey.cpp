@@ -43,6 +43,14 @@ struct Await {
 
 using Message = std::variant<Question, SurveyAnswer, Launch, End, Await>;
 
+std::set<NodeName> at_least(Duration span, const std::map<NodeName, Duration>& spans) {
+  std::set<NodeName> nodes;
+  for (const auto& [node, its] : spans) {
+    if (its >= span) nodes.insert(node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Survey::Survey(Host& host, Hooks hooks)
@@ -59,10 +67,12 @@ void Survey::ask(const std::set<NodeName>& nodes, Duration period) {
   asked.missed = silent_for(missed_after);
   asked.disk = own.seat.disk;
   const Bytes question = encode(Message(asked));
-  std::erase_if(silence_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (auto* spans : {&silence_, &unreadiness_})
+    std::erase_if(*spans, [&](const auto& entry) { return !nodes.contains(entry.first); });
   for (const NodeName& node : nodes) {
     if (node == host_.name()) continue;
     silence_[node] += period;
+    unreadiness_[node] += period;
     try_another_address(node);
     host_.send(node, Channel::records, question);
   }
@@ -129,13 +139,9 @@ std::set<NodeName> Survey::askers() const {
   return nodes;
 }
 
-std::set<NodeName> Survey::silent_for(Duration span) const {
-  std::set<NodeName> nodes;
-  for (const auto& [node, silence] : silence_) {
-    if (silence >= span) nodes.insert(node);
-  }
-  return nodes;
-}
+std::set<NodeName> Survey::silent_for(Duration span) const { return at_least(span, silence_); }
+
+std::set<NodeName> Survey::unready_for(Duration span) const { return at_least(span, unreadiness_); }
 
 void Survey::suggest(const NodeName& node, const std::string& address) {
   if (addressed_.contains(node)) return;
@@ -227,6 +233,7 @@ void Survey::take(const NodeName& from, Heard heard) {
     return;
   }
   silence_.erase(from);
+  if (heard.report->state != Report::State::opening) unreadiness_.erase(from);
   heard_from(from, heard.report->seat.address);
   const Holding& holding = heard.report->holding;
   if (holding.copy) introduce(*holding.copy);

@@ -40,6 +40,8 @@ class Survey {
   std::set<NodeName> askers() const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
+  /// Those that have been silent or reading their disks for this long.
+  std::set<NodeName> unready_for(Duration span) const;
 
   /// Either cluster.toml or the records may be out of date. So a node is tried at each address that
   /// is suggested for it, until the node itself or a view has told the right one. An answer
@@ -77,6 +79,7 @@ class Survey {
   std::map<NodeName, Shown> shown_;
   std::map<NodeName, Duration> asked_at_;
   std::map<NodeName, Duration> silence_;
+  std::map<NodeName, Duration> unreadiness_;
   std::map<NodeName, std::map<Process, Spoken>> processes_;
   std::map<NodeName, std::string> told_;  ///< The address that each has last given itself.
   std::map<NodeName, std::string> seen_;  ///< By others, since the last round, of those missed.

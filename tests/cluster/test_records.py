@@ -57,6 +57,16 @@ def test_a_keeper_whose_small_files_were_cut_short_returns_unattended(
     assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
 
 
+def test_one_identity_that_cannot_be_read_stops_no_node(cluster: LastingCluster, job: Path) -> None:
+    cluster.cut_power()
+    for node, name in ("n0", "identity"), ("n1", "identity-again"):
+        (cluster.data(node) / name).unlink()
+        (cluster.data(node) / name).mkdir()  # It can be neither read nor replaced.
+    for node in cluster.nodes:
+        cluster.restart(node)
+    assert cluster.submit(job)
+
+
 def test_one_flipped_bit_may_spell_another_nodes_name(cluster: LastingCluster, job: Path) -> None:
     cluster.cut_power()
     file = cluster.data("n1") / "identity"

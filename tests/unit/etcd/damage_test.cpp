@@ -105,6 +105,16 @@ TEST(Damage, OneFileThatCannotBeReachedHoldsUpNoRestart) {
   EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
 }
 
+TEST(Damage, NorDoesTheWholeFolderOfTheRecords) {
+  RealCluster cluster(3);
+  cluster.put(0, "a", "1");
+  for (const int index : {0, 1, 2}) cluster.contents(index);
+  for (const int index : {0, 1, 2}) cluster.kill(index);
+  make_unreachable(cluster.data(1) / "records");
+  for (const int index : {0, 1, 2}) cluster.start(index);
+  EXPECT_EQ(cluster.contents(0), (Texts{{"a", "1"}}));
+}
+
 /// Stops a lone keeper with all its writes in its database, and flips a bit wherever that has
 /// `text`.
 bool is_noticed(const std::string& text, std::size_t offset) {

@@ -1057,6 +1057,22 @@ TEST_F(Lines, AWriteThatTwoOldDisksHideFromThemIsNotLostWhenTheFifthComes) {
   }
 }
 
+TEST_F(Lines, FourAlsoRestartIfTheDiskOfTheFifthHangs) {
+  for (Duration delay{}; delay < 500ms; delay += 60ms) {
+    for (const int hung : {0, 4}) {
+      SCOPED_TRACE(fmt::format("n{} after {}", hung, delay.count()));
+      begin(5, 5);
+      const std::vector<int> writes = served();
+      kill({0, 1, 2, 3, 4});
+      start({0, 1, 2, 3, 4});
+      pass(delay);
+      node(hung).replica->hangs = true;
+      ASSERT_TRUE(cluster->takes_a_write(120s));
+      EXPECT_THAT(served(), Has(writes));
+    }
+  }
+}
+
 TEST_F(Lines, AlsoIfTheFifthDiesAsTheyRestart) {
   for (const int dead : {0, 1, 2, 3, 4}) {
     begin(5, 5);

@@ -9,7 +9,9 @@ using namespace std::chrono_literals;
 /// Each step takes a while, so that faults fall between the steps of a change.
 void ModelReplica::later(Callback step) {
   busy_until_ = std::max(busy_until_, world_.now()) + 1ms + world_.random.up_to(150ms);
-  host_.after(busy_until_ - world_.now(), std::move(step));
+  host_.after(busy_until_ - world_.now(), [this, step = std::move(step)] {
+    if (!hangs) step();
+  });
 }
 
 void ModelReplica::crash() {

@@ -93,6 +93,7 @@ class ModelReplica final : public Replica {
   Contents backup;          ///< What a restore seeds.
   bool etcd_fails = false;  ///< Its members end as soon as they start.
   bool notes_fail = false;  ///< It can't note an order, as on a full disk.
+  bool hangs = false;       ///< No step that has yet to begin is ever done.
   bool is_lucky = false;    ///< No write of its own fails by chance.
 
  private:

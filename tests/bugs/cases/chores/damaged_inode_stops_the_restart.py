@@ -1,7 +1,8 @@
 """Three machines lose power, and the inode of h1's `records/known` is damaged, so each call on that
 file fails. One keeper's disk is damaged, so the cluster must restart unattended, and again after
 the next cut. With `copy`, `entered`, `identity`, `etcd.log`, `member` or `db` it is that entry of
-`records`. With `control` the file's content is damaged instead."""
+`records`. With `folder` it is `records` itself, and with `owner` the data folder's `identity`.
+With `control` the file's content is damaged instead."""
 
 import subprocess
 import sys
@@ -22,6 +23,8 @@ with lab(3, disk_mib=1024) as c:
     time.sleep(2)
     c.kill(*c.nodes)
     file = next((c.data("h1") / "records").rglob(f"{NAME}*"))
+    if "folder" in sys.argv or "owner" in sys.argv:
+        file = c.data("h1") / ("records" if "folder" in sys.argv else "identity")
     if CONTROL:
         file.write_bytes(b"damaged")
     else:
