@@ -49,7 +49,7 @@ std::vector<NodeName> bad_disks(const Roster& roster, const Reports& reports) {
   return nodes;
 }
 
-/// The founder's own etcd must work, and a node that has no vote should not get one by chance.
+/// The founder, among those whose copies equal the best. A keeper whose etcd works is preferred.
 NodeName source_among(const Reports& reports, const Report& best) {
   const Roster& roster = *best.holding.copy;
   const auto cost = [&](const Report& report) {
@@ -63,7 +63,7 @@ NodeName source_among(const Reports& reports, const Report& best) {
   return source->seat.node;
 }
 
-/// A later generation may have been served by seats that no copy heard so far knows of.
+/// The roster's holders, and the seats of any later generation that was begun: it may have served.
 std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   std::set<NodeName> needed;
   for (const Seat& seat : holders(roster)) needed.insert(seat.node);
@@ -85,7 +85,7 @@ bool began_a_restart(const Roster& entered, const Roster& roster) {
          entered.marks.size() == roster.marks.size() + 1 && entered.past.order == roster.past.order;
 }
 
-/// As by an order. It may serve that line by now, and save with nodes that have joined it.
+/// Whether a keeper has noted that `node` was founding a later line, as by an operator's order.
 bool was_about_to_found(const NodeName& node, const Roster& roster, const Reports& reports) {
   return std::ranges::any_of(reports, [&](const auto& one) {
     const Roster& entered = one.second.holding.entered;
@@ -94,8 +94,8 @@ bool was_about_to_found(const NodeName& node, const Roster& roster, const Report
   });
 }
 
-/// A stray has answered from another disk, so it hides no more than an empty one would. But two
-/// seats must be left. A doomed one counts, since it votes again in the new generation.
+/// The strays (see Standoff) that a restart goes on without. Each counts as an empty disk, and two
+/// seats must be left. A doomed seat is one of those, since it votes again in the new generation.
 std::vector<NodeName> dispensable(const std::set<NodeName>& strays, const Roster& roster) {
   std::vector<NodeName> nodes;
   std::size_t seats = holders(roster).size();

@@ -30,7 +30,7 @@ struct Verdict {
 };
 
 /// `canvassed`: all nodes have been asked for long enough that the silent ones can be passed over.
-/// `long_silent`: keepers that have been asked for long enough to count as bad disks.
+/// `long_silent`: keepers that have been silent or hung for long enough to count as bad disks.
 /// `strays`: see Standoff.
 Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
               const std::set<NodeName>& long_silent, const std::set<NodeName>& strays);

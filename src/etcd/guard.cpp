@@ -144,7 +144,7 @@ void Guard::await(const NodeName& keeper) {
   life_.seats_changed = host_.now();
 }
 
-/// Also after a call to its own member has failed: it then shows a warning that lacks this.
+/// A keeper that does not serve yet. It is named even while this node's own member fails.
 std::optional<NodeName> Guard::first_awaited() const {
   if (!life_.has_served) return std::nullopt;
   for (const Seat& seat : holding_.known.seats) {

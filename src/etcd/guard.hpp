@@ -7,8 +7,8 @@
 //     (founding.hpp). A life enters one generation only, and a generation is seeded only once all
 //     its lives have entered it. So two can't both be founded, and the old one is dead by then.
 //
-// A lone keeper or an operator can still fork the records, so all of this holds within the line
-// that a node follows (lines.hpp).
+// Old disks or an operator can still fork the records, so all of this holds within the line that a
+// node follows. lines.hpp says what happens when two lines meet.
 //
 // Ending a life is always safe, since to the others it is a crash.
 #pragma once
@@ -66,7 +66,7 @@ class Guard {
     bool busy = false;      ///< A call to the replica is under way.
     Duration unserved{};    ///< Counted in ticks, so that a pause of this node adds nothing.
     Duration stalled{};     ///< The part of that for which all keepers have answered.
-    Duration canvassed{};   ///< Likewise.
+    Duration canvassed{};   ///< For which all listed nodes have been asked.
     Duration unanswered{};  ///< Of the call to the replica.
     Duration lag{};         ///< For which others have served, and it has not.
     bool leads_in_vain = false;
@@ -136,7 +136,7 @@ class Guard {
   View view_;
   Holding holding_;
   Current life_;
-  bool has_read_disk_ = false;    ///< Or has failed to.
+  bool has_read_disk_ = false;    ///< Or has tried, and failed.
   std::set<NodeName> strangers_;  ///< They follow rival lines.
   Standoff standoff_;
   std::optional<Obedience> obedience_;

@@ -114,7 +114,7 @@ bool outranks(const Roster& rival, const Roster& line, const Origin& origin) {
   return rank(rival) > rank(line);
 }
 
-/// The latest roster of each.
+/// The latest roster of each rival line.
 std::vector<Roster> rivals_of(const Roster& line, const Reports& reports) {
   std::vector<Roster> rivals;
   for (const auto& [node, report] : reports) {
@@ -131,7 +131,7 @@ std::vector<Roster> rivals_of(const Roster& line, const Reports& reports) {
   return rivals;
 }
 
-/// All seats of both lines have answered, or are silent.
+/// What this node does about `rival`, once all seats of both lines have answered or are silent.
 Standoff::Kind face(const Roster& rival, const Report& own, const Origin& origin,
                     const Reports& reports) {
   using enum Standoff::Kind;

@@ -22,8 +22,8 @@ bool is_announced(const Scene& scene) {
   });
 }
 
-/// Or the keepers could restart while this node is cut off, and lose to its line afterwards.
-/// They wait for one of their own anyway, but need the note should it return with another disk.
+/// Whether the keepers have noted this order, or have had their time. The note makes a restart wait
+/// for this node. Without it they may restart, which undoes the order or forks the records.
 bool is_awaited(const Scene& scene, Duration waited) {
   const std::vector<NodeName> keepers = scene.keepers();
   const bool is_one = std::ranges::count(keepers, scene.self) > 0;
@@ -36,8 +36,8 @@ bool is_awaited(const Scene& scene, Duration waited) {
          });
 }
 
-/// A note must outlast this node's disk, and as many others as a restart bears. Or the keepers
-/// could go on in the line before the order's, which this disk would replace whenever it returned.
+/// Refuses the order if too few keepers answer for its note to outlast the bad disks that they
+/// bear.
 void check_witnesses(const Scene& scene) {
   std::vector<NodeName> silent = scene.keepers();
   std::erase(silent, scene.self);

@@ -57,8 +57,9 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
 bool has_leaver(const Roster& roster, const View& view);
 bool all_voters_serve(const Roster& roster, const Reports& reports);
 
-/// An order's line gets no second voter, and so saves nothing, until enough of the keepers that
-/// noted the order know that it was founded. Or they would restart past it once its disk is lost.
+/// The keepers that noted an order and must yet hear that it was carried out. Until then its line
+/// gets no second voter and saves nothing, since they would restart without it if its disk were
+/// lost.
 std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
                                       const View& view);
 
