@@ -49,6 +49,8 @@ Three things needed care.
 - I expected all earlier cases to hold as they were. Three contradict the rule, and were changed. In two, a `restore` on emptied keepers met a keeper with a later job, which was set aside; that is now a fork.
   I tried on paper to keep that, by noting which disks the order had seen. Wrong folders that come and go would defeat it. In the third, two empty keepers that had saved nothing stayed apart; they now give way.
 - Seed 241 found two orders on unlisted nodes that waited 60 s for each other, since each heard of the other only at second hand. An order now asks the givers of other orders too.
+- Seed 626 found a keeper that would not note a node's second order, since it had noted the first, in a line that had since been left. The order then waited 60 s.
+- Seed 632 found an order on an emptied first machine that stayed apart with nothing saved. Every order claimed to hold saves of unknown extent, which only records of 0.2.0 and earlier need.
 
 ## The model
 

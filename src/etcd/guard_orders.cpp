@@ -72,7 +72,9 @@ void Guard::be_awaited(const Scene& scene) {
 void Guard::await_order(Roster roster) {
   const Roster& entered = holding_.entered;
   if (life_.state != State::idle || life_.busy || roster.seats.empty() ||
-      entered.notes_order_of(roster.seats.front().life) || !is_later(roster, holding_.known))
+      !is_later(roster, holding_.known))
+    return;
+  if (entered.notes_order_of(roster.seats.front().life) && !are_rivals(entered, holding_.known))
     return;
   if (is_later(entered, holding_.known) && !are_rivals(entered, holding_.known)) {
     roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());

@@ -136,7 +136,10 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   past.ordered_at = order.given_at;
   past.saves = scene.saves(order);
   past.has_unsaved |= order.backup.past.has_unsaved || (own.copy && own.copy->past.has_unsaved);
-  past.saved_in.insert(roster.cluster_life.id);
+  for (const Roster* source : {&order.backup, &own.known}) {
+    if (!source->seats.empty() && source->marks.empty())
+      past.saved_in.insert(roster.cluster_life.id);
+  }
   past.saved_in.insert(order.backup.past.saved_in.begin(), order.backup.past.saved_in.end());
   for (const auto& [node, report] : scene.reports) {
     if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);

@@ -498,6 +498,14 @@ TEST(ForkFaults, WhatIsAcknowledgedAfterARestoreStays) {
 
 TEST(ForkFaults, WhatAnOrderDropsIsSetAside) { expect_all_seeds_to_hold(Orders::all); }
 
+// In the first, two orders hear of each other only at second hand. In the other, a node gives a
+// second order after the line of its first has been left.
+TEST(ForkFaults, NoOrderWaitsInVain) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_EQ(Forks(241, Orders::all).run(), "");
+  EXPECT_EQ(Forks(626, Orders::restores).run(), "");
+}
+
 TEST(ForkFaults, FiveKeepersBearTwoBadDisks) {
   expect_all_seeds_to_hold(Orders::none, Twist::five_keepers);
 }

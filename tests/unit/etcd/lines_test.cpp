@@ -175,6 +175,22 @@ TEST_F(Lines, AFirstMachineThatStartsEmptyGivesWay) {
   EXPECT_THAT(node(0).disk.aside, Not(IsEmpty()));
 }
 
+TEST_F(Lines, AlsoIfAnOrderWasCarriedOutOnItMeanwhile) {
+  grow_from_one();
+  const std::vector<int> writes = served();
+  kill({1, 2});
+  empty({0});
+  pass(1s);
+  start({0});
+  served();
+  calm_down({0});
+  ASSERT_EQ(restore(0, cluster->contents()), "");
+  start({1, 2});
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(served(), Has(writes));
+  EXPECT_THAT(warning(0), IsEmpty());
+}
+
 TEST_F(Lines, ADiskFromItsTimeAloneLosesHoweverOftenItRestarts) {
   const ModelDisk alone = grow_from_one();
   const std::vector<int> writes = served();
