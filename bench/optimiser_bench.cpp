@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "fit/curvature.hpp"
 #include "fit/optimiser.hpp"
+#include "fit/register_file.hpp"
 #include "model/problem.hpp"
 
 namespace adhex {
@@ -15,10 +16,10 @@ namespace {
 const std::vector<std::string> targets{"sigma_l", "sigma_t"};
 
 /// A bowl with a seeded minimum and uneven curvature, in place of a simulation.
-fit::Evaluated evaluate(Fields& registers) {
+fit::Evaluated evaluate(fit::Registers& registers) {
   fit::Evaluated found;
   for (const std::string& target : targets) {
-    const Values& values = registers.at(target);
+    const Values& values = registers.read(target);
     Values& gradient = registers[model::gradient_name(target)] = values;
     for (std::size_t i = 0; i < values.size(); ++i) {
       const double miss = values[i] - 0.2 - 0.1 * seeded_uniform(1, i);
@@ -30,12 +31,12 @@ fit::Evaluated evaluate(Fields& registers) {
 }
 
 std::vector<double> run(const std::vector<fit::FieldOp>& ops, const Cells& cells,
-                        Fields& registers) {
+                        fit::Registers& registers) {
   std::vector<double> sums;
   for (const fit::FieldOp& op : ops) {
     Fields padded;
     for (const std::string& name : fit::reads_ghosts_of(op))
-      padded[name] = cells.pad(registers.at(name));
+      padded[name] = cells.pad(registers.read(name));
     for (const double sum : fit::apply(op, cells, registers, std::move(padded)).values())
       sums.push_back(sum);
   }
@@ -46,7 +47,7 @@ void measure() {
   const Grid grid{{128, 128, 64}, {0.125, 0.125, 0.125}};
   const Cells cells(grid, grid.box(), 1, {});
   fit::Settings settings{.iterations = fit::Curvature::most_pairs + 6};
-  Fields registers;
+  fit::Registers registers;
   for (const std::string& target : targets) {
     settings.unknowns.push_back({target, {target}, {0.02, 0.35}});
     registers[fit::guess_name(target)] = Values(cells.owned_count(), 0.2);
@@ -63,7 +64,7 @@ void measure() {
     const std::chrono::duration<double, std::nano> took = std::chrono::steady_clock::now() - start;
     fmt::print("after {:2} iterations: {:4.0f} ns a cell, {} registers\n",
                optimiser->history().size(), took.count() / static_cast<double>(cells.owned_count()),
-               registers.size());
+               registers.read_only({}).size());
     optimiser->tell(evaluate(registers));
     start = std::chrono::steady_clock::now();
   }

@@ -25,7 +25,7 @@ The node on which a check failed is a suspect, in the job's record. It is barred
 
 - **"A later beat" comes from the driver.** The first plan was to take the position that the leader had last heard. But a fit saves the start of its next evaluation
   before the optimiser's work, while it still stands in the last one. A check that always fails in that work would have seemed passed, and barred a machine each time.
-- **A pass that went on from a save blames nobody.** The machine that made the fault may have died, and its heir would be barred for finding it.
+- **A pass that went on from a save blames a machine only for a change in its own memory.** The machine that made any other fault may have died, and its heir would be barred for finding it.
 - **The bar is a record of the node's, not a defect.** Defects are the leader's memory, and end with a restart. Faulty memory outlives both.
 - **At most a third of the machines are barred.** A check with a rare false alarm would pass on its second try, and so bar one machine after another.
 - **A job that fits only with a barred machine waits.** Using such a machine as a last resort would trade a wait for a small chance of a wrong result.

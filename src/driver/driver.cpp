@@ -340,11 +340,13 @@ double Driver::seconds_to_wait_for_holders() const {
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
   if (fault.kind == Fault::Kind::unsound) {
+    const bool is_resumed = work_ && work_->saves.first_save() && work_->saves.rest() != nullptr;
     return end_epoch({.cause = fault.message,
                       .unsound = true,
                       .out_of_memory = fault.out_of_memory,
                       .failed_on = fault.failed_on,
-                      .hung = fault.hung});
+                      .hung = fault.hung,
+                      .may_be_inherited = is_resumed && !fault.corrupted});
   }
   if (fault.kind == Fault::Kind::outgrown) return plan_for_large_checkpoints(fault.message);
   if (fault.kind != Fault::Kind::unreadable) return wait_for_piece(fault);
@@ -397,10 +399,7 @@ void Driver::plan_for_large_checkpoints(const std::string& cause) {
 
 void Driver::end_epoch(Trouble trouble) {
   ended_ = true;
-  if (work_) {
-    trouble.last_beat = work_->program.last_running_beat();
-    trouble.in_resumed_pass = work_->saves.first_save() && work_->saves.rest() != nullptr;
-  }
+  if (work_) trouble.last_beat = work_->program.last_running_beat();
   leadership_.keep(close_timeline());
   leadership_.report(assignment_.id, epoch(), trouble);
 }

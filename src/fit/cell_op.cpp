@@ -33,7 +33,7 @@ double mapped(Map::Function function, double value) {
 
 class CellBlock {
  public:
-  CellBlock(const Cells& cells, Fields& registers) : cells_(cells), registers_(registers) {}
+  CellBlock(const Cells& cells, Registers& registers) : cells_(cells), registers_(registers) {}
 
   void operator()(const Combine& op) {
     Values sums(cells_.owned_count(), op.constant);
@@ -102,7 +102,7 @@ class CellBlock {
 
  private:
   const Values& read(const std::string& name) const {
-    const Values& values = read_register(registers_, name);
+    const Values& values = registers_.read(name);
     ADHEX_CHECK(values.size() == cells_.owned_count());
     return values;
   }
@@ -114,12 +114,12 @@ class CellBlock {
   }
 
   const Cells& cells_;
-  Fields& registers_;
+  Registers& registers_;
 };
 
 }  // namespace
 
-void apply(const CellOp& op, const Cells& cells, Fields& registers) {
+void apply(const CellOp& op, const Cells& cells, Registers& registers) {
   const FlushSubnormals flush;
   std::visit(CellBlock(cells, registers), op);
 }

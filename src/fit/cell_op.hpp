@@ -11,6 +11,8 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 struct Multiple {
   double factor = 1;
   std::string name;
@@ -88,6 +90,6 @@ struct Marginalise {
 
 using CellOp = std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque, Marginalise>;
 
-void apply(const CellOp& op, const Cells& cells, Fields& registers);
+void apply(const CellOp& op, const Cells& cells, Registers& registers);
 
 }  // namespace adhex::fit

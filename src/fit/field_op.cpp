@@ -39,7 +39,7 @@ Sums over_components(const Unknown& unknown, const auto& sums_of) {
 /// One block's ops.
 class Block {
  public:
-  Block(const Cells& cells, Fields& registers, Fields& padded)
+  Block(const Cells& cells, Registers& registers, Fields& padded)
       : cells_(cells), registers_(registers), padded_(padded), count_(cells.owned_count()) {}
 
   Sums operator()(const Drop& op) {
@@ -58,7 +58,7 @@ class Block {
   }
 
   Sums operator()(const SumEntries& op) const {
-    const Values& entries = read_register(registers_, op.name);
+    const Values& entries = registers_.read(op.name);
     return Sums(entries.begin(), entries.end());
   }
 
@@ -212,7 +212,7 @@ class Block {
 
   Sums operator()(const Subtract& op) {
     Values& solution = registers_.at(solution_name);
-    std::ranges::transform(read_register(registers_, op.from), solution, solution.begin(),
+    std::ranges::transform(registers_.read(op.from), solution, solution.begin(),
                            [&](double whole, double part) { return whole - op.share * part; });
     return {};
   }
@@ -333,7 +333,7 @@ class Block {
   }
 
   const Values& read(const std::string& name) const {
-    const Values& values = read_register(registers_, name);
+    const Values& values = registers_.read(name);
     if (values.size() != count_) bad_input("the field \"{}\" does not fit its block", name);
     return values;
   }
@@ -350,7 +350,7 @@ class Block {
   }
 
   const Cells& cells_;
-  Fields& registers_;
+  Registers& registers_;
   Fields& padded_;
   std::size_t count_;
 };
@@ -370,7 +370,7 @@ std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   return regularised(differentiate->unknown);
 }
 
-PackedSums apply(const FieldOp& op, const Cells& cells, Fields& registers, Fields padded) {
+PackedSums apply(const FieldOp& op, const Cells& cells, Registers& registers, Fields padded) {
   const FlushSubnormals flush;
   Block block(cells, registers, padded);
   return std::visit([&](const auto& known) { return PackedSums(block(known)); }, op);

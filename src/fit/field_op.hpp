@@ -17,6 +17,8 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 /// Forgets registers. One that does not exist is passed over.
 struct Drop {
   std::vector<std::string> names;
@@ -274,6 +276,6 @@ std::vector<std::string> reads_ghosts_of(const FieldOp& op);
 
 /// Does the op on one block, and returns that block's share of its sums. `padded` has the registers
 /// that reads_ghosts_of() names, with their first layer of ghosts filled.
-PackedSums apply(const FieldOp& op, const Cells& cells, Fields& registers, Fields padded);
+PackedSums apply(const FieldOp& op, const Cells& cells, Registers& registers, Fields padded);
 
 }  // namespace adhex::fit

@@ -82,11 +82,11 @@ class Pairs {
   Row free{};
 
   Pairs(const Range& range, const std::string& component, const Memory& memory,
-        const Fields& registers)
+        const Registers& registers)
       : s(memory.weights.size()), y(memory.evaluations.size()), range_(range), memory_(memory) {
     ADHEX_CHECK(y.size() == s.size() + 1);
     for (const int evaluation : memory.evaluations) {
-      packed_.push_back(&read_register(registers, iterate_name(component, evaluation)));
+      packed_.push_back(&registers.read(iterate_name(component, evaluation)));
     }
   }
 
@@ -152,7 +152,7 @@ std::vector<ExactSum> compare(const Range& range, const Values& earlier, const V
 }
 
 std::vector<ExactSum> products(const Products& op, const std::string& component,
-                               const Fields& registers) {
+                               const Registers& registers) {
   Pairs pairs(Range(op.unknown), component, op.memory, registers);
   const std::size_t rows = pairs.y.size();
   std::vector<ExactSum> sums(rows * (rows + 1) - 1);
@@ -168,7 +168,7 @@ std::vector<ExactSum> products(const Products& op, const std::string& component,
   return sums;
 }
 
-void pose(const Pose& op, Fields& registers) {
+void pose(const Pose& op, Registers& registers) {
   Pairs pairs(Range(op.unknown), op.component, op.memory, registers);
   Values& source = registers[source_name] = Values(pairs.cells());
   Values& mass = registers[mass_name] = Values(pairs.cells());
@@ -184,9 +184,9 @@ void pose(const Pose& op, Fields& registers) {
 }
 
 std::vector<ExactSum> step_products(const StepProducts& op, const std::string& component,
-                                    const Fields& registers) {
+                                    const Registers& registers) {
   Pairs pairs(Range(op.unknown), component, op.memory, registers);
-  const Values& steps = read_register(registers, step_name(component, op.step));
+  const Values& steps = registers.read(step_name(component, op.step));
   std::vector<ExactSum> sums(pairs.y.size());
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);
@@ -196,13 +196,12 @@ std::vector<ExactSum> step_products(const StepProducts& op, const std::string& c
   return sums;
 }
 
-void move_levels(const Move& op, const std::string& component, const Fields& registers,
+void move_levels(const Move& op, const std::string& component, const Registers& registers,
                  Values& levels) {
   const Range range(op.unknown);
   const double longest = range.longest_move();
   const double lift = op.unknown.lift() * op.direction.lift + op.shift;
-  const Values* steps =
-      op.step ? &read_register(registers, step_name(component, *op.step)) : nullptr;
+  const Values* steps = op.step ? &registers.read(step_name(component, *op.step)) : nullptr;
   Pairs pairs(range, component, op.memory, registers);
   for (std::size_t first = 0; first < pairs.cells(); first += chunk) {
     pairs.load(first);

@@ -6,18 +6,20 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 /// The sums of a Record.
 std::vector<ExactSum> compare(const Range& range, const Values& earlier, const Values& later);
 
 std::vector<ExactSum> products(const Products& op, const std::string& component,
-                               const Fields& registers);
+                               const Registers& registers);
 
-void pose(const Pose& op, Fields& registers);
+void pose(const Pose& op, Registers& registers);
 
 std::vector<ExactSum> step_products(const StepProducts& op, const std::string& component,
-                                    const Fields& registers);
+                                    const Registers& registers);
 
-void move_levels(const Move& op, const std::string& component, const Fields& registers,
+void move_levels(const Move& op, const std::string& component, const Registers& registers,
                  Values& levels);
 
 }  // namespace adhex::fit

@@ -7,9 +7,8 @@
 
 #include <string>
 
-#include "base/error.hpp"
 #include "fit/range.hpp"
-#include "grid/cells.hpp"
+#include "fit/register_file.hpp"
 
 namespace adhex::fit {
 
@@ -40,12 +39,6 @@ inline const std::string coarse_prefix = "coarse.";
 /// The kept copy of a coarse grid's recording or weights, as they were anchored after a pass.
 inline std::string anchored_name(const std::string& input, int pass) {
   return input + "." + std::to_string(pass);
-}
-
-inline const Values& read_register(const Fields& registers, const std::string& name) {
-  const auto found = registers.find(name);
-  if (found == registers.end()) bad_input("the fit lacks the field \"{}\"", name);
-  return found->second;
 }
 
 }  // namespace adhex::fit

@@ -12,8 +12,8 @@ namespace {
 /// A parameter's value in each owned cell.
 class Lookup {
  public:
-  Lookup(const AddSignatures& op, const Fields& registers, const std::string& name)
-      : field_(op.uniform.contains(name) ? nullptr : &read_register(registers, name)),
+  Lookup(const AddSignatures& op, const Registers& registers, const std::string& name)
+      : field_(op.uniform.contains(name) ? nullptr : &registers.read(name)),
         uniform_(field_ == nullptr ? op.uniform.at(name) : 0) {}
 
   double operator[](std::size_t cell) const {
@@ -75,12 +75,12 @@ void find_signature(const std::vector<Unknown>& unknowns, double sigma_l, double
 }  // namespace
 
 void add_signatures(const AddSignatures& op, const Values& times, const Cells& cells,
-                    Fields& registers) {
+                    Registers& registers) {
   const auto lookup = [&](const char* name) { return Lookup(op, registers, name); };
   const Lookup sigma_l = lookup("sigma_l");
   const Lookup sigma_t = lookup("sigma_t");
   const std::array fibre{lookup("fibre_x"), lookup("fibre_y"), lookup("fibre_z")};
-  const Values& weights = read_register(registers, op.weights);
+  const Values& weights = registers.read(op.weights);
   std::vector<Values*> products;
   for (const std::string& name : op.products) products.push_back(&registers.at(name));
   std::vector<bool> shows_alone;  // For each part: whether traces tell it from all others.

@@ -10,8 +10,10 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 /// `times` are the op's, padded.
 void add_signatures(const AddSignatures& op, const Values& times, const Cells& cells,
-                    Fields& registers);
+                    Registers& registers);
 
 }  // namespace adhex::fit

@@ -50,31 +50,31 @@ double neighbourhood(const Grid& grid) {
   return sum;
 }
 
-void set_blur(double area, const Cells& cells, Fields& registers) {
+void set_blur(double area, const Cells& cells, Registers& registers) {
   registers[links_name] = make_links(cells, [&](std::size_t, std::size_t) { return area; });
   registers[mass_name] = Values(cells.owned_count(), 1);
   registers[pivot_name] = Values(cells.owned_count(), 1 + area * neighbourhood(cells.grid()));
 }
 
 void set_links(const Values& stiffness, std::span<const Values> fibres, const Cells& cells,
-               Fields& registers) {
+               Registers& registers) {
   const Values& links = registers[links_name] =
       make_links(cells, [&](std::size_t lower, std::size_t upper) {
         double cosine = 0;
         for (const Values& part : fibres) cosine += part[lower] * part[upper];
         return cosine < 0 ? -stiffness[lower] : stiffness[lower];
       });
-  Values& pivots = registers[pivot_name] = read_register(registers, mass_name);
+  Values& pivots = registers[pivot_name] = registers.read(mass_name);
   for (std::size_t i = 0; i < links.size(); ++i) {
     pivots[i / sides] += std::abs(Link::unpack(links[i]).weight);
   }
 }
 
-void sweep(const Sweep& op, const Values& padded, Fields& registers) {
-  const Values& links = read_register(registers, links_name);
-  const Values& mass = read_register(registers, mass_name);
-  const Values& pivots = read_register(registers, pivot_name);
-  const Values& source = read_register(registers, source_name);
+void sweep(const Sweep& op, const Values& padded, Registers& registers) {
+  const Values& links = registers.read(links_name);
+  const Values& mass = registers.read(mass_name);
+  const Values& pivots = registers.read(pivot_name);
+  const Values& source = registers.read(source_name);
   Values& solution = registers.at(solution_name);
   Values& change = registers[change_name];
   if (op.momentum == 0) change.assign(solution.size(), 0);

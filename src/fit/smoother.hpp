@@ -11,6 +11,8 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 /// The registers of the system in hand. None is kept.
 inline const char* const solution_name = "smoother.u";
 inline const char* const source_name = "smoother.b";
@@ -25,14 +27,14 @@ inline constexpr int smoother_vectors = 11;
 double neighbourhood(const Grid& grid);
 
 /// Writes M = 1 and L = `area` times the Laplacian, with one pivot for all cells.
-void set_blur(double area, const Cells& cells, Fields& registers);
+void set_blur(double area, const Cells& cells, Registers& registers);
 
 /// Writes L from each padded cell's stiffness towards the three cells that follow it, and the
 /// pivots of M + L. With `fibres`, a link between two of opposite signs joins u to -u.
 void set_links(const Values& stiffness, std::span<const Values> fibres, const Cells& cells,
-               Fields& registers);
+               Registers& registers);
 
 /// `padded` is u with its ghosts.
-void sweep(const Sweep& op, const Values& padded, Fields& registers);
+void sweep(const Sweep& op, const Values& padded, Registers& registers);
 
 }  // namespace adhex::fit

@@ -22,8 +22,7 @@ Point turned(const Point& fibre, int axis, bool towards_axis) {
 }
 
 /// Calls turn(along, across, fibre) for each crossed cell of the registers that `named` gives.
-void for_each_crossed(const Anisotropy& of, const auto& named, Fields& registers,
-                      const auto& turn) {
+void for_each_crossed(const Anisotropy& of, const auto& named, auto& registers, const auto& turn) {
   const auto at = [&](const std::string& name) -> Values& { return registers.at(named(name)); };
   Values& along = at(of.along.name);
   Values& across = at(of.across.name);
@@ -35,6 +34,21 @@ void for_each_crossed(const Anisotropy& of, const auto& named, Fields& registers
     turn(along[i], across[i], fibre);
     for (int c = 0; c < 3; ++c) (*parts[c])[i] = fibre[c];
   }
+}
+
+void turn_targets_in(auto& registers, const Anisotropy& of, const Grid& grid) {
+  const int axis = thinnest_axis(grid);
+  if (!grid.thin(axis)) return;
+  const Range of_along(of.along);
+  const Range of_across(of.across);
+  for_each_crossed(
+      of, std::identity(), registers, [&](double& along, double& across, Point& fibre) {
+        const bool allowed =
+            of_along.nearest_value(across) == across && of_across.nearest_value(along) == along;
+        if (!allowed || fibre[axis] != 0) return;
+        std::swap(along, across);
+        fibre = turned(fibre, axis, false);
+      });
 }
 
 }  // namespace
@@ -49,10 +63,10 @@ std::optional<Anisotropy> fitted_anisotropy(const Settings& settings) {
   return Anisotropy{*fibre, *along, *across};
 }
 
-std::vector<ExactSum> sum_torque(const SumTorque& op, const Fields& registers) {
+std::vector<ExactSum> sum_torque(const SumTorque& op, const Registers& registers) {
   std::vector<const Values*> parts;
   for (const std::string& name : op.fibre.targets) {
-    parts.push_back(&read_register(registers, iterate_name(name, op.evaluation)));
+    parts.push_back(&registers.read(iterate_name(name, op.evaluation)));
   }
   std::vector<ExactSum> sums(3);
   for (std::size_t i = 0; i < parts[0]->size(); ++i) {
@@ -69,7 +83,7 @@ std::vector<ExactSum> sum_torque(const SumTorque& op, const Fields& registers) {
   return sums;
 }
 
-void rotate(const Rotate& op, Fields& registers) {
+void rotate(const Rotate& op, Registers& registers) {
   Values& x = registers.at(level_name(op.fibre.targets[0]));
   Values& y = registers.at(level_name(op.fibre.targets[1]));
   Values& z = registers.at(level_name(op.fibre.targets[2]));
@@ -82,9 +96,9 @@ void rotate(const Rotate& op, Fields& registers) {
   }
 }
 
-double count_crossed(const CountCrossed& op, const Fields& registers) {
-  const Values& along = read_register(registers, op.of.along.name);
-  const Values& across = read_register(registers, op.of.across.name);
+double count_crossed(const CountCrossed& op, const Registers& registers) {
+  const Values& along = registers.read(op.of.along.name);
+  const Values& across = registers.read(op.of.across.name);
   double count = 0;
   for (std::size_t i = 0; i < along.size(); ++i) {
     if (across[i] > op.ratio * along[i]) ++count;
@@ -92,7 +106,7 @@ double count_crossed(const CountCrossed& op, const Fields& registers) {
   return count;
 }
 
-void turn_levels(const TurnLevels& op, const Grid& grid, Fields& registers) {
+void turn_levels(const TurnLevels& op, const Grid& grid, Registers& registers) {
   const int axis = thinnest_axis(grid);
   const Range of_along(op.of.along);
   const Range of_across(op.of.across);
@@ -103,19 +117,12 @@ void turn_levels(const TurnLevels& op, const Grid& grid, Fields& registers) {
   });
 }
 
-void turn_targets(const Anisotropy& of, const Grid& grid, Fields& registers) {
-  const int axis = thinnest_axis(grid);
-  if (!grid.thin(axis)) return;
-  const Range of_along(of.along);
-  const Range of_across(of.across);
-  for_each_crossed(
-      of, std::identity(), registers, [&](double& along, double& across, Point& fibre) {
-        const bool allowed =
-            of_along.nearest_value(across) == across && of_across.nearest_value(along) == along;
-        if (!allowed || fibre[axis] != 0) return;
-        std::swap(along, across);
-        fibre = turned(fibre, axis, false);
-      });
+void turn_targets(const Anisotropy& of, const Grid& grid, Registers& registers) {
+  turn_targets_in(registers, of, grid);
+}
+
+void turn_targets(const Anisotropy& of, const Grid& grid, Fields& fields) {
+  turn_targets_in(fields, of, grid);
 }
 
 }  // namespace adhex::fit

@@ -12,15 +12,18 @@
 
 namespace adhex::fit {
 
+class Registers;
+
 /// None unless all three are fitted.
 std::optional<Anisotropy> fitted_anisotropy(const Settings& settings);
 
-std::vector<ExactSum> sum_torque(const SumTorque& op, const Fields& registers);
-void rotate(const Rotate& op, Fields& registers);
+std::vector<ExactSum> sum_torque(const SumTorque& op, const Registers& registers);
+void rotate(const Rotate& op, Registers& registers);
 
-double count_crossed(const CountCrossed& op, const Fields& registers);
+double count_crossed(const CountCrossed& op, const Registers& registers);
 
-void turn_levels(const TurnLevels& op, const Grid& grid, Fields& registers);
-void turn_targets(const Anisotropy& of, const Grid& grid, Fields& registers);
+void turn_levels(const TurnLevels& op, const Grid& grid, Registers& registers);
+void turn_targets(const Anisotropy& of, const Grid& grid, Registers& registers);
+void turn_targets(const Anisotropy& of, const Grid& grid, Fields& fields);
 
 }  // namespace adhex::fit

@@ -90,8 +90,10 @@ struct Trouble {
   /// The last beat that was running, or else the next to run. A save of any later beat shows that
   /// the job has got past this trouble.
   Position last_beat;
-  bool in_resumed_pass = false;  ///< That beat had gone on from a step that was saved earlier.
-  ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung, last_beat, in_resumed_pass)
+  /// The beat had gone on from a save, in which the fault may have come from another machine.
+  bool may_be_inherited = false;
+  ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung, last_beat,
+               may_be_inherited)
 
   /// Whether something was found to have been computed, stored or sent wrongly.
   bool is_failed_check() const { return unsound && !out_of_memory && !hung; }

@@ -71,7 +71,8 @@ struct Fault {
   std::optional<NodeName> out_of_memory;
   std::optional<NodeName> failed_on;  ///< With `hung`, as in a Trouble.
   bool hung = false;
-  ADHEX_FIELDS(kind, message, item, out_of_memory, failed_on, hung)
+  bool corrupted = false;  ///< Values have changed in the memory of `failed_on` itself.
+  ADHEX_FIELDS(kind, message, item, out_of_memory, failed_on, hung, corrupted)
 
   static Fault hang_on(const NodeName& node);
 };

@@ -30,8 +30,7 @@ bool note_failure(control::FailedChecks& failed, const Trouble& trouble) {
   ADHEX_CHECK(trouble.is_failed_check());
   failed.last_beat = std::ranges::max(failed.last_beat, trouble.last_beat, {}, beat_of);
   failed.causes.push_back(trouble.cause);
-  // A pass that went on from a save may have brought the fault with it from another machine.
-  if (trouble.failed_on && !trouble.in_resumed_pass) failed.suspects.insert(*trouble.failed_on);
+  if (trouble.failed_on && !trouble.may_be_inherited) failed.suspects.insert(*trouble.failed_on);
   return std::ranges::count(failed.causes, trouble.cause) >= most_equal_failures ||
          failed.causes.size() >= most_failures;
 }

@@ -7,11 +7,14 @@
 #include "fit/starts.hpp"
 #include "model/larchmont.hpp"
 #include "model/sources.hpp"
+#include "sweep/observer.hpp"
 
 namespace adhex::sweep {
 namespace {
 
 const Values no_values;
+/// The register of the last beat's activation times with their ghosts, if its loss reads those.
+const std::string padded_times_name = "padded_times";
 
 const model::Equation& exact_equation(const model::Problem& problem) {
   const model::Equation* equation = model::find_equation(problem.model);
@@ -59,7 +62,7 @@ void Block::reset() {
   trace_loss_.reset();
   restore_inputs();
   if (own_problem_) own_problem_->beats = given_problem_->beats;
-  std::erase_if(registers_, [&](const auto& entry) { return !inputs_.contains(entry.first); });
+  registers_.keep_only(inputs_);
   if (ghosts_) ghosts_->reset();
 }
 
@@ -69,16 +72,37 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
     Block* block = on_coarse_grid_ && !std::holds_alternative<OnGrid>(op) ? guest_.get() : this;
     if (block == nullptr) continue;
     Routine routine = std::visit([block](const auto& known) { return block->run(known); }, op);
-    co_await routine;
-    if (block == this) continue;
-    totals_.coarse_sums.append(block->take_totals().sums);
+    try {
+      co_await routine;
+    } catch (const Failure&) {
+      check_registers();  // A flipped bit may look like bad input, and must not refuse the job.
+      throw;
+    }
+    // A run of the smoother's sweeps rewrites the same two vectors many times, so they never rest.
+    const auto* field_op = std::get_if<fit::FieldOp>(&op);
+    if (field_op == nullptr || !std::holds_alternative<fit::Sweep>(*field_op)) seal_registers();
+    if (block != this) totals_.coarse_sums.append(block->take_totals().sums);
   }
+  seal_registers();
+  check_registers();
 }
 
-const Values& Block::get(const std::string& name) const {
-  const auto found = registers_.find(name);
-  if (found == registers_.end()) bad_input("the job lacks the array {}", name);
-  return found->second;
+void Block::seal_registers() {
+  registers_.seal();
+  if (const auto& observe = registers_observer()) observe(registers_.read_only({}));
+  if (guest_) guest_->seal_registers();
+}
+
+void Block::check_registers() const {
+  registers_.check();
+  if (guest_) guest_->check_registers();
+}
+
+const Fields& Block::recordings(int beat) const {
+  const model::Beat& given = problem_->beats[beat];
+  return registers_.read_only(std::array{model::recorded_name(given, beat),
+                                         model::weights_name(beat), model::pixels_name(beat),
+                                         model::observed_traces_name(given, beat)});
 }
 
 void Block::put(const std::string& name, Values values, bool adds) {
@@ -128,19 +152,21 @@ Routine Block::run(const Load& op) {
     if (op.masked) fetch.names.emplace_back(model::mask_name);
     co_await context_.port.ask(&fetch);
     build(op.masked ? fetch.pieces.back() : Bytes());
-    if (op.larchmont_seed) {
-      registers_ = model::larchmont_inputs(*problem_, *cells_, *op.larchmont_seed);
-    }
+    Fields inputs;
+    if (op.larchmont_seed) inputs = model::larchmont_inputs(*problem_, *cells_, *op.larchmont_seed);
     for (const model::Parameter& parameter : problem_->parameters) {
       if (!op.as_guess || !parameter.differentiate) continue;
-      auto made = registers_.extract(parameter.name);
-      if (made) registers_[fit::guess_name(parameter.name)] = std::move(made.mapped());
+      auto made = inputs.extract(parameter.name);
+      if (made) inputs[fit::guess_name(parameter.name)] = std::move(made.mapped());
     }
     for (std::size_t i = 0; i < op.inputs.size(); ++i) {
-      check_size(op.inputs[i], registers_[op.inputs[i]] = fetch.pieces[i].to_vector<double>());
+      check_size(op.inputs[i], inputs[op.inputs[i]] = fetch.pieces[i].to_vector<double>());
     }
-    for (const auto& [name, value] : op.constants) registers_[name] = Values(info_.cells, value);
-    for (const auto& entry : registers_) inputs_.insert(entry.first);
+    for (const auto& [name, value] : op.constants) inputs[name] = Values(info_.cells, value);
+    for (auto& [name, values] : inputs) {
+      inputs_.insert(name);
+      registers_[name] = std::move(values);
+    }
     loaded_ = true;
   }
   ghosts_->set_evaluation(op.evaluation);
@@ -152,8 +178,8 @@ Routine Block::run(const Load& op) {
 }
 
 void Block::make_losses(int beat) {
-  time_loss_.emplace(*problem_, beat, *cells_, registers_);
-  trace_loss_.emplace(*problem_, beat, *cells_, registers_);
+  time_loss_.emplace(*problem_, beat, *cells_, recordings(beat));
+  trace_loss_.emplace(*problem_, beat, *cells_, recordings(beat));
 }
 
 Routine Block::run(const Replace& op) {
@@ -182,13 +208,13 @@ Routine Block::run(const Recall& op) {
 }
 
 Routine Block::run(const Keep& op) {
+  seal_registers();
   Save save{op.save, true};
   for (const std::string& kept : op.registers) {
-    Values piece;
-    co_await piece_of(kept, piece);
-    const std::uint32_t number = op.again.contains(kept) ? op.again.at(kept) : op.save;
-    save.pieces.push_back({number, kept, Bytes::adopt(std::move(piece))});
+    save.pieces.push_back({op.again.contains(kept) ? op.again.at(kept) : op.save, kept});
+    co_await piece_of(save.pieces.back());
   }
+  check_registers();
   co_await context_.port.ask(&save);
 }
 
@@ -235,15 +261,18 @@ Routine Block::run(const Forward& op) {
     registers_[entry.first] = std::move(entry.second);
   }
   make_losses(op.beat);
-  padded_times_.clear();
-  const std::string name = model::activation_name(op.beat);
-  if (time_loss_->reads_ghosts()) co_await pad(name, get(name), padded_times_);
+  registers_.erase(padded_times_name);
+  if (!time_loss_->reads_ghosts()) co_return;
+  Values times;
+  co_await times_for(*time_loss_, model::activation_name(op.beat), times);
+  registers_[padded_times_name] = std::move(times);
 }
 
 const Values& Block::loss_times() const {
-  if (!problem_->beats[passes_->beat()].timed()) return no_values;
-  const std::string name = model::activation_name(passes_->beat());
-  return time_loss_->reads_ghosts() ? padded_times_.at(name) : get(name);
+  const int beat = passes_->beat();
+  recordings(beat);  // The loss is about to read them, so they must be checked.
+  if (!problem_->beats[beat].timed()) return no_values;
+  return get(time_loss_->reads_ghosts() ? padded_times_name : model::activation_name(beat));
 }
 
 const Values& Block::loss_traces() const {
@@ -278,6 +307,7 @@ Routine Block::run(const Reverse& op) {
     if (parameter.differentiate) gradient[parameter.name].resize(info_.padded);
   }
   auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
+  check_registers();  // The saves of this pass rest on all that the seeds were made from.
   co_await passes_->reverse(std::move(seeds), gradient);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   for (auto& entry : gradient) {

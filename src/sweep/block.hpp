@@ -98,8 +98,8 @@ class Block {
   Routine restrict(const Values& owned, Values& coarse);
   Routine scatter(std::string name, Values& framed);
   void give_guest(const std::string& name, Values values);
-  /// The piece that is saved for a kept register of either grid.
-  Routine piece_of(std::string kept, Values& piece);
+  /// Fills in the piece that is saved for a kept register of either grid, from its name.
+  Routine piece_of(Save::Piece& piece);
   Routine restore(std::string kept, Values piece);
   Routine coarsen_inputs();
   Routine coarsen_fibres();
@@ -111,7 +111,12 @@ class Block {
   Values shifted(const std::string& name, double shift) const;
   void make_losses(int beat);
   void check_size(const std::string& input, const Values& values) const;
-  const Values& get(const std::string& name) const;
+  const Values& get(const std::string& name) const { return registers_.read(name); }
+  /// The registers, for the beat's losses to read their recordings from.
+  const Fields& recordings(int beat) const;
+  /// These cover the coarse block that it hosts too. See fit::Registers.
+  void seal_registers();
+  void check_registers() const;
   void put(const std::string& name, Values values, bool adds);
   Routine pad(std::string name, const Values& owned, Fields& padded);
   void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }
@@ -132,9 +137,9 @@ class Block {
   Context& context_;
   TeamChain team_chain_;
   PackedTotals totals_;
-  Fields registers_;
+  fit::Registers registers_;
   std::set<std::string, std::less<>> inputs_;
-  Fields substituted_;  ///< The inputs that other registers stand in for.
+  Names substituted_;  ///< The inputs that other registers stand in for.
   bool loaded_ = false;
   bool corrupted_ = false;
 
@@ -146,7 +151,6 @@ class Block {
   std::optional<model::Readout> readout_;
   std::optional<model::TimeLoss> time_loss_;
   std::optional<model::TraceLoss> trace_loss_;
-  Fields padded_times_;
 
   std::optional<fit::Transfer> transfer_;
   std::optional<Frames> frames_;

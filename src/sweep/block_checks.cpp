@@ -35,10 +35,11 @@ Routine Block::run(const Direct& /*op*/) {
     if (!parameter.differentiate) continue;
     Values direction = noise(*cells_, cells_->owned(), Digest::key(parameter.name));
     const Values& values = get(parameter.name);
-    const auto gradient = registers_.find(model::gradient_name(parameter.name));
+    const std::string of_gradient = model::gradient_name(parameter.name);
+    const Values* gradient = registers_.contains(of_gradient) ? &get(of_gradient) : nullptr;
     for (std::size_t i = 0; i < direction.size(); ++i) {
       // Uphill, so that gradient times direction does not cancel.
-      const bool falls = gradient != registers_.end() && gradient->second[i] < 0;
+      const bool falls = gradient != nullptr && (*gradient)[i] < 0;
       // A share of the value would leave a 0 where it is, and only stretch a fibre along an axis.
       const bool absolute = values[i] == 0 || model::is_fibre(parameter.name);
       direction[i] =
@@ -55,8 +56,8 @@ Routine Block::run(const Tangent& op) {
     if (!parameter.differentiate) continue;
     co_await pad(parameter.name, get(direction_name(parameter.name)), direction);
   }
-  const auto of_sources = registers_.find(direction_name(model::sources_name));
-  if (of_sources != registers_.end()) direction[model::sources_name] = of_sources->second;
+  const std::string of_sources = direction_name(model::sources_name);
+  if (registers_.contains(of_sources)) direction[model::sources_name] = get(of_sources);
   std::vector<model::Sample> tangents;
   co_await passes_->tangent(op, direction, tangents);
   registers_[op.into] =

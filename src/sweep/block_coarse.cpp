@@ -68,11 +68,16 @@ void Block::give_guest(const std::string& name, Values values) {
   if (guest_) guest_->registers_[name] = std::move(values);
 }
 
-Routine Block::piece_of(std::string kept, Values& piece) {
-  if (const Item item = Item::named(kept); item.kind == Item::Kind::coarse) {
-    co_await scatter(item.of, piece);
+Routine Block::piece_of(Save::Piece& piece) {
+  if (const Item item = Item::named(piece.name); item.kind == Item::Kind::coarse) {
+    Values framed;
+    co_await scatter(item.of, framed);
+    piece.bytes = Bytes::adopt(std::move(framed));
+    piece.sum = checksum(piece.bytes.view());
   } else {
-    context_.timed(&Spent::saving, [&] { piece = get(kept); });
+    context_.timed(&Spent::saving,
+                   [&] { piece.bytes = Bytes::adopt(registers_.unchecked(piece.name)); });
+    piece.sum = registers_.sum_of(piece.name);
   }
 }
 
@@ -98,10 +103,12 @@ Routine Block::coarsen_fibres() {
     for (std::size_t i = 0; i < sums.size(); ++i)
       tensors[i][axes[0]][axes[1]] = tensors[i][axes[1]][axes[0]] = sums[i];
   }
+  std::array<Values, 3> parts;
   for (const fit::Tensor& tensor : tensors) {
     const Point fibre = fit::mean_fibre(tensor);
-    for (int c = 0; c < 3; ++c) guest_->registers_[fibre_parts[c]].push_back(fibre[c]);
+    for (int c = 0; c < 3; ++c) parts[c].push_back(fibre[c]);
   }
+  for (int c = 0; c < 3; ++c) give_guest(fibre_parts[c], std::move(parts[c]));
 }
 
 Routine Block::coarsen_inputs() {
@@ -200,7 +207,7 @@ Routine Block::run(const Restrict& op) {
 
 /// The pull on each owned cell's time, at this offset. A cell that no front reached has none.
 Routine Block::pull_on_cells(const Anchor& op, double offset, Values& pull) {
-  model::TimeLoss loss(*problem_, op.beat, *cells_, registers_);
+  model::TimeLoss loss(*problem_, op.beat, *cells_, recordings(op.beat));
   loss.set_aside(op.set_aside);
   const std::string name = model::activation_name(op.beat);
   Values times;

@@ -9,6 +9,13 @@ namespace adhex::sweep {
 
 using Recorded = model::TimeLoss::Recorded;
 
+namespace {
+
+/// The register that holds an input while another stands in for it.
+std::string replaced_name(const std::string& input) { return "replaced." + input; }
+
+}  // namespace
+
 Routine Block::times_for(const model::TimeLoss& loss, std::string name, Values& times) {
   times = get(name);
   if (!loss.reads_ghosts()) co_return;
@@ -18,7 +25,7 @@ Routine Block::times_for(const model::TimeLoss& loss, std::string name, Values& 
 }
 
 Routine Block::rerecord_times(const Rerecord& op) {
-  const model::TimeLoss loss(*problem_, op.beat, *cells_, registers_);
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, recordings(op.beat));
   const std::string name = model::activation_name(op.beat);
   Values times;
   Values errors;
@@ -65,13 +72,18 @@ Routine Block::run(const Rerecord& op) {
 }
 
 void Block::restore_inputs() {
-  for (auto& [name, values] : std::exchange(substituted_, {})) registers_[name] = std::move(values);
+  for (const std::string& input : std::exchange(substituted_, {})) {
+    registers_[input] = std::move(registers_.at(replaced_name(input)));
+    registers_.erase(replaced_name(input));
+  }
 }
 
 Routine Block::run(const Substitute& op) {
   restore_inputs();
-  for (const auto& [input, name] : op.by)
-    substituted_[input] = std::exchange(registers_.at(input), get(name));
+  for (const auto& [input, name] : op.by) {
+    registers_[replaced_name(input)] = std::exchange(registers_.at(input), get(name));
+    substituted_.push_back(input);
+  }
   co_return;
 }
 
@@ -84,7 +96,7 @@ Routine Block::run(const MeasureShared& op) {
   if (!inside.empty() && registers_.contains(pixels)) inside[pixels] = get(pixels);
   const auto loss_of = [&](bool is_inside) {
     return model::TimeLoss(*problem_, op.beat, *cells_,
-                           is_inside && !inside.empty() ? inside : registers_);
+                           is_inside && !inside.empty() ? inside : recordings(op.beat));
   };
   model::TimeLoss loss = loss_of(op.inside);
   ghosts_->set_beat(op.beat);

@@ -17,14 +17,14 @@ Partition tiles_of(const Box& owned) {
 }
 
 /// At the block's cell that is nearest to each point.
-void note_conductivity(const model::Problem& problem, const Cells& cells, const Fields& registers,
-                       std::vector<model::Residual>& points) {
+void note_conductivity(const model::Problem& problem, const Cells& cells,
+                       const fit::Registers& registers, std::vector<model::Residual>& points) {
   double uniform = 1;
   std::vector<const Values*> fields;
   for (const model::Parameter& parameter : problem.parameters) {
     if (!model::is_conductivity(parameter.name)) continue;
     uniform *= std::sqrt(parameter.uniform.value_or(1));
-    if (!parameter.uniform) fields.push_back(&registers.at(parameter.name));
+    if (!parameter.uniform) fields.push_back(&registers.read(parameter.name));
   }
   const Grid& grid = cells.grid();
   for (model::Residual& point : points) {

@@ -29,4 +29,10 @@ inline std::function<void(const ComputedRound&)>& round_observer() {
   return observer;
 }
 
+/// The same for a block's registers, whenever they have been sealed. A test may flip their bits.
+inline std::function<void(const Fields&)>& registers_observer() {
+  static std::function<void(const Fields&)> observer;
+  return observer;
+}
+
 }  // namespace adhex::sweep

@@ -22,7 +22,7 @@ std::vector<const halo::Route*> routes_of(const Ghosts& ghosts, const Snapshots&
 }  // namespace
 
 Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
-               Band& band, Ghosts& ghosts, Context& context, const Fields& registers)
+               Band& band, Ghosts& ghosts, Context& context, const fit::Registers& registers)
     : problem_(problem),
       cells_(cells),
       stepper_(stepper),

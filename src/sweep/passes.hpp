@@ -17,7 +17,7 @@ namespace adhex::sweep {
 class Passes {
  public:
   Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
-         Ghosts& ghosts, Context& context, const Fields& registers);
+         Ghosts& ghosts, Context& context, const fit::Registers& registers);
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);

@@ -58,6 +58,7 @@ struct Save {
     std::uint32_t number;  ///< Of its item.
     std::string name;
     Bytes bytes;
+    std::optional<Hash> sum;  ///< The checksum that the bytes must have, if it is known.
   };
   std::uint32_t number = 0;
   bool precious = false;  ///< If not, it is given up at the first piece that can't be written.

@@ -52,7 +52,7 @@ Piece decode_piece(const std::string& item, const Bytes& bytes) {
 
 Saver::Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
              Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, const Guard& guard,
-             Context& context, const Fields& registers)
+             Context& context, const fit::Registers& registers)
     : problem_(problem),
       gradient_parts_(problem, cells, band),
       stepper_(stepper),
@@ -82,11 +82,11 @@ Routine Saver::flush() {
   writing_.clear();
 }
 
-void Saver::add(Save& save, int tick, const std::string& name,
-                const std::function<Bytes()>& bytes) {
+void Saver::add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes,
+                std::optional<Hash> sum) {
   Key key{op_.first_save + tick, name};
   if (written_.contains(key)) return;
-  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes()}); });
+  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes(), sum}); });
   writing_.push_back(std::move(key));
 }
 
@@ -94,7 +94,8 @@ void Saver::add(Save& save, int tick, const std::string& name,
 Save Saver::start_save(const Checkpoints& checkpoints) {
   Save save{op_.first_save + context_.tick};
   for (const std::string& name : op_.carried) {
-    add(save, 0, name, [&] { return Bytes::adopt(registers_.at(name)); });
+    const auto copy = [&] { return Bytes::adopt(registers_.unchecked(name)); };
+    add(save, 0, name, copy, registers_.sum_of(name));
   }
   int first = 0;
   for (const int end : chunk_ends(problem_, context_.tick)) {

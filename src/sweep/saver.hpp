@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "fit/register_file.hpp"
 #include "halo/exchange.hpp"
 #include "sweep/gradient_parts.hpp"
 #include "sweep/guard.hpp"
@@ -19,7 +20,7 @@ class Saver {
 
   Saver(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
         Snapshots& snapshots, halo::Ledger& ledger, BeatData& beat, const Guard& guard,
-        Context& context, const Fields& registers);
+        Context& context, const fit::Registers& registers);
 
   void begin_beat(const Forward& op);
 
@@ -40,7 +41,8 @@ class Saver {
   using Key = std::pair<std::uint32_t, std::string>;
 
   /// Adds an item of this tick to `save`, unless it has been written.
-  void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
+  void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes,
+           std::optional<Hash> sum = {});
   Save start_save(const Checkpoints& checkpoints);
   /// Checks the block, which `save` was packed from, and only then hands it over.
   Routine hand_over(Save& save);
@@ -60,7 +62,7 @@ class Saver {
   BeatData& beat_;
   const Guard& guard_;
   Context& context_;
-  const Fields& registers_;
+  const fit::Registers& registers_;
   Forward op_;
   std::set<Key> written_;
   std::vector<Key> writing_;

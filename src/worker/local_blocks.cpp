@@ -222,6 +222,8 @@ EpochWork LocalBlocks::work() const {
   return work;
 }
 
-Blocks LocalBlocks::blocks() const { return fault_ ? Blocks() : *slots_; }
+Blocks LocalBlocks::blocks() const {
+  return fault_ || save_io_.found_damage() ? Blocks() : *slots_;
+}
 
 }  // namespace adhex::worker

@@ -96,6 +96,13 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
                  bool is_new, store::PutDone done) {
   writing_.change(host_.now(), 1);
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
+    if (piece.sum && *piece.sum != sum) {
+      damaged_ = {.message = fmt::format("block {}: its {} changed in memory before it was saved",
+                                         block, piece.name),
+                  .failed_on = host_.name(),
+                  .corrupted = true};
+      return changed_();
+    }
     const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
                                               static_cast<std::uint32_t>(block),
                                               short_sum(sum, setup_.sum_length));
@@ -200,6 +207,7 @@ void SaveIo::add_to(Report& report) const {
     report.stuck = host_.name();
   report.writing =
       std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
+  if (!report.fault) report.fault = damaged_;
   for (const auto& [id, fault] : missing_) {
     if (!report.fault || report.fault->kind < fault.kind) report.fault = fault;
   }

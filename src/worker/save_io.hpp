@@ -29,6 +29,8 @@ class SaveIo {
   void forget_up_to(std::uint32_t save);
   void add_to(Report& report) const;
   void add_to(timeline::Reading& reading) const;
+  /// Whether a piece was not written since it had changed in memory.
+  bool found_damage() const { return damaged_.has_value(); }
 
  private:
   struct Saving {
@@ -68,6 +70,7 @@ class SaveIo {
   std::set<std::uint32_t> complete_;
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;
+  std::optional<Fault> damaged_;
   std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
   /// Precious writes that found no room, and whether the job might make some.
   std::map<std::tuple<std::size_t, std::uint32_t, std::string>, bool> without_room_;

@@ -6,6 +6,7 @@
 #include "fit/coarse_grid.hpp"
 #include "fit/trust.hpp"
 #include "model/sources.hpp"
+#include "promises/register_flips.hpp"
 #include "promises/rig.hpp"
 #include "promises/sources_seen.hpp"
 #include "saves/before_trust.hpp"
@@ -321,6 +322,10 @@ TEST(CoarseFit, MoreCoarseBlocksThanHostsAreRefused) {
   Job job = coarse_fit(1).job;
   job.fit.coarse.value().block_counts = {4, 3, 1};
   EXPECT_THROW(validate(job), Failure);
+}
+
+TEST(CoarseFit, NoFlippedBitOfEitherGridsRegistersReachesItsResult) {
+  EXPECT_THAT(flip_registers(coarse_fit(3, true), 6), ::testing::Not(::testing::IsEmpty()));
 }
 
 }  // namespace

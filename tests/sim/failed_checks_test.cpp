@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "halo/exchange.hpp"
+#include "halo/unsound.hpp"
 #include "sim/sim_client.hpp"
 
 namespace adhex::sim {
@@ -28,6 +28,7 @@ class FailedChecks : public testing::Test {
       first_ticks[round.job].try_emplace(round.epoch, round.tick);
       if (round.pass != halo::Pass::reverse || round.round != 1) return;
       const std::string failure = check(SimHost::computing()->name(), round);
+      if (!failure.empty() && is_in_memory) throw halo::Corrupted(failure);
       if (!failure.empty()) throw halo::Unsound(failure);
     };
     calm = finish(start()).fingerprint();
@@ -94,6 +95,7 @@ class FailedChecks : public testing::Test {
   std::map<JobId, std::map<Epoch, int>> first_ticks;  ///< At which each epoch began to compute.
   std::vector<NodeName> last_nodes;
   Fingerprint calm;
+  bool is_in_memory = false;  ///< Of the machine itself, and not in what it was sent.
   bool expects_refusal = false;
 };
 
@@ -162,15 +164,19 @@ TEST_F(FailedChecks, OtherJobsLeaveABarredMachine) {
   EXPECT_THAT(last_nodes, Not(Contains("n5")));
 }
 
-TEST_F(FailedChecks, NoMachineIsBarredForAPassThatAnotherBegan) {
-  fail_on("n5", 1);
-  Errand& errand = start();
-  run_to_epoch(2, 1);
-  while (ask(jobs::Status{2}).standing.saved.value_or(Position()).step == 0) world.run_for(100ms);
-  restart(cluster.nodes()[4]);
-  EXPECT_TRUE(finish(errand).fingerprint() == calm);
-  EXPECT_THAT(errand.outcome().recoveries.back().cause, HasSubstr("a check failed on n5"));
-  EXPECT_THAT(barred(), IsEmpty());
+TEST_F(FailedChecks, APassThatAnotherBeganBarsAMachineOnlyForItsOwnMemory) {
+  for (const JobId job : {2, 3}) {
+    is_in_memory = job == 3;
+    fail_on("n5", 1);
+    Errand& errand = start();
+    run_to_epoch(job, 1);
+    while (ask(jobs::Status{job}).standing.saved.value_or(Position()).step == 0)
+      world.run_for(100ms);
+    restart(cluster.nodes()[4]);
+    EXPECT_TRUE(finish(errand).fingerprint() == calm);
+    EXPECT_THAT(errand.outcome().recoveries.back().cause, HasSubstr("a check failed on n5"));
+    EXPECT_EQ(barred().size(), is_in_memory ? 1U : 0U);
+  }
 }
 
 TEST_F(FailedChecks, AtMostAThirdOfTheMachinesAreBarred) {

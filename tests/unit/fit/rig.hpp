@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "fit/optimiser.hpp"
+#include "fit/register_file.hpp"
 #include "support/random_grid.hpp"
 
 namespace adhex::fit {
@@ -55,7 +56,7 @@ class Rig {
         const auto sums = apply(op, cells, registers, padded).unpacked();
         total.resize(sums.size());
         for (std::size_t i = 0; i < sums.size(); ++i) total[i].add(sums[i]);
-        peak_ = std::max(peak_, registers.size());
+        peak_ = std::max(peak_, registers.read_only({}).size());
       }
       for (const ExactSum& sum : total) values.push_back(sum.value());
     }
@@ -66,8 +67,9 @@ class Rig {
   Values gather(const std::string& name) const {
     Values whole(grid_.box().size());
     for (const Block& block : blocks_) {
+      const Values& values = block.registers.read(name);
       block.cells.for_each(block.cells.owned(), [&](Index cell, std::size_t i) {
-        whole[grid_.global_index(cell)] = block.registers.at(name)[i];
+        whole[grid_.global_index(cell)] = values[i];
       });
     }
     return whole;
@@ -83,7 +85,7 @@ class Rig {
  private:
   struct Block {
     Cells cells;
-    Fields registers;
+    Registers registers;
   };
 
   Values part(const Values& whole, const Cells& cells, const Box& box) const {
@@ -107,11 +109,9 @@ class Rig {
   }
 
   void keep_only(const std::vector<std::string>& kept) {
-    for (Block& block : blocks_) {
-      std::erase_if(block.registers, [&](const auto& entry) {
-        return !inputs_.contains(entry.first) && std::ranges::count(kept, entry.first) == 0;
-      });
-    }
+    std::set<std::string, std::less<>> names(kept.begin(), kept.end());
+    for (const auto& [name, values] : inputs_) names.insert(name);
+    for (Block& block : blocks_) block.registers.keep_only(names);
   }
 
   Grid grid_;

@@ -1,0 +1,53 @@
+// A block's registers: the named vectors that its ops read and write. Some rest in memory for days,
+// so each has a checksum, which finds a bit that has flipped meanwhile.
+//
+// A register gets its checksum from the first seal() after it was written. It is verified before it
+// is written again, and by the first check() after it was read. That check comes after the use, so
+// it also finds a flip during the use. Nothing that was computed from a register may be saved or
+// reported before it. A register that is not used costs no time.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+
+#include "base/hash.hpp"
+#include "grid/cells.hpp"
+
+namespace adhex::fit {
+
+/// Wherever it verifies a register, it throws halo::Corrupted if that has changed.
+class Registers {
+ public:
+  bool contains(const std::string& name) const { return values_.contains(name); }
+
+  /// Throws a bad-input Failure if there is none of this name.
+  const Values& read(const std::string& name) const;
+  /// All registers, for a caller that reads only those in `names`. Some of those may not exist.
+  const Fields& read_only(std::span<const std::string> names) const;
+  /// For a copy that is verified against sum_of() where it is used, as when it is saved.
+  const Values& unchecked(const std::string& name) const;
+  /// The checksum of a sealed register's bytes.
+  const Hash& sum_of(const std::string& name) const { return sums_.at(name); }
+
+  /// The register may be changed until the next seal(). It is made empty if there is none.
+  Values& operator[](const std::string& name);
+  /// The same of one that exists.
+  Values& at(const std::string& name);
+  void erase(const std::string& name);
+
+  void seal();
+  void check() const;
+  /// Abandons all that was read and written, and every register that is not in `kept`.
+  void keep_only(const std::set<std::string, std::less<>>& kept);
+
+ private:
+  void verify(const std::string& name) const;
+
+  Fields values_;
+  std::map<std::string, Hash, std::less<>> sums_;  ///< Of all registers but the `written_` ones.
+  std::set<std::string> written_;                  ///< Since the last seal().
+  mutable std::set<std::string> read_;             ///< Sealed ones, since the last check().
+};
+
+}  // namespace adhex::fit

@@ -1,0 +1,42 @@
+// No bit that flips in a resting vector reaches a result or a save.
+#include "promises/register_flips.hpp"
+
+#include <gmock/gmock.h>
+
+namespace adhex::testing {
+namespace {
+
+using ::testing::IsSupersetOf;
+
+CutJob two_beats(JobKind kind) {
+  return cut(
+      {.grid = {{10, 8, 6}, {0.25, 0.27, 0.23}},
+       .blocks = {2, 2, 1},
+       .steps = 70,
+       .kind = kind,
+       .electrodes = {{{4, 3, 2}, 0, {0.5, 0.25, 0.75}, 3, 1}, {{2, 5, 1}, 1, {0, 1, 0}, 2, 2}},
+       .beats = 2,
+       .fit_offset = true,
+       .resources = {.save_every = 20}});
+}
+
+TEST(RegisterFlips, AreCaughtInAGradientsInputsSumsAndOutputs) {
+  for (const int teams : {1, 2}) {
+    EXPECT_THAT(flip_registers(two_beats(JobKind::gradient), 200, teams),
+                IsSupersetOf({"sigma_l", "observed_0", "observed_1", "weights_0", "activation_0",
+                              "grad_sigma_t"}));
+  }
+}
+
+TEST(RegisterFlips, AreCaughtInAForwardJob) {
+  EXPECT_THAT(flip_registers(two_beats(JobKind::forward), 100),
+              IsSupersetOf({"activation_0", "activation_1"}));
+}
+
+TEST(RegisterFlips, AreCaughtInAFitsFieldsAndHistory) {
+  EXPECT_THAT(flip_registers(two_beats(JobKind::fit), 200),
+              IsSupersetOf({"iterate", "level", "sigma_l", "fibre_x", "grad_sigma_l"}));
+}
+
+}  // namespace
+}  // namespace adhex::testing
