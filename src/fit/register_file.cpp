@@ -6,23 +6,12 @@
 #include "model/guarded.hpp"
 
 namespace adhex::fit {
-namespace {
-
-Hash checksum_of(const Values& values) {
-  return checksum({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(double)});
-}
-
-}  // namespace
-
-const Values& Registers::unchecked(const std::string& name) const {
-  const auto found = values_.find(name);
-  if (found == values_.end()) bad_input("the job lacks the array {}", name);
-  return found->second;
-}
 
 const Values& Registers::read(const std::string& name) const {
-  if (sums_.contains(name)) read_.insert(name);
-  return unchecked(name);
+  const auto found = values_.find(name);
+  if (found == values_.end()) bad_input("the job lacks the array {}", name);
+  if (parities_.contains(name)) read_.insert(name);
+  return found->second;
 }
 
 const Fields& Registers::read_only(std::span<const std::string> names) const {
@@ -33,8 +22,8 @@ const Fields& Registers::read_only(std::span<const std::string> names) const {
 }
 
 Values& Registers::operator[](const std::string& name) {
-  if (sums_.contains(name)) verify(name);
-  sums_.erase(name);
+  if (parities_.contains(name)) verify(name);
+  parities_.erase(name);
   read_.erase(name);
   written_.insert(name);
   return values_[name];
@@ -48,13 +37,13 @@ Values& Registers::at(const std::string& name) {
 void Registers::erase(const std::string& name) {
   if (read_.erase(name) > 0) verify(name);
   values_.erase(name);
-  sums_.erase(name);
+  parities_.erase(name);
   written_.erase(name);
 }
 
 void Registers::seal() {
   for (const std::string& name : std::exchange(written_, {}))
-    sums_[name] = checksum_of(values_.at(name));
+    parities_[name] = parity_of(std::as_bytes(std::span(values_.at(name))));
 }
 
 void Registers::check() const {
@@ -64,13 +53,14 @@ void Registers::check() const {
 void Registers::keep_only(const std::set<std::string, std::less<>>& kept) {
   read_.clear();
   std::erase_if(values_, [&](const auto& entry) { return !kept.contains(entry.first); });
-  std::erase_if(sums_, [&](const auto& entry) { return !kept.contains(entry.first); });
+  std::erase_if(parities_, [&](const auto& entry) { return !kept.contains(entry.first); });
   std::erase_if(written_, [&](const std::string& name) { return !kept.contains(name); });
   seal();
 }
 
 void Registers::verify(const std::string& name) const {
-  if (checksum_of(values_.at(name)) != sums_.at(name)) model::throw_corrupted(name);
+  if (parity_of(std::as_bytes(std::span(values_.at(name)))) != parities_.at(name))
+    model::throw_corrupted(name);
 }
 
 }  // namespace adhex::fit

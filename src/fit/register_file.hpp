@@ -1,7 +1,7 @@
 // A block's registers: the named vectors that its ops read and write. Some rest in memory for days,
-// so each has a checksum, which finds a bit that has flipped meanwhile.
+// so each has a parity, which finds a bit that has flipped meanwhile. See base/parity.hpp.
 //
-// A register gets its checksum from the first seal() after it was written. It is verified before it
+// A register gets its parity from the first seal() after it was written. It is verified before it
 // is written again, and by the first check() after it was read. That check comes after the use, so
 // it also finds a flip during the use. Nothing that was computed from a register may be saved or
 // reported before it. A register that is not used costs no time.
@@ -11,7 +11,7 @@
 #include <span>
 #include <string>
 
-#include "base/hash.hpp"
+#include "base/parity.hpp"
 #include "grid/cells.hpp"
 
 namespace adhex::fit {
@@ -25,10 +25,6 @@ class Registers {
   const Values& read(const std::string& name) const;
   /// All registers, for a caller that reads only those in `names`. Some of those may not exist.
   const Fields& read_only(std::span<const std::string> names) const;
-  /// For a copy that is verified against sum_of() where it is used, as when it is saved.
-  const Values& unchecked(const std::string& name) const;
-  /// The checksum of a sealed register's bytes.
-  const Hash& sum_of(const std::string& name) const { return sums_.at(name); }
 
   /// The register may be changed until the next seal(). It is made empty if there is none.
   Values& operator[](const std::string& name);
@@ -45,9 +41,9 @@ class Registers {
   void verify(const std::string& name) const;
 
   Fields values_;
-  std::map<std::string, Hash, std::less<>> sums_;  ///< Of all registers but the `written_` ones.
-  std::set<std::string> written_;                  ///< Since the last seal().
-  mutable std::set<std::string> read_;             ///< Sealed ones, since the last check().
+  std::map<std::string, Parity> parities_;  ///< Of all registers but the `written_` ones.
+  std::set<std::string> written_;           ///< Since the last seal().
+  mutable std::set<std::string> read_;      ///< Sealed ones, since the last check().
 };
 
 }  // namespace adhex::fit

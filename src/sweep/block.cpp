@@ -208,11 +208,13 @@ Routine Block::run(const Recall& op) {
 }
 
 Routine Block::run(const Keep& op) {
-  seal_registers();
   Save save{op.save, true};
   for (const std::string& kept : op.registers) {
-    save.pieces.push_back({op.again.contains(kept) ? op.again.at(kept) : op.save, kept});
-    co_await piece_of(save.pieces.back());
+    Values piece;
+    co_await piece_of(kept, piece);
+    const std::uint32_t number = op.again.contains(kept) ? op.again.at(kept) : op.save;
+    const Bytes bytes = Bytes::adopt(std::move(piece));
+    save.pieces.push_back({number, kept, bytes, checksum(bytes.view())});
   }
   check_registers();
   co_await context_.port.ask(&save);

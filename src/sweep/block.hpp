@@ -98,8 +98,8 @@ class Block {
   Routine restrict(const Values& owned, Values& coarse);
   Routine scatter(std::string name, Values& framed);
   void give_guest(const std::string& name, Values values);
-  /// Fills in the piece that is saved for a kept register of either grid, from its name.
-  Routine piece_of(Save::Piece& piece);
+  /// The piece that is saved for a kept register of either grid.
+  Routine piece_of(std::string kept, Values& piece);
   Routine restore(std::string kept, Values piece);
   Routine coarsen_inputs();
   Routine coarsen_fibres();

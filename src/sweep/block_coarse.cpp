@@ -68,16 +68,11 @@ void Block::give_guest(const std::string& name, Values values) {
   if (guest_) guest_->registers_[name] = std::move(values);
 }
 
-Routine Block::piece_of(Save::Piece& piece) {
-  if (const Item item = Item::named(piece.name); item.kind == Item::Kind::coarse) {
-    Values framed;
-    co_await scatter(item.of, framed);
-    piece.bytes = Bytes::adopt(std::move(framed));
-    piece.sum = checksum(piece.bytes.view());
+Routine Block::piece_of(std::string kept, Values& piece) {
+  if (const Item item = Item::named(kept); item.kind == Item::Kind::coarse) {
+    co_await scatter(item.of, piece);
   } else {
-    context_.timed(&Spent::saving,
-                   [&] { piece.bytes = Bytes::adopt(registers_.unchecked(piece.name)); });
-    piece.sum = registers_.sum_of(piece.name);
+    context_.timed(&Spent::saving, [&] { piece = get(kept); });
   }
 }
 

@@ -58,7 +58,9 @@ struct Save {
     std::uint32_t number;  ///< Of its item.
     std::string name;
     Bytes bytes;
-    std::optional<Hash> sum;  ///< The checksum that the bytes must have, if it is known.
+    /// If it is set, the bytes are written only if they still have this checksum when their turn
+    /// comes. Nothing checks a register's values once they are read back, so its copy needs one.
+    std::optional<Hash> sum;
   };
   std::uint32_t number = 0;
   bool precious = false;  ///< If not, it is given up at the first piece that can't be written.

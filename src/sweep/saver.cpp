@@ -82,11 +82,11 @@ Routine Saver::flush() {
   writing_.clear();
 }
 
-void Saver::add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes,
-                std::optional<Hash> sum) {
+void Saver::add(Save& save, int tick, const std::string& name,
+                const std::function<Bytes()>& bytes) {
   Key key{op_.first_save + tick, name};
   if (written_.contains(key)) return;
-  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes(), sum}); });
+  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes()}); });
   writing_.push_back(std::move(key));
 }
 
@@ -94,9 +94,10 @@ void Saver::add(Save& save, int tick, const std::string& name, const std::functi
 Save Saver::start_save(const Checkpoints& checkpoints) {
   Save save{op_.first_save + context_.tick};
   for (const std::string& name : op_.carried) {
-    const auto copy = [&] { return Bytes::adopt(registers_.unchecked(name)); };
-    add(save, 0, name, copy, registers_.sum_of(name));
+    add(save, 0, name, [&] { return Bytes::adopt(registers_.read(name)); });
   }
+  for (Save::Piece& piece : save.pieces) piece.sum = checksum(piece.bytes.view());
+  registers_.check();
   int first = 0;
   for (const int end : chunk_ends(problem_, context_.tick)) {
     if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(first, end); });

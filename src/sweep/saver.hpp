@@ -41,8 +41,7 @@ class Saver {
   using Key = std::pair<std::uint32_t, std::string>;
 
   /// Adds an item of this tick to `save`, unless it has been written.
-  void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes,
-           std::optional<Hash> sum = {});
+  void add(Save& save, int tick, const std::string& name, const std::function<Bytes()>& bytes);
   Save start_save(const Checkpoints& checkpoints);
   /// Checks the block, which `save` was packed from, and only then hands it over.
   Routine hand_over(Save& save);
