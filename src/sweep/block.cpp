@@ -24,6 +24,13 @@ const model::Equation& exact_equation(const model::Problem& problem) {
   return *equation;
 }
 
+/// Such ops come in runs of hundreds that rewrite the same few registers, so those are sealed only
+/// when the run has ended.
+bool is_brief(const Op& op) {
+  return std::holds_alternative<fit::FieldOp>(op) || std::holds_alternative<fit::CellOp>(op) ||
+         std::holds_alternative<Look>(op);
+}
+
 }  // namespace
 
 Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
@@ -71,6 +78,7 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
   for (const Op& op : *ops) {
     Block* block = on_coarse_grid_ && !std::holds_alternative<OnGrid>(op) ? guest_.get() : this;
     if (block == nullptr) continue;
+    if (!is_brief(op)) seal_registers();
     Routine routine = std::visit([block](const auto& known) { return block->run(known); }, op);
     try {
       co_await routine;
@@ -78,9 +86,7 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
       check_registers();  // A flipped bit may look like bad input, and must not refuse the job.
       throw;
     }
-    // A run of the smoother's sweeps rewrites the same two vectors many times, so they never rest.
-    const auto* field_op = std::get_if<fit::FieldOp>(&op);
-    if (field_op == nullptr || !std::holds_alternative<fit::Sweep>(*field_op)) seal_registers();
+    if (!is_brief(op)) seal_registers();
     if (block != this) totals_.coarse_sums.append(block->take_totals().sums);
   }
   seal_registers();
