@@ -142,14 +142,14 @@ void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
 }
 
 void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
-              std::function<void(std::optional<std::string>)> done) {
-  world.host(id.home).after(writing_takes,
-                            [this, id, bytes = std::move(bytes), done = std::move(done)] {
-                              if (room && stored_bytes() + bytes.size() > *room)
-                                return done(std::string(lacks_room));
-                              pieces_[id] = bytes;
-                              done(std::nullopt);
-                            });
+              store::PutDone done) {
+  world.host(id.home).after(writing_takes, [this, id, bytes = std::move(bytes),
+                                            done = std::move(done)] {
+    if (room && stored_bytes() + bytes.size() > *room)
+      return done(store::PutError{store::PutError::Kind::lacks_room, "too few disks have room"});
+    pieces_[id] = bytes;
+    done(std::nullopt);
+  });
 }
 
 void Rig::get(const PieceId& id, std::function<void(store::Fetched)> done) {

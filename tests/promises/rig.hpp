@@ -84,7 +84,7 @@ class Rig : driver::Leadership, store::Pieces {
   void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
   void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;
   void put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
-           std::function<void(std::optional<std::string>)> done) override;
+           store::PutDone done) override;
   void get(const PieceId& id, std::function<void(store::Fetched)> done) override;
 
   std::map<PieceId, Bytes> pieces_;
