@@ -1,6 +1,7 @@
 // The points that a fit sets aside, and so its bits, depend on the job alone.
 #include <gtest/gtest.h>
 
+#include "base/codec.hpp"
 #include "promises/rig.hpp"
 
 namespace adhex::testing {
@@ -53,7 +54,7 @@ TEST(Screening, NeitherTeamsNorGoingOnFromEverySaveChangeABit) {
   }
   ASSERT_EQ(rig.outcome->history.size(), expected.history.size());
   for (std::size_t i = 0; i < expected.history.size(); ++i) {
-    EXPECT_EQ(rig.outcome->history[i].evaluated.fields(), expected.history[i].evaluated.fields());
+    EXPECT_EQ(encode(rig.outcome->history[i].evaluated), encode(expected.history[i].evaluated));
   }
 }
 
