@@ -72,6 +72,12 @@ void fit_in_records(std::vector<SavedBeats>& all, int first, int teams) {
   for (SavedBeats& beats : all) beats.end = std::min(beats.end, first + teams);
 }
 
+/// Each regular save must fall on the end of a segment. A job that goes on from its archive may
+/// have another save_every than the one that cut them.
+bool suits(const schedule::Segments& segments, int save_every) {
+  return save_every % segments.period == 0 || save_every >= segments.rounds;
+}
+
 std::vector<int> checkpoints_in(const Manifest& manifest) {
   std::vector<int> rounds;
   for (const ItemId& id : manifest.items) {
@@ -116,7 +122,8 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   }
   for (auto& [beats, rest] : rests_) {
     schedule::Limits limits = room.limits;
-    limits.preferred = beats.segments.value_or(limits.preferred);
+    if (beats.segments && suits(*beats.segments, limits.save_every))
+      limits.preferred = *beats.segments;
     limits.spread = whole_.shape.spread;
     // The saved checkpoints lie where that depth wanted them. With less they would use it all up,
     // and leave the rest of the beat one slot.
