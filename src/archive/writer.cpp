@@ -29,7 +29,7 @@ void Writer::write(State state, double job_seconds, std::function<void(const Wri
   const Stamp stamp{rank_of(state, *shelf_.job), id_, ++serial_};
   attempt_ = {std::make_shared<Entry>(Entry{shelf_.key, stamp, std::move(state), {}, job_seconds}),
               std::move(done)};
-  shelf_.list(std::bind_front(&Writer::begin, this), std::bind_front(&Writer::end, this));
+  list_then(&Writer::begin);
 }
 
 void Writer::begin(const Catalogue& before) {
@@ -98,7 +98,8 @@ void Writer::pack() {
     attempt_.value().errands = shelf_.couriers.send_all(
         std::move(errands),
         [this, dealt = std::move(dealt)](const Couriers::Results& results, const auto& error) {
-          if (error) return give_up(*error);
+          attempt_.value().written.error = error;
+          if (error) return list_then(&Writer::free_and_end);
           take_extents(dealt, results);
           put_entry();
         });
@@ -128,8 +129,9 @@ void Writer::take_extents(const Deal& dealt, const Couriers::Results& results) {
 void Writer::put_entry() {
   const std::shared_ptr<const Entry> entry = attempt_.value().entry;
   const auto was_put = [this](const std::optional<ArchiveError>& error) {
-    if (error) return give_up(*error);
-    shelf_.list(std::bind_front(&Writer::confirm, this), std::bind_front(&Writer::end, this));
+    unconfirmed_ = {attempt_.value().entry, attempt_.value().base};
+    attempt_.value().written.error = error;
+    list_then(&Writer::free_and_end);
   };
   const auto put = [this, entry, was_put](std::vector<Bytes> object) {
     Written& written = attempt_.value().written;
@@ -141,28 +143,39 @@ void Writer::put_entry() {
       entry->items.size(), [entry] { return to_object(*entry); }, lifetime_.bind(put));
 }
 
-void Writer::confirm(const Catalogue& after) {
-  Attempt& attempt = attempt_.value();
-  const Entry& entry = *attempt.entry;
+/// Any listing confirms or withdraws the last entry first, so that a put which has failed only in
+/// answering, or whose own listing has failed, still counts.
+void Writer::list_then(void (Writer::*next)(const Catalogue&)) {
+  const auto listed = [this, next](const Catalogue& found) {
+    const std::optional<Unconfirmed> last = std::exchange(unconfirmed_, std::nullopt);
+    // The catalogue may count on the entry that has just been withdrawn.
+    if (last && !confirm(*last, found)) return list_then(next);
+    (this->*next)(found);
+  };
+  shelf_.list(listed, std::bind_front(&Writer::end, this));
+}
+
+bool Writer::confirm(const Unconfirmed& last, const Catalogue& after) {
+  const Entry& entry = *last.entry;
   const auto is_listed = [&](const std::string& name) { return after.has(name); };
   const bool is_passed =
-      attempt.base && after.is_passed(*attempt.base) && !planted("archive-ignores-rivals");
+      last.base && after.is_passed(*last.base) && !planted("archive-ignores-rivals");
   if (!is_passed && is_listed(entry.stamp.entry_name()) &&
       std::ranges::all_of(entry.pack_names(), is_listed)) {
     keep(entry);
-    if (entry.stamp.rank.stage == Rank::Stage::progress) base_ = attempt.entry;
-  } else {
-    base_.reset();
+    if (entry.stamp.rank.stage == Rank::Stage::progress) base_ = last.entry;
+    return true;
+  }
+  if (is_passed) base_.reset();
+  shelf_.unsound.insert(entry.stamp);
+  Attempt& attempt = attempt_.value();
+  if (attempt.entry == last.entry && !attempt.written.error) {
     attempt.written.error = {
         ArchiveError::Kind::cluster,
         is_passed ? "another run of the job has come further"
                   : "what was just written is not there; do all nodes share the folder?"};
-    // The inputs' last entry would otherwise count as the one to keep.
-    shelf_.unsound.insert(entry.stamp);
-    return shelf_.list(std::bind_front(&Writer::free_and_end, this),
-                       std::bind_front(&Writer::end, this));
   }
-  free_and_end(after);
+  return false;
 }
 
 /// Beside a result, a fit's last iteration is worth its room, and a step's checkpoints are not.
@@ -175,15 +188,12 @@ void Writer::keep(const Entry& entry) {
   kept_.push_back({entry.stamp, entry.pack_stamps()});
 }
 
-/// A full archive may have room for the next entry if it gives up the older of the two.
-void Writer::give_up(const ArchiveError& error) {
-  attempt_.value().written.error = error;
-  if (error.kind == ArchiveError::Kind::full && kept_.size() > 1) kept_.erase(kept_.begin());
-  shelf_.list(std::bind_front(&Writer::free_and_end, this), std::bind_front(&Writer::end, this));
-}
-
-/// What can't be removed now is removed after a later entry.
+/// What can't be removed now is removed after a later entry. A full archive may have room for the
+/// next entry if it gives up the older of the two.
 void Writer::free_and_end(const Catalogue& listed) {
+  const std::optional<ArchiveError>& failure = attempt_.value().written.error;
+  if (failure && failure->kind == ArchiveError::Kind::full && kept_.size() > 1)
+    kept_.erase(kept_.begin());
   std::vector<std::string> garbage = listed.garbage(id_, kept_);
   if (garbage.empty()) return end({});
   shelf_.archive->remove(std::move(garbage), [this](const std::optional<ArchiveError>& error) {

@@ -35,6 +35,11 @@ class Writer {
     Written written;
     std::shared_ptr<void> errands;
   };
+  /// An entry that may have been put. It counts once a later listing has shown it to be sound.
+  struct Unconfirmed {
+    std::shared_ptr<const Entry> entry;
+    std::optional<Stamp> base;
+  };
   /// Which of the new items' pieces each node packs.
   struct Deal {
     std::map<NodeName, Bytes> errands;
@@ -49,9 +54,9 @@ class Writer {
   void pack();
   void take_extents(const Deal& dealt, const Couriers::Results& results);
   void put_entry();
-  void confirm(const Catalogue& after);
+  void list_then(void (Writer::*next)(const Catalogue&));
+  bool confirm(const Unconfirmed& last, const Catalogue& after);
   void keep(const Entry& entry);
-  void give_up(const ArchiveError& error);
   void free_and_end(const Catalogue& listed);
   void end(const std::optional<ArchiveError>& error);
 
@@ -60,6 +65,7 @@ class Writer {
   std::uint32_t serial_ = 0;
   std::vector<Kept> kept_;
   std::shared_ptr<const Entry> base_;  ///< The last entry of a save that it has confirmed.
+  std::optional<Unconfirmed> unconfirmed_;
   std::optional<Attempt> attempt_;
   Lifetime lifetime_;
 };
