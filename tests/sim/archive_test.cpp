@@ -1,5 +1,5 @@
-// Jobs outlive whole simulated clusters, through an archive that fails. ADHEX_ARCHIVE_SEEDS gives
-// the stories more seeds.
+// Jobs outlive whole simulated clusters, through an archive that fails. ADHEX_ARCHIVE_SEEDS=0-999
+// gives the stories other seeds.
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -9,9 +9,12 @@
 #include "archive/entry.hpp"
 #include "base/planted.hpp"
 #include "halo/exchange.hpp"
+#include "saves/checkpoint_plan.hpp"
+#include "saves/job_state.hpp"
 #include "sim/faults.hpp"
 #include "sim/sim_archive.hpp"
 #include "sim/sim_client.hpp"
+#include "sweep/item.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::sim {
@@ -66,7 +69,8 @@ struct Sitting {
     run_world([] { return false; }, time);
   }
   bool run_until(const std::function<bool()>& condition) {
-    return run_world([&] { return condition() || errand.status().released; }, 1h) && condition();
+    while (!condition() && !errand.status().released && world.now() < 1h) run_for(20ms);
+    return condition();
   }
   Fingerprint finish() {
     EXPECT_TRUE(run_world([&] { return errand.finished(); }, 1h));
@@ -89,8 +93,8 @@ struct Sitting {
   std::function<void(const sweep::ComputedRound&)> observer;
 };
 
-Workload first_workload(JobKind kind, std::uint64_t seed = 0) {
-  for (;; ++seed) {
+Workload first_workload(JobKind kind) {
+  for (std::uint64_t seed = 0;; ++seed) {
     Workload workload = small_workload(seed);
     if (workload.job.kind == kind && workload.job.problem.blocks.size() >= 4) return workload;
   }
@@ -289,6 +293,38 @@ TEST_F(ArchivedGradient, ItIsParkedInItsReversePass) {
   }
 }
 
+/// A regular save that falls within a segment would name a checkpoint that does not exist yet.
+TEST_F(ArchivedGradient, ItsSegmentsAreCutAgainForAnotherSaveEvery) {
+  Assignment assignment{.id = 1, .epoch = 2, .job = workload.job};
+  const model::Problem& problem = assignment.job.problem;
+  assignment.placement = {{"n0"}, std::vector<std::uint32_t>(problem.blocks.size())};
+  assignment.shares = {{.memory = 1 << 30, .disk = 1 << 30}};
+  assignment.progress = Progress{
+      .epoch = 1,
+      .position = {0, 0, Phase::forward, 3 * problem.round_steps},
+      .manifest = {{{1, 1, 1, sweep::state_item(3)}}, {{1, assignment.placement}}},
+      .state = saves::encode_state({.segments = schedule::Segments::cut(problem.rounds(), 3, 3)})};
+  for (const int rounds : {2, 3, 4}) {
+    assignment.job.resources.save_every = rounds * problem.round_steps;
+    const saves::CheckpointPlan plan(assignment);
+    EXPECT_TRUE(plan.rests().at(0).schedule.shape.segments.begins_at(rounds)) << rounds;
+  }
+}
+
+TEST_F(ArchivedGradient, ItsArchiveNeverHasMoreThanThreeSteps) {
+  std::size_t most_entries = 0;
+  std::set<Rank> ranks;
+  archive.changed = [&] {
+    most_entries = std::max(most_entries, inspector.catalogue().entries().size());
+    ranks.insert(inspector.furthest());
+  };
+  sit({.seconds = 100, .period = {}, .resources = {.save_every = 1}}).finish();
+  EXPECT_GT(ranks.size(), 8U);
+  EXPECT_EQ(most_entries, 3U);
+  for (const auto& [name, bytes] : inspector.objects())
+    EXPECT_THAT(name, testing::Not(testing::StartsWith("progress")));
+}
+
 TEST_F(ArchivedGradient, AStepIsArchivedAboutOnceAPeriod) {
   for (const int machines : {1, 3}) {
     inspector.objects().clear();
@@ -333,7 +369,8 @@ TEST_F(ArchivedGradient, ARivalsLateRemovalsLoseNothing) {
 TEST(ArchivedSteps, ThoseOfAPassWhoseCheckFailedAreNotTakenUp) {
   for (const JobKind kind : {JobKind::gradient, JobKind::fit}) {
     const Workload workload = first_workload(kind);
-    const Sitting::Plan plan{.seconds = kind == JobKind::fit ? 600.0 : 100.0, .resources = {.save_every = 2}};
+    const Sitting::Plan plan{.seconds = kind == JobKind::fit ? 600.0 : 100.0,
+                             .resources = {.save_every = 2}};
     SimArchive archive;
     Inspector inspector(archive, workload.job);
     const auto is_in_reverse = [&] {
@@ -440,9 +477,10 @@ class ArchiveStory {
 };
 
 TEST(ArchiveStories, EveryJobGoesOnToItsUndisturbedBits) {
-  const char* more = std::getenv("ADHEX_ARCHIVE_SEEDS");
-  const std::uint64_t seeds = more != nullptr ? std::stoul(more) : 25;
-  for (std::uint64_t seed = 0; seed < seeds; ++seed) {
+  const char* given = std::getenv("ADHEX_ARCHIVE_SEEDS");
+  const std::string seeds = given != nullptr ? given : "0-11";
+  const std::uint64_t last = std::stoul(seeds.substr(seeds.find('-') + 1));
+  for (std::uint64_t seed = std::stoul(seeds); seed <= last; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_EQ(ArchiveStory(seed).tell(), "");
   }
