@@ -1,5 +1,7 @@
 #include "app/delivery.hpp"
 
+#include <fstream>
+
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
 #include "formats/doubts/outcome.hpp"
@@ -40,6 +42,13 @@ fs::path place_beside(const fs::path& folder, const std::string& suffix) {
   if (!whole.has_filename()) whole = whole.parent_path();
   const std::string name = whole.string() + suffix;
   return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
+}
+
+std::optional<std::string> digest_in(const fs::path& folder) {
+  std::ifstream file(folder / "result.json");
+  const Json found = Json::parse(file, nullptr, false);
+  if (!found.is_object() || !found.value("digest", Json()).is_string()) return std::nullopt;
+  return found["digest"].get<std::string>();
 }
 
 void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {

@@ -3,12 +3,16 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 namespace adhex::app {
 
 /// A new name, so that the user's folder stays free for a sound result.
 std::filesystem::path place_beside(const std::filesystem::path& folder, const std::string& suffix);
+
+/// Of the result that the folder has, if it has one.
+std::optional<std::string> digest_in(const std::filesystem::path& folder);
 
 /// Calls `write` with `folder`. If that place fails, it tries new folders in the working folder and
 /// in TMPDIR, and throws a Failure that names the one that took the result. If all fail, it says so

@@ -1,6 +1,4 @@
 // run, check and verify: the commands that take a job file and need no lasting cluster.
-#include <fstream>
-
 #include "app/commands.hpp"
 #include "app/delivery.hpp"
 #include "app/reference_run.hpp"
@@ -52,38 +50,36 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
   throw Reported(FailureKind::other, "interrupted; what the job had finished is written");
 }
 
-/// The digest of the result in the folder of --out, where the same command may have written it.
-std::optional<std::string> earlier_digest(const RunOptions& options) {
-  if (!options.archive) return std::nullopt;
-  std::ifstream file(std::filesystem::path(options.output.folder) / "result.json");
-  const Json found = Json::parse(file, nullptr, false);
-  if (!found.is_object() || !found.value("digest", Json()).is_string()) return std::nullopt;
-  return found["digest"].get<std::string>();
+/// Whether --out has a result, which the same command may have written.
+bool may_be_repeated(const RunOptions& options) {
+  return options.archive && digest_in(options.output.folder);
 }
 
-/// For a command that is repeated after it has written its result.
-formats::Result confirm_result(Session& session, const RunOptions& options,
-                               const std::string& digest) {
-  session.wait();
-  formats::Result result = session.result();
-  if (result.outcome.digest.sum.hex() != digest) options.output.check();
-  print_note(fmt::format("{} has this result already, and stays as it is", options.output.folder));
-  return result;
+std::optional<ArchiveUse> open_archive(const RunOptions& options, const Job& job) {
+  namespace fs = std::filesystem;
+  if (!options.archive) return std::nullopt;
+  const auto whole = [](const fs::path& folder) {
+    return (fs::current_path() / folder / "").lexically_normal().string();
+  };
+  if (whole(*options.archive).starts_with(whole(options.output.folder)))
+    bad_input(
+        "the archive can't be within the folder of --out, which must stay empty for the result");
+  const client::OpenedArchive opened =
+      client::open_archive(*options.archive, options.archive_seconds, job, terminal_patience());
+  if (!opened.has_result) options.output.check();
+  if (!opened.has_state) print_note("the archive has nothing of this job yet, so it starts afresh");
+  return opened.use;
 }
 
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
   const client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
-  std::optional<ArchiveUse> archive;
-  const std::optional<std::string> written = earlier_digest(options);
-  if (options.archive) {
-    const client::OpenedArchive opened = client::open_archive(
-        *options.archive, options.archive_seconds, submission.job(), terminal_patience());
-    if (!opened.has_result) options.output.check();
-    archive = opened.use;
+  Session session(options, submission, open_archive(options, submission.job()));
+  if (may_be_repeated(options)) {
+    session.wait();
+    if (const auto result = session.result_in(options.output.folder)) return *result;
+    options.output.check();
   }
-  Session session(options, submission, archive);
-  if (written) return confirm_result(session, options, *written);
   try {
     return wait_and_write(session, options);
   } catch (const Failure& failure) {
@@ -108,7 +104,7 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
 void run(const RunOptions& given) {
   RunOptions options = given;
   const formats::JobFile file = formats::read_job_file(options.job);
-  if (!earlier_digest(options)) {
+  if (!may_be_repeated(options)) {
     options.output.check();
   } else if (std::filesystem::exists(options.output.timeline.value_or(""))) {
     options.output.timeline.reset();  // The same command wrote that too.

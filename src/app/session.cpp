@@ -65,7 +65,8 @@ Session::Session(const SessionOptions& options, const client::Submission& submis
       local_(start_if_local(options, submission.job())),
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
       client_(connect_to(local_.get(), options)),
-      display_(progress_display()) {
+      display_(progress_display()),
+      has_archive_(archive.has_value()) {
   if (local_) client_.await_nodes(options.local_nodes().count);
   // If this process is killed, the same command goes on from the archive, in another job.
   const jobs::Tie tie{.attended = archive && !local_, .archive = archive};
@@ -98,13 +99,30 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
                                       formats::ArrayFormat format) {
   formats::Result written;
   const auto write = [&](const std::filesystem::path& place, bool even_if_doubted) {
-    written =
-        client_.write_result(job_, place, {.format = format, .even_if_doubted = even_if_doubted});
+    try {
+      written =
+          client_.write_result(job_, place, {.format = format, .even_if_doubted = even_if_doubted});
+    } catch (const formats::Unwritable&) {
+      // A command with an archive may have been given twice at once.
+      const auto found = has_archive_ && !even_if_doubted ? result_in(place) : std::nullopt;
+      if (!found) throw;
+      written = *found;
+    }
   };
   delivered_ = false;
   local_ ? deliver_examined(folder, write) : write(folder, false);
   delivered_ = true;
   return written;
+}
+
+std::optional<formats::Result> Session::result_in(const std::filesystem::path& folder) {
+  const std::optional<std::string> digest = digest_in(folder);
+  if (!digest) return std::nullopt;
+  formats::Result found = result();
+  delivered_ = found.outcome.digest.sum.hex() == *digest;
+  if (!delivered_) return std::nullopt;
+  print_note(fmt::format("{} has this result already, and stays as it is", folder.string()));
+  return found;
 }
 
 bool Session::stop() {

@@ -41,6 +41,8 @@ class Session {
   /// These throw a refused Failure if the job gives no result.
   formats::Result result();
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
+  /// The result, if another run of the job has written it to `folder`.
+  std::optional<formats::Result> result_in(const std::filesystem::path& folder);
   /// After an interrupt: ends the job, a fit at its last finished iteration, and waits for its
   /// result. Returns false at once if there will be none.
   bool stop();
@@ -57,6 +59,7 @@ class Session {
   client::Client client_;
   client::JobRef job_;
   client::Client::Watcher display_;
+  bool has_archive_;
   bool delivered_ = false;
 };
 

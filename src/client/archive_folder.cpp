@@ -19,6 +19,7 @@ OpenedArchive open_archive(const std::filesystem::path& folder, double seconds, 
       os::prepare_archive_folder(location, archive::key_of(job), patience.interrupted), {});
   const std::vector<archive::Stamp> entries = found.entries();
   return {{location, std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds))},
+          !entries.empty(),
           !entries.empty() && entries.front().rank.stage == archive::Rank::Stage::result};
 }
 

@@ -13,7 +13,9 @@ inline constexpr double default_archive_seconds = 60;
 
 struct OpenedArchive {
   ArchiveUse use;
-  bool has_result = false;  ///< By its names alone.
+  // By its names alone:
+  bool has_state = false;  ///< A save or the result.
+  bool has_result = false;
 };
 
 /// Makes the job's own folder in `folder`. Throws a bad-input Failure if that can't be made or

@@ -94,7 +94,9 @@ def test_a_changed_job_takes_up_nothing(tmp_path):
 
     def takes_up() -> bool:
         shutil.rmtree(run.out, ignore_errors=True)
-        return "taken from the archive" in run.finish(nodes=1)[1]
+        said = run.finish(nodes=1)[1]
+        assert ("starts afresh" in said) != ("taken from the archive" in said)
+        return "taken from the archive" in said
 
     assert not takes_up()
     for old, new in CHANGES:
@@ -112,19 +114,26 @@ def test_a_changed_job_takes_up_nothing(tmp_path):
     assert takes_up()
 
 
-def test_two_runs_at_once(fit, tmp_path):
+def test_several_runs_at_once(fit, tmp_path):
     job, undisturbed = fit
     run = ArchivedRun(job, tmp_path)
-    first = run.start(nodes=1)
-    others = [tmp_path / "second", tmp_path / "third"]
-    second = run.start(out=others[0], nodes=1)
+    first, second = run.start(nodes=1), run.start(nodes=1)
     run.wait_for(first, lambda entry: entry.evaluations >= 3)
-    third = run.start(out=others[1])
-    for process in first, second, third:
-        assert "warning" not in finish(process).stderr
-    assert {read_result(out)["digest"] for out in [run.out, *others]} == {undisturbed["digest"]}
+    third = run.start(out=tmp_path / "third")
+    said = [finish(process).stderr for process in (first, second, third)]
+    assert "warning" not in "".join(said)
+    assert "".join(said).count("has this result already") == 1
+    for out in run.out, tmp_path / "third":
+        assert read_result(out)["digest"] == undisturbed["digest"]
     shutil.rmtree(run.out)
     assert "taken from the archive: the result" in run.finish()[1]
+
+
+def test_an_archive_within_the_results_folder_is_refused(job, tmp_path):
+    out = tmp_path / "out"
+    assert "within" in adhex("run", job, "--out", out, "--archive", out / "a", code=2).stderr
+    assert not out.exists()
+    adhex("run", job, "--out", out, "--archive", tmp_path / "out-archive")
 
 
 def test_a_fit_outlives_a_lasting_cluster(fit, cluster, tmp_path):
