@@ -48,7 +48,31 @@ The search for units among an axis's remarks stays. Refusing `x (L-R)` and `x (m
 - A column `chamber` was refused as soon as one label lacked its chamber. It now objects only to a label that names another.
 - `selected` was first a flag that keeps points. In a viewer's export it would drop nearly all in silence, so it is refused.
 
+## What a second tester broke
+
+A model that wrote none of it gave about 170 small inputs to 0.3.0 and to the rule. These came out wrong with exit code 0:
+
+| input | 0.3.0 | the rule at first | now |
+|---|---|---|---|
+| `RV+`, `RV-` as `V_RV-`, `V_RV+`; likewise `A1*`, `d1.05` and `LV-RV` | matched | swapped | matched |
+| `base_2, apex_1` or `ch2 base, ch1 apex` beside the ids 1, 2 | refused | swapped | refused |
+| two beats stacked into one list of points | refused | taken as one | refused |
+| `ch1, ch10, ch2` with a channel missing; `ch1, ch2` beside `E1, E0` | swapped | swapped | refused |
+| names in an attribute, such as `channel_names` | swapped | swapped | matched |
+| axes `ny, nx` on a square sheet; turned meshes beside axes x and y | transposed or straight | the same | refused |
+| coordinates in a group above the map's | straight | straight | read |
+| 27 spellings of a flag, such as `LATValid`, `outliers` or `pass` and `fail` | fitted | fitted | refused |
+
+The first came from the loose spellings: both names became `rv`, and names that repeat were said to agree with any order. A spelling may now never merge two names.
+
+Refusing every column of 0 and 1 under an unknown word would close the last row for good, but also refuse `scar` or `ablated`, so it was not done.
+Parts of words only ever lead to a refusal, so a false hint can't drop a point.
+
 ## What no rule can see
 
-Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So are labels such as `CS 3, His 1` beside the ids 1, 2, 3, ... (headings-10).
+Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So are labels such as `CS 3, CS 4, His 1, RV 2` beside the ids 1 to 4 (headings-10),
+which is wrong if their numbers are those ids.
 A flag under a word that is not in the vocabulary, with cells of 0 and 1, is an unused column.
+
+These could be seen, and are still passed over: a flag that netCDF's `ancillary_variables` names; the attributes `axis` of netCDF and `axes` of NeXus on axes with no places;
+axes `yy, xx`; and places beside traces that contradict names which match.

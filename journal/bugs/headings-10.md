@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Settled** by [the rule for labels](../labels-rule.md): ids that count 1, 2, 3, ... are no names, so only one side has names, and the traces keep their order.
-The same input could mean those ids, which is why 0.3.0 refused it. Labels that differ only in their number (`E3`, `E1`), or that start with it (`3-CS`), are still refused in another order.
+The same input could mean those ids, which is why 0.3.0 refused it. That holds only where a catheter's poles stand together. `E3, E1, E2`, `3-CS, 1-RV, 2-His` and `His 2, CS 1, RV 3` are still refused.

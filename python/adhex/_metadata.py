@@ -1,6 +1,8 @@
 """What describes a value of h5py, xarray, pandas or pint. The engine says what it means."""
 
+import posixpath
 from collections.abc import Mapping, Sequence
+from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +14,7 @@ from ._errors import BadInputError
 # Each one's numbers, whether those are floats, and its text.
 Attributes = Mapping[str, tuple[list[float], bool, str]]
 _MOST_ENTRIES = 64
+_MATRIX = 2
 _MOST_MARKS = 4
 _MOST_SAMPLED = 100_000
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
@@ -158,6 +161,24 @@ def others_of(value: Any) -> tuple[Axis, ...]:
         )
         for name, one, axes in _coordinates_of(value)
         if _rank(one) <= 1
+    ) + _lists_of_names(value)
+
+
+def _lists_of_names(value: Any) -> tuple[Axis, ...]:
+    """Attributes with a text for each row or column of a matrix, such as `channel_names`."""
+    shape = getattr(value, "shape", ())
+    attributes = getattr(value, "attrs", {}) if len(shape) == _MATRIX else {}
+    lists = {
+        str(name): attributes[name]
+        for name in attributes
+        if not str(name).startswith(("_", "DIMENSION_")) and name != "coordinates"
+    }
+    return tuple(
+        Axis(name, labels=[*map(text, entries)])
+        for name, entries in lists.items()
+        if isinstance(entries, list | tuple | np.ndarray) and getattr(entries, "ndim", 1) == 1
+        if len(entries) > 1 and shape.count(len(entries)) == 1
+        if all(isinstance(entry, str | bytes) for entry in entries)
     )
 
 
@@ -194,7 +215,9 @@ def _coordinates_of(value: Any) -> list[tuple[str, Any, tuple[int, ...]]]:
     scales = [_scale_of(dimension) for dimension in value.dims]
     listed = " ".join(map(text, np.ravel(value.attrs.get("coordinates", ""))))
     for name in listed.replace(",", " ").split():
-        one = value.parent.get(name)
+        groups = PurePosixPath(value.name).parents
+        paths = [posixpath.normpath(group / name) for group in groups]
+        one: Any = next((value.file.get(path) for path in paths if path in value.file), None)
         if not _is_h5py(one) or one.name in {*scales, *found, value.name}:
             continue
         own = [_scale_of(dimension) for dimension in one.dims][: _rank(one)]

@@ -146,8 +146,7 @@ def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
         return write_job(tmp_path, f"{header}\n{values}", EVERY_HALF_MS, receivers)
 
     assert loss(job("His 1,CS 1,CS 2")) == loss(job("a,b,c"))
-    assert loss(job("His 2,CS 1,RV 3")) == loss(job("a,b,c"))
-    for header in "E2,E1,E3", "2-His,1-CS,3-RV":
+    for header in "His 2,CS 1,RV 3", "CS 3,His 2,CS 1", "E2,E1,E3", "2-His,1-CS,3-RV":
         assert "traces" in refusal(job(header))
 
 

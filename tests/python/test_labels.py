@@ -271,6 +271,13 @@ def test_a_map_is_read_as_its_points_or_refused(local: adhex.Cluster, seed: int)
         ("contact ok", 1, 0, False),
         ("rel. weight", 1, 0, False),
         ("reject", "", "x", False),
+        ("LATValid", 1, 0, False),
+        ("outliers", 0, 1, False),
+        ("exclusion", 0, 1, False),
+        ("State", "Used", "Not used", False),
+        ("qc", "pass", "fail", False),
+        ("flag", "", "x", False),
+        ("reject reason", "", "noise", False),
     ],
 )
 def test_a_flag_is_used_or_refused(
@@ -319,6 +326,71 @@ def test_places_and_flags_beside_traces_are_used(local: adhex.Cluster) -> None:
     np.savetxt("titled.txt", traces[order].T, header="channels are D, A, F, B, C and E today")
     with pytest.raises(adhex.BadInputError, match="title has the receivers' names"):
         sheet(receivers=table.assign(name=list("ABCDEF")), observed_traces="titled.txt").check()
+
+
+@pytest.mark.parametrize(
+    ("names", "headings", "sound"),
+    [
+        ("RV+ RV- LV+ LV- CS+ CS-", "V_{}", True),
+        ("A1 A1* A2 A2* A3 A3*", "V_{}", True),
+        ("d1.05 d1.5 d2.05 d2.5 d3.05 d3.5", "V_{}", True),
+        ("RV-LV LV-RV CS-His His-CS A-B B-A", "V_{}", True),
+        ("1-2 3-4 5-6 7-8 9-10 11-12", "X{}", True),
+        ("1 2 3 4 5 6", "apex_1 base_2 RV_3 LV_4 septum_5 free_6", False),
+        ("1 2 3 4 5 6", "ch1_apex ch2_base ch3_RV ch4_LV ch5_septum ch6_free", False),
+        ("1 2 3 4 5 6", "ch10 ch1 ch12 ch11 ch3 ch2", False),
+        ("E1 E0 E3 E2 E5 E4", "ch2 ch1 ch4 ch3 ch6 ch5", False),
+    ],
+)
+def test_traces_that_were_swapped_in_pairs(
+    local: adhex.Cluster, names: str, headings: str, sound: bool
+) -> None:
+    traces = local.run(sheet("forward", receivers=SPOTS)).traces().T[::10]
+    receivers = pd.DataFrame(SPOTS, columns=list("xyz")).assign(name=names.split())
+    labels = [*map(headings.format, names.split())] if sound else headings.split()
+    swapped = pd.DataFrame(traces, columns=labels).iloc[:, np.arange(COUNT) ^ 1]
+    check(local, lambda: sheet(receivers=receivers, observed_traces=swapped), 0, sound, (1, labels))
+
+
+def test_an_attribute_may_name_the_traces(local: adhex.Cluster) -> None:
+    traces = local.run(sheet("forward", receivers=SPOTS)).traces().T[::10]
+    receivers = pd.DataFrame(SPOTS, columns=list("xyz")).assign(name=list("ABCDEF"))
+    attributes = {"channel_names": list("FEDCBA"), "history": ["filtered", "cut"]}
+    with h5py.File("traces.h5", "w") as file:
+        file.create_dataset("v", data=traces[:, ::-1]).attrs.update(attributes)
+    labelled = xr.DataArray(traces[:, ::-1], dims=["time", "n"], attrs=attributes)
+    with h5py.File("traces.h5") as file:
+        for number, form in enumerate(["traces.h5", file["v"], labelled]):
+            beat = {"receivers": receivers, "observed_traces": form}
+            check(local, lambda beat=beat: sheet(**beat), 0, True, (4 * number, form))
+
+
+def test_coordinates_are_found_in_the_groups_above(local: adhex.Cluster) -> None:
+    times = np.random.default_rng(0).uniform(2, 9, (SIDE, SIDE))
+    with h5py.File("map.h5", "w") as file:
+        file["x"], file["y"] = np.meshgrid(CELLS, CELLS)
+        file.create_dataset("beats/first/lat", data=times.T).attrs["coordinates"] = "x y"
+    right = local.run(sheet(observed=times)).loss
+    with h5py.File("map.h5") as file:
+        for form in "map.h5:beats/first/lat", file["beats/first/lat"]:
+            assert local.run(sheet(observed=form)).loss == right
+
+
+def test_a_map_is_refused_for_places_that_would_be_passed_over() -> None:
+    times, dims = np.random.default_rng(0).uniform(2, 9, (SIDE, SIDE)), ("x", "y")
+    x, y = np.meshgrid(CELLS, CELLS, indexing="ij")
+    u, v = (dims, 0.9 * x + 0.1 * y, MM), (dims, 0.9 * y + 0.1 * x, MM)
+    counted, placed = dict.fromkeys(dims, range(SIDE)), dict.fromkeys(dims, CELLS)
+    beats = xr.DataArray([times, times + 1], placed | {"beat": [1, 2]}, ["beat", *dims])
+    sheet(observed=xr.DataArray(times, dims=["nx", "ny"])).check()
+    for form, cause in [
+        (xr.DataArray(times, dims=["ny", "nx"]), '"ny" comes before "nx"'),
+        (xr.DataArray(times, counted | {"xc": u, "yc": v}, dims), '"xc" may place'),
+        (xr.DataArray(times, placed | {"x_world": u, "y_world": v}, dims), "turned or curved"),
+        (beats.stack(n=["beat", *dims]), "several beats"),
+    ]:
+        with pytest.raises(adhex.BadInputError, match=cause):
+            sheet(observed=form).check()
 
 
 def test_a_refusal_lists_both_sides_names() -> None:

@@ -36,6 +36,18 @@ bool is_vague(const std::string& word) {
   return words.contains(word);
 }
 
+/// Whether it has a part such as those of "ISBAD", "exclusion" or "failed", whose sense is not
+/// known.
+bool hints_at_flags(const std::string& word) {
+  static const Words parts{"valid",    "incl",     "excl",   "accept", "reject", "usable",
+                           "discard",  "ignor",    "delet",  "remov",  "drop",   "keep",
+                           "kept",     "outlier",  "inlier", "good",   "bad",    "passed",
+                           "fail",     "noisy",    "broken", "dead",   "hidden", "reliab",
+                           "artifact", "artefact", "skip",   "omit"};
+  const auto is_in_word = [&](const std::string& part) { return word.find(part) != word.npos; };
+  return is_vague(word) || std::ranges::any_of(parts, is_in_word);
+}
+
 /// Whether a flag that has this word is still one of the point, its place or its time.
 bool is_about_the_point(const std::string& word) {
   static const Vocabulary words{
@@ -66,6 +78,41 @@ bool keeps_or_drops(const std::string& word) {
   return words_that_keep().contains(word) || words_that_drop().contains(word);
 }
 
+FlagSense sense_of_words(const Words& words) {
+  const auto negates = [](const auto& word) {
+    return word == "not" || words_that_drop().contains(word);
+  };
+  return std::ranges::count_if(words, negates) % 2 == 1 ? FlagSense::drops : FlagSense::keeps;
+}
+
+/// Nothing unless it says plainly what becomes of the point, as "LAT valid" and "not used" do.
+std::optional<FlagSense> sense_of_phrase(const std::string& phrase) {
+  Words words = words_of_heading(phrase);
+  const FlagSense sense = sense_of_words(words);
+  if (std::erase_if(words, keeps_or_drops) == 0 || !std::ranges::all_of(words, is_about_the_point))
+    return std::nullopt;
+  return sense;
+}
+
+/// As "P-P valid" is, beside a column "P-P".
+bool is_about_unused_column(const std::string& heading, const Words& headings) {
+  Words subject = words_of_heading(heading);
+  return std::erase(subject, "valid") > 0 && std::ranges::any_of(headings, [&](const auto& other) {
+           return words_of_heading(other) == subject && !role_of_heading(other);
+         });
+}
+
+/// Whether cells under a heading that hints at flags may be such, and not scores, counts or names.
+bool may_be_flags(const std::string& heading, const std::set<std::string>& cells) {
+  const auto is_mark = [](const std::string& cell) { return is_unfilled(cell) || yes_or_no(cell); };
+  const auto is_number = [](const std::string& cell) { return cell_value(cell).has_value(); };
+  if (!std::ranges::all_of(cells, is_number))
+    return std::ranges::any_of(cells, is_mark) || std::ranges::any_of(cells, may_head_flags);
+  const Words words = words_of_heading(heading);
+  return std::ranges::all_of(cells, is_mark) ||
+         (std::ranges::any_of(words, is_vague) && words.back() != "quality");
+}
+
 [[noreturn]] void refuse_unclear_flags(const std::string& heading) {
   bad_input(
       R"(its "{}" may mark points that are to be left out; call it "valid" if 1 keeps a point, or )"
@@ -83,45 +130,31 @@ bool FlagCells::add(std::string_view cell) {
 
 bool may_head_flags(const std::string& heading) {
   const Words words = words_of_heading(heading);
-  return std::ranges::any_of(words, keeps_or_drops) || std::ranges::any_of(words, is_vague);
+  return std::ranges::any_of(words, keeps_or_drops) || std::ranges::any_of(words, hints_at_flags);
 }
 
 std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCells& cells,
                                         const Words& headings) {
-  std::set<std::string> filled = cells.all();
-  std::erase_if(filled, is_unfilled);
-  if (filled.empty()) return std::nullopt;
-  const auto is_yes_or_no = [](const std::string& cell) { return yes_or_no(cell).has_value(); };
-  const auto drops = [](const std::string& word) { return words_that_drop().contains(word); };
-  Words subject = words_of_heading(heading);
-  const bool inverted =
-      (std::ranges::count_if(subject, drops) + std::ranges::count(subject, "not")) % 2 == 1;
-  const FlagSense sense = inverted ? FlagSense::drops : FlagSense::keeps;
-  const bool says_valid = std::ranges::count(subject, "valid") > 0;
-  if (std::erase_if(subject, keeps_or_drops) > 0) {
-    if (std::ranges::all_of(subject, is_about_the_point)) return sense;
-    const auto is_subject = [&](const std::string& other) {
-      return words_of_heading(other) == subject && !role_of_heading(other);
-    };
-    if (says_valid && std::ranges::any_of(headings, is_subject)) return std::nullopt;
-    const auto says = [&](const std::string& cell) { return flag_keeps(cell, sense).has_value(); };
-    const auto keeps = [&](const std::string& cell) { return flag_keeps(cell, sense) == true; };
-    if (std::ranges::all_of(filled, says) && !std::ranges::all_of(filled, keeps))
-      refuse_unclear_flags(heading);
+  const std::set<std::string>& all = cells.all();
+  if (std::ranges::all_of(all, is_unfilled)) return std::nullopt;
+  if (const auto sense = sense_of_phrase(heading)) return sense;
+  if (is_about_unused_column(heading, headings)) return std::nullopt;
+  const auto drops = [](const auto& cell) { return words_that_drop().contains(cell); };
+  const auto may_drop = [](const auto& cell) { return sense_of_phrase(cell) == FlagSense::drops; };
+  const auto is_yes_or_no = [](const auto& cell) { return yes_or_no(cell).has_value(); };
+  const Words words = words_of_heading(heading);
+  const auto keeps = [&](const auto& cell) {
+    return flag_keeps(cell, sense_of_words(words)).value_or(false);
+  };
+  if (std::ranges::any_of(words, keeps_or_drops)) {
+    if (std::ranges::all_of(all, keeps)) return std::nullopt;
+  } else if (std::ranges::any_of(all, drops) && std::ranges::none_of(all, is_yes_or_no)) {
+    return FlagSense::drops;
+  } else if (all.size() == 1) {
     return std::nullopt;
   }
-  if (std::ranges::any_of(filled, drops)) {
-    if (std::ranges::any_of(filled, is_yes_or_no)) refuse_unclear_flags(heading);
-    return FlagSense::drops;
-  }
-  // A quality may be a score, and then leaves no point out.
-  const auto is_code = [&](const std::string& cell) {
-    return is_yes_or_no(cell) || (cell_value(cell) && subject.back() != "quality");
-  };
-  if (std::ranges::any_of(subject, is_vague) && cells.all().size() > 1 &&
-      std::ranges::all_of(filled, is_code)) {
+  if (std::ranges::any_of(all, may_drop) || (may_head_flags(heading) && may_be_flags(heading, all)))
     refuse_unclear_flags(heading);
-  }
   return std::nullopt;
 }
 

@@ -12,6 +12,7 @@
 #include "formats/arrays/hdf5_writer.hpp"
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/side_coordinates.hpp"
+#include "formats/arrays/spellings.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -215,13 +216,18 @@ void add_coordinate(const Hdf5Id& coordinate, const Shape& shape, Metadata& meta
   }
 }
 
-/// Opens a path within the file, and follows no link out of it.
+/// Seeks a path in the dataset's group and then in those above it, as netCDF's conventions ask. It
+/// follows no link out of the file.
 hid_t open_beside(const Hdf5Id& dataset, const std::string& name) {
   const Hdf5Id access(H5Pcreate(H5P_DATASET_ACCESS));
   const H5L_elink_traverse_t stay = [](auto... /*link*/) -> herr_t { return -1; };
   H5Pset_elink_cb(*access, stay, nullptr);
-  const std::filesystem::path path = (path_of(dataset).parent_path() / name).lexically_normal();
-  return H5Dopen2(*dataset, path.c_str(), *access);
+  hid_t found = -1;
+  for (auto group = path_of(dataset); found < 0 && group.has_relative_path();) {
+    group = group.parent_path();
+    found = H5Dopen2(*dataset, (group / name).lexically_normal().c_str(), *access);
+  }
+  return found;
 }
 
 /// Those that its attribute "coordinates" lists. Tools that copy one array leave stale names there.
@@ -235,6 +241,23 @@ void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metada
       const Hdf5Id coordinate(seen.insert(name).second ? open_beside(dataset, name) : -1);
       if (coordinate) add_coordinate(coordinate, shape, metadata);
     }
+  }
+}
+
+/// Attributes with a text for each row or column of a matrix, such as "channel_names".
+void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
+  Words names;
+  const H5A_operator2_t collect = [](hid_t, const char* name, const H5A_info_t*, void* all) {
+    static_cast<Words*>(all)->emplace_back(name);
+    return herr_t{0};
+  };
+  if (shape.size() == 2)
+    H5Aiterate2(*dataset, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
+  for (const std::string& name : names) {
+    if (name.starts_with('_') || name == "DIMENSION_LABELS" || name == "coordinates") continue;
+    Words labels = texts(dataset, name.c_str());
+    if (labels.size() > 1 && std::ranges::count(shape, std::ssize(labels)) == 1)
+      metadata.others.push_back({.label = name, .labels = std::move(labels)});
   }
 }
 
@@ -269,6 +292,7 @@ Array with_attributes(Array array, const Hdf5Id& dataset) {
                     .fill = chosen_fill(dataset)};
   metadata.axes = axes_of(dataset, array.view.shape, metadata.others);
   add_coordinates(dataset, array.view.shape, metadata);
+  add_lists_of_names(dataset, array.view.shape, metadata);
   return by_labels(decoded(std::move(array), std::move(metadata)));
 }
 

@@ -48,7 +48,25 @@ void take_shared_ends(std::vector<Words>& lists, Words& shared) {
   }
 }
 
+std::size_t count_different(const Words& names) {
+  return std::set<std::string_view>(names.begin(), names.end()).size();
+}
+
 }  // namespace
+
+bool tell_apart(const Words& names) { return count_different(names) == names.size(); }
+
+Words differing_parts(Words names) {
+  std::ranges::transform(names, names.begin(), lowercase);
+  for (int end = 0; end < 2; ++end) {
+    std::string_view shared = names.front();
+    for (const std::string& name : names)
+      shared = {shared.begin(), std::ranges::mismatch(shared, name).in1};
+    const std::size_t length = shared.size();
+    for (std::string& name : names) std::ranges::reverse(name.erase(0, length));
+  }
+  return names;
+}
 
 bool is_numeral(const std::string& word) { return is_figure(word.front()) || word.front() == '-'; }
 
@@ -92,6 +110,11 @@ std::array<Spelling, 3> spellings_of(const Words& names) {
   for (std::size_t i = 0; i < names.size(); ++i) {
     letters[i].insert(letters[i].end(), numbers[i].begin(), numbers[i].end());
     by_words.names.push_back(fmt::to_string(fmt::join(letters[i], " ")));
+  }
+  const std::size_t different = count_different(names);
+  if (count_different(by_words.names) < different) by_words.names = differing_parts(names);
+  for (Spelling* loose : {&by_words, &run_together}) {
+    if (count_different(loose->names) < different) *loose = {names};
   }
   return {Spelling{names}, std::move(by_words), std::move(run_together)};
 }

@@ -18,6 +18,13 @@ Words words_of_name(const std::string& name);
 /// Whether one of those words is a number.
 bool is_numeral(const std::string& word);
 
+/// In lower case, and without what all start or end with: "Fibre X (-)" and "fibre Y (-)" give "x"
+/// and "y".
+Words differing_parts(Words names);
+
+/// Whether no two are the same.
+bool tell_apart(const Words& names);
+
 /// One way to write a list of names.
 struct Spelling {
   Words names;   ///< Without the words that all of them have.
@@ -25,7 +32,8 @@ struct Spelling {
 };
 
 /// From the strictest to the loosest: as they are written; by their words, where only the order of
-/// the numbers counts; and with their words run together.
+/// the numbers counts; and with their words run together. Names that differ, as "RV+" and "RV-"
+/// do, differ in each.
 std::array<Spelling, 3> spellings_of(const Words& names);
 
 /// The names' numbers, if they differ in nothing but one number, as "V2 (mV)" and "V10 (mV)" do.

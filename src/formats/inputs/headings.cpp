@@ -5,26 +5,8 @@
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/spellings.hpp"
-#include "formats/text.hpp"
 
 namespace adhex::formats {
-namespace {
-
-/// "Fibre X (-)" and "fibre Y (-)" give "x" and "y".
-Words differing_parts(Words headings) {
-  std::ranges::transform(headings, headings.begin(), lowercase);
-  for (int end = 0; end < 2; ++end) {
-    std::string_view shared = headings.front();
-    for (const std::string& heading : headings) {
-      shared = {shared.begin(), std::ranges::mismatch(shared, heading).in1};
-    }
-    const std::size_t length = shared.size();
-    for (std::string& heading : headings) std::ranges::reverse(heading.erase(0, length));
-  }
-  return headings;
-}
-
-}  // namespace
 
 ArrayPtr in_order_of_axes(const ArrayPtr& array) {
   if (array->headings.size() != 3) return array;

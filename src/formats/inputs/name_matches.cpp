@@ -119,10 +119,12 @@ bool has_letters(const Words& names) {
 enum class Common : std::uint8_t { nothing, a_number_among_other_words, numbers, text };
 
 /// One side may add a prefix or a unit to all names, but "RV apex" is not "LV apex".
-Common common_to(const Spelling& one, const Spelling& other) {
+Common common_to(const Spelling& one, const Spelling& other, bool joined) {
   const bool nested = std::ranges::includes(one.shared, other.shared) ||
                       std::ranges::includes(other.shared, one.shared);
-  if (has_letters(one.names)) return nested ? Common::text : Common::nothing;
+  // "1-2" names a pair of poles, and counts nothing.
+  const bool paired = !joined && words_of_name(one.names.front()).size() > 1;
+  if (paired || has_letters(one.names)) return nested ? Common::text : Common::nothing;
   if (nested && has_letters(one.shared) && has_letters(other.shared)) return Common::text;
   return one.shared == other.shared ? Common::numbers : Common::a_number_among_other_words;
 }
@@ -154,7 +156,7 @@ std::optional<NameMatch> match_of(const Naming& receivers, const Naming& traces)
     if (receivers.sums[way] != traces.sums[way]) continue;
     const Spelling& wanted = receivers.spellings[way];
     const Spelling& given = traces.spellings[way];
-    const Common common = common_to(wanted, given);
+    const Common common = common_to(wanted, given, receivers.is_joined() || traces.is_joined());
     if (common == Common::nothing) continue;
     NameMatch match{.receivers = receivers.lists,
                     .traces = traces.lists,

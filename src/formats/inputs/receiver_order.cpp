@@ -51,10 +51,6 @@ Lists united(Lists lists, const Lists& more) {
   return lists;
 }
 
-bool tell_apart(const Words& names) {
-  return std::set<std::string_view>(names.begin(), names.end()).size() == names.size();
-}
-
 bool has_figures(const NameList* list) {
   return std::ranges::any_of(list->names, [](const std::string& name) {
     return name.find_first_of("0123456789") != std::string::npos;
@@ -139,6 +135,27 @@ bool is_in_other_rows(const NameList& groups, const NameList& labels) {
       return true;
   }
   return false;
+}
+
+/// The first name that is out of order, if their numbers, as in "ch2", "2-CS" or "apex_2", have
+/// been shuffled: they count without a gap in another order, or they were sorted as text.
+std::optional<std::size_t> first_shuffled(const NameList& list) {
+  Words numbers;
+  std::vector<Words> prefixes;  // One for each run of names that start alike.
+  for (const std::string& name : list.names) {
+    const Words words = words_of_name(name);
+    const auto number = std::ranges::find_if(words, is_numeral);
+    if (number == words.end()) return std::nullopt;
+    numbers.push_back(*number);
+    const Words prefix(words.begin(), number);
+    if (prefixes.empty() || prefix != prefixes.back()) prefixes.push_back(prefix);
+  }
+  // In "CS 3", "CS 4", "His 1", they count each catheter's poles.
+  if (prefixes.size() > 1 && prefixes.size() < numbers.size()) return std::nullopt;
+  const auto later = first_out_of_order(numbers);
+  if (prefixes.size() == 1 && list.main && std::ranges::is_sorted(list.names)) return later;
+  std::ranges::sort(numbers, {}, [](const std::string& word) { return parse_number(word); });
+  return count_up(numbers) ? later : std::nullopt;
 }
 
 class Matching {
@@ -241,24 +258,20 @@ class Matching {
     }
   }
 
-  /// "ch2, ch1" or "2-CS, 1-RV" may be places among the receivers, or channels that those follow.
+  /// Such numbers may be places on the other side, or channels that it follows.
   void refuse_shuffled_numbers() const {
-    for (const NameList& list : traces_) {
-      if (matched_.contains(&list)) continue;
-      Words starts;
-      for (const std::string& name : list.names)
-        starts.push_back(name.substr(0, name.find_first_not_of("0123456789")));
-      const auto numbers = numbering_of(numbering_of(list.names) ? list.names : starts);
-      if (!numbers || std::ranges::is_sorted(*numbers)) continue;
-      const std::set<double> different(numbers->begin(), numbers->end());
-      const double span = *different.rbegin() - *different.begin();
-      if (different.size() != numbers->size() || span + 1 != static_cast<double>(different.size()))
-        continue;
-      const auto later = std::ranges::is_sorted_until(*numbers) - numbers->begin();
-      bad_input(
-          "its traces have \"{}\" before \"{}\"; sort them, or give the table of receivers a "
-          "column \"name\" with their names",
-          excerpt(list.names[later - 1]), excerpt(list.names[later]));
+    for (const NameList& own : traces_) {
+      if (matched_.contains(&own)) continue;
+      if (const auto later = first_shuffled(own)) {
+        bad_input(
+            "its traces have \"{}\" before \"{}\"; sort them, or give the table of receivers a "
+            "column \"name\" with their names",
+            excerpt(own.names[*later - 1]), excerpt(own.names[*later]));
+      }
+      for (const NameList& theirs : receivers_) {
+        if (own.main && !holds_numbers(own) && theirs.main && first_shuffled(theirs))
+          refuse_names({&own}, {&theirs}, "are numbered in different orders");
+      }
     }
   }
 

@@ -222,6 +222,25 @@ bool may_place(const Side& side) {
          std::ranges::adjacent_find(numbers, std::less_equal()) == numbers.end();
 }
 
+/// Names that differ in nothing but x, y or z, as "ny" and "nx" do, tell the order of their axes.
+void refuse_axes_out_of_order(const Array& field, const std::array<const Side*, 3>& places) {
+  const std::vector<Axis>& axes = field.description.axes;
+  const auto is_open = [&](std::size_t axis) {
+    return field.view.shape[axis] > 1 && !spatial_axis(axes[axis].name) &&
+           !is_spanned(places, axis);
+  };
+  for (std::size_t later = 1; later < axes.size(); ++later) {
+    for (std::size_t axis = 0; axis < later && is_open(later); ++axis) {
+      const Words parts = differing_parts({axes[axis].name, axes[later].name});
+      if (!is_open(axis) || !spatial_axis(parts[1]) ||
+          spatial_axis(parts[0]) <= spatial_axis(parts[1]))
+        continue;
+      bad_input(R"(its axis "{}" comes before "{}"; name its axes x, y and z)",
+                excerpt(axes[axis].name), excerpt(axes[later].name));
+    }
+  }
+}
+
 }  // namespace
 
 Array without_flagged(Array array) {
@@ -304,6 +323,18 @@ std::optional<Array> map_as_points(const Array& map, const GridSpec& grid) {
     }
   }
   if (rows.empty()) bad_input("none of its points has a time");
+  for (const Side& side : sides) {
+    if (lowercase(side.name) != "beat") continue;
+    const Numbers beats = all_values(side.values);
+    std::map<Point, double> first_beats;
+    for (std::size_t i = 0, at = 0; i < times.size(); ++i) {
+      if (is_missing_time(times[i])) continue;
+      const Point place{rows[at], rows[at + 1], rows[at + 2]};
+      at += width;
+      if (std::abs(first_beats.emplace(place, beats[i]).first->second - beats[i]) > 0)
+        bad_input("it has times of several beats at one place; give each [[beat]] its own");
+    }
+  }
   Array points = matrix_of(std::move(rows), width);
   points.electrodes = true;
   points.resolution = map.resolution;
@@ -317,13 +348,16 @@ void refuse_unused_places(const Array& field, int components, const GridSpec& gr
   const auto places = places_among(sides);
   const Shape& shape = field.view.shape;
   if (field.electrodes || (may_list_points(field) && !is_spanned(places, 1))) return;
-  for (const Side* place : places) {
-    if (!is_off_grid(place) || place->is_axis) continue;
+  for (const Side& side : sides) {
+    const bool is_used = std::ranges::count(places, &side) > 0;
+    if (!is_used && (side.line != nullptr || !spatial_axis(side.name))) continue;
+    if (!is_off_grid(&side) || side.is_axis) continue;
     bad_input(
         "its coordinate {} is not that of a grid's axis, as in a turned or curved mesh; resample "
         "it onto a grid, or save it as a NIfTI image. Recorded times need x, y and z for each one",
-        place->name);
+        side.name);
   }
+  refuse_axes_out_of_order(field, places);
   const std::vector<Axis>& axes = field.description.axes;
   const auto is_place = [](const Axis& axis) { return spatial_axis(axis.name).has_value(); };
   // One mesh alone, such as a label for each cell, can't say where the cells are.
@@ -333,7 +367,11 @@ void refuse_unused_places(const Array& field, int components, const GridSpec& gr
     if (!may_place(side) || field.affine) continue;
     if (has_lone_mesh && is_odd_mesh(side) && side.unit().empty()) continue;
     for (std::size_t axis = 0; axis < shape.size(); ++axis) {
-      if (!side.spans(axis) || is_spanned(places, axis)) continue;
+      // Axes that only count, as x = 0, 1, 2, ... does, leave it to meshes to say where they are.
+      const auto is_placing = [&](const Side* place) {
+        return place != nullptr && place->spans(axis) && (side.line != nullptr || !place->counts());
+      };
+      if (!side.spans(axis) || std::ranges::any_of(places, is_placing)) continue;
       // in_order_of_axes() reads the headings of a table of vectors.
       const bool is_components = shape[axis] == components;
       if (is_components && (!side.is_index || (axis == 1 && !field.headings.empty()))) continue;
