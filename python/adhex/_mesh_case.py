@@ -60,6 +60,8 @@ def to_grid(options: Namespace) -> None:
     print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
     if bath := whole.bath(fibres).sum():
         print(f"{bath} elements have a fibre of length 0, and are left out as bath")
+    if lines := whole.lines:
+        print(f"{lines} elements are lines, and are left out: walls join only where they touch")
     if unused := sorted(set(whole.array_names()) - {fibres, options.regions}):
         print(f"arrays not used: {', '.join(unused)}")
     print(f"Next: adhex run {shlex.quote(str(options.out / 'job.toml'))} --out RESULT")

@@ -28,7 +28,9 @@ _CARP_CELLS = {
     "Tr": (data_model.VTK_TRIANGLE, 3),
     "Qd": (data_model.VTK_QUAD, 4),
     "Hx": (data_model.VTK_HEXAHEDRON, 8),
+    "Ln": (data_model.VTK_LINE, 2),
 }
+_ZERO_DECIMALS = re.compile(r"(?<=\d)\.0*\s*$")  # Of a tag that was written as a float.
 # Where VTK finds its corners in a hexahedron whose two faces are listed in opposite senses.
 _CARP_HEXAHEDRON = [5, 6, 7, 4, 3, 2, 1, 0]
 _TABLES = (".csv", ".tsv", ".txt")
@@ -63,6 +65,13 @@ class Mesh:
         cells = self.data.GetCells()
         counts = np.diff(vtk_to_numpy(cells.GetOffsetsArray()))
         return np.repeat(np.arange(len(counts)), counts), vtk_to_numpy(cells.GetConnectivityArray())
+
+    @property
+    def lines(self) -> int:
+        """How many of its elements are lines, of a surface or a volume that goes without them."""
+        kinds = [kind for kind, own in self._dimensions().items() if own == 1 < self.dimension]
+        count = self.data.GetNumberOfCells() if kinds else 0
+        return sum(self.data.GetCellType(number) in kinds for number in range(count))
 
     def bath(self, fibres: str | None) -> NDArray[np.bool_]:
         """The elements with a fibre of length 0, as openCARP marks them."""
@@ -220,7 +229,7 @@ def _read_carp_elements(file: Path, data: Any) -> NDArray[np.int32]:
     _require_rows(file, count, rows)
     kinds, tags, starts, nodes = [], [], [0], list[int]()
     for row in rows:
-        name, *words = row.split()
+        name, *words = _ZERO_DECIMALS.sub("", row).split()
         kind, corners = _CARP_CELLS.get(name, (0, 0))
         if not (kind and 0 <= len(words) - corners <= 1 and all(map(str.isdecimal, words))):
             raise BadInputError(f"{file}: '{row}' is no element of {', '.join(_CARP_CELLS)}")

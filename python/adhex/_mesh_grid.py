@@ -223,22 +223,34 @@ def _inside(mesh: Mesh, surface: Any, grid: Grid) -> Mask:
 
 
 def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
-    places = grid.positions(np.ones(grid.shape, bool))
-    surface = triangles_of(mesh) if mesh.dimension == SURFACE else None
-    widest = 0 if surface is None else _longest_edge(surface) * mesh.mm_per_unit
-    tree = spatial.KDTree(mesh.nodes)
-    near = np.isfinite(tree.query(places, distance_upper_bound=thickness / 2 + widest)[0])
-    if surface is not None:
-        function, distances = (
-            vtkImplicitPolyDataDistance(),
-            numpy_to_vtk(np.zeros(near.sum()), True),
-        )
-        function.SetInput(surface)
-        function.FunctionValue(numpy_to_vtk(places[near] / mesh.mm_per_unit, True), distances)
-        near[near] = abs(vtk_to_numpy(distances)) * mesh.mm_per_unit <= thickness / 2
-    return np.asarray(near.reshape(grid.shape))
+    """Points on the surface settle most cells. The exact distance, which is slow, does the rest."""
+    places, half = grid.positions(np.ones(grid.shape, bool)), thickness / 2
+    if mesh.dimension != SURFACE:
+        distances = spatial.KDTree(mesh.nodes).query(places, distance_upper_bound=half)[0]
+        return np.asarray(np.isfinite(distances).reshape(grid.shape))
+    surface = triangles_of(mesh)
+    corners = vtk_to_numpy(surface.GetPoints().GetData())[corners_of(surface)].astype(float)
+    tree = spatial.KDTree(_points_on(corners * mesh.mm_per_unit, grid.spacing))
+    distances = tree.query(places, distance_upper_bound=half + grid.spacing)[0]
+    inside = distances < half * (1 - 1e-6)
+    unsure = np.isfinite(distances) & ~inside
+    function, exact = vtkImplicitPolyDataDistance(), numpy_to_vtk(np.zeros(unsure.sum()), True)
+    function.SetInput(surface)
+    function.FunctionValue(numpy_to_vtk(places[unsure] / mesh.mm_per_unit, True), exact)
+    inside[unsure] = abs(vtk_to_numpy(exact)) * mesh.mm_per_unit <= half
+    return np.asarray(inside.reshape(grid.shape))
 
 
-def _longest_edge(triangles: Any) -> float:
-    corners = vtk_to_numpy(triangles.GetPoints().GetData())[corners_of(triangles)]
-    return float(np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=-1).max())
+def _points_on(triangles: Array, reach: float) -> Array:
+    """Such that no place on the triangles is farther than `reach` from all of them."""
+    found = []
+    while len(triangles):
+        centres = triangles.mean(axis=1)
+        small = np.linalg.norm(triangles - centres[:, None], axis=-1).max(axis=1) < reach
+        found.append(centres[small])
+        # The others are cut in two across their longest edge.
+        large = triangles[~small]
+        first = np.linalg.norm(large - np.roll(large, -1, axis=1), axis=-1).argmax(axis=1)
+        a, b, c = (large[np.arange(len(large)), (first + i) % 3] for i in range(3))
+        triangles = np.concatenate([np.stack([end, (a + b) / 2, c], axis=1) for end in (a, b)])
+    return np.concatenate(found)

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import vtkmodules.all as vtk
-from adhex import Job
+from adhex import Job, _mesh_grid
 from adhex._mesh_files import add_arrays, output_of, read_mesh
 from adhex._mesh_grid import simulated
 from adhex.mesh import main
@@ -273,3 +273,37 @@ def test_a_mesh_that_cannot_be_written_leaves_no_file(name):
     ended = subprocess.run(["prlimit", "--fsize=1000", *words], capture_output=True, check=False)
     assert ended.returncode == 1
     assert {*Path().iterdir()} == before
+
+
+def test_lines_and_decimal_tags_leave_a_mesh_as_it_is(capsys):
+    nodes, cubes = block(6, 5, 3)
+    elements = tetrahedra(cubes)
+    write_carp(nodes, "Tt", elements, np.tile([0, 1, 0], (len(elements), 1)))
+    rows = Path("m.elem").read_text().splitlines()[1:]
+    for case, tag, lines in ("plain", 10, []), ("other", 10.0, ["Ln 0 9 3.00"]):
+        listed = [len(rows) + len(lines), *(f"{row} {tag}" for row in rows), *lines]
+        Path("m.elem").write_text("".join(f"{row}\n" for row in listed))
+        Path("m.lon").write_text("1\n" + "0 1 0\n" * listed[0])
+        assert to_grid("m.pts --regions tags", case) == 0
+    assert arrays("other") == arrays("plain")
+    assert "1 elements are lines" in capsys.readouterr().out
+
+
+def test_only_cells_at_a_walls_faces_need_their_exact_distance(monkeypatch):
+    asked = []
+
+    class Counting(vtk.vtkImplicitPolyDataDistance):
+        def FunctionValue(self, places, distances):
+            asked.append(places.GetNumberOfTuples())
+            super().FunctionValue(places, distances)
+
+    monkeypatch.setattr(_mesh_grid, "vtkImplicitPolyDataDistance", Counting)
+    corners = np.array([[0, 0, 0], [20, 0, 0], [20, 20, 20], [0, 20, 20]], float)
+    write_carp(corners, "Tr", np.array([[0, 1, 2], [0, 2, 3]]), np.eye(3)[[0, 0]])
+    grid = _mesh_grid.Grid.around(corners, 0.5, 1)
+    wall = _mesh_grid.tissue_of(read_mesh(Path("m.pts"), None), grid, 2).ravel()
+    places = grid.positions(np.ones(grid.shape, bool))
+    x, y, z = places.T
+    nearest = np.clip(np.c_[x, (y + z) / 2, (y + z) / 2], 0, 20)
+    assert np.array_equal(wall, np.linalg.norm(places - nearest, axis=1) <= 1)
+    assert sum(asked) < wall.sum()
