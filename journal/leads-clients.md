@@ -26,7 +26,7 @@ Models that tested these parts saw each once, or read it in the code. A model th
 | a saved frame of dtype object is refused | it no longer is |
 | a unit in the name of a Series is dropped | kept so: `frame["lat (s)"] * 1000` keeps that name, so using it would spoil sound input. The doubt `units` refuses such times |
 | a column `accepted` of dates; a `.vtk` that ends on `CELL_DATA`; blocks whose nodes don't match; a one-row `%.17g` trace | kept so: each looks like an input that must be refused, and the message names the cure |
-| `amplitude` as a quantity; `torch.compile` | missing in 0.2.0 too, with an error |
+| `amplitude` as a quantity | missing in 0.2.0 too, with an error |
 | a large plain HDF5 array before its flipped image (readers-9) | not settled. It is refused |
 | two near nodes with no leader hide a far one | not shown, with 4 to 7 near nodes in four layouts: one that was asked goes last in the next race |
 | each new Python call gives up after 10 s | by reading, can't happen: a process's calls share their first contact |

@@ -93,5 +93,15 @@ def _on_host(work: Callable[..., Any], shapes: Any, *arguments: jax.Array) -> An
         return jax.tree.map(lambda array, like: np.asarray(array, like.dtype), found, shapes)
 
     if any(isinstance(argument, jax.core.Tracer) for argument in arguments):
-        return jax.pure_callback(call, shapes, *arguments, vmap_method="broadcast_all")
+        found = jax.pure_callback(call, shapes, *arguments, vmap_method="broadcast_all")
+        return _varying_as(arguments[0], found)
     return jax.tree.map(jnp.asarray, call(*arguments))
+
+
+def _varying_as(fields: jax.Array, found: Any) -> Any:
+    """Under `jax.shard_map`, results differ between devices wherever the fields do."""
+    if not hasattr(jax.lax, "pcast"):
+        return found
+    kind = jax.typeof(fields)
+    axes = kind.manual_axis_type.varying if hasattr(kind, "manual_axis_type") else kind.vma
+    return jax.lax.pcast(found, tuple(axes), to="varying") if axes else found

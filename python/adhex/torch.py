@@ -30,6 +30,11 @@ def _for_any_release(function: Any) -> Any:
     return function
 
 
+def _never_compiled(function: Any) -> Any:
+    """`torch.compile` would trace into the client. PyTorch 1 has no compiler."""
+    return torch.compiler.disable(function) if hasattr(torch, "compiler") else function
+
+
 def _batch_first(size: int, axis: int | None, tensor: torch.Tensor) -> torch.Tensor:
     return tensor.expand(size, *tensor.shape) if axis is None else tensor.movedim(axis, 0)
 
@@ -113,6 +118,7 @@ class _Function:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
 
+    @_never_compiled
     def __call__(self, *fields: torch.Tensor) -> Any:
         simulation = self._simulation
         simulation.require_count(fields)

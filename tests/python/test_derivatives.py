@@ -147,6 +147,16 @@ def test_a_pass_that_pauses_returns_no_map_that_blew_up(local: adhex.Cluster) ->
         jax.vjp(maps, 0.3)
 
 
+@pytest.mark.skipif(not hasattr(jax, "shard_map"), reason="this JAX has no shard_map")
+def test_a_gradient_is_the_same_under_shard_map(local: adhex.Cluster) -> None:
+    maps = adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local)
+    slopes, levels = jax.vmap(jax.grad(lambda x: maps(x).mean())), jnp.array([0.2, 0.25])
+    mesh = jax.sharding.Mesh(np.array(jax.devices("cpu")[:1]), ("members",))
+    along = jax.sharding.PartitionSpec("members")
+    spread = jax.shard_map(slopes, mesh=mesh, in_specs=along, out_specs=along)
+    np.testing.assert_allclose(jax.jit(spread)(levels), slopes(levels), rtol=1e-12)
+
+
 def test_pytorch_checks_the_gradient() -> None:
     """Debian's PyTorch has no CUDA libraries to download, and lives in the system's Python."""
     script = Path(__file__).with_name("torch_check.py")

@@ -58,3 +58,7 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
         assert jobs_for(lambda: torch.vmap(times)(batch).sum().backward()) == 2 * len(batch)
         torch.testing.assert_close(batch.grad[1], slope)
         torch.testing.assert_close(torch.vmap(torch.func.grad(times))(batch.detach()), batch.grad)
+
+    if hasattr(torch, "compiler"):
+        compiled = torch.compile(times, backend="aot_eager")
+        torch.testing.assert_close(torch.autograd.grad(compiled(sigma), sigma)[0], slope)
