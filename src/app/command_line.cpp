@@ -11,6 +11,7 @@
 #include "os/log.hpp"
 #include "os/plugins.hpp"
 #include "os/process.hpp"
+#include "os/tuning.hpp"
 #include "protocol/release.hpp"
 
 namespace adhex::app {
@@ -64,6 +65,7 @@ int parse_and_run(std::span<char*> arguments) {
 
 int run_command_line(std::span<char*> arguments) {
   os::fill_standard_descriptors();
+  os::limit_thread_stacks();
   // A write that fails must not end the work.
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
   const int code = parse_and_run(arguments);

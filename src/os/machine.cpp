@@ -7,6 +7,7 @@
 #include <netinet/in.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <asio/ip/address_v4.hpp>
@@ -22,6 +23,7 @@
 #include "base/hash.hpp"
 #include "os/cgroups.hpp"
 #include "os/socket.hpp"
+#include "os/tuning.hpp"
 
 namespace adhex::os {
 namespace {
@@ -48,6 +50,20 @@ double core_quota(const fs::path& cgroup) {
     for (const double number : limits_in(cgroup / file)) quota_and_period.push_back(number);
   }
   return quota_and_period.size() == 2 ? quota_and_period[0] / quota_and_period[1] : HUGE_VAL;
+}
+
+/// Under `ulimit -v` or `-d`. Those also count what is only reserved: for the libraries, and a
+/// stack for each thread that computes or serves.
+double address_space_for_data() {
+  constexpr double libraries = 128 << 20;
+  constexpr int serving_threads = 16;
+  rlimit all{RLIM_INFINITY};
+  rlimit data{RLIM_INFINITY};
+  ::getrlimit(RLIMIT_AS, &all);
+  ::getrlimit(RLIMIT_DATA, &data);
+  const auto limit = static_cast<double>(std::min(all.rlim_cur, data.rlim_cur));
+  const double stacks = double{most_stack_bytes} * (usable_cores() + serving_threads);
+  return std::max(limit - libraries - stacks, limit / 4);
 }
 
 std::set<std::string> interface_addresses() {
@@ -77,6 +93,7 @@ int usable_cores() {
 
 std::uint64_t usable_memory() {
   auto bytes = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  bytes = std::min(bytes, address_space_for_data());
   for (const fs::path& cgroup : own_cgroups()) {
     for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       for (const double limit : limits_in(cgroup / file)) bytes = std::min(bytes, limit);

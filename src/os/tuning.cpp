@@ -1,9 +1,11 @@
 #include "os/tuning.hpp"
 
 #include <malloc.h>
+#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 
 namespace adhex::os {
@@ -13,6 +15,16 @@ void keep_freed_memory() {
   ::mallopt(M_ARENA_MAX, 1);
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, -1);
+}
+
+void limit_thread_stacks() {
+  pthread_attr_t defaults;
+  if (::pthread_getattr_default_np(&defaults) != 0) return;
+  std::size_t bytes = 0;
+  ::pthread_attr_getstacksize(&defaults, &bytes);
+  ::pthread_attr_setstacksize(&defaults, std::min(bytes, most_stack_bytes));
+  ::pthread_setattr_default_np(&defaults);
+  ::pthread_attr_destroy(&defaults);
 }
 
 void tune_process_for_node() {

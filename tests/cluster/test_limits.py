@@ -147,3 +147,22 @@ def test_an_input_past_a_limit(
 ) -> None:
     write(tmp_path / name)
     assert limit in refusal("check", write_tiny(tmp_path, beat=[BEAT | {"observed": name}]))
+
+
+def run_within(folder: Path, limits: dict[int, int], **changes: Any) -> None:
+    def cap() -> None:
+        for kind, mebibytes in limits.items():
+            resource.setrlimit(kind, (mebibytes * MEBIBYTE,) * 2)
+
+    command = [PROGRAM, "run", write_tiny(folder, **changes), "--out", folder / "out"]
+    subprocess.run([*command, "--threads", "2"], preexec_fn=cap, check=True, timeout=PATIENCE)
+
+
+def test_a_job_is_planned_within_the_address_space(tmp_path: Path) -> None:
+    time = {"dt": 0.05, "steps": 800, "dense": True}
+    job = grid([96, 96, 48]) | {"kind": "gradient", "time": time, "accept": ["all"]}
+    run_within(tmp_path, {resource.RLIMIT_AS: 768}, **job)
+
+
+def test_threads_start_under_a_large_limit_on_the_stack(tmp_path: Path) -> None:
+    run_within(tmp_path, {resource.RLIMIT_AS: 8192, resource.RLIMIT_STACK: 1024}, accept=["all"])
