@@ -63,9 +63,9 @@ def processor_seconds() -> float:
 
 
 def measure(program: str, case: Case, folder: Path, *, archived: bool) -> str:
-    command = [program, "run", write_fit(folder, case), "--out", folder / "out"]
+    command = [program, "run", str(write_fit(folder, case)), "--out", f"{folder}/out"]
     command += ["--nodes", str(case.nodes), "--threads", str(case.threads)]
-    command += ["--archive", folder / "archive"] if archived else []
+    command += ["--archive", f"{folder}/archive"] if archived else []
     sizes = {}
     before, began = processor_seconds(), time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
