@@ -65,6 +65,8 @@ A model that wrote none of it gave about 170 small inputs to 0.3.0 and to the ru
 
 The first came from the loose spellings: both names became `rv`, and names that repeat were said to agree with any order. A spelling may now never merge two names.
 
+Attributes were first trusted everywhere. xarray keeps them through `isel`, so a recording that its user had sorted would have been shuffled again. There they now only agree or refuse.
+
 Refusing every column of 0 and 1 under an unknown word would close the last row for good, but also refuse `scar` or `ablated`, so it was not done.
 Parts of words only ever lead to a refusal, so a false hint can't drop a point.
 

@@ -168,13 +168,15 @@ def _lists_of_names(value: Any) -> tuple[Axis, ...]:
     """Attributes with a text for each row or column of a matrix, such as `channel_names`."""
     shape = getattr(value, "shape", ())
     attributes = getattr(value, "attrs", {}) if len(shape) == _MATRIX else {}
+    # xarray keeps attributes as they are when it reorders values, so such names move no trace.
+    prefix = "" if _is_h5py(value) and not fill_of(value)[0] else "attribute "
     lists = {
         str(name): attributes[name]
         for name in attributes
         if not str(name).startswith(("_", "DIMENSION_")) and name != "coordinates"
     }
     return tuple(
-        Axis(name, labels=[*map(text, entries)])
+        Axis(prefix + name, labels=[*map(text, entries)])
         for name, entries in lists.items()
         if isinstance(entries, list | tuple | np.ndarray) and getattr(entries, "ndim", 1) == 1
         if len(entries) > 1 and shape.count(len(entries)) == 1

@@ -359,6 +359,11 @@ def test_an_attribute_may_name_the_traces(local: adhex.Cluster) -> None:
     with h5py.File("traces.h5", "w") as file:
         file.create_dataset("v", data=traces[:, ::-1]).attrs.update(attributes)
     labelled = xr.DataArray(traces[:, ::-1], dims=["time", "n"], attrs=attributes)
+    stale = labelled[:, ::-1]
+    for form in stale, as_netcdf(stale):
+        with pytest.raises(adhex.BadInputError, match="do not match"):
+            sheet(receivers=receivers, observed_traces=form).check()
+    labelled = stale.assign_coords(n=list("ABCDEF"))
     with h5py.File("traces.h5") as file:
         for number, form in enumerate(["traces.h5", file["v"], labelled]):
             beat = {"receivers": receivers, "observed_traces": form}

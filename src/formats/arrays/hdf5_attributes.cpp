@@ -246,6 +246,8 @@ void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metada
 
 /// Attributes with a text for each row or column of a matrix, such as "channel_names".
 void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
+  // netCDF is mostly written by xarray, which keeps attributes as they are when it reorders values.
+  const std::string prefix = metadata.netcdf ? "attribute " : "";
   Words names;
   const H5A_operator2_t collect = [](hid_t, const char* name, const H5A_info_t*, void* all) {
     static_cast<Words*>(all)->emplace_back(name);
@@ -257,7 +259,7 @@ void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& met
     if (name.starts_with('_') || name == "DIMENSION_LABELS" || name == "coordinates") continue;
     Words labels = texts(dataset, name.c_str());
     if (labels.size() > 1 && std::ranges::count(shape, std::ssize(labels)) == 1)
-      metadata.others.push_back({.label = name, .labels = std::move(labels)});
+      metadata.others.push_back({.label = prefix + name, .labels = std::move(labels)});
   }
 }
 

@@ -27,10 +27,11 @@ std::string plain_heading(const NameList& list) {
 
 bool only_counts_up(const NameList* list) { return holds_numbers(*list) && count_up(list->names); }
 
-/// Such a list has the name of another electrode in each row.
+/// Such a list may have the name of another electrode in each row. An attribute may be stale.
 bool names_another(const NameList* list) {
   return std::ranges::any_of(words_of_name(list->heading), [](const std::string& word) {
-    return word == "ref" || word == "reference" || word == "partner" || word.starts_with("neighbo");
+    return word == "ref" || word == "reference" || word == "partner" || word == "attribute" ||
+           word.starts_with("neighbo");
   });
 }
 
