@@ -27,6 +27,8 @@ Only a weight that the user gave, and that is over twice or under half of the da
 | points unreached | four cures at once, the first being faster tissue, which loses a weak stimulus | by the evidence: lengthen the run; strengthen the stimuli; or look for a block |
 | a residual that is large or has a pattern | check the sites, fibres and bounds | first: more iterations if the loss still fell, or leave a high weight out |
 | a residual above `fit.noise` that looks like noise | check the sites | leave `fit.noise` out |
+| a pattern or a poor prediction, with a `fit.noise` over twice or under half the residual | check the sites; fit the held-out points | leave `fit.noise` out. One that was 20 times too high left 0.74 of the guess's error, against 0.29 |
+| no step lowers the loss, and several lost a front | check the sites | make the stimuli stronger. A given site does not grow, so it caps the conductivity |
 | a given site moved far | flip the map | that only if a mirror image brings the site back |
 
 `tests/cluster/test_advice.py` follows the advice that names a key, and compares the fields' errors.

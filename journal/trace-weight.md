@@ -40,4 +40,5 @@ Seeds 100 to 103, with 0 / 5% / 30% of noise.
 | damping | 0.31 / 0.42 / 1.50 | 0.14 / 0.22 / 0.44 | 49 / 38 / 33 | 53 / 26 / 17 |
 | heart | 0.39 / 0.40 / 0.60 | 0.26 / 0.27 / 0.33 | 54 / 53 / 52 | 63 / 43 / 22 |
 
-A recording with `trace_interval` has no two steps in a row, so its noise is taken to be independent.
+A recording with `trace_interval` has no two steps in a row, and its noise was at first taken to be independent. With smooth noise and every second step recorded, a heart's weight was then a sixth
+of that with every step. The field ended with 1.68 of the guess's error, against 0.93, and the verdict said "Converged". Each value is now compared with its trace's last recorded one.

@@ -122,7 +122,7 @@ Routine Program::begin_ending() {
   const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
   if (!history.empty()) {
     const double pull = objective.pull_of_noise(weighed(settings), history.back().evaluated);
-    evidence.stiffness = stiffness_of(settings, pull);
+    evidence.stiffness = stiffness_of(settings, pull, history.back().evaluated.rms);
   }
   ending.verdict = verdict(evidence);
   // A turn keeps a cell's tensor, but not the regulariser.

@@ -121,6 +121,9 @@ std::string cure_of_misfit(const Evidence& evidence, std::string_view of_model) 
   if (evidence.still_gaining) return "The loss was still falling: raise fit.iterations.";
   if (evidence.stiffness == Stiffness::higher)
     return "The weight is higher than the data call for: leave fit.smoothness out.";
+  if (evidence.stiffness == Stiffness::higher_by_noise)
+    return "fit.noise is well above the residual, and makes the weight too high: leave fit.noise "
+           "out.";
   if (evidence.stiffness == Stiffness::quadratic)
     return fmt::format("{} Or the weight is too high: {}", of_model, to_the_default);
   return std::string(of_model);
@@ -196,11 +199,14 @@ std::string set_aside(std::span<const BeatOutcome> beats) {
 std::string cure_of_prediction(Stiffness stiffness) {
   if (stiffness == Stiffness::lower)
     return "The weight is too low, so the fields follow the noise: leave fit.smoothness out.";
+  if (stiffness == Stiffness::lower_by_noise)
+    return "The weight is too low, so the fields follow the noise: leave fit.noise out.";
   if (stiffness == Stiffness::quadratic) {
     return fmt::format("The fields may follow the noise: {}", to_the_default);
   }
   return "Unless wrong annotations cause that, since held-out points are not screened, the fitted "
-         "ones are too sparse to show all detail: leave fit.held_out out, or record more.";
+         "ones are too sparse to show all detail: leave fit.held_out out, with any held_out_patch, "
+         "or record more.";
 }
 
 std::string remarks(const Evidence& evidence) {
@@ -217,10 +223,14 @@ std::string remarks(const Evidence& evidence) {
 
 }  // namespace
 
-Stiffness stiffness_of(const fit::Settings& settings, double called_for) {
+Stiffness stiffness_of(const fit::Settings& settings, double called_for, double rms) {
   if (settings.regions > 0) return Stiffness::as_default;
   if (settings.weight == 0) return Stiffness::lower;
   if (!settings.automatic) return Stiffness::quadratic;
+  if (!settings.weight && settings.noise && settings.timed_beats > 0) {
+    if (*settings.noise > weight_leeway * rms) return Stiffness::higher_by_noise;
+    if (weight_leeway * *settings.noise < rms) return Stiffness::lower_by_noise;
+  }
   const double given = settings.weight.value_or(called_for);
   if (given > weight_leeway * called_for) return Stiffness::higher;
   return weight_leeway * given < called_for ? Stiffness::lower : Stiffness::as_default;

@@ -16,11 +16,14 @@ enum class Stiffness : std::uint8_t {
   as_default,  ///< Or near it. Regions need none, and count as this too.
   lower,       ///< fit.smoothness is well below that weight, or is 0.
   higher,
+  lower_by_noise,  ///< No weight is given, but fit.noise is well below the residual.
+  higher_by_noise,
   quadratic,  ///< Another term, whose weight can't be compared.
 };
 
-/// `called_for` is the weight that the fit's last residuals would give.
-Stiffness stiffness_of(const fit::Settings& settings, double called_for);
+/// `called_for` is the weight that the fit's last residuals would give, with fit.noise if it has
+/// that, and `rms` is their size in ms.
+Stiffness stiffness_of(const fit::Settings& settings, double called_for, double rms);
 
 struct Evidence {
   std::string reason;  ///< Why the search ended.

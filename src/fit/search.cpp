@@ -42,6 +42,10 @@ constexpr int losses_before_widening = 2;
 constexpr double widening = 1.5;
 
 const char* const no_step_lowers = "Stopped: no step lowers the loss.";
+const char* const steps_lose_fronts =
+    "Stopped: no step lowers the loss, and longer ones lose a front. A stimulus may be too weak "
+    "for "
+    "the tissue that the recording asks for: make the stimuli stronger or wider.";
 
 /// The change in the loss that the slope at a step's start promised.
 double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
@@ -191,7 +195,8 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
   // The loss has slight kinks, which end a search that has nothing left to gain.
   const double slight = slight_gain_at(history_.back().loss, settings) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
-  if (curvature_.evaluations().size() == 1) return finish(no_step_lowers);
+  if (curvature_.evaluations().size() == 1)
+    return finish(fronts_lost_ >= losses_before_widening ? steps_lose_fronts : no_step_lowers);
   curvature_.forget();
   clear_move();
   return Next::aim;

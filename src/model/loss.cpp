@@ -278,14 +278,15 @@ void TraceLoss::for_each_value(const Values& traces, double gain,
     if (stimulus.first_step < steps_) since_stimulus[std::max(stimulus.first_step, 0)] = 0;
   }
   for (int step = 1; step < steps_; ++step) since_stimulus[step] *= since_stimulus[step - 1] + 1;
+  std::optional<std::size_t> last;  // Recorded values may be several steps apart.
   for_each_observed([&](std::size_t i, double observed, bool held_out) {
     if (held_out) return;
     TraceValue value{gain * traces[i] - observed};
-    if (const std::size_t step = i % steps_; step > 0) {
-      value.stretch = gain * (traces[i] - traces[i - 1]) * since_stimulus[step];
-      const double before = (*observed_)[i - 1];
-      if (!std::isnan(before)) value.residual_before = gain * traces[i - 1] - before;
-    }
+    const std::size_t step = i % steps_;
+    if (step > 0) value.stretch = gain * (traces[i] - traces[i - 1]) * since_stimulus[step];
+    if (last && *last >= i - step)
+      value.residual_before = gain * traces[*last] - (*observed_)[*last];
+    last = i;
     visit(value);
   });
 }

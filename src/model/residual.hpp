@@ -32,7 +32,7 @@ void join_pixels(std::vector<Residual>& residuals);
 /// One fitted value of a trace.
 struct TraceValue {
   double residual = 0;
-  std::optional<double> residual_before;  ///< That of the step before, if it was recorded.
+  std::optional<double> residual_before;  ///< That of the trace's last recorded value.
   /// The simulated value's derivative by the logarithm of the time since the last stimulus began.
   /// That is how much it would change if all waves were faster by a factor of e.
   double stretch = 0;

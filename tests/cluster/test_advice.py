@@ -55,6 +55,8 @@ def test_giving_the_reported_weight_gives_the_same_fit(keys: Keys) -> None:
         ({"smoothness": 300}, "leave fit.smoothness out"),
         ({"regulariser": "smoothness", "smoothness": 0.01}, "leave fit.regulariser and"),
         ({"regulariser": "smoothness", "smoothness": 3000}, "leave fit.regulariser and"),
+        ({"noise": 30}, "leave fit.noise out"),
+        ({"noise": 0.02}, "follow the noise: leave fit.noise out"),
         ({"iterations": 3}, "raise fit.iterations"),
     ],
     ids=str,
@@ -98,6 +100,26 @@ def test_a_stimulus_that_is_too_weak_is_named() -> None:
     result, worse = fit(job | {"beat": [weak], "accept": ["all"]})
     assert "make them stronger" in result["verdict"]
     assert fit(job)[1] < worse
+
+
+def test_stimuli_that_are_too_weak_for_the_true_tissue_are_named() -> None:
+    sites = (3, 3, 0), (17, 16, 0), (16, 3, 0)
+    strong = [pace(site, radius=2.5, amplitude=1, start=3 * n) for n, site in enumerate(sites)]
+    slow = {"sigma_l": 0.3, "sigma_t": 0.3}
+    tables = TABLES | {"time": {"duration": 70}, "tissue": slow, "accept": ["units"]}
+    fast = {"tissue": {"sigma_l": 2, "sigma_t": 2}, "beat": [{"stimulus": strong}]}
+    times = np.random.default_rng(0).normal(activation(sheet(**tables | fast)), 0.3)
+    rows = np.column_stack([part[::2, ::2].ravel() for part in (X, Y, 0 * X, times)])
+    job = fitted(scored(rows, **tables))
+
+    def fit_with(**keys: float) -> Any:
+        table = job["fit"] | {"bounds": {"scale": [0.3, 12]}, "iterations": 30}
+        beat = job["beat"][0] | {"stimulus": [pace(site, **keys) for site in sites]}
+        return read_result(run(job | {"beat": [beat], "fit": table}, "--threads=1"))
+
+    weak = fit_with(radius=1.1, amplitude=0.4)
+    assert "make the stimuli stronger" in weak["verdict"]
+    assert fit_with(radius=2, amplitude=0.8)["beats"][0]["rms"] < 0.5 * weak["beats"][0]["rms"]
 
 
 @pytest.mark.parametrize(("seed", "keys"), [(0, {}), (1, {}), (4, {}), (4, {"coarse": 2})], ids=str)

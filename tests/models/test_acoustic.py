@@ -128,6 +128,22 @@ def test_the_weight_of_a_fit_follows_the_noise_of_its_traces(
     assert weights[1] == pytest.approx(10 * weights[0], rel=0.3)
 
 
+def test_smooth_noise_gets_its_weight_at_any_trace_interval(tmp_path: Path) -> None:
+    job = pulse_job([32, 32, 1], 1e-4, 200, [[x, y, 0] for x in (2, 13) for y in (2, 7, 13)])
+    clean = traces(tmp_path, "truth", job)
+    white = np.random.default_rng(0).normal(0, 0.05 * clean.std(), (len(clean), 215))
+    noisy = clean + np.lib.stride_tricks.sliding_window_view(white, 16, axis=1).sum(-1)
+    table = {"parameters": ["speed"], "bounds": {"speed": [1300, 1800]}, "iterations": 0}
+    weights = []
+    for every in 1, 2:
+        job["beat"][0]["observed"] = save(tmp_path, "recorded", noisy[:, ::every])
+        job["time"]["trace_interval"] = every * 1e-4
+        fit = write(tmp_path, "fit", job | {"kind": "fit", "fit": table})
+        adhex("run", fit, "--threads", 1, "--out", tmp_path / f"every-{every}")
+        weights.append(read_result(tmp_path / f"every-{every}")["history"][0]["weight"])
+    assert weights[1] == pytest.approx(weights[0], rel=0.3)
+
+
 def test_traces_tell_speed_from_damping(tmp_path: Path) -> None:
     out = noisy_ring(tmp_path, {}, 0.01, {"speed": [1300, 1800], "damping": [0, 400]})
     assert np.median(np.load(out / "trust.npy")[10:30, 10:30]) > 0.8
