@@ -67,6 +67,11 @@ No muscle is quicker across its fibres, so `sigma_t` above `sigma_l` is a swap o
 mS/cm is only 1.3 times his `sigma_l` in S/m. But a fit of both, or a user's own optimiser, may end there honestly. Their fields have another
 ratio in each cell, and that tells them from a user's numbers.
 
+A fit in m/s wrote a `sigma_l` of 1.4 S/m for 0.9 m/s, and that very field was refused as mS/cm. By its value it is Niederer's 1.334 mS/cm. So a field in which most cells have a value of their own
+is doubted only above 1.5 m/s. That lets a smooth field in mS/cm pass if its true speed is under 0.47 m/s. Asking whether a tenth of the value would suit the grid lost: it helps only on coarse grids.
+
+Healthy muscle between two layers of 2 m/s was called a thin scar, since only the contrast counted. A cell that conducts as working muscle does is now no scar.
+
 ## Not caught
 - Times of a second wave from the first one's site, on its own clock, in a beat that also has receivers: they look like the first.
 - A mirrored map whose site lies within about 3 mm of the mirror: it looks like a misplaced site. The fit's verdict shows the residual.

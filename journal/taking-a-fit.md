@@ -33,6 +33,25 @@ None of these was built.
 
 So a fit of `"scale"` keeps the job's `sigma_l` as its guess, and takes as `sigma_t`'s the one that gives each cell the earlier ratio. 0.3.0 refused that job.
 
+## What a second look found
+A model that wrote none of this tried about 60 small jobs on it. Masks, regions, periodic axes, traces, formats, tables, JAX and results of 0.3.0 held. These did not:
+
+| what was done | what came out | the rule now |
+|---|---|---|
+| fibres were fitted beside a given velocity, and the beat repeated | 0.65 ms off, with no note. The fit tuned for a fibre that it did not know, and the forward job for the fitted ones. A cell's parameter did the same by 0.001 ms | a field that was fitted counts in the tuning as it did in its fit |
+| a new lead with `sites = "find"` | the found sites were dropped, with no note | it takes them if one beat found any, and is refused if several did |
+| a gradient job continued a preview | an offset of 0, and a loss of 12.5 for 0.010 | the clock is fitted again |
+| of two beats with one stimulus, one was replaced by a new recording in another place | it took the dropped beat's site | such twins are kept in order, or refused |
+| a second stimulus at a fitted site, or a recording used twice | it stayed at the first guess | it takes the site |
+| a flipped view of a read-only recording | it counted as that recording, and a strided view did not count as its saved copy | an array's hash is that of its values |
+| a chain of two fits of velocities, and then another spacing | refused: the second lacked `velocity_t` | a fit hands on velocities too |
+| a fit's own beats were repeated | refused for the fitted clock, and for a fitted `sigma_t` above `sigma_l` | what a fit found raises no doubt of its user's numbers |
+
+Writing the tuned conductivities into the result would also have mended the first. But they would then override a velocity that the user has changed since.
+
+Hashing every array in C order would make one in Fortran order equal to its copy. It would also walk a large mapped image across all its pages for each row, so that was not built.
+
 ## What is left
-- An array in memory is hashed as it lies there. A flipped or transposed view of one that cannot be written to counts as the same recording.
+- A recording in Fortran order is not known as its copy in C order, or in another type. A note says that its clock was not taken.
+- `ten-tusscher` cells are tuned over the time that the job's beats take. So a velocity that was not fitted may stand for a slightly different conductivity beside other beats. This was not measured.
 - A job that gives the fitted fields as its own tissue, with bounds on `"scale"`, has another guess, and may get another step: 0.049 for 0.048 ms, and a map 0.02 ms off.

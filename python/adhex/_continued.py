@@ -36,7 +36,7 @@ class FittedBeats:
             misfit.use = "misfit"
             continuation = json.loads(prepare(misfit)[0].continuation())
         self._sources: list[list[dict[str, Any]]] = continuation["sources"]
-        self._recordings: list[dict[str, float]] = continuation["recordings"]
+        self._recordings: list[dict[str, float | str]] = continuation["recordings"]
         self._known = {tuple(place) for place in continuation["continued_sources"]}
         for beat, number in sorted(self._known - continued):
             if self._is_found(beat, number):
@@ -57,6 +57,14 @@ class FittedBeats:
                         'function moves no site. Give the job fit={"pinned": True} and no '
                         "stimulus with pinned=False, or the fit's result as fit.continue_from"
                     )
+
+    def offsets_taken(self, job: Job) -> set[str]:
+        """Their keys."""
+        return {
+            f"beat[{number}].offset"
+            for number, beat in enumerate(as_list(job.keys["beat"]))
+            if "offset" not in beat and self._recordings[number]["offset"] != 0
+        }
 
     def put_into(self, job: Job) -> Job:
         """The job with those in place of its own."""
@@ -91,5 +99,5 @@ def with_fitted_fields(job: Job, forward: Job, parameters: Sequence[str]) -> Job
             if job.keys.get(table, {}).keys() & keys:
                 job = job.replace(**{table: dict.fromkeys(keys)})
         job = job.replace(tissue={name: Described(values, in_grid_order=True)})
-    job.tuned_along = "sigma_l" in taken
+    job.from_fit = frozenset(taken)
     return job

@@ -62,6 +62,7 @@ class Submission:
         arrays: Mapping[str, Array],
         use: str,
         tuned_along: bool,
+        from_fit: set[str],
         memo: Memo | None,
         connection: Connection | None,
         /,

@@ -32,6 +32,7 @@ class Function:
     # The images that plain arrays may be indexed as. The grid is stated, so no others matter.
     _turned: Mapping[str, Any] = MappingProxyType({})
     _tuned_along = False
+    _from_fit: frozenset[str] = frozenset()
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = _with_components(parameters)
@@ -48,8 +49,9 @@ class Function:
                 accept="all", fit=_only_fields(given.keys["fit"])
             )
             settled = with_fitted_fields(settled, forward, self.parameters)
+            self._from_fit = settled.from_fit | self._fitted_beats.offsets_taken(given)
         self._job = with_conductivities(settled, settling, self.parameters)
-        self._tuned_along = self._job.tuned_along or settled.tuned_along
+        self._tuned_along = self._job.tuned_along
         self._turned = turned_images(given, self._size["turned"])
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
@@ -116,7 +118,7 @@ class Function:
             job = job.replace(accept={*self._accepted, *_DOUBTS_OF_FIELDS})
         job.keep_replaced(self._turned)
         job.use = "misfit" if job.keys["kind"] == "fit" else "job"
-        job.memo, job.tuned_along = self._memo, self._tuned_along
+        job.memo, job.tuned_along, job.from_fit = self._memo, self._tuned_along, self._from_fit
         return job
 
     def _gradient_job(self, fields: Fields, **changes: Any) -> Job:

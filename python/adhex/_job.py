@@ -37,8 +37,10 @@ class Job:
     use: Literal["job", "misfit"] = "job"
     # And this, so that their evaluations read a file once.
     memo: _core.Memo | None = None
-    # And this, if their sigma_l was tuned or fitted, so that its units are not in doubt.
+    # And this, if their sigma_l stands for the job's velocity_l, whose units are not in doubt.
     tuned_along = False
+    # And this, to the fields and the offsets that they have copied from a fit. Nor are those.
+    from_fit: frozenset[str] = frozenset()
     # The images whose files were there when it was made. Old pickles have none.
     found_images: frozenset[str] = frozenset()
 
@@ -141,7 +143,14 @@ def prepare(
     keys = json.dumps(map_values(job.keys, set_aside))
     try:
         made = _core.Submission(
-            keys, job.folder, arrays, job.use, job.tuned_along, job.memo, connection
+            keys,
+            job.folder,
+            arrays,
+            job.use,
+            job.tuned_along,
+            set(job.from_fit),
+            job.memo,
+            connection,
         )
         return made, inputs
     finally:

@@ -43,8 +43,11 @@ std::string as_json(const T& value) {
 std::string continuation(const Submission& submission) {
   const formats::Prepared& prepared = submission.prepared();
   nlohmann::ordered_json recordings = nlohmann::ordered_json::array();
-  for (const model::Beat& beat : prepared.job.problem.beats)
+  for (const model::Beat& beat : prepared.job.problem.beats) {
     recordings.push_back({{"offset", beat.offset}, {"gain", beat.gain}});
+    if (beat.fit_offset) recordings.back()["offset"] = "fit";
+    if (beat.fit_gain) recordings.back()["gain"] = "fit";
+  }
   return nlohmann::ordered_json{{"recordings", recordings},
                                 {"sources", formats::sources_json({.job = prepared.job})},
                                 {"continued_sources", prepared.continued_sources},
@@ -59,7 +62,8 @@ void write_folder(const std::filesystem::path& folder, const py::function& fill)
 /// For the cluster of `connection`, or if that is null, for any.
 Submission prepare(const std::string& json, const std::filesystem::path& folder,
                    const std::map<std::string, Input>& arrays, const std::string& use,
-                   bool tuned_along, formats::LatestMemo* memo, Connection* connection) {
+                   bool tuned_along, const std::set<std::string>& from_fit,
+                   formats::LatestMemo* memo, Connection* connection) {
   formats::Arrays found{.folder = folder, .memo = memo != nullptr ? memo->get() : nullptr};
   for (const auto& [name, input] : arrays) {
     found.memory[name] = input.array;
@@ -70,6 +74,9 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
         formats::parse_job(json, formats::Syntax::json, found,
                            use == "misfit" ? formats::Purpose::misfit : formats::Purpose::run);
     file.tuned_along = tuned_along;
+    file.from_fit = from_fit;
+    for (formats::BeatSpec& beat : file.beats)
+      beat.offset_taken = beat.offset_taken || from_fit.contains(beat.key + ".offset");
     return file;
   };
   if (connection != nullptr) return connection->call([&](Client& c) { return c.prepare(parse()); });

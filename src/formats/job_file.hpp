@@ -100,6 +100,7 @@ struct BeatSpec {
   double offset = 0;
   bool fit_offset = false;
   bool offset_given = false;
+  bool offset_taken = false;   ///< Whether it is the one that an earlier fit found.
   double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.
 };
 
@@ -164,6 +165,8 @@ struct FitSpec {
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.
   std::vector<std::string> notes;     ///< On what it takes from that fit.
+  /// The bounds within which those of them that are cells' parameters were fitted.
+  std::map<std::string, std::array<double, 2>> earlier_bounds;
   std::string pinned_as_in;  ///< If not empty, its sites are pinned though it does not say so.
   bool quadratic = false;    ///< Whether the file names the regulariser "smoothness".
   /// Whether it continues a fit from before weights came from the data, on that fit's objective.
@@ -203,7 +206,9 @@ struct JobFile {
   std::map<std::string, FieldSpec> parameters;
   std::optional<FieldSpec> fibres;  ///< An array of vectors.
   bool tuned_along = false;         ///< Whether sigma_l has been worked out from a velocity.
-  double wall_reach = 2;            ///< mm: how far a wall cell may look for a value in an image.
+  /// What a function has copied from a fit into its job: fields' names, and keys of beats' offsets.
+  std::set<std::string> from_fit;
+  double wall_reach = 2;  ///< mm: how far a wall cell may look for a value in an image.
   std::vector<std::string> differentiate;
   std::vector<BeatSpec> beats;
   FitSpec fit;

@@ -184,6 +184,16 @@ def test_conductivities_in_millisiemens_per_cm(truth: Array) -> None:
     check(sheet(tissue=tissue, grid={"shape": [200, 1, 1], "spacing": SPACING}))
 
 
+def test_a_fitted_field_may_be_quicker_than_a_typed_one() -> None:
+    def with_field(sigma_l: Array) -> Keys:
+        return sheet(tissue={"sigma_l": save(sigma_l), "sigma_t": 0.5})
+
+    fitted_scale = np.random.default_rng(0).normal(1, 1e-3, SHAPE)
+    check(with_field(1.4 * fitted_scale))
+    assert "continue_from" in refusal(with_field(6 * fitted_scale), "units")
+    assert "mS/cm" in refusal(with_field(np.where(fitted_scale > 1, 1.4, 1.5)), "units")
+
+
 def test_a_front_that_runs_toward_its_stimulus(truth: Array) -> None:
     noise = np.random.default_rng(0).normal(0, 10, SHAPE)
     for form in (np.asarray, electrodes):

@@ -143,6 +143,18 @@ def scarred(scar: np.ndarray, value: float = 1e-9) -> Keys:
     return sheet(grid=grid, tissue={"sigma_l": sigma, "sigma_t": sigma})
 
 
+def test_muscle_between_fast_layers_is_no_scar() -> None:
+    thin = np.indices(SHAPE)[0] == 24
+
+    def layered(along: float, across: float) -> Keys:
+        tissue = {"sigma_l": np.where(thin, along, 4), "sigma_t": np.where(thin, across, 4)}
+        return sheet(tissue={name: save(field) for name, field in tissue.items()}, accept=["units"])
+
+    check(layered(0.13, 0.02))
+    refusal(layered(0.02, 0.02), "thin-tissue")
+    refusal(layered(0.13, 0.001), "thin-tissue")
+
+
 def test_a_scar_must_be_thick_enough_to_block() -> None:
     x, y, _ = np.indices(SHAPE)
     for thin in (x == 24, abs(x - y - 9.5) < 1):

@@ -68,6 +68,14 @@ FITS = {
         "fit": SCALE | {"parameters": ["fibres", "tau_in"], "bounds": {"tau_in": [0.15, 0.4]}},
         "tissue": {"sigma_l": 0.7, "sigma_t": 0.3},
     },
+    "fibres beside velocities": {
+        "tissue": {"velocity_l": 0.5, "velocity_t": 0.3},
+        "fit": {"parameters": ["fibres"], "iterations": 2},
+    },
+    "a cell beside velocities": {
+        "tissue": VELOCITIES,
+        "fit": {"parameters": ["tau_out"], "bounds": {"tau_out": [5.7, 6.5]}, "iterations": 2},
+    },
     "another cell": {"model": {"name": "aliev-panfilov"}, "time": {"duration": 70}},
 }
 
@@ -147,6 +155,103 @@ def test_a_beat_takes_only_its_own_sites(local: adhex.Cluster, given: Any) -> No
             forward(job, fit, *unrecorded[1:]).check()
     else:
         assert_same_map(local.run(forward(job, fit, *unrecorded[:0:-1])).activation(), fit, 2)
+
+
+def test_twins_are_not_told_apart_by_the_one_that_is_left(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A], [A], seed=1)
+    fit, (first, second) = local.run(job), job.keys["beat"]
+    for other in fit_job(local, [A], seed=2).keys["beat"][0], paced(A):
+        with pytest.raises(adhex.BadInputError, match="no telling which"):
+            forward(job, fit, other, first).check()
+        assert centres(local.run(forward(job, fit, first, other)), 1) == centres(fit, 1)
+    longer = second | {"stimulus": [pace(A, radius=1.2, duration=3)]}
+    assert centres(local.run(forward(job, fit, first, second, longer)), 2) == centres(fit, 1)
+
+
+def test_a_second_stimulus_at_a_site_follows_the_first(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A])
+    fit, (beat,) = local.run(job), job.keys["beat"]
+    twice = beat | {"stimulus": [*beat["stimulus"], pace(A, radius=1.2, start=30)]}
+    again = local.run(forward(job, fit, twice))
+    assert centres(again) == 2 * centres(fit)
+    assert "starts at 30 ms" in str(again.info["notes"])
+
+
+def test_found_sites_pace_beside_a_new_lead(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A], [C])
+    found = [without(beat, "stimulus") for beat in job.keys["beat"]]
+    fit = local.run(job.replace(beat=[job.keys["beat"][0], found[1]]))
+    lead = paced(B) | {"sites": "find"}
+    listed = {"stimulus": [*lead["stimulus"], *fit.sources(1)]}
+    assert local.run(forward(job, fit, lead)).digest == local.run(forward(job, fit, listed)).digest
+    with pytest.raises(adhex.BadInputError, match="only a fit finds sites"):
+        forward(job, fit, lead | {"observed": found[1]["observed"] + 1}).check()
+    with pytest.raises(adhex.BadInputError, match="no telling which"):
+        forward(job, local.run(job.replace(beat=found)), lead).check()
+
+
+def test_a_view_is_known_by_its_values(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A])
+    (beat,) = job.keys["beat"]
+    both = np.stack([beat["observed"], beat["observed"] + 1], axis=-1)
+    plain = both[..., 0].copy()
+    both.flags.writeable = plain.flags.writeable = False
+
+    def is_known(fit: adhex.Result, times: Any) -> bool:
+        again = forward(job, fit, beat | {"observed": times}).replace(accept="all")
+        return "is none of that fit" not in str(again.check()["notes"])
+
+    for view in both[..., 0], plain:
+        fit = local.run(job.replace(beat=beat | {"observed": view}, fit={"iterations": 0}))
+        assert is_known(fit, plain)
+        assert is_known(fit, both[..., 0])
+        assert not is_known(fit, view[::-1])
+        assert not is_known(fit, plain.reshape(SHAPE[::-1]).T)
+
+
+def test_a_preview_gives_its_clock(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A])
+    fit = local.run(job)
+    loss = local.run(forward(job, fit).replace(kind="gradient")).loss
+    fit.info["beats"] = [{"sources": fit.sources()}]  # A preview has no more.
+    again = forward(job, fit).replace(kind="gradient")
+    assert local.run(again).loss == pytest.approx(loss, rel=0.05)
+    value, _ = adhex.value_and_grad(again, ["chi"], local)(np.array([140.0]))
+    assert value == pytest.approx(local.run(again).loss, rel=1e-9)
+
+
+def test_a_chain_hands_on_what_its_velocities_need(local: adhex.Cluster) -> None:
+    bounds = {"velocity_l": [0.3, 0.9], "velocity_t": [0.3, 0.6], "tau_out": [5.7, 6.5]}
+    job = fit_job(local, [A], tissue=VELOCITIES)
+
+    def fitting(name: str, earlier: Any) -> adhex.Job:
+        table = {"parameters": [name], "bounds": {name: bounds[name]}, "iterations": 2}
+        return job.replace(fit=None).replace(fit=table | {"continue_from": earlier})
+
+    second = fitting("velocity_t", local.run(fitting("tau_out", None)))
+    fit = local.run(second)
+    assert_same_map(local.run(forward(second, fit)).activation(), fit)
+
+    third = fitting("velocity_l", fit)
+    last = local.run(third)
+    np.testing.assert_allclose(last["velocity_t"], fit["velocity_t"], rtol=0.01)
+    finer = {"shape": (71, 63, 1), "spacing": 0.125}
+    times = local.run(forward(third, last, paced(A)).replace(grid=finer)).activation()
+    np.testing.assert_allclose(times[::2, ::2], last.activation(), atol=0.5)
+
+
+def test_what_a_fit_found_raises_no_doubt_of_its_user(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A], tissue=CONDUCTIVITIES | {"fibres": [1, 0.1, 0]})
+    fit = local.run(job)
+    line = np.indices(SHAPE)[0] == 20
+    fit.arrays["sigma_l"] = np.where(line, 1e-3, 0.1)
+    fit.arrays["sigma_t"] = np.where(line, 1e-3, 0.3)
+    fit.info["beats"][0]["offset"] -= 20
+    forward(job, fit).check()
+    adhex.value_and_grad(forward(job, fit).replace(kind="gradient"), ["chi"], local)([140.0])
+    assert "that fit's model is" in str(
+        forward(job, fit).replace(model={"name": "aliev-panfilov"}).check()["notes"]
+    )
 
 
 def test_the_command_takes_sites_that_were_found(local: adhex.Cluster, tmp_path: Path) -> None:

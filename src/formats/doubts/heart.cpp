@@ -1,5 +1,7 @@
 #include "formats/doubts/heart.hpp"
 
+#include <functional>
+
 #include "base/numerics.hpp"
 #include "formats/doubts/pacing.hpp"
 #include "formats/doubts/units.hpp"
@@ -37,7 +39,9 @@ class Examination {
       raise(doubt_voltage(beat));
     }
     if (tissue_.conducts()) {
-      if (gives_conductivity(file_)) raise_if_all(doubt_conductivity);
+      const std::vector<Values> sample = survey_.tissue();
+      if (gives_conductivity(file_))
+        raise_if_all([&](const Pacing& beat) { return doubt_conductivity(beat, sample); });
       raise_if_all(doubt_lengths);
     }
     examine_thin_things();
@@ -51,7 +55,7 @@ class Examination {
   }
 
   /// For a doubt of the whole job, which any one beat can dispel.
-  void raise_if_all(std::optional<Doubt> (*doubt_of)(const Pacing&)) {
+  void raise_if_all(const std::function<std::optional<Doubt>(const Pacing&)>& doubt_of) {
     const auto doubted = [&](const Pacing& beat) { return doubt_of(beat).has_value(); };
     if (std::ranges::all_of(beats_, doubted)) raise(doubt_of(beats_.front()));
   }

@@ -1,5 +1,6 @@
 #include "formats/doubts/survey.hpp"
 
+#include "formats/doubts/units.hpp"
 #include "formats/inputs/stimuli.hpp"
 #include "formats/memo.hpp"
 #include "model/parameter_names.hpp"
@@ -70,15 +71,17 @@ Survey::Survey(const JobFile& file, const model::Problem& problem,
   }
 }
 
+Values Survey::parameters_at(Index cell, const Cells& cells, const Fields& padded) const {
+  return values_of(problem_.parameters, [&](const model::Parameter& parameter) {
+    return parameter.uniform ? *parameter.uniform
+                             : padded.at(parameter.name)[cells.padded_index(cell)];
+  });
+}
+
 Survey::TissueSketch Survey::sample_tissue(const Cells& cells, const Fields& padded) const {
   TissueSketch sample;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t) {
-    sample.add(problem_.grid.box().index(cell), [&] {
-      return values_of(problem_.parameters, [&](const model::Parameter& parameter) {
-        return parameter.uniform ? *parameter.uniform
-                                 : padded.at(parameter.name)[cells.padded_index(cell)];
-      });
-    });
+    sample.add(problem_.grid.box().index(cell), [&] { return parameters_at(cell, cells, padded); });
   });
   return sample;
 }
@@ -118,8 +121,12 @@ void Survey::add(const Cells& cells, const Fields& padded, const Pieces& pieces)
     merge(beats_[beat], part);
   }
   for (const auto& [name, values] : padded) {
-    if (!model::is_conductivity(name)) continue;
-    const std::vector<LostScar> lost = find_lost_scar(cells, values);
+    // A fitted field is what its recordings ask for, with the elements' means as they are.
+    if (!model::is_conductivity(name) || is_from_fit(file_, name)) continue;
+    std::vector<LostScar> lost = find_lost_scar(cells, values);
+    std::erase_if(lost, [&](const LostScar& scar) {
+      return conducts_as_muscle(parameters_at(scar.cell, cells, padded), name);
+    });
     const std::lock_guard lock(mutex_);
     std::ranges::copy(lost, std::back_inserter(lost_scar_[name]));
   }

@@ -49,6 +49,7 @@ class Survey {
 
  private:
   using TissueSketch = Sketch<Values, 1024>;
+  Values parameters_at(Index cell, const Cells& cells, const Fields& padded) const;
   TissueSketch sample_tissue(const Cells& cells, const Fields& padded) const;
   BeatSurvey sample_beat(int beat, const Cells& cells,
                          const std::map<std::string, Bytes>& pieces) const;

@@ -31,6 +31,10 @@ struct LostScar {
 /// Those among a block's own cells. `conductivity` is a padded vector.
 std::vector<LostScar> find_lost_scar(const Cells& cells, const Values& conductivity);
 
+/// Whether a cell with these parameters is healthy in that conductivity, and so is no scar however
+/// much better its neighbours conduct.
+bool conducts_as_muscle(const Values& parameters, const std::string& conductivity);
+
 /// Doubts lost scar that is more than the edge of a thick one.
 std::optional<Doubt> doubt_thin_scar(std::vector<LostScar> lost, const Grid& grid,
                                      std::uint64_t simulated, const std::string& parameter);

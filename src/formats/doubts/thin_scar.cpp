@@ -1,4 +1,5 @@
 #include "formats/doubts/thin.hpp"
+#include "formats/doubts/tissue.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -7,6 +8,9 @@ namespace {
 constexpr double contrast = 10;
 constexpr std::size_t shortest_line = 4;
 constexpr double most_scattered_share = 0.01;
+/// mm^2/ms: the least diffusivities of working muscle, along and across its fibres.
+constexpr double least_along = 0.05;
+constexpr double least_across = 0.01;
 
 class Scars {
  public:
@@ -65,6 +69,11 @@ std::vector<LostScar> find_lost_scar(const Cells& cells, const Values& conductiv
     }
   });
   return lost;
+}
+
+bool conducts_as_muscle(const Values& parameters, const std::string& conductivity) {
+  return conductivity == "sigma_l" ? diffusivity_of(parameters, at_sigma_l) >= least_along
+                                   : diffusivity_of(parameters, at_sigma_t) >= least_across;
 }
 
 std::optional<Doubt> doubt_thin_scar(std::vector<LostScar> lost, const Grid& grid,

@@ -97,7 +97,8 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
 }
 
 std::optional<Doubt> doubt_clock(const Pacing& pacing) {
-  if (pacing.arrivals.empty() || pacing.beat.fit_offset) return std::nullopt;
+  const bool is_fitted = pacing.beat.fit_offset || pacing.spec.offset_taken;
+  if (pacing.arrivals.empty() || is_fitted) return std::nullopt;
   const std::vector<Arrival> near = nearest_arrivals(pacing);
   if (near.empty()) return std::nullopt;
   const double delay = least_delay(pacing, near);

@@ -1,6 +1,7 @@
 #include "formats/doubts/units.hpp"
 
 #include <cmath>
+#include <set>
 
 #include "formats/inputs/distances.hpp"
 #include "model/tissue.hpp"
@@ -22,6 +23,8 @@ constexpr double shortest_usual_step = 1e-3;
 constexpr double most_diffusivity = 0.85;
 /// mm/ms. A slow model, or a coarse grid, may need a high conductivity to reach it.
 constexpr double quickest_muscle = 0.8;
+/// mm/ms. A fit may find such a speed, as in an atrium or beside a fast layer.
+constexpr double quickest_fitted_muscle = 1.5;
 
 double widest_spacing(const Grid& grid) {
   double widest = 0;
@@ -150,6 +153,13 @@ bool suits_voltage(const Spread& traces, const model::Beat& beat, double rest, d
   return !millivolts && (suits(gain, -1.5) || suits(-gain, -1.5));
 }
 
+/// Whether most cells have a sigma_l of their own, as a fit's have. A user's numbers are few.
+bool looks_fitted(const std::vector<Values>& sample) {
+  std::set<double> values;
+  for (const Values& cell : sample) values.insert(cell[at_sigma_l]);
+  return 2 * values.size() > sample.size();
+}
+
 /// The most by which a fit may lower sigma_t against sigma_l.
 double room_to_uncross(const Job& job, const Values& cell) {
   double room = 1;
@@ -162,10 +172,15 @@ double room_to_uncross(const Job& job, const Values& cell) {
 
 }  // namespace
 
+bool is_from_fit(const JobFile& file, const std::string& parameter) {
+  const std::string* array = file.parameters.at(parameter).array();
+  return file.from_fit.contains(parameter) ||
+         (array != nullptr && file.fit.replaced.contains(*array));
+}
+
 bool gives_conductivity(const JobFile& file) {
-  const FieldSpec& along = file.parameters.at("sigma_l");
-  const bool is_fitted = along.array() != nullptr && file.fit.replaced.contains(*along.array());
-  return !file.tuned_along && !is_fitted && !along.is_velocity;
+  return !file.tuned_along && !is_from_fit(file, "sigma_l") &&
+         !file.parameters.at("sigma_l").is_velocity;
 }
 
 Notes hints_on_units(const Grid& grid, const TimeSpec& time) {
@@ -218,6 +233,7 @@ std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue) {
 
 std::optional<Doubt> doubt_anisotropy(const JobFile& file, const Job& job,
                                       const std::vector<Values>& sample) {
+  if (is_from_fit(file, "sigma_l") || is_from_fit(file, "sigma_t")) return std::nullopt;
   // Equal velocities need unequal conductivities where the spacings differ.
   const auto along = file.parameters.at("sigma_l").tuning;
   const auto across = file.parameters.at("sigma_t").tuning;
@@ -250,7 +266,7 @@ std::optional<Doubt> doubt_anisotropy(const JobFile& file, const Job& job,
                "Give both in S/m, with sigma_l the larger and `fibres` along the fast direction"};
 }
 
-std::optional<Doubt> doubt_conductivity(const Pacing& pacing) {
+std::optional<Doubt> doubt_conductivity(const Pacing& pacing, const std::vector<Values>& sample) {
   const TypicalTissue& tissue = pacing.tissue;
   const Grid& grid = pacing.problem.grid;
   // A strand may be a Purkinje fibre, and recordings may bear the speed out.
@@ -261,14 +277,16 @@ std::optional<Doubt> doubt_conductivity(const Pacing& pacing) {
   const double speed = tissue.quickest() * (1 + tissue.speed_error().along.value_or(0));
   const double unknown = pacing.arrivals.empty() ? 0 : 1;
   const double recorded = pacing.apparent_speed(pacing.arrivals).value_or(unknown);
-  if (speed * least < quickest_muscle || recorded > 0.7 * least) return std::nullopt;
+  const double quickest = looks_fitted(sample) ? quickest_fitted_muscle : quickest_muscle;
+  if (speed * least < quickest || recorded > 0.7 * least) return std::nullopt;
   const double sigma = tissue.parameters()[at_sigma_l];
-  return Doubt{
-      "units",
-      fmt::format("sigma_l is typically {:.3g}, which looks like mS/cm: a front would "
-                  "travel at {:.2g} m/s, where working muscle's have 0.3 to 0.8",
-                  sigma, speed),
-      fmt::format("Give conductivities in S/m: {:.3g} mS/cm is {:.3g}", sigma, sigma / 10)};
+  return Doubt{"units",
+               fmt::format("sigma_l is typically {:.3g}, which looks like mS/cm: a front would "
+                           "travel at {:.2g} m/s, where working muscle's have 0.3 to 0.8",
+                           sigma, speed),
+               fmt::format("Give conductivities in S/m: {:.3g} mS/cm is {:.3g}. If they are a "
+                           "fit's, name that as fit.continue_from",
+                           sigma, sigma / 10)};
 }
 
 std::optional<Doubt> doubt_lengths(const Pacing& pacing) {

@@ -6,6 +6,8 @@
 
 namespace adhex::formats {
 
+/// Whether the job takes that field from the fit that it continues.
+bool is_from_fit(const JobFile& file, const std::string& parameter);
 /// Whether its user gave sigma_l, and so may have taken other units for it.
 bool gives_conductivity(const JobFile& file);
 
@@ -29,7 +31,7 @@ std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue);
 std::optional<Doubt> doubt_anisotropy(const JobFile& file, const Job& job,
                                       const std::vector<Values>& sample);
 /// Only for a job that gives_conductivity().
-std::optional<Doubt> doubt_conductivity(const Pacing& pacing);
+std::optional<Doubt> doubt_conductivity(const Pacing& pacing, const std::vector<Values>& sample);
 std::optional<Doubt> doubt_lengths(const Pacing& pacing);
 std::optional<Doubt> doubt_radius(const Pacing& pacing);
 

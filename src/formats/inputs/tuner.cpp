@@ -97,6 +97,8 @@ Tuner::Tuner(const JobFile& file, ArrayShelf& shelf, const model::Problem& probl
   if (fronts_) tune_to_middle();
 }
 
+/// A field that an earlier fit found counts as it did in that fit, here and for the fibres. So a
+/// velocity that was not fitted stands for the same conductivity in both jobs.
 void Tuner::sample_tissue() {
   for (const model::ParameterInfo& info : infos_) {
     const std::size_t place = tissue_.size();
@@ -108,6 +110,9 @@ void Tuner::sample_tissue() {
     const fit::Unknown* unknown = unknown_for(file_, info.name);
     if (place >= at_chi && unknown != nullptr) {
       rivals_[place] = {2, unknown->bounds[0], unknown->bounds[1]};
+    } else if (place >= at_chi && file_.fit.earlier_bounds.contains(info.name)) {
+      const auto [lower, upper] = file_.fit.earlier_bounds.at(info.name);
+      rivals_[place] = {2, lower, upper};
     } else if (place >= at_chi && own.array() != nullptr) {
       const Spread ends = values_.extremes(own, info.sign);
       if (ends.count > 0) rivals_[place] = ends;
@@ -129,7 +134,8 @@ void Tuner::sample_tissue() {
 
 /// The typical one lies as obliquely to the grid as most do.
 void Tuner::sample_fibres() {
-  const bool fitted = unknown_for(file_, fibre_names[0]) != nullptr;
+  const bool fitted =
+      unknown_for(file_, fibre_names[0]) != nullptr || holds_fitted(file_, fit::fibres_name);
   if (!fitted && !file_.fibres) return;
   const std::vector<Point> fibres = fitted ? std::vector<Point>() : values_.fibres(*file_.fibres);
   const auto alignment = [](const Point& f) {

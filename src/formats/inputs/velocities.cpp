@@ -16,6 +16,7 @@ bool is_in_metres(const JobFile& file, const std::string& name) {
 }
 
 /// A velocity that is given and not fitted changes too, if its front feels the fitted conductivity.
+/// One that was fitted earlier is handed on, since a job on another spacing needs it.
 SpeedTables tables_of_fit(const JobFile& file, const Tuner& tuner) {
   SpeedTables tables;
   for (const int way : {0, 1}) {
@@ -23,7 +24,8 @@ SpeedTables tables_of_fit(const JobFile& file, const Tuner& tuner) {
     const SpeedTable& table = tuner.tables()[way];
     const bool follows = is_in_metres(file, name) && table.feels_both() &&
                          unknown_for(file, conductivity_names[1 - way]) != nullptr;
-    if (unknown_for(file, name) == nullptr && !follows) continue;
+    const bool handed_on = is_in_metres(file, name) && holds_fitted(file, name);
+    if (unknown_for(file, name) == nullptr && !follows && !handed_on) continue;
     if (way == 0 || is_in_metres(file, name) || tuner.unevenness().empty()) tables[name] = table;
   }
   return tables;
@@ -93,6 +95,10 @@ FieldSpec first_guess(const JobFile& file, const FieldSpec& spec) {
   if (spec.array() == nullptr || !file.fit.replaced.contains(*spec.array())) return spec;
   const FieldSpec guess = file.fit.replaced.at(*spec.array()).value_or(spec);
   return guess.array() == nullptr || has_array(file.arrays, *guess.array()) ? guess : spec;
+}
+
+bool holds_fitted(const JobFile& file, const std::string& name) {
+  return std::ranges::count(file.fit.unfitted, name) > 0;
 }
 
 bool has_velocities(const JobFile& file) {

@@ -14,6 +14,9 @@ bool has_velocities(const JobFile& file);
 /// The field that the file gives, where an earlier fit's has taken its place as `spec`.
 FieldSpec first_guess(const JobFile& file, const FieldSpec& spec);
 
+/// Whether the job takes the field from an earlier fit, and holds it fixed.
+bool holds_fitted(const JobFile& file, const std::string& name);
+
 struct Tuning {
   SpeedTables tables;  ///< For each velocity that a fit's result gives.
   Notes notes;

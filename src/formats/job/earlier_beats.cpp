@@ -97,6 +97,22 @@ std::vector<std::size_t> alike(const Signs& beat, const std::vector<Signs>& all,
   return found;
 }
 
+/// Where several beats had the same stimuli, and some have been known by their recordings, a beat
+/// is one of the others only if the job has them all, in their order. If not, this gives them all.
+std::vector<std::size_t> twins_out_of_order(const Likeness& is_like,
+                                            const std::vector<Signs>& before,
+                                            const std::vector<Signs>& now, std::size_t beat,
+                                            const std::vector<bool>& unclaimed) {
+  std::vector<std::size_t> twins =
+      alike(now[beat], before, std::vector(before.size(), true), is_like);
+  const std::vector<std::size_t> peers =
+      alike(now[beat], now, std::vector(now.size(), true), is_like);
+  const bool in_order = peers.size() == twins.size() &&
+                        unclaimed[twins[std::ranges::find(peers, beat) - peers.begin()]];
+  if (in_order) twins.clear();
+  return twins;
+}
+
 /// Matches the beats that are still open on both sides, and closes those.
 void match_by(const Likeness& is_like, const std::vector<Signs>& before,
               const std::vector<Signs>& now, std::vector<bool>& unclaimed,
@@ -112,6 +128,13 @@ void match_by(const Likeness& is_like, const std::vector<Signs>& before,
     for (const std::size_t candidate : match.candidates) unclaimed[candidate] = false;
     const Signs& first = before[match.candidates.front()];
     match.same_recording = have_one_recording(now[beat], first);
+    if (!match.same_recording) {
+      std::vector twins = twins_out_of_order(is_like, before, now, beat, were_unclaimed);
+      if (!twins.empty()) {
+        match.candidates = std::move(twins);
+        continue;
+      }
+    }
     const std::vector<std::size_t> rivals = alike(first, now, unmatched, is_like);
     if (rivals.size() == match.candidates.size())
       match.in_order = match.candidates[std::ranges::find(rivals, beat) - rivals.begin()];
@@ -148,9 +171,12 @@ std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
   };
   std::vector<bool> unclaimed(before.size(), true);
   std::vector<BeatMatch> matches(now.size());
-  for (const Likeness& is_like : std::vector<Likeness>{have_all_equal, have_one_recording,
-                                                       have_equal_stimuli, have_equal_places})
-    match_by(is_like, old_signs, signs, unclaimed, matches);
+  match_by(have_all_equal, old_signs, signs, unclaimed, matches);
+  match_by(have_one_recording, old_signs, signs, unclaimed, matches);
+  std::vector<bool> all(before.size(), true);  // Several beats may repeat one recording.
+  match_by(have_one_recording, old_signs, signs, all, matches);
+  match_by(have_equal_stimuli, old_signs, signs, unclaimed, matches);
+  match_by(have_equal_places, old_signs, signs, unclaimed, matches);
   return matches;
 }
 

@@ -35,7 +35,8 @@ struct BeatMatch {
   std::optional<std::size_t> in_order;
 };
 
-/// One for each of `now`. An earlier beat that has been known by its recording is no other's.
+/// One for each of `now`. An earlier beat that has been known by its recording is no other
+/// recording's.
 std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
                                    const std::vector<WrittenBeat>& before,
                                    const std::vector<WrittenBeat>& now, const Arrays& arrays);

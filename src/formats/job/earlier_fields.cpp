@@ -74,6 +74,22 @@ FieldSpec take_field(const EarlierResult& earlier, const std::string& name,
   return field;
 }
 
+void take_bounds(const EarlierResult& earlier, const std::string& name, JobFile& job) {
+  if (name == fit::fibres_name || velocity_names.contains(name)) return;
+  const std::vector<Entry> ends =
+      Entry(&earlier.at("/keys/fit/bounds"), earlier.key() + ": bounds").peek(name).list(2);
+  if (ends.size() == 2) job.fit.earlier_bounds[name] = {ends[0].number(), ends[1].number()};
+}
+
+void note_other_model(const EarlierResult& earlier, JobFile& job) {
+  const Json& model = earlier.at("/keys/model/name");
+  if (!model.is_string() || model == job.model) return;
+  job.fit.notes.push_back(
+      fmt::format("{}: that fit's model is {}, so only the fields that {} has too are taken, and "
+                  "the times will differ from that fit's",
+                  earlier.key(), model.get<std::string>(), job.model));
+}
+
 /// A conductivity holds its own grid's error, which only a fit of it can undo. So on another
 /// spacing, a job that gives a velocity and does not fit it takes the earlier velocity.
 void keep_velocities(const EarlierResult& earlier, JobFile& job) {
@@ -103,7 +119,10 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
   for (const std::string& name : names) {
     const bool is_fibre = name == fit::fibres_name;
     const fit::Unknown* unknown = unknown_for(job, is_fibre ? fibre_names[0] : name);
-    if (unknown == nullptr) job.fit.unfitted.push_back(name);
+    if (unknown == nullptr) {
+      job.fit.unfitted.push_back(name);
+      take_bounds(earlier, name, job);
+    }
     if (is_fibre) {
       job.fibres = take_field(earlier, name, job.fibres, job);
       for (const std::string& part : fibre_names) job.parameters.erase(part);
@@ -115,6 +134,7 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
     }
   }
   keep_velocities(earlier, job);
+  note_other_model(earlier, job);
   if (job.fit.unfitted.empty()) return;
   job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",
                                       earlier.key(), fmt::join(job.fit.unfitted, " and ")));

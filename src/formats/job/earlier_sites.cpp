@@ -105,7 +105,9 @@ class BeatTaker {
         if (!job_.fits() && matches[beat].same_recording) take_clock_and_gain(*own, beat);
       } else {
         take_known_stimuli(beat);
+        if (job_.kind != JobKind::fit && job_.beats[beat].finds_sites) take_only_found_sites(beat);
       }
+      if (job_.kind != JobKind::fit && !matches[beat].same_recording) note_own_clock(beat);
       if (!job_.fits()) put_sources(beat);
     }
   }
@@ -130,6 +132,9 @@ class BeatTaker {
     if (match.in_order && !may_be_reordered) return match.in_order;
     if (will_move(job_.beats[beat])) return match.in_order;
     if (std::ranges::all_of(match.candidates, has_no_sites)) return std::nullopt;
+    if (may_be_reordered && job_.beats[beat].finds_sites) {
+      for (const std::size_t candidate : match.candidates) require_none_found(candidate, beat);
+    }
     bad_input(
         "{}: there is no telling which of that fit's beats {} is {}, since they have the same "
         "stimuli. Give it that beat's recording; or give that beat's `sources` as its stimuli",
@@ -144,44 +149,73 @@ class BeatTaker {
                      job_.beats[to.first].stimuli[to.second]);
   }
 
-  /// Stimuli at one place, as S1 and S2, are told apart by their other keys, or else by their
-  /// order.
+  /// For each of the beat's stimuli, the earlier one at its place. Those at one place, as S1 and
+  /// S2, are told apart by their other keys, or else by their order. A further one is the first.
   std::map<std::size_t, std::size_t> pair_stimuli(std::size_t own, std::size_t beat) const {
     const std::vector<WrittenStimulus>& before = before_[own].stimuli;
     const std::vector<WrittenStimulus>& now = now_[beat].stimuli;
     std::map<std::size_t, std::size_t> pairs;
-    std::vector<bool> paired(now.size());
+    std::vector<bool> paired(before.size());
     for (const bool wholly : {true, false}) {
       for (std::size_t from = 0; from < before.size(); ++from) {
-        for (std::size_t to = 0; to < now.size() && !pairs.contains(from); ++to) {
-          if (paired[to] || before[from].place != now[to].place) continue;
-          if (wholly && before[from] != now[to]) continue;
-          pairs[from] = to;
-          paired[to] = true;
+        for (std::size_t to = 0; to < now.size() && !paired[from]; ++to) {
+          if (before[from].place != now[to].place || (wholly && before[from] != now[to])) continue;
+          paired[from] = pairs.try_emplace(to, from).second;
         }
       }
+    }
+    for (std::size_t to = 0; to < now.size(); ++to) {
+      const auto first = std::ranges::find(before, now[to].place, &WrittenStimulus::place);
+      if (first != before.end()) pairs.try_emplace(to, first - before.begin());
     }
     return pairs;
   }
 
   void take_sites(std::size_t own, std::size_t beat, bool same_recording) {
     const BeatSpec& spec = job_.beats[beat];
-    const std::map<std::size_t, std::size_t> pairs = pair_stimuli(own, beat);
-    std::size_t next = spec.stimuli.size();
-    for (const auto& [place, source] : sources_of(own)) {
-      if (!source.found && pairs.contains(place.second)) {
-        take_site(place, {beat, pairs.at(place.second)});
-      } else if (!source.found || !spec.finds_sites) {
-        job_.fit.notes.push_back(note_on_site_left(spec, source));
-      } else if (job_.fits() || same_recording || now_[beat].recording.empty()) {
-        job_.fit.continued_sources[{beat, next++}] = source;
-      } else {
-        bad_input(
-            "{}: that fit found its sites in another recording than that of {}, and only a fit "
-            "finds sites. Fit this one; or give that fit's `sources` as its stimuli",
-            earlier_.key(), spec.key);
-      }
+    std::set<std::size_t> taken;
+    for (const auto& [to, from] : pair_stimuli(own, beat)) {
+      take_site({own, from}, {beat, to});
+      taken.insert(from);
     }
+    for (const auto& [place, source] : sources_of(own)) {
+      if (source.found ? !spec.finds_sites : !taken.contains(place.second))
+        job_.fit.notes.push_back(note_on_site_left(spec, source));
+    }
+    if (spec.finds_sites) take_found_sites(own, beat, same_recording);
+  }
+
+  /// For a beat that wants found sites, and has another recording than the earlier one.
+  void require_none_found(std::size_t earlier_beat, std::size_t beat) const {
+    const auto is_found = [](const auto& entry) { return entry.second.found; };
+    if (job_.fits() || std::ranges::none_of(sources_of(earlier_beat), is_found)) return;
+    bad_input(
+        "{}: that fit found its sites in another recording than that of {}, and only a fit "
+        "finds sites. Fit this one; or give that fit's `sources` as its stimuli",
+        earlier_.key(), job_.beats[beat].key);
+  }
+
+  void take_found_sites(std::size_t own, std::size_t beat, bool same_recording) {
+    if (!same_recording && !now_[beat].recording.empty()) require_none_found(own, beat);
+    std::size_t next = job_.beats[beat].stimuli.size();
+    for (const auto& [place, source] : sources_of(own)) {
+      if (source.found) job_.fit.continued_sources[{beat, next++}] = source;
+    }
+  }
+
+  /// For a beat that is none of the fit's and wants found sites, as beside a new pacing lead.
+  void take_only_found_sites(std::size_t beat) {
+    std::set<std::size_t> finders;
+    for (const auto& [place, source] : sources_) {
+      if (source.found) finders.insert(place.first);
+    }
+    if (finders.size() > 1 && now_[beat].recording.empty()) {
+      bad_input(
+          "{}: that fit found sites in its beats {}, and there is no telling which {} wants. Give "
+          "it that beat's recording; or give that beat's `sources` as its stimuli",
+          earlier_.key(), fmt::join(finders, ", "), job_.beats[beat].key);
+    }
+    if (!finders.empty()) take_found_sites(*finders.begin(), beat, false);
   }
 
   /// A beat with no recording may combine the fit's stimuli anew, as with a second pacing lead.
@@ -205,15 +239,33 @@ class BeatTaker {
     }
   }
 
+  /// A preview states neither. The best ones for its fields are those that its fit had.
   void take_clock_and_gain(std::size_t own, std::size_t beat) {
     BeatSpec& spec = job_.beats[beat];
-    const Entry fitted(&earlier_.at(fmt::format("/beats/{}", own)), earlier_.key() + ": beats");
-    const bool has_times = spec.observed || spec.electrodes;
-    if (has_times && !spec.offset_given && fitted.peek("offset"))
-      spec.offset = fitted.peek("offset").number();
-    if (!spec.observed_traces || now_[beat].gives_gain || !fitted.peek("gain")) return;
-    spec.gain = fitted.peek("gain").number();
-    spec.fit_gain = false;
+    const auto number_of = [&](const char* key) {
+      const Json& stated = earlier_.at(fmt::format("/beats/{}/{}", own, key));
+      const Json& given = earlier_.at(fmt::format("/keys/beat/{}/{}", own, key));
+      const Json& value = stated.is_number() ? stated : given;
+      return value.is_number() ? std::optional(value.get<double>()) : std::nullopt;
+    };
+    if ((spec.observed || spec.electrodes) && !spec.offset_given) {
+      spec.offset = number_of("offset").value_or(0);
+      spec.fit_offset = !number_of("offset");
+      spec.offset_taken = true;
+    }
+    if (spec.observed_traces && !now_[beat].gives_gain) {
+      spec.gain = number_of("gain").value_or(1);
+      spec.fit_gain = !number_of("gain");
+    }
+  }
+
+  void note_own_clock(std::size_t beat) {
+    const BeatSpec& spec = job_.beats[beat];
+    const bool lacks_clock = (spec.observed || spec.electrodes) && !spec.offset_given;
+    if (!lacks_clock && (!spec.observed_traces || now_[beat].gives_gain)) return;
+    job_.fit.notes.push_back(fmt::format(
+        R"({}: the recording of {} is none of that fit's, so its {}; "fit" picks the best)",
+        earlier_.key(), spec.key, lacks_clock ? "offset is 0" : "gain is 1"));
   }
 
   void put_sources(std::size_t beat) {
@@ -227,8 +279,9 @@ class BeatTaker {
       }
       put_source(source, spec.stimuli[place.second]);
       if (source.found) continue;
-      job_.fit.notes.push_back(fmt::format("{}: {} is where that fit left it, at {} mm",
-                                           earlier_.key(), spec.stimuli[place.second].key, site));
+      job_.fit.notes.push_back(fmt::format(
+          "{}: {} is where that fit left it, at {} mm, and starts at {:.4g} ms", earlier_.key(),
+          spec.stimuli[place.second].key, site, spec.stimuli[place.second].start));
     }
     if (job_.kind == JobKind::fit) return;  // `verify` finds a fit's sites as the fit would.
     spec.finds_sites = false;

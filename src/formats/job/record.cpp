@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ctime>
 #include <fstream>
+#include <span>
 
 #include "formats/arrays/dtype.hpp"
 #include "formats/job/section.hpp"
@@ -20,32 +21,53 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// From the lowest address of a value to the highest.
-std::string_view memory_of(const ArrayView& view) {
-  const char* first = static_cast<const char*>(view.data);
-  std::int64_t size = Dtype(view.dtype).size();
-  for (std::size_t axis = 0; axis < view.shape.size(); ++axis) {
-    if (view.shape[axis] == 0) return {};
-    const std::int64_t reach = (view.shape[axis] - 1) * view.strides[axis];
-    first += std::min<std::int64_t>(reach, 0);
-    size += std::abs(reach);
+/// checksum() of bytes that come in parts.
+class RunningChecksum {
+ public:
+  RunningChecksum() { XXH3_128bits_reset(state_.get()); }
+  void add(const char* bytes, std::int64_t size) { XXH3_128bits_update(state_.get(), bytes, size); }
+  Hash result() const {
+    const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
+    return {hash.high64, hash.low64};
   }
-  return {first, static_cast<std::size_t>(size)};
-}
+
+ private:
+  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state_{XXH3_createState(),
+                                                                  XXH3_freeState};
+};
 
 /// checksum() of a file, which may be far larger than the memory.
 Hash checksum_of_file(const fs::path& path) {
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
-                                                                       XXH3_freeState);
-  XXH3_128bits_reset(state.get());
+  RunningChecksum sum;
   std::ifstream file(path, std::ios::binary);
   for (std::vector<char> part(limits::mebibyte / 4); file;) {
     file.read(part.data(), std::ssize(part));
-    XXH3_128bits_update(state.get(), part.data(), file.gcount());
+    sum.add(part.data(), file.gcount());
   }
   if (!file.eof()) bad_input("cannot read {}", path.string());
-  const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
-  return {hash.high64, hash.low64};
+  return sum.result();
+}
+
+/// An axis of an array in memory. Its stride is in bytes.
+struct Stretch {
+  std::int64_t count;
+  std::int64_t stride;
+};
+
+bool is_in_fortran_order(const std::vector<Stretch>& axes, std::int64_t size) {
+  for (const auto [count, stride] : axes) {
+    if (stride != size) return false;
+    size *= count;
+  }
+  return axes.size() > 1;
+}
+
+/// Adds the `size` bytes at each index, with the last axis varying fastest.
+void add_values(const char* first, std::span<const Stretch> axes, std::int64_t size,
+                RunningChecksum& sum) {
+  if (axes.empty()) return sum.add(first, size);
+  for (std::int64_t i = 0; i < axes.front().count; ++i)
+    add_values(first + i * axes.front().stride, axes.subspan(1), size, sum);
 }
 
 std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {
@@ -98,7 +120,26 @@ void write_layout(const model::Problem& problem, Json& keys) {
 
 }  // namespace
 
-Hash hash_in_memory(const ArrayView& view) { return checksum(memory_of(view)); }
+Hash hash_in_memory(const ArrayView& view) {
+  RunningChecksum sum;
+  std::vector<Stretch> axes;
+  for (std::size_t axis = 0; axis < view.shape.size(); ++axis) {
+    if (view.shape[axis] > 1 && view.strides[axis] == 0) {
+      const char repeated = static_cast<char>(axis);  // A broadcast's repeats are not read.
+      sum.add(&repeated, 1);
+    } else if (view.shape[axis] != 1) {
+      axes.push_back({view.shape[axis], view.strides[axis]});
+    }
+  }
+  std::int64_t size = Dtype(view.dtype).size();
+  if (is_in_fortran_order(axes, size)) {
+    sum.add("F", 1);  // Or else an array and its transpose would have one hash.
+    std::ranges::reverse(axes);
+  }
+  for (; !axes.empty() && axes.back().stride == size; axes.pop_back()) size *= axes.back().count;
+  add_values(static_cast<const char*>(view.data), axes, size, sum);
+  return sum.result();
+}
 
 Hash hash_of(const Arrays& arrays, const std::string& name) {
   if (arrays.excerpts.contains(name)) return arrays.excerpts.at(name);
@@ -145,7 +186,10 @@ void record(const JobFile& file, Prepared& prepared) {
                     {"hashes", prepared.hashes},
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
   const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
-  if (hands_on) keys["inputs"]["continued_fields"] = file.fit.unfitted;
+  if (hands_on) {
+    keys["inputs"]["continued_fields"] = file.fit.unfitted;
+    for (const auto& [name, bounds] : file.fit.earlier_bounds) keys["fit"]["bounds"][name] = bounds;
+  }
   for (const std::string& key : Entry(&replaced, "").names()) {
     if (std::ranges::count(prepared.turned, replaced[key].get<std::string>()) == 0) continue;
     keys["inputs"]["replaced"][key] = replaced[key];

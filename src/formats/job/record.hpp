@@ -14,6 +14,8 @@ namespace adhex::formats {
 
 class Entry;
 
+/// Of its values, in the order in which NumPy saves them. So a view has the hash of its saved copy,
+/// and not that of the array which it flips.
 Hash hash_in_memory(const ArrayView& view);
 /// As `inputs.hashes` has it.
 Hash hash_of(const Arrays& arrays, const std::string& name);

@@ -36,8 +36,8 @@ std::vector<Velocity> velocities_of(const Result& result) {
     const std::string other = own == "sigma_l" ? "sigma_t" : "sigma_l";
     const SpeedTable* table = entry_in(provenance.speed_tables, own);
     const SpeedCurve* curve = entry_in(provenance.speed_curves, own);
-    if (table != nullptr && !is_fitted(own) && is_fitted(other))
-      found.push_back({name, own, other, other, table});
+    if (table != nullptr && !is_fitted(own))
+      found.push_back({name, own, other, is_fitted(other) ? other : own, table});
     if (!is_fitted(own) || (table == nullptr && curve == nullptr)) continue;
     for (const std::string& output : {own, fit::low_name(own), fit::high_name(own)}) {
       if (has_output(output))
