@@ -126,6 +126,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 ## Building and checking
 
 - [The first build's time](build-time.md)
+- [A quick loop for edits](quick-loop.md)
 - [What the checks run, and what running them whole found](checks.md)
 - [The simulator, and what it found](simulator.md)
 - [Random jobs against the manual's equations](random-combinations.md)
