@@ -31,7 +31,7 @@ constexpr std::array ratio_powers{1.0, 1.1};
 /// r cos 2a and r sin 2a, where a is the angle from the fibre.
 constexpr int terms = 4;
 constexpr int round_terms = 2;
-using Row = std::array<double, terms + 1>;
+using TermsAndTime = std::array<double, terms + 1>;
 
 using fit::dot;
 
@@ -112,7 +112,7 @@ class Cones {
 
  private:
   /// The terms, and then the time.
-  Row row_of(const TimedPoint& point, const Point& tip) const {
+  TermsAndTime row_of(const TimedPoint& point, const Point& tip) const {
     Point way{};
     for (int axis = 0; axis < 3; ++axis) way[axis] = point.position[axis] - tip[axis];
     const Point& fibre = shape_.fibre;
@@ -130,9 +130,9 @@ class Cones {
   /// Elimination on the rows' products leaves the residuals' squares in the last corner.
   Cone fitted(const Point& tip) const {
     const int used_terms = round_terms + static_cast<int>(shape_.open);
-    std::array<Row, terms + 1> products{};
+    std::array<TermsAndTime, terms + 1> products{};
     for (const TimedPoint& point : points_) {
-      const Row row = row_of(point, tip);
+      const TermsAndTime row = row_of(point, tip);
       for (int i = 0; i <= terms; ++i) {
         for (int j = 0; j <= terms; ++j) products[i][j] += point.weight * row[i] * row[j];
       }

@@ -16,7 +16,7 @@ namespace adhex::formats {
 namespace {
 
 using Lists = std::vector<const NameList*>;
-using Order = std::vector<std::size_t>;
+using Permutation = std::vector<std::size_t>;
 
 /// Names are joined from up to three of a side's first lists.
 constexpr std::size_t most_joinable = 8;
@@ -98,10 +98,10 @@ void add_joined_namings(Lists lists, std::vector<Naming>& namings) {
 }
 
 /// Nothing unless `given` has each of the different names of `wanted` once.
-std::optional<Order> places_of(const Words& wanted, const Words& given) {
+std::optional<Permutation> places_of(const Words& wanted, const Words& given) {
   std::unordered_map<std::string_view, std::size_t> left;
   for (std::size_t i = 0; i < given.size(); ++i) left[given[i]] = i;
-  Order order;
+  Permutation order;
   for (const std::string& name : wanted) {
     const auto found = left.extract(name);
     if (!found) return std::nullopt;
