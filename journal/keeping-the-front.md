@@ -27,3 +27,4 @@ The new least radius is 1.5 times the narrowest fitted one, for all sites alike,
 
 ## What it does not see
 One of several sites in a beat can stop capturing while the others' fronts still reach every point. Only the loss judges that step.
+That is the open bug fits-17. On six sheets with one weak site, it had stopped firing in all, and the field was 0.38 to 0.71 off in its logarithm. No verdict said "Converged".
