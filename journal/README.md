@@ -10,6 +10,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The kernel's loops have little left to give](kernel-loops.md)
 - [The kernel is bound by the lines that it reads](kernel-traffic.md)
 - [AVX2: three short loops](kernel-avx2.md)
+- [Running parities: exact checks for flipped bits](parities.md)
+- [The stepper in three parts](stepper-parts.md)
 - [Derivatives of a cell model: duals whose type lists their inputs](cell-model-derivatives.md)
 - [Several threads on one block](shared-blocks.md)
 - [A race that changed the gradient, and why no test saw it](fold-race.md)
