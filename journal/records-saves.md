@@ -56,10 +56,14 @@ Three things needed care.
 
 `fork_faults_test.cpp` has two new kinds of round, former keepers and unnoted orders, with quiet spells in which nothing is saved. A fifth of the seeds begin on records like those of 0.3.0.
 The ledger is stricter: `accept-loss` may no longer drop a write that came after it, a fork is allowed only if both sides have saved, and a side that has saved nothing must give way.
-It is looser in two ways, which the rule demands. A `restore` that missed a keeper's saves through a bad disk may end in a fork, or be undone, and too much may then be lost to restart unattended.
+It is looser in two ways, which the rule demands. A `restore` that missed a keeper's saves through a bad disk may end in a fork in which both sides serve (seed 3814), or be undone, and too much may then be lost to restart unattended.
 The planted bug `later-records-win` is the old rule, and both new kinds of round catch it.
+
+On the final code it ran 2,000 new seeds of each of four earlier kinds of round, 1,000 each of five keepers, of unnoted orders and of the two tests of `guard_faults_test.cpp`, and 400 of former keepers.
+No write was lost. Two seeds failed: 3814, above, and 1228, which is [orders-12](bugs/orders-12.md).
 
 ## Left
 
 - An order of an older release shows only as a leap in the generations, and is taken to have known of everything. Disks from before such an order that restart under this release, and save, are set aside without a fork.
+- `src/etcd` has grown by about 50 lines of 5,990. The notes of orders are no longer needed against a loss, but stay, since they prevent forks.
 - After a real setback, as by `restore`, a recovery still says that nodes "were restarted".

@@ -119,6 +119,18 @@ class Ledger {
     });
   }
 
+  /// Whether `line` has an order that did not hear of the last saves of a generation that it ended,
+  /// and `other` has gone on with those. That takes a bad disk, and makes the two a fork.
+  bool has_missed_saves_of(const Marks& line, const Roster& other) const {
+    return std::ranges::any_of(line, [&](std::uint64_t mark) {
+      if (order_of(mark) == nullptr || has(other.marks, mark)) return false;
+      const Saves& known = cluster_.etcd().at(mark).contents.roster.past.saves;
+      return std::ranges::any_of(known, [&](const auto& last) {
+        return last.second.revision < last_save(other.past.saves, last.first).revision;
+      });
+    });
+  }
+
   std::vector<const Saved*> lacked_by(const Contents& held) const {
     std::vector<const Saved*> lacked;
     auto next = held.writes.begin();
@@ -142,7 +154,9 @@ class Ledger {
     if (held.roster.voters() > 1 && is_former) return;
     const bool is_whole = std::ranges::all_of(lacked_by(held), [&](const Saved* write) {
       return write->is_unwanted || is_dropped(*write, line) || has_rashly_left(write->line, line) ||
-             has_rashly_left(line, write->line) || may_be_apart_;
+             has_rashly_left(line, write->line) || has_missed_saves_of(write->line, held.roster) ||
+             has_missed_saves_of(line, cluster_.etcd().at(write->founder).contents.roster) ||
+             may_be_apart_;
     });
     if (held.roster.voters() > 1) {
       if (!is_whole) note("two voters have answered without a write");
