@@ -61,6 +61,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A machine that answers but can't work must find that out itself](sick-machines.md)
 - [Neighbours judge a link, and a node judges its own disk](slow-machines.md)
 - [An error is not a loss](errors-and-loss.md)
+- [An archive is a backup of saves, and not a third place for them](archive.md)
 
 ## The cluster
 
