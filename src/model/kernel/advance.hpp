@@ -42,6 +42,16 @@ ADHEX_INLINE void record_voltage(const Slice& slice, const double* plane, const 
   });
 }
 
+/// See model/grain.hpp.
+template <class N>
+ADHEX_INLINE void round_to_grain(N& voltage, double shift) {
+  if constexpr (is_dual<N>) {
+    round_to_grain(voltage.value, shift);
+  } else {
+    voltage = (voltage + shift) - shift;
+  }
+}
+
 /// The cells of a slice's live lines. It holds copies, which no store can alias, so that they stay
 /// in registers.
 template <class Model, class N, class Parameters>
@@ -120,6 +130,7 @@ class AdvancedCells {
     auto now = tuple_of<states>([&](int i) { return held(Source<N>{state_[i], changes(i)}[at]); });
     auto next = Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt);
     std::get<0>(next) = std::get<0>(next) + inflow;
+    if (slice_.rounds_voltage) round_to_grain(std::get<0>(next), arrays_.voltage_shift);
     unroll<states>([&](auto i) {
       const Lanes value = widen<Lanes>(value_of(std::get<i>(next)));
       const Lanes old = value_of(std::get<i>(now));

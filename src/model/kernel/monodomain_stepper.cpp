@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/grain.hpp"
 #include "model/kernel/seeds.hpp"
 
 namespace adhex::model {
@@ -63,6 +64,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .states = states(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
+              .voltage_shift = voltage_shift(problem),
               .mean_square = mean_square(problem.quadrature),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
@@ -150,6 +152,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
     stimuli_.force(slice, step, pass == Pass::tangent);
+    slice.rounds_voltage = mask_ != nullptr && rounds_voltage_after(step);
     slice.parities = &parities[slice.strip];
     if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
     const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());

@@ -52,7 +52,8 @@ struct Arrays {
   InflowKernels inflows{};
   double dt = 0;
   double threshold = 0;
-  double mean_square = 0;  ///< The q of diffusion.hpp.
+  double voltage_shift = 0;  ///< See model/grain.hpp.
+  double mean_square = 0;    ///< The q of diffusion.hpp.
   double* state = nullptr;
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
@@ -118,6 +119,7 @@ struct Slice {
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   TapePlace tape;
   Parities* parities = nullptr;  ///< Its strip's.
+  bool rounds_voltage = false;   ///< By Arrays::voltage_shift.
 
   [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {
     return {lines + range.begin, lines + range.end};

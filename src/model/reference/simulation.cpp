@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/grain.hpp"
 
 namespace adhex::model::reference {
 namespace {
@@ -160,11 +161,14 @@ void Simulation::advance(State& state, int step) {
   enter(band::period_of(step));
   const Values& kv = mesh_.multiply(voltages(state));
   const Values amplitude = amplitudes(sources_, rates_.size(), step, problem_.dt);
+  const bool rounds = rule_ != nullptr && rounds_voltage_after(step);
+  const double shift = rounds ? voltage_shift(problem_) : 0;
   for (std::size_t i = 0; i < rates_.size(); ++i) {
     if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];
     cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
     cell[0] += inflow(problem_.dt * amplitude[i], rates_[i], kv[i]);
+    if (rounds) cell[0] = (cell[0] + shift) - shift;
   }
   if (rule_ != nullptr && (step + 1) % band::period_steps == 0)
     wake(state, band::period_of(step + 1));
