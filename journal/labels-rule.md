@@ -70,11 +70,30 @@ Attributes were first trusted everywhere. xarray keeps them through `isel`, so a
 Refusing every column of 0 and 1 under an unknown word would close the last row for good, but also refuse `scar` or `ablated`, so it was not done.
 Parts of words only ever lead to a refusal, so a false hint can't drop a point.
 
+## What that tester left
+
+| input | the rule that closed it |
+|---|---|
+| `Point (valid)` | Brackets count where they alone speak of flags. A legend there gives the sense, or refuses a heading that it contradicts |
+| `contact ok` with 1 and -1 | Under a hint, 0 or 1 with one other number may be a flag |
+| the remark `bad contact` | A cell with a word that drops, and no negation, is refused, however many remarks come before it |
+| `ancillary_variables` | Their flags are coordinates, and `flag_meanings` is a legend. An xarray that left its flag behind is refused |
+| `axis`, `axes` | They name axes. `axes` can go stale, so it names only axes that have no names |
+| `yy, xx`; headings `x0, ...` | What tells two names apart must not start or end with falling letters. Labels of another axis are refused only where the transpose fits too |
+| a stale `columns` | It moves no column. In memory it had raised a `KeyError` |
+| places against names; places as headings | A trace at another receiver's place is refused. Headings move none, since `(y, x)` on a square array would match as well |
+| `pin` from 0; `CS 3, CS 4, His 1, RV 2` as headings | A shuffled count beside numbered headings is refused, and so are headings that reorder a column's numbers |
+| a lone trace | Its name must be within its receiver's, or the other way round. A short list of quantities is excused, so a gap in that list costs a refusal and no answer |
+| timestamps and `impedance`, falsely refused | Numbers that start at neither 0 nor 1, and that the other side does not mention, are measurements |
+
+The tester's probe had counted `valid (0 = yes)` as refused. It was read backwards, and the job then failed a check of its clock.
+The first saved jobs lost `axes` and `flag_meanings`, and ran again transposed; rerunning each test's saved job showed that.
+
+R heads every matrix `X1, X2, ...`, so its square maps are now refused until the header goes. Nothing tells them from transposed ones.
+
 ## What no rule can see
 
-Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So are labels such as `CS 3, CS 4, His 1, RV 2` beside the ids 1 to 4 (headings-10),
-which is wrong if their numbers are those ids.
-A flag under a word that is not in the vocabulary, with cells of 0 and 1, is an unused column.
+Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So is a further coordinate `CS 3, CS 4, His 1, RV 2` beside the ids 1 to 4:
+headings-10 wants that very input read in order, and labels-17 wants it refused. Dropping `own.main` before `reorders` in `receiver_order.cpp` trades one for the other.
 
-These could be seen, and are still passed over: a flag that netCDF's `ancillary_variables` names; the attributes `axis` of netCDF and `axes` of NeXus on axes with no places;
-axes `yy, xx`; and places beside traces that contradict names which match.
+A flag under a word that is not in the vocabulary, with cells of 0 and 1, is an unused column. Users who add `scar` expect all points to count, and the note names the column.

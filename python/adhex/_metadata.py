@@ -18,6 +18,8 @@ _MATRIX = 2
 _MOST_MARKS = 4
 _MOST_SAMPLED = 100_000
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
+# They describe axes and flags. Their text may have several entries.
+_LISTINGS = ("axis", "axes", "ancillary_variables", "flag_values", "flag_meanings")
 
 
 class Axis(NamedTuple):
@@ -56,8 +58,22 @@ def attributes_of(value: Any) -> Attributes:
         )
     if _has_named_axes(value):
         _refuse_stale_limits(value, found)
-        return _former_packing(value, encoding) | {**found}
+        return _former_packing(value, encoding) | {**found} | _absent_variables(value, found)
+    if _is_h5py(value) and value.name and "axes" not in found:
+        # NeXus lists the axes of a group's "signal" on the group.
+        group = value.parent.attrs
+        if "axes" in group and _listing(group.get("signal", ""))[2] == value.name.split("/")[-1]:
+            return {**found, "axes": _listing(group["axes"])}
     return found
+
+
+def _absent_variables(value: Any, found: Attributes) -> dict[str, Any]:
+    """The ancillary variables that stayed behind when an xarray was taken from its dataset."""
+    if "ancillary_variables" not in found:
+        return {}
+    names = found["ancillary_variables"][2].split()
+    absent = [name for name in names if name not in getattr(value, "coords", {})]
+    return {"absent_variables": ([], False, " ".join(absent))}
 
 
 def _refuse_stale_limits(value: Any, found: Attributes) -> None:
@@ -95,7 +111,15 @@ def _former_packing(value: Any, encoding: Mapping[str, Any]) -> dict[str, Any]:
 
 def _known_attributes(value: Any) -> Attributes:
     given = getattr(value, "attrs", {})
-    return {name: _attribute(given[name]) for name in _core.attribute_names if name in given}
+    found = {name: _attribute(given[name]) for name in _core.attribute_names if name in given}
+    return found | {name: _listing(given[name]) for name in _LISTINGS if name in given}
+
+
+def _listing(given: Any) -> tuple[list[float], bool, str]:
+    entries = list(given) if isinstance(given, list | tuple) else list(np.ravel(given))
+    if all(isinstance(entry, str | bytes) for entry in entries):
+        return [], False, " ".join(map(text, entries))
+    return _attribute(np.array([e for e in entries if isinstance(e, int | float | np.number)]))
 
 
 def _attribute(given: Any) -> tuple[list[float], bool, str]:
@@ -154,7 +178,9 @@ def axes_of(value: Any) -> list[Axis]:
 def others_of(value: Any) -> tuple[Axis, ...]:
     """The coordinates that all of it shares, and further ones along one of its axes."""
     if is_pandas(value):
-        return tuple(levels_of(value.index, 0))
+        name = getattr(value, "name", None) if value.ndim == 1 else None
+        own = [Axis("name", labels=[name])] if isinstance(name, str) and name else []
+        return (*levels_of(value.index, 0), *own)
     return tuple(
         (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
             along=axes[0] if axes else None
@@ -173,7 +199,7 @@ def _lists_of_names(value: Any) -> tuple[Axis, ...]:
     lists = {
         str(name): attributes[name]
         for name in attributes
-        if not str(name).startswith(("_", "DIMENSION_")) and name != "coordinates"
+        if not str(name).startswith(("_", "DIMENSION_")) and name not in {"coordinates", *_LISTINGS}
     }
     return tuple(
         Axis(prefix + name, labels=[*map(text, entries)])
@@ -215,8 +241,10 @@ def _coordinates_of(value: Any) -> list[tuple[str, Any, tuple[int, ...]]]:
         for scale in dimension.values()[1:]
     }
     scales = [_scale_of(dimension) for dimension in value.dims]
-    listed = " ".join(map(text, np.ravel(value.attrs.get("coordinates", ""))))
-    for name in listed.replace(",", " ").split():
+    lists = {"coordinates": _listing(value.attrs.get("coordinates", "")), **attributes_of(value)}
+    keys = ["coordinates", "ancillary_variables", *([] if axes_of(value) else ["axes"])]
+    listed = " ".join(lists[key][2] for key in keys if key in lists)
+    for name in listed.replace(",", " ").replace(":", " ").split():
         groups = PurePosixPath(value.name).parents
         paths = [posixpath.normpath(group / name) for group in groups]
         one: Any = next((value.file.get(path) for path in paths if path in value.file), None)

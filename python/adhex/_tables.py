@@ -22,6 +22,8 @@ Column = tuple[str, list[float] | list[str]]
 
 def columns_of(value: Any) -> list[Column]:
     """None for what is no table. Only a table of points has its index among its columns."""
+    if hasattr(value, "coords"):  # An xarray's attribute "columns" makes it no table.
+        return []
     if not is_pandas(value):
         names = getattr(getattr(value, "dtype", None), "names", None) or getattr(
             value, "column_names", getattr(value, "columns", ())

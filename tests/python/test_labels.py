@@ -266,6 +266,13 @@ def test_a_map_is_read_as_its_points_or_refused(local: adhex.Cluster, seed: int)
         ("Status", "Accepted", "Rejected", True),
         ("remark", "", "rejected", True),
         ("LAT weight", 1, 0, True),
+        ("Point (valid)", 1, 0, True),
+        ("flag (0 = good, 1 = bad)", 0, 1, True),
+        ("valid (0 = no, 1 = yes)", 1, 0, True),
+        ("valid (0 = yes)", 0, 1, False),
+        ("contact ok", 1, -1, False),
+        ("contact ok", 255, 0, False),
+        ("remark", "fine", "bad contact", False),
         ("flag", 0, 1, False),
         ("QC", 1, 4, False),
         ("contact ok", 1, 0, False),
@@ -284,7 +291,7 @@ def test_a_flag_is_used_or_refused(
     local: adhex.Cluster, heading: str, yes: Any, no: Any, sound: bool
 ) -> None:
     good = np.arange(COUNT) % 3 > 0
-    points = pd.DataFrame(SPOTS, columns=list("xyz")).assign(lat=np.where(good, 5, 40))
+    points = pd.DataFrame(SPOTS, columns=list("xyz")).assign(lat=np.where(good, 5, 9))
     right, flags = local.run(sheet(observed=points[good])).loss, np.where(good, yes, no)
     table = points.assign(
         **{heading: flags, "P-P": 1.5, "P-P valid": ~good, "quality": range(COUNT)}

@@ -193,6 +193,7 @@ def test_nothing_from_outside_the_tissue_reaches_a_node() -> None:
         ("slab.pts", "3\n0 0 0\n", "", "1 rows, where it should have 3"),
         ("slab.elem", "1\nTt 0 1 2 99999 1\n", "", "must name nodes"),
         ("slab.elem", "1\nTt 0 1 2 3 1.5\n", "", "no element"),
+        ("slab.elem", "1\nPy 0 1 2 3 4 1\n", "", "no element"),
         ("slab.lon", "1\n1 0 0\n", "", "1 rows"),
         ("bad.vtu", "<VTKFile", "", "damaged"),
         ("cloud.csv", "0,0,0\n9,9,9\n", "", "--thickness"),

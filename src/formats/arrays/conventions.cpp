@@ -1,9 +1,13 @@
 #include "formats/arrays/conventions.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <numeric>
 #include <set>
+#include <sstream>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
@@ -12,6 +16,7 @@
 #include "formats/arrays/meshes.hpp"
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/side_coordinates.hpp"
+#include "formats/arrays/spellings.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/text.hpp"
 
@@ -214,6 +219,90 @@ std::vector<Mesh> take_meshes(Metadata& metadata, const Shape& shape) {
   return meshes;
 }
 
+/// The entries of an attribute such as "valid error" or "y:x".
+Words entries_of_list(const Attributes& attributes, const char* name) {
+  std::istringstream text(replaced(replaced(text_in(attributes, name), ",", " "), ":", " "));
+  return {std::istream_iterator<std::string>(text), {}};
+}
+
+const std::string& variable_of(const StoredAxis& stored) {
+  return stored.label.empty() ? stored.scale : stored.label;
+}
+
+/// netCDF's flag_values and flag_meanings become a legend, as in "qc (0 = good, 1 = bad)".
+void add_legend(StoredAxis& stored) {
+  Words legend = entries_of_list(stored.attributes, "flag_meanings");
+  const auto values = stored.attributes.find("flag_values");
+  if (legend.empty()) return;
+  const bool paired =
+      values != stored.attributes.end() && values->second.numbers.size() == legend.size();
+  for (std::size_t i = 0; paired && i < legend.size(); ++i)
+    legend[i] = fmt::format("{} = {}", values->second.numbers[i], legend[i]);
+  stored.label = fmt::format("{} ({})", variable_of(stored), fmt::join(legend, ", "));
+  if (stored.saved_name) stored.saved_name = named_axis({.label = stored.label}).name;
+}
+
+/// Of netCDF's ancillary variables only the flags matter. Others are errors, counts and the like.
+void keep_ancillary_flags(Metadata& metadata) {
+  for (const std::string& name : entries_of_list(metadata.attributes, "absent_variables")) {
+    if (!may_head_flags(name)) continue;
+    bad_input(
+        R"(its ancillary_variables name "{}", which may leave values out but did not come with )"
+        "it; add that with assign_coords, or remove the attribute if all values count",
+        excerpt(name));
+  }
+  std::set<std::string> listed;
+  for (const std::string& path : entries_of_list(metadata.attributes, "ancillary_variables"))
+    listed.insert(path.substr(path.rfind('/') + 1));
+  const auto prepare = [&](StoredAxis& stored) {
+    const bool is_ancillary = listed.contains(variable_of(stored));
+    add_legend(stored);
+    return !is_ancillary || may_head_flags(variable_of(stored));
+  };
+  for (StoredAxis& other : std::exchange(metadata.others, {})) {
+    if (prepare(other)) metadata.others.push_back(std::move(other));
+  }
+  for (StoredMesh& mesh : std::exchange(metadata.meshes, {})) {
+    if (prepare(mesh.about)) metadata.meshes.push_back(std::move(mesh));
+  }
+}
+
+/// The attribute "axes" names the axes, as NeXus's "y:x" or a microscope's "YX" does. Variables of
+/// those names are their coordinates.
+void take_listed_axes(Metadata& metadata, std::size_t rank) {
+  Words names = entries_of_list(metadata.attributes, "axes");
+  if (names.size() == 1 && rank > 1) {
+    const std::string letters = std::exchange(names, {}).front();
+    for (const char letter : letters) names.emplace_back(1, letter);
+  }
+  if (names.empty() || names.size() != rank) return;
+  const auto has_meaning = [](const StoredAxis& axis) {
+    return understood_axis(named_axis(axis).name).has_value();
+  };
+  // Axes with names of their own may have been moved since the attribute was written.
+  const bool may_be_stale = !metadata.axes.empty();
+  if (may_be_stale && std::ranges::none_of(metadata.axes, has_meaning)) {
+    std::vector<int> slots;
+    for (const std::string& name : names) {
+      if (const auto slot = spatial_axis(named_axis({.label = name}).name)) slots.push_back(*slot);
+    }
+    if (!std::ranges::is_sorted(slots)) {
+      bad_input(R"(its attribute "axes" has the order {}; name its axes x, y and z themselves)",
+                excerpt(fmt::to_string(fmt::join(names, ", "))));
+    }
+  }
+  metadata.axes.resize(rank);
+  for (std::size_t axis = 0; axis < rank && !may_be_stale; ++axis) {
+    const auto own = std::ranges::find(metadata.others, names[axis], variable_of);
+    if (own != metadata.others.end()) {
+      metadata.axes[axis] = std::move(*own);
+      metadata.others.erase(own);
+    } else if (names[axis] != ".") {
+      metadata.axes[axis].label = names[axis];
+    }
+  }
+}
+
 /// That of adhex's own results.
 std::optional<Affine> stated_affine(const Attributes& attributes) {
   const Numbers spacing = numbers(attributes, "spacing_mm");
@@ -289,6 +378,8 @@ Array decoded(Array array, Metadata metadata) {
   if (!metadata.axes.empty() && metadata.axes.size() != shape.size()) {
     bad_input("an array needs a name for each axis, or for none");
   }
+  take_listed_axes(metadata, shape.size());
+  keep_ancillary_flags(metadata);
   for (StoredAxis& other : metadata.others) attach_by_length(other, shape);
   description.meshes = take_meshes(metadata, shape);
   const auto follows_an_axis = [](const StoredAxis& other) { return other.along.has_value(); };

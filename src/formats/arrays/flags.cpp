@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "formats/arrays/columns.hpp"
@@ -69,13 +70,61 @@ bool is_unfilled(std::string_view cell) {
   return std::isnan(cell_value(cell).value_or(0)) && cell != "-";
 }
 
-/// Without a remark in brackets, such as "(1 = yes)".
-Words words_of_heading(const std::string& heading) {
-  return words_of_name(heading.substr(0, heading.find_first_of("([", 1)));
-}
-
 bool keeps_or_drops(const std::string& word) {
   return words_that_keep().contains(word) || words_that_drop().contains(word);
+}
+
+bool speaks_of_flags(const Words& words) {
+  return std::ranges::any_of(words, keeps_or_drops) || std::ranges::any_of(words, hints_at_flags);
+}
+
+std::string stem_of_heading(const std::string& heading) {
+  return std::string(trimmed(heading.substr(0, heading.find_first_of("([", 1))));
+}
+
+/// Its brackets count only where they alone speak of flags, as in "Point (valid)".
+Words words_of_heading(const std::string& heading) {
+  const std::string stem = stem_of_heading(heading);
+  Words words = words_of_name(stem);
+  if (stem.size() == heading.size() || speaks_of_flags(words) || role_of_heading(stem))
+    return words;
+  Words all = words_of_name(heading);
+  return speaks_of_flags(all) ? all : words;
+}
+
+/// Whether a legend in its brackets, such as "(0 = good, 1 = bad)", gives a cell another meaning
+/// than `sense` does.
+bool legend_denies(const std::string& heading, FlagSense sense) {
+  std::istringstream entries(replaced(in_brackets(heading), ";", ","));
+  for (std::string entry; std::getline(entries, entry, ',');) {
+    const std::size_t sign = entry.find_first_of("=:");
+    if (sign == std::string::npos) continue;
+    const auto cell = flag_keeps(trimmed(entry.substr(0, sign)), sense);
+    const auto meaning = flag_keeps(trimmed(entry.substr(sign + 1)), sense);
+    if (cell && meaning && cell != meaning) return true;
+  }
+  return false;
+}
+
+/// Nothing unless the heading is about the point, and its legend allows one sense only.
+std::optional<FlagSense> sense_of_legend(const std::string& heading) {
+  if (!std::ranges::all_of(words_of_name(stem_of_heading(heading)), is_about_the_point))
+    return std::nullopt;
+  const bool drops = legend_denies(heading, FlagSense::keeps);
+  if (drops == legend_denies(heading, FlagSense::drops)) return std::nullopt;
+  return drops ? FlagSense::drops : FlagSense::keeps;
+}
+
+/// Whether a cell speaks against its point, as "bad contact" and "not used" do, and "no artifact"
+/// does not.
+bool speaks_against(const std::string& cell) {
+  const Words words = words_of_name(cell);
+  const auto is_negation = [](const std::string& word) {
+    return word == "not" || word == "no" || word == "without" || word == "free";
+  };
+  const auto drops = [](const std::string& word) { return words_that_drop().contains(word); };
+  if (std::ranges::none_of(words, keeps_or_drops)) return false;
+  return std::ranges::any_of(words, drops) != std::ranges::any_of(words, is_negation);
 }
 
 FlagSense sense_of_words(const Words& words) {
@@ -109,7 +158,9 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
   if (!std::ranges::all_of(cells, is_number))
     return std::ranges::any_of(cells, is_mark) || std::ranges::any_of(cells, may_head_flags);
   const Words words = words_of_heading(heading);
-  return std::ranges::all_of(cells, is_mark) ||
+  // Yes and no are also written as 1 and -1, 1 and 2, or 0 and 255.
+  const auto marks = std::ranges::count_if(cells, is_mark);
+  return marks == std::ssize(cells) || (marks > 0 && marks + 1 == std::ssize(cells)) ||
          (std::ranges::any_of(words, is_vague) && words.back() != "quality");
 }
 
@@ -124,23 +175,33 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
 
 bool FlagCells::add(std::string_view cell) {
   constexpr std::size_t enough = 20;
-  if (cells_.size() < enough) cells_.insert(lowercase(cell));
-  return cells_.size() < enough;
+  if (cells_.size() < enough) {
+    cells_.insert(lowercase(cell));
+    return true;
+  }
+  // Any number of harmless remarks may come before one that matters.
+  if (is_unfilled(cell)) return true;
+  if (cell_value(cell)) return false;
+  if (!speaks_against(lowercase(cell))) return true;
+  cells_.insert(lowercase(cell));
+  return false;
 }
 
 bool may_head_flags(const std::string& heading) {
-  const Words words = words_of_heading(heading);
-  return std::ranges::any_of(words, keeps_or_drops) || std::ranges::any_of(words, hints_at_flags);
+  return speaks_of_flags(words_of_heading(heading));
 }
 
 std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCells& cells,
                                         const Words& headings) {
   const std::set<std::string>& all = cells.all();
   if (std::ranges::all_of(all, is_unfilled)) return std::nullopt;
-  if (const auto sense = sense_of_phrase(heading)) return sense;
+  if (const auto sense = sense_of_legend(heading)) return sense;
+  if (const auto sense = sense_of_phrase(heading)) {
+    if (legend_denies(heading, *sense)) refuse_unclear_flags(heading);
+    return sense;
+  }
   if (is_about_unused_column(heading, headings)) return std::nullopt;
   const auto drops = [](const auto& cell) { return words_that_drop().contains(cell); };
-  const auto may_drop = [](const auto& cell) { return sense_of_phrase(cell) == FlagSense::drops; };
   const auto is_yes_or_no = [](const auto& cell) { return yes_or_no(cell).has_value(); };
   const Words words = words_of_heading(heading);
   const auto keeps = [&](const auto& cell) {
@@ -153,8 +214,13 @@ std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCe
   } else if (all.size() == 1) {
     return std::nullopt;
   }
-  if (std::ranges::any_of(all, may_drop) || (may_head_flags(heading) && may_be_flags(heading, all)))
-    refuse_unclear_flags(heading);
+  if (may_head_flags(heading) && may_be_flags(heading, all)) refuse_unclear_flags(heading);
+  if (const auto remark = std::ranges::find_if(all, speaks_against); remark != all.end()) {
+    bad_input(
+        R"(its "{}" has "{}", which may mark a point that is to be left out; put "valid" with 1 )"
+        "or 0 for each point in its place, or remove it if all points count",
+        excerpt(heading), excerpt(*remark));
+  }
   return std::nullopt;
 }
 

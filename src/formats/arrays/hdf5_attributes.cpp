@@ -1,5 +1,7 @@
 #include "formats/arrays/hdf5_attributes.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <set>
@@ -56,9 +58,16 @@ std::vector<std::string> texts(const Hdf5Id& object, const char* name) {
                     [&](void* to) { return H5Aread(*attribute, *type, to); });
 }
 
+std::string joined_texts(const Hdf5Id& object, const char* name) {
+  return fmt::to_string(fmt::join(texts(object, name), " "));
+}
+
 Attributes attributes_of(const Hdf5Id& object) {
   Attributes found;
-  for (const char* name : attribute_names) {
+  std::vector<const char*> names(attribute_names.begin(), attribute_names.end());
+  names.insert(names.end(),
+               {"axis", "axes", "ancillary_variables", "flag_values", "flag_meanings"});
+  for (const char* name : names) {
     const Hdf5Id attribute(H5Aopen(*object, name, H5P_DEFAULT));
     const hssize_t count = entries_in(attribute);
     if (count <= 0) continue;
@@ -66,7 +75,8 @@ Attributes attributes_of(const Hdf5Id& object) {
     one.floats = H5Tget_class(*Hdf5Id(H5Aget_type(*attribute))) == H5T_FLOAT;
     one.numbers.resize(std::min(count, most_entries));
     if (count > most_entries || H5Aread(*attribute, H5T_NATIVE_DOUBLE, one.numbers.data()) < 0) {
-      one = {.text = text_attribute(object, name)};
+      const bool is_list = std::ranges::count(attribute_names, std::string_view(name)) == 0;
+      one = {.text = is_list ? joined_texts(object, name) : text_attribute(object, name)};
     }
   }
   return found;
@@ -106,8 +116,10 @@ std::vector<std::string> rows_of_letters(const Hdf5Id& dataset) {
 
 StoredAxis names_of(const Hdf5Id& dataset) {
   StoredAxis names{.scale = path_of(dataset).filename(), .attributes = attributes_of(dataset)};
-  if (H5Aexists(*dataset, saved_name_attribute) > 0)
+  if (H5Aexists(*dataset, saved_name_attribute) > 0) {
     names.saved_name = text_attribute(dataset, saved_name_attribute);
+    names.label = text_attribute(dataset, "adhex_variable");  // As other attributes call it.
+  }
   return names;
 }
 
@@ -230,12 +242,22 @@ hid_t open_beside(const Hdf5Id& dataset, const std::string& name) {
   return found;
 }
 
-/// Those that its attribute "coordinates" lists. Tools that copy one array leave stale names there.
+/// NeXus lists the axes of a group's "signal" on the group.
+void add_axes_of_group(const Hdf5Id& dataset, Attributes& attributes) {
+  const std::filesystem::path path = path_of(dataset);
+  const Hdf5Id group(H5Gopen2(*dataset, path.parent_path().c_str(), H5P_DEFAULT));
+  if (group && !attributes.contains("axes") && text_attribute(group, "signal") == path.filename())
+    attributes["axes"].text = joined_texts(group, "axes");
+}
+
+/// Those that its attributes list. Tools that copy one array leave stale names there.
 void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
   std::set<std::string> seen{path_of(dataset).filename()};
   for (const StoredAxis& axis : metadata.axes) seen.insert(axis.scale);
   for (const StoredAxis& other : metadata.others) seen.insert(other.scale);
-  for (const std::string& listed : texts(dataset, "coordinates")) {
+  const std::string axes = metadata.axes.empty() ? text_in(metadata.attributes, "axes") : "";
+  for (const std::string& listed : {joined_texts(dataset, "coordinates"), replaced(axes, ":", " "),
+                                    text_in(metadata.attributes, "ancillary_variables")}) {
     std::istringstream names(replaced(listed, ",", " "));
     for (std::string name; !shape.empty() && names >> name;) {
       const Hdf5Id coordinate(seen.insert(name).second ? open_beside(dataset, name) : -1);
@@ -257,6 +279,7 @@ void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& met
     H5Aiterate2(*dataset, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
   for (const std::string& name : names) {
     if (name.starts_with('_') || name == "DIMENSION_LABELS" || name == "coordinates") continue;
+    if (name == "axes" || name == "ancillary_variables") continue;
     Words labels = texts(dataset, name.c_str());
     if (labels.size() > 1 && std::ranges::count(shape, std::ssize(labels)) == 1)
       metadata.others.push_back({.label = prefix + name, .labels = std::move(labels)});
@@ -293,6 +316,7 @@ Array with_attributes(Array array, const Hdf5Id& dataset) {
                     .netcdf = is_netcdf(dataset),
                     .fill = chosen_fill(dataset)};
   metadata.axes = axes_of(dataset, array.view.shape, metadata.others);
+  add_axes_of_group(dataset, metadata.attributes);
   add_coordinates(dataset, array.view.shape, metadata);
   add_lists_of_names(dataset, array.view.shape, metadata);
   return by_labels(decoded(std::move(array), std::move(metadata)));

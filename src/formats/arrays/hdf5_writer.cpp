@@ -56,11 +56,26 @@ hid_t new_dataset(const Hdf5Id& file, const std::string& name, hid_t type, const
   return dataset;
 }
 
+/// The attributes that say what axes and flags mean.
+void put_listings(const Hdf5Id& dataset, const Attributes& attributes) {
+  for (const char* name : {"axes", "ancillary_variables", "flag_values", "flag_meanings"}) {
+    if (!attributes.contains(name)) continue;
+    const Attribute& one = attributes.at(name);
+    if (one.numbers.empty()) {
+      put_texts(dataset, name, {one.text});
+    } else {
+      put_attribute(dataset, name, H5T_NATIVE_DOUBLE, one.numbers.data(), one.numbers.size());
+    }
+  }
+}
+
 /// As a scale, it does not count among the file's arrays.
 void put_names(const Hdf5Id& dataset, const StoredAxis& stored) {
   put_texts(dataset, "CLASS", {"DIMENSION_SCALE"});
   put_texts(dataset, saved_name_attribute, {named_axis(stored).name});
   put_texts(dataset, "units", {named_axis(stored).unit});
+  put_texts(dataset, "adhex_variable", {stored.label.empty() ? stored.scale : stored.label});
+  put_listings(dataset, stored.attributes);
 }
 
 hid_t put_line(const Hdf5Id& file, const std::string& name, const StoredAxis& stored) {
@@ -132,6 +147,7 @@ void write_hdf5(const std::filesystem::path& path, const Array& array, const Met
   const Hdf5Id dataset(new_dataset(file, "values", H5T_NATIVE_DOUBLE, values.data(),
                                    Extents(array.view.shape.begin(), array.view.shape.end())));
   put_texts(dataset, "units", {description.unit});
+  put_listings(dataset, metadata.attributes);
   if (array.resolution > 0) {
     put_attribute(dataset, "stored_step", H5T_NATIVE_DOUBLE, &array.resolution, 1);
   }

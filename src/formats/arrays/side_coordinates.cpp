@@ -9,6 +9,7 @@
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/flags.hpp"
+#include "formats/arrays/labels.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -53,6 +54,26 @@ bool heads_values(const StoredAxis* text) {
          std::ranges::all_of(text->labels, has_unit);
 }
 
+/// xarray keeps attributes as they are when it reorders values, so such headings move no column.
+void refuse_stale_headings(const StoredAxis& text) {
+  if (!text.label.starts_with("attribute ")) return;
+  const Columns columns = point_columns(text.labels);
+  if (columns.empty() && text.labels.size() == 3) refuse_misplaced_components(text.labels);
+  for (std::size_t place = 0; const auto& column : columns) {
+    if (column.second.place == place++) continue;
+    bad_input(
+        "its {} has another order than x, y, z, time, but may be from before its columns were "
+        "moved; make that list a coordinate if it holds, and otherwise remove it",
+        excerpt(text.label));
+  }
+}
+
+/// What netCDF's attribute "axis" says: "x", "y", "z", "time" or nothing.
+std::string stated_role(const StoredAxis& stored) {
+  const std::string letter = lowercase(trimmed(text_in(stored.attributes, "axis")));
+  return letter == "t" ? "time" : spatial_axis(letter) ? letter : "";
+}
+
 /// Null if there is none, or if they are the places of a list of points.
 const StoredAxis* one_place(Sides places) {
   const auto says_little = [](const StoredAxis* place) {
@@ -87,10 +108,17 @@ Sides places_in_image(const Metadata& metadata, int number) {
 Axis named_axis(const StoredAxis& stored) {
   const std::string unit = unit_in(stored.attributes);
   if (stored.saved_name) return {.name = *stored.saved_name, .unit = unit};
+  const std::string stated = stated_role(stored);
   for (const std::string& name : {stored.label, stored.scale, text_in(stored.attributes, "NAME")}) {
-    if (auto axis = understood_axis(name); axis && !may_head_flags(name))
-      return {.name = axis->name, .unit = unit.empty() ? axis->unit : unit};
+    const auto axis = understood_axis(name);
+    if (!axis || may_head_flags(name)) continue;
+    if (spatial_axis(axis->name) && !stated.empty() && lowercase(axis->name) != stated) {
+      bad_input(R"(its coordinate "{}" is {} by its attribute "axis"; make the two agree)",
+                excerpt(name), stated);
+    }
+    return {.name = axis->name, .unit = unit.empty() ? axis->unit : unit};
   }
+  if (!stated.empty()) return {.name = stated, .unit = unit};
   return {.name = stored.label.empty() ? stored.scale : stored.label, .unit = unit};
 }
 
@@ -123,8 +151,10 @@ const StoredAxis& telling_axis(const Metadata& metadata, int number) {
   }
   if (!sides["names"].empty() && sides["place"].size() != 1) return *sides["names"].front();
   const Sides& texts = sides["text"];
-  if (const auto heads = std::ranges::find_if(texts, heads_values); heads != texts.end())
+  if (const auto heads = std::ranges::find_if(texts, heads_values); heads != texts.end()) {
+    refuse_stale_headings(**heads);
     return **heads;
+  }
   if (!own_role.empty() && !only_counts(own)) return own;
   if (!sides["time"].empty() && (texts.empty() || rises(sides["time"].front())))
     return *sides["time"].front();

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/spellings.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/text.hpp"
@@ -87,6 +88,46 @@ bool share_a_word(const std::string& label, const Lists& lists) {
   });
 }
 
+/// Whether it has a time of day, as "9:05", or a date, as "2024-05-12" or "12 May 2024".
+bool is_timestamp(const std::string& text) {
+  std::string form = text;
+  std::ranges::replace_if(
+      form, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  const Words words = words_of_name(text);
+  const auto is_year = [](const std::string& word) {
+    return word.size() == 4 && (word.starts_with("19") || word.starts_with("20"));
+  };
+  return form.find("0:00") != std::string::npos ||
+         (words.size() >= 3 && std::ranges::count_if(words, is_numeral) >= 2 &&
+          std::ranges::any_of(words, is_year));
+}
+
+/// Whether at least half of `labels` have one of those numbers in them.
+bool refers_to(const NameList& labels, const NameList& numbers) {
+  std::set<std::string> all;
+  for (const std::string& number : numbers.names) all.insert(words_of_name(number).front());
+  const auto has_one = [&](const std::string& label) {
+    const Words words = words_of_name(label);
+    return std::ranges::any_of(words, [&](const std::string& word) { return all.contains(word); });
+  };
+  return 2 * std::ranges::count_if(labels.names, has_one) >= std::ssize(labels.names);
+}
+
+/// Timestamps name nothing. Nor do numbers such as impedances, which neither count from 0 or 1 nor
+/// turn up on the other side.
+bool holds_measurements(const NameList& list, const std::vector<NameList>& other_side) {
+  if (list.main) return false;
+  if (!holds_numbers(list)) {
+    return std::ranges::all_of(list.names,
+                               [](const auto& cell) { return cell.empty() || is_timestamp(cell); });
+  }
+  const auto starts_count = [](const std::string& cell) { return parse_number(cell) <= 1; };
+  return std::ranges::none_of(list.names, starts_count) &&
+         std::ranges::none_of(other_side, [&](const NameList& other) {
+           return belong_together(list, other) || refers_to(other, list);
+         });
+}
+
 /// The lists of one side that no match accounts for, by what they can mean.
 struct Unmatched {
   Lists names;
@@ -158,6 +199,47 @@ std::optional<std::size_t> first_shuffled(const NameList& list) {
   return count_up(numbers) ? later : std::nullopt;
 }
 
+/// Whether the first numbers in those labels are `ids`, each once, but in another order.
+bool reorders(const NameList& labels, const NameList& ids) {
+  Words own;
+  Words theirs;
+  for (std::size_t i = 0; i < ids.names.size(); ++i) {
+    const Words words = words_of_name(labels.names[i]);
+    const auto number = std::ranges::find_if(words, is_numeral);
+    if (number == words.end()) return false;
+    own.push_back(*number);
+    theirs.push_back(words_of_name(ids.names[i]).front());
+  }
+  if (own == theirs) return false;
+  std::ranges::sort(own);
+  std::ranges::sort(theirs);
+  return own == theirs && tell_apart(own);
+}
+
+/// Whether a column such as "pin" counts the receivers from 0 or 1, but not in their order.
+bool counts_out_of_order(const NameList& list) {
+  const auto is_first = [](const std::string& cell) { return parse_number(cell) == 1; };
+  return !list.heading.empty() && holds_numbers(list) &&
+         std::ranges::any_of(list.names, is_first) && first_shuffled(list);
+}
+
+/// A further coordinate "ring" with "ring 2", "ring 1" says where each trace is from. It names no
+/// receiver if they have names, and neither its word nor any number that it could refer to.
+bool numbers_something_else(const NameList& list, const std::vector<NameList>& receivers) {
+  const auto repeats_heading = [&](const std::string& name) {
+    Words words = words_of_name(name);
+    return std::erase_if(words, is_numeral) == 1 && words == words_of_name(list.heading);
+  };
+  const auto may_be_meant = [&](const NameList& theirs) {
+    return (theirs.main || !theirs.heading.empty()) &&
+           (has_figures(&theirs) || share_a_word(list.heading, {&theirs}));
+  };
+  return !list.main && !list.heading.empty() && !is_axis_of_ids(list.heading) &&
+         std::ranges::all_of(list.names, repeats_heading) &&
+         std::ranges::any_of(receivers, &NameList::main) &&
+         std::ranges::none_of(receivers, may_be_meant);
+}
+
 class Matching {
  public:
   Matching(const std::vector<NameList>& receivers, const std::vector<NameList>& traces)
@@ -167,6 +249,9 @@ class Matching {
     order_.resize(traces.empty() ? 0 : traces.front().names.size());
     std::iota(order_.begin(), order_.end(), 0);
     if (certainty_ != Certainty::weak) order_ = best->order;
+    for (const NameList& list : traces) {
+      if (numbers_something_else(list, receivers)) matched_.insert(&list);
+    }
     for (const NameMatch& match : matches_) {
       if (match.order != order_) continue;
       matched_.insert(match.receivers.begin(), match.receivers.end());
@@ -231,12 +316,13 @@ class Matching {
   }
 
   void refuse_unmatched_names() const {
-    const Unmatched theirs(receivers_, matched_, [](const NameList& list) {
-      return holds_numbers(list) && count_up(list.names);
+    const Unmatched theirs(receivers_, matched_, [&](const NameList& list) {
+      return (holds_numbers(list) && count_up(list.names)) || holds_measurements(list, traces_);
     });
     // "CS1", "CS2", ... are more than a count where a receiver is called "CS distal".
     const Unmatched own(traces_, matched_, [&](const NameList& list) {
-      return count_up(list.names) && !share_a_word(list.names.front(), theirs.names);
+      return (count_up(list.names) && !share_a_word(list.names.front(), theirs.names)) ||
+             holds_measurements(list, receivers_);
     });
     const auto refuse_if_both = [](const Lists& traces, const Lists& receivers) {
       if (!traces.empty() && !receivers.empty()) refuse_names(traces, receivers, "do not match");
@@ -268,8 +354,12 @@ class Matching {
             "column \"name\" with their names",
             excerpt(own.names[*later - 1]), excerpt(own.names[*later]));
       }
+      // pandas and xarray count from 0 where nobody gave names.
+      const bool is_numbered = numbering_of(own.names) && own.names.front() != "0";
       for (const NameList& theirs : receivers_) {
-        if (own.main && !holds_numbers(own) && theirs.main && first_shuffled(theirs))
+        if ((own.main && !holds_numbers(own) && theirs.main && first_shuffled(theirs)) ||
+            (own.main && is_numbered && counts_out_of_order(theirs)) ||
+            (own.main && !theirs.heading.empty() && holds_numbers(theirs) && reorders(own, theirs)))
           refuse_names({&own}, {&theirs}, "are numbered in different orders");
       }
     }

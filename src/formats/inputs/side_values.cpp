@@ -222,7 +222,34 @@ bool may_place(const Side& side) {
          std::ranges::adjacent_find(numbers, std::less_equal()) == numbers.end();
 }
 
-/// Names that differ in nothing but x, y or z, as "ny" and "nx" do, tell the order of their axes.
+/// Whether what tells them apart starts or ends with x, y or z in the wrong order, as in "ny" and
+/// "nx", or "yy" and "xx".
+bool are_out_of_order(const std::string& earlier, const std::string& later) {
+  const Words parts = differing_parts({earlier, later});
+  if (parts[0].empty() || parts[1].empty()) return false;
+  const auto falls = [](char one, char next) { return 'x' <= next && next < one && one <= 'z'; };
+  return falls(parts[0].front(), parts[1].front()) || falls(parts[0].back(), parts[1].back());
+}
+
+/// Labels such as "x0", "x1", ... name their axis. Where the grid is as long along that one as
+/// along the one that they would be laid on, the array may be transposed.
+void refuse_labels_of_other_axis(const Side& side, const Shape& shape, const GridSpec& grid) {
+  if (!side.is_index || !side.is_text() || !grid.shape || !numbering_of(side.line->labels)) return;
+  const auto named = spatial_axis(words_of_name(side.line->labels.front()).front());
+  int slot = -1;
+  for (std::size_t axis = 0; named && axis < shape.size(); ++axis) {
+    if (shape[axis] == 1) continue;
+    ++slot;
+    while (slot < 3 && (*grid.shape)[slot] == 1) ++slot;
+    if (!side.spans(axis) || slot >= 3 || slot == *named || (*grid.shape)[*named] != shape[axis])
+      continue;
+    bad_input(
+        R"(its labels such as "{}" lie along what is read as {}; transpose it if they count along )"
+        "{}, and otherwise remove them",
+        excerpt(side.line->labels.front()), "xyz"[slot], "xyz"[*named]);
+  }
+}
+
 void refuse_axes_out_of_order(const Array& field, const std::array<const Side*, 3>& places) {
   const std::vector<Axis>& axes = field.description.axes;
   const auto is_open = [&](std::size_t axis) {
@@ -231,10 +258,7 @@ void refuse_axes_out_of_order(const Array& field, const std::array<const Side*, 
   };
   for (std::size_t later = 1; later < axes.size(); ++later) {
     for (std::size_t axis = 0; axis < later && is_open(later); ++axis) {
-      const Words parts = differing_parts({axes[axis].name, axes[later].name});
-      if (!is_open(axis) || !spatial_axis(parts[1]) ||
-          spatial_axis(parts[0]) <= spatial_axis(parts[1]))
-        continue;
+      if (!is_open(axis) || !are_out_of_order(axes[axis].name, axes[later].name)) continue;
       bad_input(R"(its axis "{}" comes before "{}"; name its axes x, y and z)",
                 excerpt(axes[axis].name), excerpt(axes[later].name));
     }
@@ -360,6 +384,9 @@ void refuse_unused_places(const Array& field, int components, const GridSpec& gr
   refuse_axes_out_of_order(field, places);
   const std::vector<Axis>& axes = field.description.axes;
   const auto is_place = [](const Axis& axis) { return spatial_axis(axis.name).has_value(); };
+  for (const Side& side : sides) {
+    if (std::ranges::none_of(axes, is_place)) refuse_labels_of_other_axis(side, shape, grid);
+  }
   // One mesh alone, such as a label for each cell, can't say where the cells are.
   const auto is_odd_mesh = [](const Side& side) { return side.line == nullptr && may_place(side); };
   const bool has_lone_mesh = std::ranges::count_if(sides, is_odd_mesh) == 1;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "base/error.hpp"
 #include "formats/arrays/axis_names.hpp"
@@ -56,7 +57,7 @@ void drop_unit(Words& names) {
 
 std::vector<NameList> lists_of(const ListedReceivers& receivers) {
   std::vector<NameList> lists = receivers.columns;
-  std::erase_if(lists, [](const NameList& list) { return !may_name(list.heading); });
+  std::erase_if(lists, [](const NameList& list) { return !list.main && !may_name(list.heading); });
   // Headings such as 0.25 and 0.5 may be the receivers' places along a line.
   for (int axis = 0; axis < 3; ++axis) {
     std::vector<double> places;
@@ -66,10 +67,71 @@ std::vector<NameList> lists_of(const ListedReceivers& receivers) {
   return lists;
 }
 
-/// By the x, y and z that the traces have, if any. Those must then be the receivers'.
+constexpr double place_slack = 0.01;  // mm
+
+bool are_one_place(const Point& one, const Point& other) {
+  return std::ranges::equal(one, other,
+                            [](double a, double b) { return std::abs(a - b) < place_slack; });
+}
+
+/// The receivers whose trace is at another receiver's place, and not at their own.
+std::vector<std::size_t> misplaced_traces(const std::vector<Point>& own,
+                                          const std::vector<Point>& theirs) {
+  // The steps' edges lie at no round number, where rounding errors would decide.
+  const auto in_steps = [](Point place) {
+    for (double& along : place) along = std::floor(along / place_slack + 0.618);
+    return place;
+  };
+  std::set<Point> taken;
+  for (const Point& place : theirs) taken.insert(in_steps(place));
+  std::vector<std::size_t> misplaced;
+  for (std::size_t i = 0; i < own.size(); ++i) {
+    if (!are_one_place(own[i], theirs[i]) && taken.contains(in_steps(own[i])))
+      misplaced.push_back(i);
+  }
+  return misplaced;
+}
+
+/// 1.5 and -2 from "(1.5, -2)" or "x=1.5 y=-2". In "1-2" the dash is no sign.
+std::vector<double> numbers_in_label(const std::string& label) {
+  std::vector<double> numbers;
+  for (std::size_t at = 0, end = 0; (at = label.find_first_of("0123456789", end)) != label.npos;) {
+    const bool negative = at > end + (end > 0 ? 1 : 0) && label[at - 1] == '-';
+    end = label.find_first_not_of("0123456789.", at);
+    const auto number = parse_number(label.substr(at, end - at));
+    if (number) numbers.push_back(negative ? -*number : *number);
+  }
+  return numbers;
+}
+
+/// Labels such as "(1.5, 2)" may be places, but don't say along which axes. So they move no trace.
+void refuse_places_in_labels(const NameList& list, const std::vector<Point>& positions) {
+  const std::size_t count = numbers_in_label(list.names.front()).size();
+  if (count < 2 || count > 3) return;
+  std::vector<Point> own(positions.size());
+  std::vector<Point> theirs(positions.size());
+  std::size_t in_place = 0;
+  for (std::size_t i = 0; i < positions.size(); ++i) {
+    const std::vector<double> numbers = numbers_in_label(list.names[i]);
+    if (numbers.size() != count) return;
+    std::ranges::copy(numbers, own[i].begin());
+    std::copy_n(positions[i].begin(), count, theirs[i].begin());
+    in_place += are_one_place(own[i], theirs[i]) ? 1 : 0;
+  }
+  const std::vector<std::size_t> misplaced = misplaced_traces(own, theirs);
+  // A few labels such as "CS 1-2" may meet a place by chance.
+  if (misplaced.empty() || 2 * (in_place + misplaced.size()) <= positions.size()) return;
+  bad_input(
+      R"(its trace {} is called "{}", which may be another receiver's place; give the receivers )"
+      R"(those names in a column "name", or remove them if the traces are in the receivers' order)",
+      misplaced.front() + 1, excerpt(list.names[misplaced.front()]));
+}
+
+/// By the x, y and z that the traces have, if any. Those must then be the receivers'. Beside an
+/// order that is `named` they may be of another frame, but must not speak against it.
 std::optional<TraceOrder> order_by_places(const std::vector<const Axis*>& coordinates,
-                                          const std::vector<Point>& positions) {
-  constexpr double slack = 0.01;  // mm
+                                          const std::vector<Point>& positions,
+                                          const std::optional<TraceOrder>& named) {
   std::vector<Point> own(positions.size());
   std::vector<Point> theirs(positions.size());
   Words given;
@@ -82,18 +144,24 @@ std::optional<TraceOrder> order_by_places(const std::vector<const Axis*>& coordi
       return std::ranges::any_of(positions, [&](auto& at) { return at[*slot] == place; });
     };
     if (counts && !std::ranges::all_of(places, is_there)) continue;
+    if (named && !find_unit_change(axis->unit, "mm")) continue;
     const UnitChange to_mm = unit_change(axis->unit, "mm");
     given.push_back(axis->name);
     for (std::size_t i = 0; i < places.size(); ++i) {
-      own[i][*slot] = std::isfinite(places[i]) ? to_mm(places[i]) : HUGE_VAL;
+      const double place = places[named ? (*named)[i] : i];
+      own[i][*slot] = std::isfinite(place) ? to_mm(place) : HUGE_VAL;
       theirs[i][*slot] = positions[i][*slot];
     }
   }
-  const auto is_near = [](const Point& one, const Point& other) {
-    return std::ranges::equal(one, other,
-                              [](double a, double b) { return std::abs(a - b) < slack; });
-  };
-  if (std::ranges::equal(own, theirs, is_near)) return std::nullopt;
+  if (std::ranges::equal(own, theirs, are_one_place)) return named;
+  if (named) {
+    const std::vector<std::size_t> misplaced = misplaced_traces(own, theirs);
+    if (misplaced.empty()) return named;
+    bad_input(
+        "the trace with the name of receiver {} is at another receiver's place by its coordinates "
+        "{}; drop the names or the coordinates, whichever are wrong",
+        misplaced.front() + 1, fmt::join(given, ", "));
+  }
   const auto sorted = [](const std::vector<Point>& points) {
     TraceOrder order(points.size());
     std::iota(order.begin(), order.end(), 0);
@@ -108,8 +176,8 @@ std::optional<TraceOrder> order_by_places(const std::vector<const Axis*>& coordi
   const TraceOrder receivers = sorted(theirs);
   TraceOrder order(positions.size());
   for (std::size_t i = 0; i < order.size(); ++i) {
-    const bool repeats = i > 0 && is_near(theirs[receivers[i]], theirs[receivers[i - 1]]);
-    if (repeats || !is_near(own[traces[i]], theirs[receivers[i]])) {
+    const bool repeats = i > 0 && are_one_place(theirs[receivers[i]], theirs[receivers[i - 1]]);
+    if (repeats || !are_one_place(own[traces[i]], theirs[receivers[i]])) {
       bad_input(
           "its traces have coordinates {}, which single out no trace for receiver {}; name the "
           "traces and the receivers alike, or drop those coordinates",
@@ -123,8 +191,64 @@ std::optional<TraceOrder> order_by_places(const std::vector<const Axis*>& coordi
 std::optional<TraceOrder> order_along(const Array& array, std::size_t axis,
                                       const ListedReceivers& receivers) {
   if (receivers.positions.size() == 1) return std::nullopt;
-  auto order = order_by_names(lists_of(receivers), lists_along(array, axis), array.title);
-  return order ? order : order_by_places(coordinates_along(array, axis), receivers.positions);
+  const std::vector<NameList> lists = lists_along(array, axis);
+  const auto named = order_by_names(lists_of(receivers), lists, array.title);
+  auto order = order_by_places(coordinates_along(array, axis), receivers.positions, named);
+  for (const NameList& list : lists) {
+    if (!order) refuse_places_in_labels(list, receivers.positions);
+  }
+  return order;
+}
+
+/// Whether it says what was measured, as "V" does, or starts a count, as "ch1" does.
+bool names_no_receiver(Words words, const Words& receiver) {
+  static const std::set<std::string> quantities{
+      "v",        "vm",    "u",         "p",      "voltage", "signal",   "trace",
+      "pressure", "value", "potential", "values", "data",    "recorded", "observed"};
+  const bool starts_count = words.size() <= 2 && (words.back() == "0" || words.back() == "1");
+  if (starts_count) return std::ranges::count(receiver, words.front()) == 0;
+  return std::ranges::all_of(words, [](const auto& word) { return quantities.contains(word); });
+}
+
+/// A lone trace has no order, but may be another receiver's.
+void refuse_other_name(const Array& array, const ListedReceivers& receivers) {
+  const auto name = std::ranges::find_if(receivers.columns, &NameList::main);
+  if (name == receivers.columns.end() || holds_numbers(*name)) return;
+  std::vector<NameList> lists;
+  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis) {
+    if (array.view.shape[axis] == 1)
+      std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
+  }
+  for (const Axis& scalar : array.description.scalars) {
+    if (!scalar.labels.empty())
+      lists.push_back({scalar.name, scalar.labels, is_axis_of_ids(scalar.name)});
+  }
+  const Words wanted = words_of_name(name->names.front());
+  std::string other;
+  for (NameList& list : lists) {
+    drop_unit(list.names);
+    const Words given = words_of_name(list.names.front());
+    if (given.empty() || wanted.empty()) continue;
+    const auto is_within = [](const Words& part, const Words& whole) {
+      return std::ranges::all_of(part, [&](auto& word) { return std::ranges::count(whole, word); });
+    };
+    const auto run_together = [](const Words& words) {
+      return fmt::to_string(fmt::join(words, ""));
+    };
+    const auto is_in = [&](const NameList& column) {
+      return !holds_numbers(column) && words_of_name(column.names.front()) == given;
+    };
+    if (is_within(wanted, given) || is_within(given, wanted) ||
+        run_together(given) == run_together(wanted) ||
+        std::ranges::any_of(receivers.columns, is_in))
+      return;
+    if (list.main && !holds_numbers(list) && !names_no_receiver(given, wanted))
+      other = list.names.front();
+  }
+  if (other.empty()) return;
+  bad_input(
+      R"(its trace is called "{}" and the receiver "{}"; call the two alike, or remove one name)",
+      excerpt(other), excerpt(name->names.front()));
 }
 
 /// Headings such as "t1", "t10", "t2" have been sorted as text.
@@ -188,6 +312,7 @@ bool has_names_along(const Array& array, std::size_t axis) {
 ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receivers) {
   const Shape& shape = array->view.shape;
   const std::vector<Axis>& axes = array->description.axes;
+  if (receivers.positions.size() == 1 && !array->electrodes) refuse_other_name(*array, receivers);
   // The axes that may be the receivers'. Others of one value may stand beside them and the times.
   std::vector<std::size_t> fitting;
   std::vector<std::size_t> long_axes;
