@@ -81,7 +81,7 @@ we estimate that those need a window 24 ms longer.
 So long runs had to fail, and 1 of 540 longer random hearts did: 480 ms of Aliev-Panfilov's cells with a residual of 0.003 ms were off by 1.8 times the bound. A floor
 1,000 times lower or no freezing changed nothing, and moving the conductivities' last bits changed the dense run by more. The error was at most 7e-16 of the run's length over the residual, and both are
 known before the reverse pass. So a gradient job whose length is over 1,200 times its residual, or 0.1 ms if that is more, now runs again densely. Fits don't, since they return no gradient.
-Of 240 new random hearts, 25 then ran again, and the worst error was 0.11 of its bound.
+Of 240 new random hearts, 25 then ran again, and the worst error was 0.11 of its bound. [A sharper test](dense-reruns.md) has since replaced this one.
 
 The test of that showed the reference adding a beat's offset in another order than the engine, which near a fit moved the gradient by 1.06e-12. They now round alike.
 
@@ -134,7 +134,7 @@ These premises are checked as a beat runs:
 
 - The cells beside a tile that wakes are within 100 floors of rest.
 - With ten Tusscher's cells, the front keeps moving away from each frozen tile. One that stalls for over about 5 ms does not.
-- A gradient job of over 120 ms has an RMS residual of at least a 1,200th of its length, or of exactly 0. Nearer to a perfect fit, rounding could pass the bound.
+- A gradient job is not [too near a perfect fit](dense-reruns.md), where rounding could pass the bound.
 
 If one fails, that beat's forward pass is run again densely, and its result is the dense one. That costs one forward pass, and the gain. If a fit reports
 many reruns, give it `dense = true`.

@@ -7,7 +7,7 @@
 #include "driver/batch.hpp"
 #include "driver/coarse_plan.hpp"
 #include "fit/objective.hpp"
-#include "model/band/premises.hpp"
+#include "model/band/bound.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
 #include "saves/job_state.hpp"
@@ -109,7 +109,8 @@ class Program {
   Routine evaluate(Ops ops, bool reverse, double shift = 0, sweep::Names shifted = {});
   Routine prepare(Ops first_ops, bool reverse, sweep::Prepare op);
   Routine run_batch(bool reverse);
-  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse);
+  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
+                         std::span<const model::Passage> passages);
   TeamOps forward_ops(const Batch& batch, bool reverse);
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
@@ -118,7 +119,15 @@ class Program {
   /// An evaluation whose gradient is handed out, so that it must be within its bound of the dense
   /// run's. If sleeping may have moved it further, all beats run again densely.
   Routine evaluate_within_bound();
-  Routine gauge_rounding(model::Rounding& rounding);
+  Routine gauge_beats(model::Gauges& gauges);
+  Routine gauge_tissue(model::Gauges& gauges);
+  Routine gauge_gradients(model::Gauges& gauges);
+  /// Whether the beat's forward pass is followed by a SortArrivals.
+  bool sorts_arrivals(int beat, bool reverse) const;
+  std::size_t first_arrival_sum(int team) const;
+  /// For each of the batch's beats. One that sorts no arrivals has an empty one.
+  std::vector<model::Passage> passages_of(const Batch& batch, const sweep::Totals& measured,
+                                          bool reverse) const;
 
   // In program_pause.cpp.
   Routine pause(sweep::Totals& measured);

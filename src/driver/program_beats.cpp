@@ -3,7 +3,7 @@
 
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
-#include "model/band/premises.hpp"
+#include "model/band/bound.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
 
@@ -55,7 +55,8 @@ Routine Program::run_batch(bool reverse) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stage(forward_ops(now, reverse), measured, tick);
-  if (needs_dense_rerun(now, measured, reverse)) {
+  const std::vector<model::Passage> passages = passages_of(now, measured, reverse);
+  if (needs_dense_rerun(now, measured, passages)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stage(std::move(discard), measured, problem_.rounds());
     planned_ += plan_.cell_steps(plan_.whole(), false);
@@ -95,6 +96,7 @@ Routine Program::run_batch(bool reverse) {
     state.outcome.computed_share =
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
+    state.passage = passages[team];
     state.misfit_as_before = screened[team].misfit_as_before;
     state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
@@ -119,17 +121,16 @@ Awake Program::awake_in_bands() const {
   return awake;
 }
 
-/// Notes the beats in which a premise of the band's rule has failed. A fit returns no gradient, so
-/// the last bits of its own do not count.
-bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured, bool reverse) {
-  const bool returns_gradient = reverse && assignment_.job.kind != JobKind::fit;
+/// Notes the beats in which a premise of the band's rule has failed, or that are too near a fit.
+bool Program::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
+                                std::span<const model::Passage> passages) {
   saves::EvaluationState& evaluation = state_.evaluation;
   const std::uint32_t before = evaluation.dense_reruns;
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem_.beats[batch.first + team];
     const double residual = final_residual(beat, sums_of(measured, team));
     const bool fails = measured.bands.at(team).failures > 0 ||
-                       (returns_gradient && model::is_too_near_a_fit(problem_, beat, residual));
+                       model::is_too_near_a_fit(problem_, passages[team], residual);
     if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
   }
   return evaluation.dense_reruns > before;
@@ -147,6 +148,8 @@ Program::TeamOps Program::forward_ops(const Batch& batch, bool reverse) {
     forward.dense = state_.evaluation.dense.contains(forward.beat);
     const model::Beat& beat = problem_.beats[forward.beat];
     ops.push_back({forward, sweep::Measure{given_offset(beat), beat.gain}});
+    if (sorts_arrivals(forward.beat, reverse))
+      ops.back().emplace_back(sweep::SortArrivals{given_offset(beat), first_arrival_sum(team)});
     forward.carried.clear();
   }
   return ops;

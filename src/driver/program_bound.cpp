@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "driver/measures.hpp"
 #include "driver/program.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
@@ -13,10 +14,11 @@ Routine Program::evaluate_within_bound() {
     co_await evaluate(Ops(), true);
     const auto has_slept = [](const BeatState& beat) { return beat.outcome.computed_share < 1; };
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
-    model::Rounding rounding;
-    co_await gauge_rounding(rounding);
-    if (!model::may_pass_bound(problem_, misfit(), rounding) && !planted("gradient-is-small"))
-      co_return;
+    model::Gauges gauges{.loss = misfit()};
+    co_await gauge_beats(gauges);
+    co_await gauge_tissue(gauges);
+    co_await gauge_gradients(gauges);
+    if (model::share_of_bound(problem_, gauges) <= 1 && !planted("gradient-is-small")) co_return;
     state_.repeats_densely = true;
     for (const BeatState& beat : beats_) state_.dense_reruns += beat.outcome.ran_densely ? 0 : 1;
     saves_.forget_shown();
@@ -26,39 +28,91 @@ Routine Program::evaluate_within_bound() {
   co_await evaluate(Ops(), true);
 }
 
-Routine Program::gauge_rounding(model::Rounding& rounding) {
-  const std::size_t beats = problem_.beats.size();
-  const auto has_cotangent = [&](int beat) {
-    return problem_.beats[beat].observation == model::Observation::cotangent;
-  };
-  Ops ops;
-  for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
-    ops.emplace_back(sweep::Gauge{model::activation_name(beat),
-                                  has_cotangent(beat) ? model::observed_name(beat) : ""});
+Routine Program::gauge_beats(model::Gauges& gauges) {
+  for (int beat = 0; beat < std::ssize(beats_); ++beat) {
+    if (beats_[beat].outcome.computed_share == 1) continue;
+    gauges.beats.push_back(
+        {beat, beats_[beat].passage, static_cast<double>(beats_[beat].outcome.unactivated)});
+    if (problem_.beats[beat].observation != model::Observation::cotangent) continue;
+    const std::string times = model::activation_name(beat);
+    Ops ops{sweep::Gauge{times, model::observed_name(beat)}, sweep::Gauge{times}};
+    sweep::Totals totals;
+    co_await stage(std::move(ops), totals);
+    gauges.beats.back().cotangent_times = totals.sums[0].value();
+    gauges.beats.back().largest_term = totals.maxima[0];
+    gauges.beats.back().latest = totals.maxima[1];
   }
+}
+
+Routine Program::gauge_tissue(model::Gauges& gauges) {
+  for (const model::BlockInfo& block : problem_.blocks)
+    gauges.cells += static_cast<double>(block.cells);
+  sweep::Names fields;
+  Ops ops;
   for (const auto& [name, uniform, differentiate] : problem_.parameters) {
+    if (std::ranges::count(model::mean_parameters, name) == 0) continue;
+    if (uniform) {
+      gauges.means[name] = *uniform;
+    } else {
+      ops.emplace_back(sweep::Gauge{fields.emplace_back(name)});
+    }
+  }
+  if (fields.empty()) co_return;
+  sweep::Totals totals;
+  co_await stage(std::move(ops), totals);
+  for (std::size_t i = 0; i < fields.size(); ++i)
+    gauges.means[fields[i]] = totals.sums[i].value() / gauges.cells;
+}
+
+Routine Program::gauge_gradients(model::Gauges& gauges) {
+  Ops ops;
+  for (const auto& [name, uniform, differentiate] : problem_.parameters) {
+    if (!differentiate) continue;
+    const std::string gradient = model::gradient_name(name);
     const bool is_weighed = !uniform && !model::is_fibre(name);
-    if (differentiate)
-      ops.emplace_back(sweep::Gauge{model::gradient_name(name), is_weighed ? name : ""});
+    ops.insert(ops.end(), {sweep::Gauge{gradient}, sweep::Gauge{gradient, gradient},
+                           sweep::Gauge{gradient, is_weighed ? name : ""}});
   }
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
-  for (int beat = 0; std::cmp_less(beat, beats); ++beat) {
-    if (has_cotangent(beat)) {
-      rounding.weighted_times += totals.sums[beat].value();
-    } else if (problem_.beats[beat].observed()) {
-      rounding.squared_latest += totals.maxima[beat] * totals.maxima[beat];
-    }
-  }
-  std::size_t next = beats;
+  std::size_t next = 0;
   for (const auto& [name, uniform, differentiate] : problem_.parameters) {
+    if (!differentiate) continue;
     const double factor = model::is_fibre(name) ? 1 : std::abs(uniform.value_or(1));
-    if (differentiate)
-      rounding.gradients[model::array_of(name)] += factor * totals.sums[next++].value();
+    model::GradientSize& size = gauges.gradients[model::array_of(name)];
+    size.sum += totals.sums[next++].value();
+    size.squares += totals.sums[next++].value();
+    size.weighed_peak = std::max(size.weighed_peak, factor * totals.maxima[next]);
+    size.weighed_sum += factor * totals.sums[next++].value();
   }
   Values by_sources;
   co_await sum_source_gradient(by_sources);
-  for (const double slope : by_sources) rounding.gradients[model::sources_name] += std::abs(slope);
+  for (const double slope : by_sources) gauges.gradients[model::sources_name].add(slope, 1);
+}
+
+/// A fit returns no gradient, so the last bits of its own do not count.
+bool Program::sorts_arrivals(int beat, bool reverse) const {
+  return reverse && assignment_.job.kind != JobKind::fit && problem_.sleeps &&
+         model::has_passage(problem_.beats[beat]) && !state_.evaluation.dense.contains(beat);
+}
+
+/// They follow all teams' sums of a Measure.
+std::size_t Program::first_arrival_sum(int team) const {
+  return plan_.teams() * sweep::Measure::sums + team * model::Arrivals::sum_count;
+}
+
+std::vector<model::Passage> Program::passages_of(const Batch& batch, const sweep::Totals& measured,
+                                                 bool reverse) const {
+  std::vector<model::Passage> passages(batch.beats);
+  for (int team = 0; team < batch.beats; ++team) {
+    if (!sorts_arrivals(batch.first + team, reverse)) continue;
+    const model::Beat& beat = problem_.beats[batch.first + team];
+    const auto sums =
+        std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
+    const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
+    passages[team] = model::passage_of(problem_, sums, shift);
+  }
+  return passages;
 }
 
 }  // namespace adhex::driver

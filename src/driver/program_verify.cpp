@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "driver/program.hpp"
-#include "model/band/premises.hpp"
+#include "model/band/bound.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 

@@ -192,6 +192,15 @@ std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
   return sums;
 }
 
+void TimeLoss::add_points(const Values& times, double offset, Arrivals& arrivals) const {
+  for_each_term(times, cells_.owned(), [&](const Term& term) {
+    if (term.held_out || is_set_aside(term)) return;
+    arrivals.add_point(
+        term.time, term.weight, term.time + offset - term.observed,
+        term.listed != nullptr ? std::optional(term.listed->electrode.element) : std::nullopt);
+  });
+}
+
 Values TimeLoss::pull(const Values& times, double offset, double total_weight) const {
   Values pull(times.size());
   for_each_term(times, cells_.owned(), [&](const Term& term) {

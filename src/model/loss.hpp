@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/band/arrivals.hpp"
 #include "model/equation.hpp"
 #include "model/residual.hpp"
 
@@ -47,6 +48,9 @@ class TimeLoss {
 
   /// Indexed by LossSum.
   std::vector<ExactSum> sums(const Values& times, double offset) const;
+
+  /// Adds the points that the sums count.
+  void add_points(const Values& times, double offset, Arrivals& arrivals) const;
 
   /// d loss / d time. `total_weight` is that of all blocks.
   Values pull(const Values& times, double offset, double total_weight) const;

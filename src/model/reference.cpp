@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "base/numerics.hpp"
-#include "model/band/premises.hpp"
+#include "model/band/bound.hpp"
 #include "model/parameter_names.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
@@ -135,25 +135,33 @@ class BeatRun {
   std::uint64_t cell_steps_ = 0;
 };
 
+/// `passages` gets one for each beat.
 ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
-                            const ReferenceInputs& inputs, ReferencePass pass, bool dense) {
+                            const ReferenceInputs& inputs, ReferencePass pass, bool dense,
+                            std::vector<Passage>& passages) {
   const Equation& equation = equation_of(problem);
   Simulation simulation(problem, equation, cells, inputs);
   std::optional<reference::Sleep> sleep;
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
   ReferenceResult result;
+  passages.assign(problem.beats.size(), {});
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
     BeatRun run(problem, simulation, cells.owned_count(), recorder);
-    const auto misfit = [&] {
+    const auto misfit = [&](Arrivals* arrivals) {
       return reference::beat_misfit(problem, beat, cells, inputs,
-                                    run.times(problem.dt * problem.steps), recorder.traces());
+                                    run.times(problem.dt * problem.steps), recorder.traces(),
+                                    arrivals);
     };
-    const bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr) &&
-                      !(pass == ReferencePass::gradient &&
-                        is_too_near_a_fit(problem, problem.beats[beat], misfit().summary.rms));
+    bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr);
+    if (held && sleep && pass == ReferencePass::gradient && has_passage(problem.beats[beat])) {
+      Arrivals arrivals(problem, run.times(std::numeric_limits<double>::quiet_NaN()));
+      const double residual = misfit(&arrivals).summary.rms;
+      passages[beat] = passage_of(problem, arrivals.sums(), 0);
+      held = !is_too_near_a_fit(problem, passages[beat], residual);
+    }
     if (!held) run.forward(beat, pass, nullptr);
-    auto [summary, by_time, by_trace] = misfit();
+    auto [summary, by_time, by_trace] = misfit(nullptr);
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
@@ -169,38 +177,42 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
   return result;
 }
 
-Rounding rounding_of(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs,
-                     const ReferenceResult& result) {
-  const Fields& outputs = result.outputs;
-  Rounding rounding;
-  for (const double slope : result.source_gradient)
-    rounding.gradients[sources_name] += std::abs(slope);
-  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    if (!problem.beats[beat].observed()) continue;
-    const Values& times = outputs.at(activation_name(beat));
-    if (problem.beats[beat].observation != Observation::cotangent) {
-      double latest = 0;
-      for (const double time : times) latest = std::fmax(latest, time);
-      rounding.squared_latest += latest * latest;
-      continue;
-    }
-    const Values cotangent = reference::input_field(inputs, observed_name(beat), cells);
-    for (std::size_t i = 0; i < times.size(); ++i) {
-      rounding.weighted_times += std::fmax(std::abs(cotangent[i] * times[i]), 0.0);
-    }
+void gauge_cotangent(const Values& cotangent, const Values& times, SleepingBeat& beat) {
+  for (std::size_t i = 0; i < times.size(); ++i) {
+    const double term = std::fmax(std::abs(cotangent[i] * times[i]), 0.0);
+    beat.cotangent_times += term;
+    beat.largest_term = std::max(beat.largest_term, term);
+    beat.latest = std::fmax(beat.latest, times[i]);
   }
+}
+
+Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs,
+                 const ReferenceResult& result, const std::vector<Passage>& passages) {
+  Gauges gauges{.loss = result.loss, .cells = static_cast<double>(cells.owned_count())};
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
+    if (result.beats[beat].computed_share == 1) continue;
+    gauges.beats.push_back(
+        {beat, passages[beat], static_cast<double>(result.beats[beat].unactivated)});
+    if (problem.beats[beat].observation != Observation::cotangent) continue;
+    gauge_cotangent(reference::input_field(inputs, observed_name(beat), cells),
+                    result.outputs.at(activation_name(beat)), gauges.beats.back());
+  }
+  for (const double slope : result.source_gradient) gauges.gradients[sources_name].add(slope, 1);
   const Values table = reference::parameters_by_cell(problem, cells, inputs);
   const std::size_t width = problem.parameters.size();
   for (std::size_t p = 0; p < width; ++p) {
     const std::string& name = problem.parameters[p].name;
-    if (!problem.parameters[p].differentiate) continue;
-    const Values& gradient = outputs.at(gradient_name(name));
-    for (std::size_t i = 0; i < gradient.size(); ++i) {
-      rounding.gradients[array_of(name)] +=
-          std::abs(gradient[i] * (is_fibre(name) ? 1 : table[i * width + p]));
+    if (std::ranges::count(mean_parameters, name) > 0) {
+      double& mean = gauges.means[name];
+      for (std::size_t i = p; i < table.size(); i += width) mean += table[i] / gauges.cells;
     }
+    if (!problem.parameters[p].differentiate) continue;
+    const Values& gradient = result.outputs.at(gradient_name(name));
+    GradientSize& size = gauges.gradients[array_of(name)];
+    for (std::size_t i = 0; i < gradient.size(); ++i)
+      size.add(gradient[i], is_fibre(name) ? 1 : table[i * width + p]);
   }
-  return rounding;
+  return gauges;
 }
 
 }  // namespace
@@ -215,12 +227,11 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   if (equation.scalar_stencil() != nullptr) {
     return reference::run_stencil(problem, equation, cells, inputs, pass);
   }
-  ReferenceResult result = run_cardiac(problem, cells, inputs, pass, false);
-  const bool slept = std::ranges::any_of(
-      result.beats, [](const ReferenceBeat& beat) { return beat.computed_share < 1; });
-  if (slept && pass == ReferencePass::gradient &&
-      may_pass_bound(problem, result.loss, rounding_of(problem, cells, inputs, result))) {
-    result = run_cardiac(problem, cells, inputs, pass, true);
+  std::vector<Passage> passages;
+  ReferenceResult result = run_cardiac(problem, cells, inputs, pass, false, passages);
+  if (problem.sleeps && pass == ReferencePass::gradient &&
+      share_of_bound(problem, gauges_of(problem, cells, inputs, result, passages)) > 1) {
+    result = run_cardiac(problem, cells, inputs, pass, true, passages);
   }
   return result;
 }

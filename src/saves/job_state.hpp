@@ -8,6 +8,7 @@
 #include "base/exact_sum.hpp"
 #include "fit/error_bars.hpp"
 #include "fit/starts.hpp"
+#include "model/band/arrivals.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
 #include "schedule/segments.hpp"
@@ -22,7 +23,9 @@ struct BeatState {
   double unreached_weight = 0;
   std::optional<double> misfit_as_before;  ///< As in fit::Evaluated.
   double trace_weight = 0;                 ///< The sum of the recorded traces' squares.
-  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight)
+  model::Passage passage;                  ///< Of a beat that slept, if its gradient is handed out.
+  ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
+               passage)
 };
 
 /// From the sums of a Measure with this offset.

@@ -81,6 +81,7 @@ class Block {
   Routine run(const Copy& op);
   Routine run(const Compare& op);
   Routine run(const Gauge& op);
+  Routine run(const SortArrivals& op);
   Routine run(const TestExchange& op);
   // In block_planted.cpp.
   Routine run(const Plant& op);

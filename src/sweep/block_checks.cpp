@@ -109,6 +109,14 @@ Routine Block::run(const Gauge& op) {
   co_return;
 }
 
+Routine Block::run(const SortArrivals& op) {
+  model::Arrivals arrivals(*problem_, get(model::activation_name(passes_->beat())));
+  time_loss_->add_points(loss_times(), op.offset, arrivals);
+  totals_.sums.pad_to(op.first_sum);
+  add_sums(arrivals.sums());
+  co_return;
+}
+
 Routine Block::run(const TestExchange& op) {
   Values x = noise(*cells_, cells_->owned(), 1);
   if (op.integers) x = small_integers(std::move(x));

@@ -314,11 +314,18 @@ struct MeasureShared {
   ADHEX_FIELDS(beat, times, inside, offset, set_aside)
 };
 
+/// Sums, from the place `first_sum` on: the model::Arrivals of the last Forward.
+struct SortArrivals {
+  double offset = 0;
+  std::uint64_t first_sum = 0;
+  ADHEX_FIELDS(offset, first_sum)
+};
+
 using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
                         Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
                         SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
                         Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
-                        CountReceivers, Look, Gauge, MeasureShared>;
+                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

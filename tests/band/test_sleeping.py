@@ -53,14 +53,15 @@ def near_dense(folder: Path, job: Keys, *options: object) -> Run:
     """Runs the job, and asserts the bounds of docs/promises.md."""
     run, full = Run(folder, job, *options), Run(folder, dense(job))
     assert full.share == 1
-    residual = np.sqrt(2 * full.info["loss"]) if "observed" in job["beat"][0] else 1
+    beats = job["beat"]
+    residual = np.sqrt(2 * full.info["loss"] / len(beats)) if "observed" in beats[0] else 1
     errors = {name: error(run.arrays[name], values) for name, values in full.arrays.items()}
     errors["loss"] = error(np.array(run.info["loss"]), np.array(full.info["loss"]))
     print(
         f"share {run.share:.3f}, dense reruns {run.info['dense_reruns']}, residual {residual:.2g}"
     )
     for name, found in errors.items():
-        bound = 1e-12 * (1 if name == "activation_0" else max(1, 0.1 / residual))
+        bound = 1e-12 * (1 if name.startswith("activation") else max(1, 0.1 / residual))
         print(f"{name} is off by {found:.1e}, which is {found / bound:.4f} of its bound")
         assert found <= bound, name
     return run

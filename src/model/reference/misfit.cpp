@@ -20,6 +20,7 @@ struct Reading {
   double observed;
   double weight;
   bool held_out;
+  std::optional<Index> element;  ///< An electrode's.
   double simulated = 0;
 
   /// Rounded in the engine's order: near a fit, a time's last bit is over 1e-12 of it.
@@ -46,7 +47,7 @@ std::vector<Reading> map_readings(const Problem& problem, int number, const Cell
 }
 
 Reading electrode_reading(const Cells& cells, const Electrode& electrode, bool held_out) {
-  Reading reading{{}, electrode.observed, electrode.weight, held_out};
+  Reading reading{{}, electrode.observed, electrode.weight, held_out, electrode.element};
   element_corners.for_each([&](Index corner) {
     Index cell = electrode.element;
     double share = 1;
@@ -105,8 +106,8 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
 }
 
 /// A cell that never activates has the time `end`.
-Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times,
-                   double end) {
+Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times, double end,
+                   Arrivals* arrivals) {
   for (Reading& reading : readings) {
     reading.observed -= beat.clock;
     for (const auto& [cell, share] : reading.shares) reading.simulated += share * times[cell];
@@ -135,6 +136,9 @@ Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values
   for (const Reading& reading : readings) {
     const double slope = reading.held_out ? 0 : reading.weight * reading.residual(offset) / weight;
     for (const auto& [cell, share] : reading.shares) misfit.slopes[cell] += share * slope;
+    if (arrivals != nullptr && !reading.held_out)
+      arrivals->add_point(reading.simulated, reading.weight, reading.residual(offset),
+                          reading.element);
   }
   return misfit;
 }
@@ -186,17 +190,19 @@ Part relative(const Beat& beat, const Values& recorded, const Values& traces) {
 }
 
 Part of_times(const Problem& problem, int beat, const Cells& cells, const ReferenceInputs& inputs,
-              const Values& times) {
+              const Values& times, Arrivals* arrivals) {
   const Beat& settings = problem.beats[beat];
   const double end = problem.dt * problem.steps;
   if (settings.centred())
     return least_squares(settings, centre_readings(problem, beat, cells, inputs, times, end), times,
-                         end);
+                         end, arrivals);
   switch (settings.of_times()) {
     case Observation::map:
-      return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end);
+      return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end,
+                           arrivals);
     case Observation::electrodes:
-      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times, end);
+      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times, end,
+                           arrivals);
     case Observation::cotangent:
       return linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
     default:
@@ -216,9 +222,10 @@ Part of_traces(const Problem& problem, int beat, const ReferenceInputs& inputs,
 }  // namespace
 
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
-                   const ReferenceInputs& inputs, const Values& times, const Values& traces) {
+                   const ReferenceInputs& inputs, const Values& times, const Values& traces,
+                   Arrivals* arrivals) {
   const Beat& settings = problem.beats[beat];
-  auto [timed, by_time] = of_times(problem, beat, cells, inputs, times);
+  auto [timed, by_time] = of_times(problem, beat, cells, inputs, times, arrivals);
   auto [traced, by_trace] = of_traces(problem, beat, inputs, traces);
   ReferenceBeat summary = settings.timed() ? timed : traced;
   summary.misfit = timed.misfit + settings.trace_weight * traced.misfit;

@@ -1,6 +1,7 @@
 // The reference's loss for one beat, from a plain list of its observations.
 #pragma once
 
+#include "model/band/arrivals.hpp"
 #include "model/reference.hpp"
 
 namespace adhex::model::reference {
@@ -12,7 +13,9 @@ struct Misfit {
 };
 
 /// `times` holds the run's end for a cell that was not activated. It or `traces` may be empty.
+/// The recorded times are added to `arrivals`, if it is given, with their final offset.
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
-                   const ReferenceInputs& inputs, const Values& times, const Values& traces);
+                   const ReferenceInputs& inputs, const Values& times, const Values& traces,
+                   Arrivals* arrivals = nullptr);
 
 }  // namespace adhex::model::reference

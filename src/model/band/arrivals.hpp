@@ -1,0 +1,59 @@
+// A beat's activation times and recorded points, sorted by time into bins. They tell how wide the
+// front was as it went, and how much of the loss still lay ahead of it. See bound.hpp for their
+// use.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/exact_sum.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::model {
+
+/// Collects one block's part. The blocks' sums are added place by place.
+class Arrivals {
+ public:
+  static constexpr std::size_t bins = 128;
+  static constexpr std::size_t sum_count = 3 * bins + 3;
+
+  /// `times` are the block's own, with NaN where a cell was not activated.
+  Arrivals(const Problem& problem, std::span<const double> times);
+
+  /// A recorded point that counts in the loss. One that no front reached has the run's end as its
+  /// time. An electrode gives its `element`, since others there read the same cells.
+  void add_point(double time, double weight, double residual, std::optional<Index> element);
+
+  std::vector<ExactSum> sums() const;
+
+ private:
+  std::size_t bin_of(double time) const;
+
+  Box grid_;
+  double end_;
+  std::vector<ExactSum> sums_;
+  std::map<std::uint64_t, double> element_weights_;
+};
+
+/// How a front passed a beat's recorded points. A cell's delay is the time that the front takes to
+/// pass it, as a share of the whole front, times the share of the loss's weight that lies beyond.
+/// That is twice the slope of the mean recorded time by the logarithm of the cell's conductivity.
+struct Passage {
+  double delays = 0;          ///< Their sum: the mean travel time to a point, in ms.
+  double squared_delays = 0;  ///< The sum of their squares.
+  double largest_delay = 0;
+  double latest = 0;           ///< No point that was reached has a later time.
+  double squared_weights = 0;  ///< Of the points that were reached. All weights add up to 1.
+  double residual = 0;         ///< The RMS, with 0 for the points that were not reached.
+  /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
+  double pull = 0;
+  ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, residual, pull)
+};
+
+/// From all blocks' sums. `shift` is added to each residual.
+Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, double shift);
+
+}  // namespace adhex::model

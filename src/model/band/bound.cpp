@@ -1,0 +1,166 @@
+#include "model/band/bound.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/codec.hpp"
+#include "model/band/premises.hpp"
+#include "model/sources.hpp"
+
+namespace adhex::model {
+namespace {
+
+constexpr double promised = 1e-12;
+/// ms. Below this residual, the bound against a dense run widens in proportion.
+constexpr double least_residual = 0.1;
+constexpr double last_bit = 0x1p-53;
+
+// The margins over a typical error. They were measured: see journal/dense-reruns.md.
+constexpr double margin_of_sum = 4.5;   ///< On the sum of a gradient's magnitudes.
+constexpr double margin_of_peak = 2.5;  ///< On its largest entry.
+constexpr double margin_of_loss = 8;
+constexpr double bits_of_a_slope = 4;  ///< By which a time's slopes are off, if all err alike.
+constexpr double bits_of_a_seed = 48;  ///< And if each errs at random.
+
+double squared(double x) { return x * x; }
+
+/// ms. Every cell model's wait is about 27 of them.
+double upstroke(const Problem& problem) {
+  return std::max(band_of(problem).value().wait / 27, problem.dt);
+}
+
+/// The front's typical lead, in ms. Each step of its upstroke changes a cell's delay by a last bit.
+double walk(const Problem& problem, double squared_delays) {
+  return last_bit * std::sqrt(upstroke(problem) / problem.dt * squared_delays);
+}
+
+/// What the weighted mean of the times gains from their own last bits.
+double flips(const Passage& passage) {
+  return last_bit * passage.latest * std::sqrt(passage.squared_weights);
+}
+
+/// The cells that a time depends on after `travel` ms. A front evens out its leads only as far as
+/// the voltage diffuses sideways, so a wider one averages over no more cells than these.
+double cells_behind(const Problem& problem, const Gauges& gauges, double travel) {
+  const auto& mean = gauges.means;
+  const double diffusivity =
+      std::sqrt(mean.at("sigma_l") * mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
+  const double width = std::sqrt(std::numbers::pi * diffusivity * travel);
+  double cells = 0.28 * std::sqrt(travel / upstroke(problem));  // The path's length, in widths.
+  for (int axis = 0; axis < 3; ++axis) {
+    cells *= std::clamp<double>(width / problem.grid.spacing[axis], 1, problem.grid.shape[axis]);
+  }
+  return std::max(cells, 1.0);
+}
+
+/// The part of a front's delays that this array stands for. The fronts' directions decide that, and
+/// hardly the residual, so the gradient shows it.
+double part_of_delays(const Gauges& gauges, const std::string& array) {
+  constexpr double least = 1.0 / 6;
+  const auto& all = gauges.gradients;
+  if (!all.contains("sigma_l") || !all.contains("sigma_t") || array == sources_name) return 1;
+  const double whole = all.at("sigma_l").weighed_sum + all.at("sigma_t").weighed_sum;
+  return whole > 0 ? std::clamp(all.at(array).weighed_sum / whole, least, 1.0) : 1;
+}
+
+/// The relative error that the beat's times give to an array, through its residuals.
+double error_of_times(const Problem& problem, const Gauges& gauges, const Passage& passage,
+                      const std::string& array) {
+  const GradientSize& size = gauges.gradients.at(array);
+  // The bins miss a narrow passage while the front is wide elsewhere. The gradient peaks there.
+  const double bunched =
+      array == sources_name ? 0 : squared(passage.delays / size.sum) * size.squares;
+  const double wide = squared(passage.delays) / cells_behind(problem, gauges, passage.delays);
+  const double squares = std::max({passage.squared_delays, bunched, wide});
+  const double lead =
+      std::hypot(part_of_delays(gauges, array) * walk(problem, squares), flips(passage));
+  return lead * std::max(margin_of_sum * passage.delays / size.weighed_sum,
+                         margin_of_peak * passage.largest_delay / size.weighed_peak);
+}
+
+/// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
+/// their error is the gradient of a noise. A time's slope by the conductivities' scale is half that
+/// time, and errors in that show where the gradients of several beats cancel.
+double error_of_slopes(const Problem& problem, const Gauges& gauges, const SleepingBeat& beat) {
+  const Passage& passage = beat.passage;
+  const double terms = beat.cotangent_times + passage.residual * passage.delays;
+  const double largest =
+      beat.largest_term + passage.residual * passage.squared_weights * passage.latest;
+  if (largest == 0) return 0;
+  // Paths that do not overlap add their errors, and each has a term at least.
+  const double path = cells_behind(problem, gauges, std::max(beat.latest / 2, passage.delays));
+  const double paths =
+      std::min(1 + (gauges.cells - beat.unactivated) / path, std::max(terms / largest, 1.0));
+  const double noise = largest * std::sqrt(terms / largest);  // No less than the terms' 2-norm.
+  const double alike = problem.beats.size() > 1 ? bits_of_a_slope * terms / 2 : 0;
+  return last_bit * (bits_of_a_seed * noise * std::sqrt(paths) + alike);
+}
+
+/// For each beat, how many are paced as it is. They have the same errors, while those of others are
+/// independent. Any two regions count as the same.
+Values beats_paced_alike(const Problem& problem) {
+  std::vector<std::string> paces;
+  for (const Beat& beat : problem.beats) {
+    std::vector<Stimulus> stimuli = beat.stimuli;
+    for (Stimulus& stimulus : stimuli) stimulus.region.clear();
+    paces.emplace_back(encode(stimuli).view());
+  }
+  Values counts;
+  for (const std::string& pace : paces)
+    counts.push_back(static_cast<double>(std::ranges::count(paces, pace)));
+  return counts;
+}
+
+}  // namespace
+
+void GradientSize::add(double entry, double parameter) {
+  sum += std::abs(entry);
+  squares += squared(entry);
+  weighed_sum += std::abs(entry * parameter);
+  weighed_peak = std::max(weighed_peak, std::abs(entry * parameter));
+}
+
+double dense_bound(const Problem& problem, double loss) {
+  if (std::ranges::count(problem.beats, Observation::cotangent, &Beat::observation) > 0) {
+    return promised;
+  }
+  const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
+  return std::clamp(promised * least_residual / residual, promised, 1.0);
+}
+
+bool has_passage(const Beat& beat) {
+  return beat.of_times() != Observation::none && beat.of_times() != Observation::cotangent;
+}
+
+bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
+  // A dense run at once costs less than a sleeping one first if that fails over half the time.
+  constexpr double likely_over = 1.5;
+  if (!(residual > 0) || passage.delays == 0) return false;
+  const double allowed = promised * std::max(least_residual / residual, 1.0);
+  const double lead = std::hypot(walk(problem, passage.squared_delays), flips(passage));
+  if (margin_of_loss * lead > allowed * residual) return true;
+  const double of_noise =
+      1.5 * passage.residual * std::sqrt(passage.squared_weights) * passage.delays;
+  const double expected = std::max(of_noise, passage.pull / 2);
+  return expected > 0 && margin_of_sum * lead * passage.delays > likely_over * allowed * expected;
+}
+
+double share_of_bound(const Problem& problem, const Gauges& gauges) {
+  const Values alike = beats_paced_alike(problem);
+  double worst = 0;
+  for (const auto& [array, size] : gauges.gradients) {
+    if (size.weighed_sum == 0) continue;
+    double squares = 0;
+    double slopes = 0;
+    for (const SleepingBeat& beat : gauges.beats) {
+      squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
+      slopes += error_of_slopes(problem, gauges, beat) / size.weighed_sum;
+    }
+    const double error = std::sqrt(squares) + slopes;
+    worst = std::isnan(error) ? INFINITY : std::max(worst, error);
+  }
+  return worst / dense_bound(problem, gauges.loss);
+}
+
+}  // namespace adhex::model
