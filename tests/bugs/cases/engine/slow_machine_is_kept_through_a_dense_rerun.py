@@ -8,17 +8,14 @@ import time
 
 from cases.core.kit import CONTROL, note_of
 from cases.harness.cluster import cluster
-from cases.recovery.tools import job, now, result, verdict, wait
+from cases.recovery.tools import job, now, result, save_last_time, verdict, wait
 
 with cluster(4, "2GiB") as c:
-    size = {"shape": (96, 96, 48), "blocks": (3, 1, 1)}
-    result(c, c.one("submit", job(c.root / "truth.toml", "forward", steps=2400, **size))["id"])
+    size = {"shape": (96, 96, 48), "blocks": (3, 1, 1), "stimulus": ",start=70"}
+    result(c, c.one("submit", job(c.root / "truth.toml", "forward", steps=4800, **size))["id"])
     path = job(c.root / "job.toml", steps=16000, **size)
-    # The recording is the job's own map, 0.1 ms late. So near a fit, a long gradient is run again
-    # densely.
-    text = path.read_text().replace(
-        "10.0\noffset=0", f'"{next(c.root.glob("out-*"))}/activation_0.npy"\noffset=0.1'
-    )
+    save_last_time(next(c.root.glob("out-*")), c.root / "near.npy")
+    text = path.read_text().replace("10.0", '"near.npy"')
     path.write_text(text.replace("[time]", "[time]\ndense=true") if CONTROL else text)
     id = c.one("submit", path)["id"]
     if not CONTROL:  # The first forward pass; the rerun begins at step 0 again.

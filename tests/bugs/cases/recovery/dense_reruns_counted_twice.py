@@ -2,9 +2,8 @@
 the first are lost, so the job goes back to its start. `result.json` must still have the
 undisturbed figures."""
 
-import numpy as np
 from cases.harness.cluster import cluster
-from cases.recovery.tools import job, result, verdict, wait
+from cases.recovery.tools import job, result, save_last_time, verdict, wait
 
 with cluster(3) as c:
     path = job(
@@ -14,12 +13,13 @@ with cluster(3) as c:
         steps=4200,
         blocks=(3, 1, 1),
         beats=2,
+        stimulus=",start=70",
         more="[resources]\nsave_every=256\n",
     )
     text = path.read_text()
     path.write_text(text.replace("observed=10.0\noffset=0\n", ""))
     c.one("result", c.one("submit", path)["id"], "--out", c.root / "truth")
-    np.save(c.root / "near.npy", np.load(c.root / "truth/activation_0.npy") + 0.01)
+    save_last_time(c.root / "truth", c.root / "near.npy")
     path.write_text(text.replace('"forward"', '"gradient"').replace("10.0", '"near.npy"', 1))
     calm = result(c, c.one("submit", path)["id"])
     id = c.one("submit", path)["id"]

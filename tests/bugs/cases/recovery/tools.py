@@ -10,6 +10,8 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
+
 now = time.monotonic
 ENDED = ("done", "refused", "cancelled")
 
@@ -37,6 +39,13 @@ def job(
         )
     Path(path).write_text(text + more)
     return path
+
+
+def save_last_time(folder, path):
+    """Records only a result's last activation, 0.01 ms late. Past 113 ms, that time's last bit
+    could take the loss past its bound, so the beat is run again densely after its forward pass."""
+    times = np.load(folder / "activation_0.npy")
+    np.save(path, np.where(times == np.nanmax(times), times + 0.01, np.nan))
 
 
 def fit(iterations, more=""):
