@@ -155,7 +155,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     };
     bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr);
     if (held && sleep && pass == ReferencePass::gradient && has_passage(problem.beats[beat])) {
-      Arrivals arrivals(problem, run.times(std::numeric_limits<double>::quiet_NaN()));
+      Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
       const double residual = misfit(&arrivals).summary.rms;
       passages[beat] = passage_of(problem, arrivals.sums(), 0);
       held = !is_too_near_a_fit(problem, passages[beat], residual);

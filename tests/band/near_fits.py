@@ -57,7 +57,11 @@ class NearFit:
         dt = min(spacing**2 * 1.6, 0.06) * self._pick(1, 1, 0.5)
         far = spacing * (np.array(shape) - 1)
         sites = [far * self.random.random(3) * [reach, 1, 1] for reach in (0.2, 1, 1)]
-        pulse = {"radius": 2, "duration": 2, "amplitude": 0.5}
+        pulse = {"duration": 2, "amplitude": 0.5}
+        stimuli = [pulse | {"center": list(at), "radius": 2} for at in sites[: self._pick(1, 1, 3)]]
+        fibres = [1, self.random.uniform(0.2, 1), 0]
+        if self.random.random() < 0.25:  # Cells across a plane front may all round alike.
+            stimuli, fibres = [pulse | {"lo": [0, 0, 0], "hi": [2, *far[1:]]}], [1, 0, 0]
         return {
             "kind": "forward",
             "grid": {"shape": shape, "spacing": spacing, "blocks": [self._pick(1, 3), 1, 1]},
@@ -65,11 +69,9 @@ class NearFit:
             "tissue": {
                 "sigma_l": self._saved("sigma_l", along),
                 "sigma_t": self._saved("sigma_t", along / self.random.uniform(1.5, 5)),
-                "fibres": [1, self.random.uniform(0.2, 1), 0],
+                "fibres": fibres,
             },
-            "beat": [
-                {"stimulus": [pulse | {"center": list(at)} for at in sites[: self._pick(1, 1, 3)]]}
-            ],
+            "beat": [{"stimulus": stimuli}],
         }
 
     def _wave(self, shape: tuple[int, ...], radians_a_cell: float) -> Array:

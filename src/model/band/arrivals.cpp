@@ -1,7 +1,6 @@
 #include "model/band/arrivals.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "base/error.hpp"
@@ -11,24 +10,49 @@ namespace {
 
 constexpr std::size_t bins = Arrivals::bins;
 
-/// Where each sum lies. The first three are rows of bins. Only `all_weights` has the points that no
+/// Where each sum lies. The first four are rows of bins. Only `all_weights` has the points that no
 /// front reached.
-constexpr std::size_t cells = 0;
-constexpr std::size_t weights = bins;
-constexpr std::size_t residuals = 2 * bins;
-constexpr std::size_t all_weights = 3 * bins;
+constexpr std::size_t counts = 0;
+constexpr std::size_t twins = bins;
+constexpr std::size_t weights = 2 * bins;
+constexpr std::size_t residuals = 3 * bins;
+constexpr std::size_t all_weights = 4 * bins;
 constexpr std::size_t squared_weights = all_weights + 1;
 constexpr std::size_t squared_residuals = all_weights + 2;
 
+/// Whether the two cells beside this one have its time. They lie in its tile, and so in its block.
+/// One would not do, since a mirror's plane may lie between two cells.
+bool is_level(const Cells& cells, std::span<const double> times, Index cell, double time,
+              int axis) {
+  bool level = false;
+  for (const int flip : {1, 2}) {
+    Index other = cell;
+    other[axis] ^= flip;
+    if (!cells.owned().contains(other) || !cells.simulated(other)) continue;
+    if (times[cells.owned_index(other)] != time) return false;
+    level = true;
+  }
+  return level;
+}
+
+/// At most. A cell that is level along every axis lies deep in a stimulus, and delays no front.
+double twins_of(const Cells& cells, std::span<const double> times, Index cell, double time) {
+  double count = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (is_level(cells, times, cell, time, axis)) count *= cells.grid().shape[axis];
+  }
+  return count < static_cast<double>(cells.grid().box().size()) ? count : 1;
+}
+
 }  // namespace
 
-Arrivals::Arrivals(const Problem& problem, std::span<const double> times)
+Arrivals::Arrivals(const Problem& problem, const Cells& cells, std::span<const double> times)
     : grid_(problem.grid.box()), end_(problem.dt * problem.steps), sums_(sum_count) {
-  std::array<double, bins> counts{};
-  for (const double time : times) {
-    if (!std::isnan(time)) ++counts[bin_of(time)];
-  }
-  for (std::size_t bin = 0; bin < bins; ++bin) sums_[cells + bin].add(counts[bin]);
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    if (std::isnan(times[i])) return;
+    sums_[counts + bin_of(times[i])].add(1);
+    sums_[twins + bin_of(times[i])].add(twins_of(cells, times, cell, times[i]));
+  });
 }
 
 std::size_t Arrivals::bin_of(double time) const {
@@ -61,7 +85,7 @@ Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, doubl
   if (!(total > 0)) return {};
   const double width = problem.dt * problem.steps / bins;
   std::size_t first = 0;
-  while (first < bins && sums[cells + first].value() == 0) ++first;
+  while (first < bins && sums[counts + first].value() == 0) ++first;
 
   Passage passage;
   double beyond = 0;  // The share of the weight in later bins.
@@ -70,10 +94,12 @@ Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, doubl
     const double weight = sums[weights + bin].value() / total;
     const double residual = sums[residuals + bin].value() / total + shift * weight;
     // A front that waits passes no cell, and is then at its most sensitive.
-    const double count = std::max(sums[cells + bin].value(), 1.0);
+    const double count = std::max(sums[counts + bin].value(), 1.0);
     const double delay = (beyond + weight / 2) * width / count;
     passage.delays += count * delay;
-    passage.squared_delays += count * delay * delay;
+    const double pairs = std::clamp(sums[twins + bin].value(), count, count * count);
+    passage.squared_delays += pairs * delay * delay;
+    passage.twin_weights += (pairs - count) * (weight / count) * (weight / count);
     passage.largest_delay = std::max(passage.largest_delay, delay);
     passage.pull += std::abs(pull + residual / 2) * width;
     if (beyond == 0 && weight > 0) passage.latest = static_cast<double>(bin + 1) * width;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/equation.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
@@ -18,10 +19,10 @@ namespace adhex::model {
 class Arrivals {
  public:
   static constexpr std::size_t bins = 128;
-  static constexpr std::size_t sum_count = 3 * bins + 3;
+  static constexpr std::size_t sum_count = 4 * bins + 3;
 
   /// `times` are the block's own, with NaN where a cell was not activated.
-  Arrivals(const Problem& problem, std::span<const double> times);
+  Arrivals(const Problem& problem, const Cells& cells, std::span<const double> times);
 
   /// A recorded point that counts in the loss. One that no front reached has the run's end as its
   /// time. An electrode gives its `element`, since others there read the same cells.
@@ -41,16 +42,21 @@ class Arrivals {
 /// How a front passed a beat's recorded points. A cell's delay is the time that the front takes to
 /// pass it, as a share of the whole front, times the share of the loss's weight that lies beyond.
 /// That is twice the slope of the mean recorded time by the logarithm of the cell's conductivity.
+///
+/// Cells across a plane front in even tissue have the same values, and so the same rounding. We
+/// call them twins. A cell is its own twin too.
 struct Passage {
   double delays = 0;          ///< Their sum: the mean travel time to a point, in ms.
-  double squared_delays = 0;  ///< The sum of their squares.
+  double squared_delays = 0;  ///< The sum of their products, over all pairs of twins.
   double largest_delay = 0;
   double latest = 0;           ///< No point that was reached has a later time.
   double squared_weights = 0;  ///< Of the points that were reached. All weights add up to 1.
+  double twin_weights = 0;     ///< The sum of the weights' products, over pairs of other twins.
   double residual = 0;         ///< The RMS, with 0 for the points that were not reached.
   /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
   double pull = 0;
-  ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, residual, pull)
+  ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
+               residual, pull)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

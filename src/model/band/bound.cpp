@@ -37,7 +37,7 @@ double walk(const Problem& problem, double squared_delays) {
 
 /// What the weighted mean of the times gains from their own last bits.
 double flips(const Passage& passage) {
-  return last_bit * passage.latest * std::sqrt(passage.squared_weights);
+  return last_bit * passage.latest * std::sqrt(passage.squared_weights + passage.twin_weights);
 }
 
 /// The cells that a time depends on after `travel` ms. A front evens out its leads only as far as
@@ -81,8 +81,9 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
 
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
 /// their error is the gradient of a noise. A time's slope by the conductivities' scale is half that
-/// time, and errors in that show where the gradients of several beats cancel.
-double error_of_slopes(const Problem& problem, const Gauges& gauges, const SleepingBeat& beat) {
+/// time. Errors in that show where several beats cancel, or the cotangents of twins.
+double error_of_slopes(const Problem& problem, const Gauges& gauges, const SleepingBeat& beat,
+                       const std::string& array) {
   const Passage& passage = beat.passage;
   const double terms = beat.cotangent_times + passage.residual * passage.delays;
   const double largest =
@@ -93,8 +94,9 @@ double error_of_slopes(const Problem& problem, const Gauges& gauges, const Sleep
   const double paths =
       std::min(1 + (gauges.cells - beat.unactivated) / path, std::max(terms / largest, 1.0));
   const double noise = largest * std::sqrt(terms / largest);  // No less than the terms' 2-norm.
-  const double alike = problem.beats.size() > 1 ? bits_of_a_slope * terms / 2 : 0;
-  return last_bit * (bits_of_a_seed * noise * std::sqrt(paths) + alike);
+  const double alike =
+      problem.beats.size() > 1 ? terms : part_of_delays(gauges, array) * beat.cotangent_times;
+  return last_bit * (bits_of_a_seed * noise * std::sqrt(paths) + bits_of_a_slope * alike / 2);
 }
 
 /// For each beat, how many are paced as it is. They have the same errors, while those of others are
@@ -155,7 +157,7 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
     double slopes = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
-      slopes += error_of_slopes(problem, gauges, beat) / size.weighed_sum;
+      slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
     }
     const double error = std::sqrt(squares) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);

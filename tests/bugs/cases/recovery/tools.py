@@ -45,7 +45,8 @@ def save_last_time(folder, path):
     """Records only a result's last activation, 0.01 ms late. Past 113 ms, that time's last bit
     could take the loss past its bound, so the beat is run again densely after its forward pass."""
     times = np.load(folder / "activation_0.npy")
-    np.save(path, np.where(times == np.nanmax(times), times + 0.01, np.nan))
+    last = np.arange(times.size).reshape(times.shape) == np.nanargmax(times)
+    np.save(path, np.where(last, times + 0.01, np.nan))
 
 
 def fit(iterations, more=""):
