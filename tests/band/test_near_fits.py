@@ -53,3 +53,18 @@ def test_a_noise_of_a_third_of_a_ms_needs_no_rerun(form: str, tmp_path: Path) ->
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert run.info["dense_reruns"] == 0
         assert run.share < 0.8
+
+
+@pytest.mark.parametrize(("unevenness", "reruns"), [(0, 1), (0.01, 0)])
+def test_cells_across_a_plane_front_may_all_round_alike(
+    unevenness: float, reruns: int, tmp_path: Path
+) -> None:
+    """Their errors then add up, while their noises cancel."""
+    random, shape = np.random.default_rng(0), [120, 16, 12]
+    np.save(tmp_path / "sigma_l.npy", 0.3 * (1 + unevenness * random.random(shape)))
+    job = strip(grid={"shape": shape}, time={"steps": 1300}, tissue={"sigma_l": "sigma_l.npy"})
+    beat = {"stimulus": [{"lo": [0, 0, 0], "hi": [2, 9, 9], "duration": 2, "amplitude": 0.5}]}
+    times = Run(tmp_path, job | {"kind": "forward", "beat": [beat]}).times
+    np.save(tmp_path / "times.npy", times + 0.2 * random.normal(size=shape))
+    job |= {"differentiate": ["sigma_l"], "beat": [beat | {"observed": "times.npy"}]}
+    assert near_dense(tmp_path, job).info["dense_reruns"] == reruns

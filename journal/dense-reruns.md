@@ -1,0 +1,64 @@
+# When a gradient is run again densely
+
+## The problem
+Near a fit, where optimisers spend their time, 0.3.0 ran every gradient twice and took 2.7 times as long, even with 1 ms of noise. Its test ([numerics-5](bugs/numerics-5.md)) took every
+time to be off by its last bit, all in one direction. On a slab of 1.5 million cells with 0.3 ms of noise that gave 110 times the bound, where the error was 0.38 of it. The bound had to stay as it was.
+
+All figures here are a model's measurements, with a build whose reruns were switched off. An error is a gradient's against the dense run, in the worse of the two norms.
+
+## Where the error comes from
+We compared the two runs' times on five slabs of about a million cells. In the first 10 ms, 3 to 5% already differ by their last bit, so the runs round differently almost from the start. The mean difference
+at 80 ms was +4.5, -5.4, +9.1, -5.7 and +0.7, in 1e-17 ms. It has no fixed sign, so it is not what the band cuts. It is a random walk, a hundred times smaller than a time's last bit.
+
+Each step of a cell's upstroke changes the time that the front takes to pass it by about a last bit. Call that time, shared among the front's cells and weighted by the part of the loss that lies beyond, the cell's **delay**.
+The weighted mean of the times is then off by
+
+    lead = 2^-53 sqrt(steps of an upstroke * sum of the squared delays)
+
+A histogram of the activation times gives the delays: a bin of `n` cells and width `w` has `w / n` for each. The measured means were at most 1.5 leads, on strips, sheets, slabs and all three models. One job with a few electrodes had 6.9, from a single last bit, which has a term of its own.
+
+The lead is a smooth residual, and its gradient is the error. Half the delays are that gradient's shape, so their sum and their largest are compared with the gradient's own. The error does not depend on the residual. The gradient does,
+which is why most of the test must wait for the reverse pass.
+
+## What the histogram misses
+| case | what is done |
+|---|---|
+| a front much wider than the voltage diffuses, or many sites | a lead averages over one path's cells at most, which follow from the mean conductivities |
+| a narrow passage while the front is wide elsewhere | the gradient's own concentration, its squared 1-norm over its squared 2-norm, caps the cells too |
+| a few electrodes | each time's last bit counts, at random |
+| one conductivity has a fifth of the delays | its part of the gradient stands for that, but at least a sixth. Without it, the slabs' `sigma_l` needed a rerun. With one conductivity alone the part is unknown, and counts as 1 |
+| a plane front in even tissue | its cells all round alike, so nothing averages. Cells whose neighbours have the same time count as many as the grid is wide |
+| several beats | their errors are independent, unless they are paced alike |
+
+**We nearly missed the plane front.** All the jobs of the calibration had a point source or an uneven field. It came to mind only when a test's two mirrored cells had the same time. Plane fronts then seemed harmless, with errors of 5e-16,
+since a cable's two runs keep equal bits. Once sleeping jobs rounded their voltage, four bars of 20 x 12 cells were off by 1.3 to 3.1 times the estimate. They are now at most 0.22 of it, and run densely after their forward pass.
+Sheets pay for that needlessly: their errors stayed under 0.09 of the old estimate.
+
+**The old test was too low for cotangents.** With white or alternating ones, random hearts were off by up to 4.9 times its estimate. None of them passed the bound without a rerun, but one could have. Each time's slopes are off at random by many last bits,
+so that error is the gradient of a noise. It was at most 24 last bits, and we allow 48. For a large noisy cotangent that is less than the old estimate.
+
+## Calibration
+About 800 jobs: random hearts, plain strips, sheets and bars, wide fronts, 150 slabs at 0.125 mm, and the real ventricles at 0.5 mm.
+
+| estimate | largest error over the estimate | of the bound, on five large slabs at 0.3 ms |
+|---|---|---|
+| 0.3.0's | 0.29 | 110 and 120 on the first two |
+| a last bit of the latest time, over the residual | 11 | blind to a gradient that is small by chance |
+| the gradient's concentration alone | 39, with electrodes | |
+| the histogram's largest delay alone | 930, with electrodes; 12 without | |
+| **all terms, with margins of 4.5 on the sum and 2.5 on the peak** | **0.52** | **0.41, 0.52, 0.69, 0.83, 0.99** |
+
+The five slabs' errors were 0.11, 0.03, 0.15, 0.12 and 0.38 of the bound. So at 0.3 ms and 100 ms no sound test can pass every job: the error is a random number whose spread is a fifth of the bound, and more when the noise happens to cancel near the site.
+
+## Deciding early
+After the forward pass, the histogram also gives the gradient that a white noise of this size would have, and the part of the residuals that adds up along the front's way. If the error is over 1.5 bounds of the larger, the beat runs densely at once.
+That costs about 1.95 sleeping gradients, against 2.7 or 1, so it pays where a rerun is more likely than not. The loss is guarded there too: 8 leads must be within its bound. This replaces the rule of 1,200 residuals to the run's length.
+
+A residual that an optimiser has rid of its long waves looks like any noise in the histogram. Such a job still wastes its reverse pass.
+
+## What lost
+None of these was built.
+
+- **A wider band as the remedy.** The error is not what the band cuts, so only equal bits would end it, and a job that rounds its voltage never has those. [A floor 1,000 times lower changed nothing](sleeping-tiles.md).
+- **A dense forward pass alone,** whose times would correct the residuals of a sleeping reverse pass. It would cost about 1.5 in place of 1.95, and needs no estimate of the lead. It is the best lead that is left, but needs a second map in every save.
+- **A second reverse pass with an even residual,** which gives the delays exactly. It costs about as much as the rerun that it would avoid.
