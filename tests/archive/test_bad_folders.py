@@ -1,6 +1,9 @@
 """An archive that is damaged, or that fails."""
 
 import shutil
+import subprocess
+import sys
+from pathlib import Path
 
 import msgpack
 import pytest
@@ -140,3 +143,18 @@ def test_a_fit_that_cannot_be_archived_at_its_end_is_kept_beside(fit, tmp_path):
     assert "could not be archived" in finish(process, 3).stderr
     assert len(read_result(tmp_path / "out-preview")["history"]) >= 3
     assert not run.out.exists()
+
+
+@pytest.mark.usefixtures("faulty")
+def test_python_logs_the_warning(job, tmp_path):
+    run = ArchivedRun(job, tmp_path)
+    run.set_fault("full")
+    code = "import sys, adhex; adhex.run(sys.argv[1], archive=sys.argv[2])"
+    done = subprocess.run(
+        [sys.executable, "-c", code, job, run.archive],
+        cwd=Path(pytest.importorskip("adhex").__file__).parents[1],
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+    assert "the archive can't be written" in done.stderr
