@@ -25,6 +25,22 @@ only reach a sixteenth. I did not try the two changes apart, nor rejection alone
 
 The new least radius is 1.5 times the narrowest fitted one, for all sites alike, so a large site of another beat is left alone. Sixteen fits of `bench/fit_truth.py` (`varied`, `no-site`, `several-sites`, `site-outside`) print the same scores as before.
 
+## One site of several
+A site could stop capturing while the others' fronts still reached every point, so the beat's reach did not show it (fits-17). Each sphere and box now has a front of its own.
+
+Counting the cells that a stimulus activates would not do, since one that fails still activates some. A limit on the time at which a ring is reached would need the speed.
+So two thin shells lie 1 mm outside the site: its own front comes to the inner one first, and any other to the outer one. That needs no speed, and holds beside walls.
+A site that another front reaches by 1 ms after its end is needless, and may go. The blocks hand in each shell's earliest time as a maximum, with the screening, so it costs no stage and no order matters.
+
+| six sheets with one weak site | it still fires | residual, for noise of 0.3 ms | error of the field's logarithm |
+|---|---|---|---|
+| before | 1 | 2.1 to 2.2 ms in five | 0.46 to 0.49 in five |
+| with the rule | 6 | 0.29 to 0.31 ms | 0.15 to 0.20 |
+
+A site that the recording does not show is still overtaken: its start goes from 10 to 24 ms, in the same 22 gradients. Four seeds of `several-sites` in `bench/fit_truth.py` have the scores and gradients of 0.3.0.
+
+I expected the search to stall at the limit, and the verdict to name the site from the rejected steps. It did not stall. It made a patch at half the true conductivity, in which the site lingers for 5 to 10 ms
+before its front leaves, and the residuals looked like noise. So a third shell gives the front's speed, and a site whose front took over twice as long as that allows fails the verdict.
+
 ## What it does not see
-One of several sites in a beat can stop capturing while the others' fronts still reach every point. Only the loss judges that step.
-That is the open bug fits-17. On six sheets with one weak site, it had stopped firing in all, and the field was 0.38 to 0.71 off in its logarithm. No verdict said "Converged".
+A stimulus that is a region has no outline to lay shells around, and a beat with only traces has no map of times. That is the open bug fits-18.

@@ -32,7 +32,22 @@ Beats from nearly one site differ slightly, and a curvature of a thousand would 
 | a wall | 0.74, 0.66; 0.27, 0.70 | | 0.33, 0.20; 0.98, 0.98 |
 | three regions | 0.09, 0.02; 1, 1 | 0.03, 0.02; 1, 1 | 0.02, 0.02; 1, 1 |
 
-A region is settled by one beat, since the front bends within it.
+A large region is settled by one beat, since the front bends within it.
+
+## Small regions
+With 36 regions of 3.2 mm, one beat and 300 electrodes, the errors were 1.0 to 1.6 of the guess's, and the median trusts 0.89 to 0.99. Part of that is the scale: the guess was only 0.15 off, and trust speaks of 0.5.
+But 0.99 claims a deviation of 0.05, and the errors were 0.12 to 0.23. One field alone was as bad with 100 electrodes, at 0.29 for a trust of 0.99. So the fault was not in the fields' correlations.
+A probe rates a region with all others held, and so credits it with every delay downstream. Without a regulariser nothing holds them.
+
+Eight probes can't invert a matrix over all regions. So above a half, a region's trust is limited to what its own points show: their number, times the variance of its times, over that of the noise, with the same signatures and complement.
+The variance is that of the region's cells and not of its points, since one point in each of a few large regions does settle them.
+
+| two seeds | median trusts before | after | errors where trust is over 0.75, before | after |
+|---|---|---|---|---|
+| `sigma_l` | 0.95, 0.89 | 0.80, 0.61 | 0.17, 0.21 | 0.10, 0.18 |
+| `sigma_t` | 0.99, 0.98 | 0.95, 0.95 | 0.17, 0.12 | 0.11, 0.12 |
+
+Fits with traces, and stencil models, still rate a region with the others held. I did not measure those.
 
 ## Cost
 No further gradient. A heart takes one blur and one ghost fill for each beat, once. A stencil model takes a blur for each field and probe, and one for each product.

@@ -105,6 +105,8 @@ fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatStat
   fit::Evaluated result = pooled(beats);
   for (int beat = 0; beat < std::ssize(beats); ++beat)
     result.fronts.push_back(front_of(problem, beat, beats[beat].outcome));
+  for (const BeatState& beat : beats)
+    result.fronts.insert(result.fronts.end(), beat.sites.begin(), beat.sites.end());
   add_trace_pulls(problem, beats, result);
   return result;
 }

@@ -9,7 +9,7 @@ namespace adhex::driver {
 
 fit::Evaluated pooled(std::span<const saves::BeatState> beats);
 
-/// The same, with the beats' fronts and the pull of their traces' noise.
+/// The same, with the beats' fronts and then their sites', and the pull of their traces' noise.
 fit::Evaluated evaluated(const model::Problem& problem, std::span<const saves::BeatState> beats);
 
 fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome);

@@ -140,6 +140,7 @@ class Program {
   Routine recall_kept();
   Routine iterate(bool restored);
   void note_captures();
+  void note_lost_site();
   /// Runs them on the first team, and settles the ledger.
   Routine add_up(Ops ops, Values& sums);
   static Values values_of(const std::vector<ExactSum>& sums);
@@ -202,6 +203,7 @@ class Program {
   /// Writes the products of each two unknowns' slopes, as a fit::Marginalise needs them.
   Routine finish_products(Ops& ops);
   Routine add_nearness(Ops& ops);
+  Routine limit_trust_of_regions(Ops& ops);
   /// Multiplies every trust by a register, and drops that.
   void add_trust_only_in(const std::string& name, Ops& ops) const;
   void add_trust_only_if_activated(Ops& ops) const;
@@ -235,6 +237,7 @@ class Program {
   struct Screened {
     std::optional<fit::Findings> findings;
     std::optional<double> misfit_as_before;
+    std::vector<fit::Front> sites;
   };
   /// Sets the batch's wrong annotations aside, and measures it again without them.
   Routine screen(const Batch& batch, int tick, sweep::Totals& measured,

@@ -98,6 +98,7 @@ Routine Program::run_batch(bool reverse) {
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.passage = passages[team];
     state.misfit_as_before = screened[team].misfit_as_before;
+    state.sites = std::move(screened[team].sites);
     state.outcome.gain = final_gain(beat, sums_of(measured, team));
   }
 }

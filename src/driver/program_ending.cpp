@@ -11,6 +11,15 @@
 namespace adhex::driver {
 namespace {
 
+/// Only a site that failed in the later half of the search counts, since the first steps are long.
+std::optional<WeakSite> weak_site(const std::optional<saves::LostSite>& lost, int iterations,
+                                  std::span<const saves::BeatState> beats) {
+  if (!lost || 2 * lost->iterations <= iterations) return std::nullopt;
+  const std::vector<fit::Front>& sites = beats[lost->beat].sites;
+  return WeakSite{lost->beat, lost->stimulus,
+                  lost->stimulus < std::ssize(sites) && sites[lost->stimulus].reach > 0};
+}
+
 /// Each input that it stands in for, with the register that has it.
 std::map<std::string, std::string> replacements(const model::Problem& problem,
                                                 const std::vector<sweep::Rerecord>& recordings) {
@@ -104,6 +113,8 @@ Routine Program::begin_ending() {
                     settings.noise,
                     history.empty() ? 0 : history.back().on_bound,
                     fit::ended_early(history, optimiser_->converged(), settings.iterations)};
+  evidence.weak_site =
+      weak_site(std::exchange(state_.lost_site, std::nullopt), iterations_done(), beats_);
   saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();
   for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)
@@ -120,10 +131,7 @@ Routine Program::begin_ending() {
   const fit::Extent extent = fit::Extent::take(rest);
   ending.radius = extent.radius;
   const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
-  if (!history.empty()) {
-    const double pull = objective.pull_of_noise(weighed(settings), history.back().evaluated);
-    evidence.stiffness = stiffness_of(settings, pull, history.back().evaluated.rms);
-  }
+  evidence.stiffness = stiffness_of(settings, history, extent.radius);
   ending.verdict = verdict(evidence);
   // A turn keeps a cell's tensor, but not the regulariser.
   if (turned > 0) co_await appraise(objective, history.back().evaluated, ending.loss.emplace());

@@ -4,6 +4,7 @@
 #include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "fit/registers.hpp"
+#include "fit/site_fronts.hpp"
 
 namespace adhex::driver {
 
@@ -77,6 +78,17 @@ void Program::note_captures() {
     state_.at_guess.push_back({beat.outcome.unactivated, beat.outcome.late});
 }
 
+void Program::note_lost_site() {
+  for (int beat = 0; beat < std::ssize(beats_); ++beat) {
+    const std::vector<fit::Front>& sites = beats_[beat].sites;
+    for (int site = 0; site < std::ssize(sites); ++site) {
+      const std::optional<model::Smooth>& smooth = problem_.beats[beat].stimuli[site].smooth;
+      const bool is_given = !smooth || !smooth->found;  // The search makes the others wider.
+      if (is_given && fit::is_weak(sites[site])) state_.lost_site = {beat, site, iterations_done()};
+    }
+  }
+}
+
 /// Answers the optimiser's requests, up to the forward pass with its final fields.
 Routine Program::iterate(bool restored) {
   Ops ops;
@@ -98,6 +110,7 @@ Routine Program::iterate(bool restored) {
       co_await evaluate_coarse(request, ops);
     } else {
       co_await evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
+      if (!state_.ending) note_lost_site();
       if (request.then == Then::finish) co_return;
       if (iterations_done() == 0 && !state_.ending) note_captures();
       optimiser_->tell(evaluated(problem_, beats_));

@@ -169,12 +169,11 @@ Routine Program::check_rims() {
   if (slowness < 2) co_return;
   Values none;
   co_await add_up(std::move(withdrawal), none);
+  const Stiffness stiffness = stiffness_of(settings, ending().history, ending().radius);
   ending().verdict = with_fault(
       ending().verdict,
-      fmt::format("The tissue is slow along its edge at {}, so that rim has no trust. An edge is a "
-                  "wall: if the recorded tissue goes on beyond it, widen the grid and any mask by "
-                  "5 mm, and give the map a margin of NaN there.",
-                  fmt::join(slow, " and ")));
+      fmt::format("The tissue is slow along its edge at {}, so that rim has no trust. {}",
+                  fmt::join(slow, " and "), cure_of_rim(stiffness)));
 }
 
 }  // namespace adhex::driver

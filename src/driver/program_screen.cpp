@@ -8,6 +8,7 @@
 
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
+#include "fit/site_fronts.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -68,6 +69,7 @@ Routine Program::screen_once(const Batch& batch, int tick, sweep::Totals& measur
     const double shift = final_offset(beat, sums_of(measured, team)) - offsets[team];
     largest_shift = std::max(largest_shift, std::abs(shift));
     screened[team].misfit_as_before.reset();
+    screened[team].sites = fit::site_fronts(problem_, beat_of(team), before.maxima);
     const fit::Findings& found =
         screened[team].findings.emplace(before.screenings[team].findings(shift));
     if (found.set_aside == state_.set_aside[beat_of(team)]) continue;

@@ -31,6 +31,44 @@ double points_of(const saves::BeatState& beat) {
   return beat.outcome.findings ? beat.outcome.findings->points : 0;
 }
 
+bool has_traces(const model::Beat& beat) { return beat.of_traces() != model::Observation::none; }
+
+/// Sets the `products` to 0. The op that adds to them still lacks its beat's times.
+fit::AddSignatures begin_signatures(const model::Problem& problem, const fit::Settings& settings,
+                                    const sweep::Names& products, sweep::Ops& ops) {
+  fit::AddSignatures op{
+      .weights = density_name, .unknowns = settings.unknowns, .products = products};
+  for (const model::Parameter& parameter : problem.parameters) {
+    if (parameter.uniform) op.uniform[parameter.name] = *parameter.uniform;
+  }
+  for (const std::string& name : products) ops.emplace_back(fit::Combine{name});
+  return op;
+}
+
+/// Sums over each region's activated cells: their number, their times, and those times' squares.
+sweep::Ops summing_of_times(int beat, int regions) {
+  constexpr double after_any_run = 1e300;
+  const std::string times = density_name + ".times";
+  return {sweep::Copy{model::activation_name(beat), times}, fit::Map{fit::Map::known, times},
+          fit::SumRegions{times, regions}, fit::Combine{times, {{after_any_run, times}}},
+          // The least of a number and NaN is the number, which is 0 here.
+          fit::Pair{times, fit::Pair::least, times, model::activation_name(beat)},
+          fit::SumRegions{times, regions}, fit::SumRegions{times, regions, times},
+          fit::Drop{{times}}};
+}
+
+/// Of each region's times, from those sums.
+Values variances_of(const Values& sums) {
+  const std::size_t part = sums.size() / 3;
+  Values variances;
+  for (std::size_t i = 0; i < part; i += 2) {
+    const double cells = std::max(sums[i], 1.0);
+    const double mean = sums[part + i] / cells;
+    variances.push_back(std::max(sums[2 * part + i] / cells - mean * mean, 0.0));
+  }
+  return variances;
+}
+
 }  // namespace
 
 fit::Probes Program::probes() const { return fit::probes_for(ending().history); }
@@ -185,13 +223,8 @@ void Program::add_density(int beat, Ops& ops) const {
 void Program::add_signatures(Ops& ops) const {
   const fit::Settings& settings = assignment_.job.fit;
   const model::Problem& problem = probes().coarse ? coarse_.value().problem : problem_;
-  fit::AddSignatures op{.weights = density_name,
-                        .unknowns = settings.unknowns,
-                        .products = fit::Trust::product_names(settings, probes().count)};
-  for (const model::Parameter& parameter : problem.parameters) {
-    if (parameter.uniform) op.uniform[parameter.name] = *parameter.uniform;
-  }
-  for (const std::string& name : op.products) ops.emplace_back(fit::Combine{name});
+  fit::AddSignatures op =
+      begin_signatures(problem, settings, fit::Trust::product_names(settings, probes().count), ops);
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     const model::Beat& given = problem_.beats[beat];
     op.times = model::activation_name(beat);
@@ -246,6 +279,34 @@ Routine Program::add_nearness(Ops& ops) {
   ops.emplace_back(std::move(fill));
 }
 
+/// A probe rates a region with all others held. But no regulariser holds them, and they could
+/// explain the delays beyond it. Only its own points show how long a front takes within it.
+Routine Program::limit_trust_of_regions(Ops& ops) {
+  const fit::Settings& settings = assignment_.job.fit;
+  if (!is_heart() || settings.regions == 0 || std::ranges::any_of(problem_.beats, has_traces))
+    co_return;
+  const std::string variance = density_name + ".variance";
+  fit::AddSignatures op = begin_signatures(problem_, settings, trust().own_product_names(), ops);
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    if (beats_[beat].weight == 0) continue;
+    std::ranges::move(summing_of_times(beat, settings.regions), std::back_inserter(ops));
+    Values sums;
+    co_await add_up(std::exchange(ops, {}), sums);
+    ops.insert(ops.end(),
+               {fit::FillRegions{variance, variances_of(sums)}, fit::Combine{density_name}});
+    add_density(beat, ops);
+    op.times = model::activation_name(beat);
+    const double worth = 1 / (time_noise(beat) * time_noise(beat));
+    ops.insert(ops.end(), {fit::Combine{density_name, {{worth, density_name}}},
+                           fit::Pair{density_name, fit::Pair::product, density_name, variance}, op,
+                           fit::Drop{{density_name, variance}}});
+  }
+  for (const std::string& name : op.products) co_await sum_over_regions(name, ops);
+  fit::AnyOps limiting;
+  trust().add_limit(limiting);
+  add_all(limiting, ops);
+}
+
 void Program::add_trust_only_in(const std::string& name, Ops& ops) const {
   for (const std::string& trust : fit::trust_names(assignment_.job.fit))
     ops.emplace_back(fit::Pair{trust, fit::Pair::product, trust, name});
@@ -255,9 +316,6 @@ void Program::add_trust_only_in(const std::string& name, Ops& ops) const {
 /// Blurs and the coarse grid carry trust on into other tissue. But a region has one value, and a
 /// trace shows tissue that stays below the threshold.
 void Program::add_trust_only_if_activated(Ops& ops) const {
-  const auto has_traces = [](const model::Beat& beat) {
-    return beat.of_traces() != model::Observation::none;
-  };
   if (!is_heart() || assignment_.job.fit.regions > 0 ||
       std::ranges::any_of(problem_.beats, has_traces)) {
     return;
@@ -291,6 +349,7 @@ Routine Program::find_trust(bool restored) {
     for (const std::string& name : fit::trust_names(assignment_.job.fit))
       ops.insert(ops.end(), {sweep::Prolong{name}, fit::Map{fit::Map::share, name}});
   }
+  co_await limit_trust_of_regions(ops);
   add_trust_only_if_activated(ops);
   const std::vector<fit::Iteration>& history = ending().history;
   const std::string moved = history.empty() ? "" : moved_sites(problem_, history.back().sources);

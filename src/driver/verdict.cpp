@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 
+#include "fit/objective.hpp"
 #include "fit/search.hpp"
 
 namespace adhex::driver {
@@ -115,9 +116,17 @@ std::string noisier_than_given(const BeatOutcome& beat, const fit::Findings& fou
   return found.correlation && other.empty() ? too_large(found, noise) : "";
 }
 
+std::string cure_of_site(const WeakSite& site) {
+  return fmt::format("Stimulus {} of beat {} is too weak, and {}: make it stronger or wider.",
+                     site.stimulus, site.beat,
+                     site.fires ? "barely starts a front, so the tissue around it may be too slow"
+                                : "starts no front in the fitted tissue");
+}
+
 /// For residuals that the fields have left unexplained. The model is blamed, with `of_model`, only
 /// if the search was free to explain them.
 std::string cure_of_misfit(const Evidence& evidence, std::string_view of_model) {
+  if (evidence.weak_site) return cure_of_site(*evidence.weak_site);
   if (evidence.still_gaining) return "The loss was still falling: raise fit.iterations.";
   if (evidence.stiffness == Stiffness::higher)
     return "The weight is higher than the data call for: leave fit.smoothness out.";
@@ -236,13 +245,33 @@ Stiffness stiffness_of(const fit::Settings& settings, double called_for, double 
   return weight_leeway * given < called_for ? Stiffness::lower : Stiffness::as_default;
 }
 
+Stiffness stiffness_of(const fit::Settings& settings, std::span<const fit::Iteration> history,
+                       double radius) {
+  if (history.empty()) return Stiffness::as_default;
+  const fit::Evaluated& last = history.back().evaluated;
+  const fit::Objective objective(settings, 1, {radius});  // The pull is the same for any cells.
+  return stiffness_of(settings, objective.pull_of_noise(weighed(settings), last), last.rms);
+}
+
+// A field that follows the noise is rough everywhere, and slow in most of the rim's cells.
+std::string cure_of_rim(Stiffness stiffness) {
+  if (stiffness == Stiffness::lower || stiffness == Stiffness::lower_by_noise)
+    return cure_of_prediction(stiffness);
+  return "An edge is a wall: if the recorded tissue goes on beyond it, widen the grid and any mask "
+         "by 5 mm, and give the map a margin of NaN there.";
+}
+
 std::string verdict(const Evidence& evidence) {
   const std::string found = unlike_noise(evidence);
   const std::string reason =
       evidence.at_minimum && !found.empty()
           ? "Stopped: the loss has stopped falling, but the residuals do not look like noise."
           : evidence.reason;
-  return reason + found + remarks(evidence);
+  std::string text = reason + found + remarks(evidence);
+  if (!evidence.weak_site || !evidence.weak_site->fires) return text;
+  // A false slow patch around such a site may well explain the recording.
+  const std::string cure = cure_of_site(*evidence.weak_site);
+  return found.find(cure) == std::string::npos ? with_fault(std::move(text), cure) : text;
 }
 
 bool misses_the_recordings(const Evidence& evidence) {

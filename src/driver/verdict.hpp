@@ -24,6 +24,19 @@ enum class Stiffness : std::uint8_t {
 /// `called_for` is the weight that the fit's last residuals would give, with fit.noise if it has
 /// that, and `rms` is their size in ms.
 Stiffness stiffness_of(const fit::Settings& settings, double called_for, double rms);
+/// The same for a search's last iteration, if it has any. `radius` is as in a fit::Extent.
+Stiffness stiffness_of(const fit::Settings& settings, std::span<const fit::Iteration> history,
+                       double radius);
+
+/// What to do about tissue that came out slow along its edge.
+std::string cure_of_rim(Stiffness stiffness);
+
+/// One of a beat's several given stimuli, which failed or nearly so in a late step of the search.
+struct WeakSite {
+  int beat = 0;
+  int stimulus = 0;
+  bool fires = false;  ///< In the fitted tissue, which was then held back for its sake.
+};
 
 struct Evidence {
   std::string reason;  ///< Why the search ended.
@@ -33,6 +46,7 @@ struct Evidence {
   double on_bound = 0;          ///< The share of the fitted cells.
   bool still_gaining = false;   ///< Whether more iterations would lower the loss much further.
   Stiffness stiffness = Stiffness::as_default;
+  std::optional<WeakSite> weak_site;
 };
 
 std::string verdict(const Evidence& evidence);

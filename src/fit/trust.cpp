@@ -212,4 +212,33 @@ void Trust::add_rating(int probes, AnyOps& ops) const {
   ops.insert(ops.end(), {Drop{{near_name}}, drop_smoother()});
 }
 
+std::vector<std::string> Trust::own_product_names() const {
+  std::vector<std::string> names;
+  for (std::size_t place = 0; place < triangle_place(part_names(settings_).size(), 0); ++place)
+    names.push_back(fmt::format("trust.own.{}", place));
+  return names;
+}
+
+void Trust::add_limit(AnyOps& ops) const {
+  constexpr double factor = contrast * contrast / 4;  // Times go as the conductivity's root.
+  Marginalise marginalise{.products = own_product_names()};
+  std::size_t row = 0;
+  for (const Unknown& unknown : settings_.unknowns) {
+    Combine diagonal{marginalise.curvatures.emplace_back(squares_name(unknown, 0))};
+    marginalise.parts.push_back(parts_of(unknown));
+    for (int part = 0; part < parts_of(unknown); ++part, ++row)
+      diagonal.multiples.push_back({factor, marginalise.products[triangle_place(row, row)]});
+    ops.emplace_back(std::move(diagonal));
+  }
+  ops.insert(ops.end(), {marginalise, Drop{marginalise.products}});
+  for (const Unknown& unknown : settings_.unknowns) {
+    const std::string most = squares_name(unknown, 0);
+    const std::string own = trust_name_of(settings_, unknown);
+    ops.insert(ops.end(),
+               {Map{Map::saturation, most}, Combine{most, {{1, most}}, -0.5}, Map{Map::share, most},
+                Combine{most, {{1, most}}, 0.5}, Pair{own, Pair::least, own, most},
+                Pair{trust_name, Pair::least, trust_name, own}, Drop{{most}}});
+  }
+}
+
 }  // namespace adhex::fit

@@ -71,6 +71,12 @@ class Trust {
   /// products must first be made each one's sum.
   void add_rating(int probes, AnyOps& ops) const;
 
+  /// The registers for the products of the signatures at each region's own points. A point counts
+  /// with the variance of its region's times, over that of its noise.
+  std::vector<std::string> own_product_names() const;
+  /// Lowers trust_names() to what those show, but not below a half, and drops them.
+  void add_limit(AnyOps& ops) const;
+
  private:
   /// How many cells a Gaussian of this deviation covers.
   double cells_in(double width) const;

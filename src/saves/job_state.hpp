@@ -24,8 +24,10 @@ struct BeatState {
   std::optional<double> misfit_as_before;  ///< As in fit::Evaluated.
   double trace_weight = 0;                 ///< The sum of the recorded traces' squares.
   model::Passage passage;                  ///< Of a beat that slept, if its gradient is handed out.
+  std::vector<fit::Front> sites;           ///< In a fit's search. See fit/site_fronts.hpp.
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
-               passage)
+               passage, sites)
+  std::uint32_t unwritten_fields() const { return sites.empty() ? 1 : 0; }
 };
 
 /// From the sums of a Measure with this offset.
@@ -80,6 +82,14 @@ struct Verification {
   ADHEX_FIELDS(next, checks, beats, slopes, slope, shifted_misfits)
 };
 
+/// One of a beat's several stimuli, which failed or nearly so in an evaluation of a fit.
+struct LostSite {
+  int beat = 0;
+  int stimulus = 0;
+  int iterations = 0;  ///< Those that had been accepted by then.
+  ADHEX_FIELDS(beat, stimulus, iterations)
+};
+
 struct JobState {
   int evaluations = 0;     ///< Finished ones.
   sweep::Receipt receipt;  ///< Theirs.
@@ -99,10 +109,11 @@ struct JobState {
   bool repeats_densely = false;
   std::optional<Contest> contest;  ///< From the end of its first search.
   std::optional<Verification> verification;
-  int coarse_evaluations = 0;  ///< Finished ones, in all of a fit's searches.
+  int coarse_evaluations = 0;         ///< Finished ones, in all of a fit's searches.
+  std::optional<LostSite> lost_site;  ///< The last in the search that is under way.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely, contest, verification, coarse_evaluations)
+               repeats_densely, contest, verification, coarse_evaluations, lost_site)
 };
 
 Bytes encode_state(const JobState& state);

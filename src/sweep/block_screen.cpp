@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/site_fronts.hpp"
 #include "model/parameter_names.hpp"
 #include "sweep/block.hpp"
 
@@ -57,6 +58,10 @@ Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
   totals_.screenings.resize(context_.team.number);
   fit::Screening& screening = totals_.screenings.emplace_back(fit::most_set_aside(*problem_));
+  if (beat.timed()) {
+    fit::note_leads(*problem_, passes_->beat(), *cells_,
+                    get(model::activation_name(passes_->beat())), totals_.maxima);
+  }
   std::optional<Point> spacing;
   if (!time_loss_->reads_ghosts() && !(beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;

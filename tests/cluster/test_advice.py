@@ -139,3 +139,10 @@ def test_a_fit_from_a_slow_guess_keeps_the_front_of_its_found_site(seed: int, ke
     result = read_result(run(job, "--threads=1"))
     assert result["unactivated"] == 0
     assert result["beats"][0]["rms"] < 0.8
+
+
+def test_a_rim_that_a_low_weight_made_is_blamed_on_that() -> None:
+    verdicts = [fit(job_with(seed, 1, 0.5), smoothness=1e-4)[0]["verdict"] for seed in range(3)]
+    rims = [verdict for verdict in verdicts if "rim" in verdict]
+    assert rims
+    assert all("leave fit.smoothness out" in text and "margin" not in text for text in rims)

@@ -277,3 +277,23 @@ def test_no_beats_tell_two_fields_with_one_effect_apart() -> None:
     bounds = {"scale": [0.5, 2], "tau_in": [0.2, 0.45]}
     found = both_conductivities((1, 8), (9, 1), parameters=list(bounds), bounds=bounds)
     assert np.median(found["trust"]) < 0.5
+
+
+@pytest.mark.parametrize(("fields", "count"), [(["sigma_l", "sigma_t"], 200), (["sigma_t"], 60)])
+def test_small_regions_have_no_more_trust_than_their_errors_allow(fields: Any, count: int) -> None:
+    random = np.random.default_rng(0)
+    i, j, _ = np.indices((36, 32, 1))
+    labels = i // 6 * 6 + j // 6
+    guess = {"sigma_l": SIGMA, "sigma_t": 0.25}
+    truth = {name: guess[name] * np.exp(random.normal(0, 0.2, 36))[labels] for name in fields}
+    times = activation(sheet(tissue=guess | {k: save(v) for k, v in truth.items()}, **TABLES))
+    cells = np.unravel_index(random.choice(times.size, count, replace=False), times.shape)
+    rows = np.column_stack([0.5 * np.transpose(cells), random.normal(times[cells], 0.2)])
+    bounds = {name: [guess[name] / 3, 2 * guess[name]] for name in fields}
+    table = {"parameters": fields, "bounds": bounds, "regions": save(labels), "noise": 0.2}
+    found = arrays(scored(rows, tissue=guess, kind="fit", fit=table, **TABLES))
+    for name in fields:
+        trust = found[f"trust_{name}" if len(fields) > 1 else "trust"]
+        # Where a change of 0.5 is s deviations, the trust is s^2 / (1 + s^2).
+        deviations = np.log(found[name] / truth[name]) * np.sqrt(trust / (1 - trust)) / 0.5
+        assert np.sqrt(np.mean(deviations[trust > 0.5] ** 2)) < 1.5

@@ -90,10 +90,6 @@ class Case:
         fit: Keys = {"parameters": names, "bounds": bounds, "iterations": dice.pick(1, 2, 4)}
         if dice.maybe(0.5):
             fit["regulariser"] = dice.pick("smoothness", "total_variation")
-            # Total variation smooths the change between sparse electrodes, which hides its levels.
-            timed = [beat for beat in self.beats if "observed" in beat]
-            if timed and all("electrodes" in beat for beat in timed):
-                fit["regulariser"] = "smoothness"
             fit |= {"smoothness": dice.pick(0, 0.01, 3), "fibre_smoothness": dice.pick(0, 0.2)}
         # Screening leaves out the times at a stimulus, which may be all of a tiny tissue's.
         fit["screen"] = all((~beat["sources"].any(0)).mean() > 0.8 for beat in self.beats)

@@ -312,6 +312,28 @@ def test_a_fit_of_sound_is_repeated_with_its_gain(local: adhex.Cluster) -> None:
     assert again.loss == pytest.approx(fit.info["misfit"], rel=1e-9)
 
 
+def test_quicker_waves_than_the_fits_get_a_step_of_their_own(local: adhex.Cluster) -> None:
+    source = {"center": [3, 4, 0], "radius": 0.2, "frequency": 200, "amplitude": 1}
+    beat = {"stimulus": [source], "receivers": [[9, 4, 0], [8, 9, 0]]}
+    job = adhex.Job(
+        {
+            "kind": "forward",
+            "grid": {"shape": (64, 64, 1), "spacing": 0.2},
+            "time": {"duration": 0.014},
+            "model": {"name": "acoustic", "speed": 1520},
+            "beat": [beat],
+        }
+    )
+    table = {"parameters": ["speed"], "bounds": {"speed": [1400, 1600]}, "iterations": 1}
+    recorded = beat | {"observed": local.run(job.replace(fit=table)).traces()}
+    fit = local.run(job.replace(kind="fit", model={"speed": 1510}, beat=[recorded], fit=table))
+    assert forward(job, fit).check()["dt"] == fit.info["job"]["dt"]
+    quicker = beat | {"stimulus": [source | {"frequency": 600}]}
+    own = job.replace(beat=[quicker]).check()["dt"]
+    assert own < 0.7 * fit.info["job"]["dt"]
+    assert forward(job, fit, quicker).check()["dt"] == pytest.approx(own, rel=0.1)
+
+
 def test_tissue_outside_the_bounds_gets_a_stable_step(local: adhex.Cluster) -> None:
     table = {"bounds": {"sigma_l": [0.1, 0.2], "sigma_t": [0.1, 0.2]}}
     job = adhex.Job(sheet(tissue={"sigma_l": 0.9, "sigma_t": 0.9}))

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "formats/limits.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -31,9 +32,20 @@ bool suits(const FitStep& step, const TimeSpec& time, const Grid& grid, double s
          (!time.trace_interval || is_whole_steps(*time.trace_interval, step.dt));
 }
 
-double choose_step(const TimeSpec& time, const Grid& grid, double stable_step,
+/// An earlier fit chose its step for its own sources and duration, and quicker waves or a longer
+/// run need a shorter one. A heart's step needs no such care, and the job's own bounds have had it.
+bool is_accurate(const FitStep& step, const model::Problem& problem, double accurate_step) {
+  constexpr double leeway = 1.25;  // Fitted speeds move the accurate step a little.
+  return !step.spacing || equation_of(problem).scalar_stencil() == nullptr ||
+         step.dt <= leeway * accurate_step;
+}
+
+double choose_step(const TimeSpec& time, const model::Problem& problem, double stable_step,
                    double accurate_step) {
-  if (time.of_fit && suits(*time.of_fit, time, grid, stable_step)) return time.of_fit->dt;
+  if (time.of_fit && suits(*time.of_fit, time, problem.grid, stable_step) &&
+      is_accurate(*time.of_fit, problem, accurate_step)) {
+    return time.of_fit->dt;
+  }
   const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
   if (!time.trace_interval) return longest;
   return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
@@ -65,9 +77,8 @@ void settle_time(const JobFile& file, double stable_step, double accurate_step,
                  model::Problem& problem) {
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
-  problem.dt =
-      time.dt.value_or(time.steps ? duration / *time.steps
-                                  : choose_step(time, problem.grid, stable_step, accurate_step));
+  problem.dt = time.dt.value_or(
+      time.steps ? duration / *time.steps : choose_step(time, problem, stable_step, accurate_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

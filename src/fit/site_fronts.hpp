@@ -1,0 +1,36 @@
+// Whether each of a beat's several stimuli starts a front. If one stops firing, the others' fronts
+// still reach every point, so the beat's own Front does not show it.
+//
+// Two thin shells of cells surround each site. Its own front comes to the inner one first, and any
+// other front to the outer one. A site without a front of its own has failed, unless the other one
+// came too soon for it to fire. Then it is needless, and a fit may make it so. A third shell
+// further out gives the front's speed, and so tells whether it lingered before it left the site.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "fit/front.hpp"
+#include "grid/cells.hpp"
+#include "model/problem.hpp"
+
+namespace adhex::fit {
+
+/// Writes how early one block's cells in those shells were activated. `leads` has a place for each
+/// shell of each beat, and the greatest of any block counts. `times` is an owned vector.
+void note_leads(const model::Problem& problem, int beat, const Cells& cells, const Values& times,
+                Values& leads);
+
+/// One for each stimulus, or none if the beat has only one, or no recorded times. The reach is 1 if
+/// it fired, a little less if its front lingered, and else 0. It is optional if it is needless, or
+/// is a region or an entering front.
+std::vector<Front> site_fronts(const model::Problem& problem, int beat,
+                               std::span<const double> leads);
+
+/// Whether it has failed, or nearly so.
+inline bool is_weak(const Front& site) {
+  return site.reach < 1 && site.state != Front::State::optional;
+}
+
+}  // namespace adhex::fit

@@ -1,0 +1,63 @@
+"""One of a beat's several sites keeps firing during a fit, unless another front overtakes it."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import read_result
+from sheet import Keys, activation, pace, run, scored, sheet
+
+TABLES: Keys = {
+    "grid": {"shape": (44, 40, 1), "spacing": 0.5, "blocks": (2, 2, 1)},
+    "time": {"duration": 60, "dt": 0.02},
+}
+STRONG: Keys = {"radius": 2.2, "amplitude": 1}
+FIRST = pace((3, 3, 0), **STRONG)
+SIGMA = 1.2
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def paced(sigma: Any, *stimuli: Keys) -> Keys:
+    tissue = {"sigma_l": sigma, "sigma_t": sigma}
+    return sheet(tissue=tissue, beat=[{"stimulus": stimuli}], **TABLES)
+
+
+def fit_job(true: list[Keys], given: list[Keys], guess: float, seed: int = 0) -> Keys:
+    random = np.random.default_rng(seed)
+    times = activation(paced(SIGMA, *true))
+    cells = np.unravel_index(random.choice(times.size, 400, replace=False), times.shape)
+    rows = np.column_stack([0.5 * np.transpose(cells), random.normal(times[cells], 0.3)])
+    job = scored(rows, {"stimulus": given}, tissue=paced(guess)["tissue"], **TABLES)
+    return job | {"kind": "fit", "fit": {"parameters": ["scale"], "bounds": {"scale": [0.3, 8]}}}
+
+
+def error(out: Path) -> float:
+    return float(np.sqrt(np.mean(np.log(np.load(out / "sigma_l.npy") / SIGMA) ** 2)))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_weak_site_still_fires_and_is_named(seed: int) -> None:
+    true = [FIRST, pace((18, 16, 0), start=11, **STRONG)]
+    weak = pace((18, 16, 0), start=10, radius=1.1, amplitude=0.35)
+    job = fit_job(true, [FIRST, weak], 0.3, seed)
+    out = run(job, "--threads=1")
+    result = read_result(out)
+    alone = [{"stimulus": result["beats"][0]["sources"][1:]}]
+    again = job | {"kind": "forward", "beat": alone, "fit": {"continue_from": str(out)}}
+    assert np.isfinite(np.load(run(again, "--threads=1") / "activation_0.npy")).mean() > 0.5
+    assert "Stimulus 1 of beat 0 is too weak" in result["verdict"]
+    assert read_result(run(job, "--threads=3"))["digest"] == result["digest"]
+    cured = run(fit_job(true, [FIRST, weak | STRONG], 0.3, seed), "--threads=1")
+    assert "too weak" not in read_result(cured)["verdict"]
+    assert error(cured) < 0.5 * error(out)
+
+
+def test_a_site_that_the_recording_does_not_show_is_overtaken() -> None:
+    out = run(fit_job([FIRST], [FIRST, pace((16, 14, 0), start=10, **STRONG)], 0.8), "--threads=1")
+    assert read_result(out)["verdict"].startswith("Converged")
+    assert error(out) < 0.1
