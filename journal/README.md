@@ -38,6 +38,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 
 - [The ledger is checked parcel by parcel](ledger.md)
 - [Ghost depth, predicted ghosts, and the cache](ghost-bytes.md)
+- [Rounding, for fewer bytes](rounding.md)
 - [Small blocks: cheap to pass on, dear to fetch](small-blocks.md)
 - [What the machines wait for](overlap.md)
 - [The order of a node's tasks does not matter](task-order.md)

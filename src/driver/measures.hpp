@@ -32,6 +32,17 @@ inline double final_residual(const model::Beat& beat, std::span<const ExactSum> 
                    shift * shift);
 }
 
+/// The 2-norm of the loss's derivative by the recorded times that a front has reached, with the
+/// final_offset(). It is 0 if the offset takes so much off that the rest has no digits.
+inline double final_pull(const model::Beat& beat, std::span<const ExactSum> sums) {
+  const double shift = final_offset(beat, sums) - given_offset(beat);
+  const double unshifted = sums[model::sum_pull_square].value();
+  const double square = unshifted + shift * (2 * sums[model::sum_pull_residual].value() +
+                                             shift * sums[model::sum_pull_weight].value());
+  if (!std::isnormal(square) || square < 0x1p-40 * unshifted) return 0;
+  return std::sqrt(square) / sums[model::sum_weight].value();
+}
+
 inline double final_gain(const model::Beat& beat, std::span<const ExactSum> sums) {
   return model::gain_of(beat, sums.subspan(model::loss_sums));
 }

@@ -4,8 +4,10 @@
 #include "driver/measures.hpp"
 #include "driver/program.hpp"
 #include "model/band/bound.hpp"
+#include "model/grain.hpp"
 #include "model/loss.hpp"
 #include "model/readout.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -15,6 +17,23 @@ bool is_measured_again(const model::Beat& beat) { return beat.fit_offset || beat
 
 void append(sweep::Ops& ops, const sweep::Ops& more) {
   ops.insert(ops.end(), more.begin(), more.end());
+}
+
+/// The RMS of the pull over all cells, or 0 if the adjoint is not to be rounded.
+///
+/// The grain supposes that a voltage depends on a parameter in proportion to its own size. Beyond a
+/// scar it depends more, by up to the conductivities' contrast. So it does at a source's onset,
+/// with no such limit, which only a fit can bear, since that returns no gradient.
+double adjoint_scale(const Job& job, const model::Problem& problem, int number,
+                     std::span<const ExactSum> sums, const sweep::BandTotals& band) {
+  constexpr double usual_contrast = 16;
+  const model::Beat& beat = problem.beats[number];
+  if (!model::may_round_adjoint(problem, beat)) return 0;
+  if (job.kind != JobKind::fit && has_sources(problem)) return 0;
+  std::uint64_t cells = 0;
+  for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
+  const double contrast = std::max(band.conductivity * band.resistivity / usual_contrast, 1.0);
+  return final_pull(beat, sums) / std::sqrt(static_cast<double>(cells)) / contrast;
 }
 
 }  // namespace
@@ -69,6 +88,7 @@ Routine Program::run_batch(bool reverse) {
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
   awake_ = awake_in_bands();
   if (assignment_.pause == Pause::wanted && !state_.repeats_densely) co_await pause(measured);
+  measured.bands = bands;  // A pause measures again, with no forward pass.
   std::vector<Screened> screened(now.beats);
   const bool is_fit = assignment_.job.kind == JobKind::fit;
   if (is_fit ? optimiser_ != nullptr : std::ranges::any_of(problem_.beats, fit::sets_aside)) {
@@ -170,7 +190,8 @@ Program::Ops Program::closing_ops(const Batch& batch, int team, const sweep::Tot
     const double weight = sums[model::sum_weight].value();
     const double traces = sums[model::loss_sums + model::sum_weight].value();
     ops.emplace_back(sweep::Pull{offset, weight > 0 ? weight : 1, pull, traces, gain});
-    ops.emplace_back(sweep::Reverse{pull});
+    ops.emplace_back(sweep::Reverse{
+        pull, adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team))});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});

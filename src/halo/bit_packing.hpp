@@ -18,11 +18,38 @@ namespace adhex::halo {
 using Words = std::uint64_t __attribute__((vector_size(64)));
 inline constexpr std::size_t lane_count = 8;
 inline constexpr std::size_t group_size = 2 * lane_count;
-struct Group {
-  Words halves[2];
-  Words& operator[](std::size_t half) { return halves[half]; }
-  const Words& operator[](std::size_t half) const { return halves[half]; }
+
+/// The vectors of one instruction set. Wider ones would be kept in memory, at several times the
+/// cost.
+template <std::size_t bytes>
+struct Vectors {
+  typedef std::uint64_t Words __attribute__((vector_size(bytes)));  // NOLINT(*-use-using)
+  typedef double Doubles __attribute__((vector_size(bytes)));       // NOLINT(*-use-using)
+  static constexpr std::size_t lanes = bytes / sizeof(double);
+  static constexpr std::size_t in_half = lane_count / lanes;
+  static constexpr std::size_t in_group = 2 * in_half;
+
+  struct Group {
+    Words parts[in_group];
+    Words& operator[](std::size_t part) { return parts[part]; }
+    const Words& operator[](std::size_t part) const { return parts[part]; }
+  };
 };
+using Widest = Vectors<sizeof(Words)>;
+using Group = Widest::Group;
+
+/// The bits that the largest lane needs.
+template <class V>
+[[gnu::always_inline]] inline unsigned width_of(const typename V::Words& lanes) {
+  typename V::Words any = lanes;
+  if constexpr (V::lanes == 8) {
+    any |= __builtin_shufflevector(any, any, 4, 5, 6, 7, 0, 1, 2, 3);
+    any |= __builtin_shufflevector(any, any, 2, 3, 0, 1, 6, 7, 4, 5);
+  } else if constexpr (V::lanes == 4) {
+    any |= __builtin_shufflevector(any, any, 2, 3, 0, 1);
+  }
+  return std::bit_width(any[0] | any[1]);
+}
 
 constexpr std::size_t groups_of(std::size_t count) { return (count + group_size - 1) / group_size; }
 
@@ -33,15 +60,17 @@ class Packer {
   Packer(std::size_t groups, std::size_t notes);
 
   /// Each is a difference of either sign.
-  [[gnu::always_inline]] void put(const Group& misses) {
-    const Group small{misses[0] << 1 ^ -(misses[0] >> 63), misses[1] << 1 ^ -(misses[1] >> 63)};
-    Words any = small[0] | small[1];
-    any |= __builtin_shufflevector(any, any, 4, 5, 6, 7, 0, 1, 2, 3);
-    any |= __builtin_shufflevector(any, any, 2, 3, 0, 1, 6, 7, 4, 5);
-    const unsigned width = std::bit_width(any[0] | any[1]);
+  template <class V = Widest>
+  [[gnu::always_inline]] void put(const typename V::Group& misses) {
+    typename V::Group small;
+    typename V::Words any{};
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < V::in_group; ++i)
+      any |= small[i] = misses[i] << 1 ^ -(misses[i] >> 63);
+    const unsigned width = width_of<V>(any);
     *notes_++ = static_cast<char>(width);
-    put(small[0], width);
-    put(small[1], width);
+    put_half<V>(&small[0], width);
+    put_half<V>(&small[V::in_half], width);
   }
   void note(const void* bytes, std::size_t count) {
     std::memcpy(notes_, bytes, count);
@@ -50,16 +79,23 @@ class Packer {
   Bytes finish();
 
  private:
-  [[gnu::always_inline]] void put(const Words& small, unsigned width) {
-    pending_ |= small << fill_;
-    std::memcpy(words_, &pending_, sizeof pending_);
+  template <class V>
+  [[gnu::always_inline]] void put_half(const typename V::Words* small, unsigned width) {
     const std::uint64_t full = (fill_ + width) / 64;
-    pending_ = (pending_ & (full - 1)) | small >> 1 >> (63 - fill_);
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < V::in_half; ++i) {
+      typename V::Words pending;
+      std::memcpy(&pending, &pending_[i * V::lanes], sizeof pending);
+      pending |= small[i] << fill_;
+      std::memcpy(words_ + i * sizeof pending, &pending, sizeof pending);
+      pending = (pending & (full - 1)) | small[i] >> 1 >> (63 - fill_);
+      std::memcpy(&pending_[i * V::lanes], &pending, sizeof pending);
+    }
     words_ += full * sizeof(Words);
     fill_ = (fill_ + width) % 64;
   }
 
-  Words pending_{};
+  std::array<std::uint64_t, lane_count> pending_{};
   unsigned fill_ = 0;
   char* first_word_;
   char* words_;
@@ -75,10 +111,11 @@ class Unpacker {
 
   /// Call it before get(), for as many groups as follow without a note between.
   void expect(std::size_t groups) const;
-  [[gnu::always_inline]] void get(Group& misses) {
+  template <class V = Widest>
+  [[gnu::always_inline]] void get(typename V::Group& misses) {
     const unsigned width = static_cast<unsigned char>(*notes_++);
-    get(misses[0], width);
-    get(misses[1], width);
+    get_half<V>(&misses[0], width);
+    get_half<V>(&misses[V::in_half], width);
   }
   /// The next byte, a width or a note's first.
   unsigned char peek() const;
@@ -87,15 +124,19 @@ class Unpacker {
   void finish() const;
 
  private:
-  [[gnu::always_inline]] void get(Words& misses, unsigned width) {
+  template <class V>
+  [[gnu::always_inline]] void get_half(typename V::Words* misses, unsigned width) {
     const char* next = words_ + (fill_ + width) / 64 * sizeof(Words);
-    Words low;
-    Words high;
-    std::memcpy(&low, words_, sizeof low);
-    std::memcpy(&high, next, sizeof high);
     const std::uint64_t mask = width == 64 ? ~0ULL : (1ULL << width) - 1;
-    const Words small = (low >> fill_ | high << 1 << (63 - fill_)) & mask;
-    misses = small >> 1 ^ -(small & 1);
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < V::in_half; ++i) {
+      typename V::Words low;
+      typename V::Words high;
+      std::memcpy(&low, words_ + i * sizeof low, sizeof low);
+      std::memcpy(&high, next + i * sizeof high, sizeof high);
+      const typename V::Words small = (low >> fill_ | high << 1 << (63 - fill_)) & mask;
+      misses[i] = small >> 1 ^ -(small & 1);
+    }
     words_ = next;
     fill_ = (fill_ + width) % 64;
   }
@@ -109,20 +150,20 @@ class Unpacker {
 
 template <class Work>
 [[gnu::flatten, gnu::target("avx512f,avx512dq,avx512vl,bmi2,lzcnt")]] void with_avx512(Work& work) {
-  work();
+  work(Vectors<64>());
 }
 
 template <class Work>
 [[gnu::flatten, gnu::target("avx2,bmi2")]] void with_avx2(Work& work) {
-  work();
+  work(Vectors<32>());
 }
 
-/// Runs `work`, compiled for the widest vectors that the processor has.
+/// Runs work(Vectors), compiled for the widest vectors that the processor has.
 template <class Work>
 void with_widest_vectors(Work work) {
   if (__builtin_cpu_supports("avx512vl")) return with_avx512(work);
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return with_avx2(work);
-  work();
+  work(Vectors<16>());
 }
 
 }  // namespace adhex::halo

@@ -66,6 +66,9 @@ class Exchange {
   }
   /// Its ghosts, awake or not.
   std::size_t cells(std::size_t link) const { return links_[link].ghost.deep.size(); }
+  const Route& ghost_route(std::size_t link, const Array& array) const {
+    return links_[link].ghost.of(array);
+  }
   /// Those that a link's signals tell of.
   const Box& ghost_tiles(std::size_t link) const { return links_[link].ghost.tiles; }
 

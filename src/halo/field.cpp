@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
 #include "base/two_sum.hpp"
+#include "halo/lattice.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -115,6 +117,23 @@ Moved walk(const Route& route, const Selection& selection, double* field, const 
   return all.moved;
 }
 
+/// A part's runs are short, so they are taken four values at a time.
+using Four = double __attribute__((vector_size(32)));
+using FourWords = std::int64_t __attribute__((vector_size(32)));
+
+/// Calls with_four(first cell) as often as a run allows, and with_one(cell) for the rest.
+void visit_cells(const Route& route, const Route::Runs& part, double* field, const auto& with_four,
+                 const auto& with_one) {
+  const std::span<const Route::Run> runs = route.runs();
+  for (std::size_t r = part.begin, last = part.end; r < last; ++r) {
+    prefetch(field + runs[std::min(r + runs_ahead, runs.size() - 1)].offset);
+    double* cell = field + runs[r].offset;
+    const double* end = cell + runs[r].count;
+    for (; end - cell >= 4; cell += 4) with_four(cell);
+    for (; cell < end; ++cell) with_one(*cell);
+  }
+}
+
 Tally keeping(Parity* parity, const Moved& moved) {
   if (parity != nullptr) merge_into(*parity, moved.changes);
   return moved.tally;
@@ -183,6 +202,51 @@ Tally Field::add(const Route& route, const Selection& tiles, std::uint64_t salt,
     add_one(cell, std::bit_cast<double>(bits ^ flip), note, changes);
   };
   return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
+}
+
+// Magnitudes are compared by their bits, among which those of NaN are the largest.
+double Field::departure(const Route& route, const Route::Runs& part, double rest) const {
+  constexpr std::int64_t magnitude = ~0ULL >> 1;
+  std::int64_t furthest = 0;
+  with_widest_vectors([&, rest](auto /*vectors*/) {
+    FourWords of_fours{};
+    std::int64_t of_ones = 0;
+    const auto with_four = [&](const double* cells) {
+      Four values;
+      std::memcpy(&values, cells, sizeof values);
+      const FourWords sizes = FourWords(values - rest) & magnitude;
+      of_fours = sizes > of_fours ? sizes : of_fours;
+    };
+    visit_cells(route, part, cells_, with_four, [&](double cell) {
+      of_ones = std::max(of_ones, std::bit_cast<std::int64_t>(cell - rest) & magnitude);
+    });
+    furthest = std::max({of_ones, +of_fours[0], +of_fours[1], +of_fours[2], +of_fours[3]});
+  });
+  return std::bit_cast<double>(furthest);
+}
+
+void Field::round(const Route& route, const Route::Runs& part, int exponent) const {
+  constexpr int most_bits = 50;
+  constexpr int widest = 900;
+  const double largest = departure(route, part, 0);
+  if (!std::isfinite(largest)) return;
+  if (largest > 0) exponent = std::max(exponent, std::ilogb(largest) - most_bits);
+  if (std::abs(exponent) > widest) return;
+  const double shift = 1.5 * power_of_two(exponent + 52);
+  with_widest_vectors([&, shift](auto /*vectors*/) {
+    FourWords of_fours{};
+    Parity changes = 0;
+    const auto with_four = [&](double* cells) {
+      Four values;
+      std::memcpy(&values, cells, sizeof values);
+      const Four rounded = (values + shift) - shift;
+      std::memcpy(cells, &rounded, sizeof rounded);
+      of_fours ^= FourWords(values) ^ FourWords(rounded);
+    };
+    visit_cells(route, part, cells_, with_four,
+                [&](double& cell) { replace(cell, (cell + shift) - shift, changes); });
+    keeping(parity_, {.changes = changes ^ of_fours[0] ^ of_fours[1] ^ of_fours[2] ^ of_fours[3]});
+  });
 }
 
 }  // namespace adhex::halo

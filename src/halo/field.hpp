@@ -29,6 +29,12 @@ class Field {
   Tally add(const Route& route, const Selection& tiles, std::uint64_t salt, const double* values,
             bool exposed) const;
 
+  /// The furthest that a cell of one of the route's parts is from `rest`, or NaN if any is NaN.
+  double departure(const Route& route, const Route::Runs& part, double rest) const;
+  /// Rounds them to multiples of 2^exponent, or of 2^-50 of the largest's power of two if that is
+  /// more. Values so small or large that this would leave the range of doubles stay as they are.
+  void round(const Route& route, const Route::Runs& part, int exponent) const;
+
  private:
   double* cells_;
   double* errors_;

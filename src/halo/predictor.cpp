@@ -93,7 +93,7 @@ void Predictor::encode(std::span<const double> values, const Predictor& next, Pa
   const int seen = begin(values.size());
   std::array<double, group_size> last{};
   std::ranges::copy(values.subspan((past_.size() - 1) * group_size), last.begin());
-  with_widest_vectors([&] {
+  with_widest_vectors([&](auto /*vectors*/) {
     Packer packer = out;
     for (std::size_t g = 0; g < past_.size(); ++g) {
       fetch(ahead_of(g, next));
@@ -123,7 +123,7 @@ void Predictor::decode(Unpacker& in, const Predictor& next, std::span<double> va
   }
   const int seen = begin(values.size());
   in.expect(past_.size());
-  with_widest_vectors([&] {
+  with_widest_vectors([&](auto /*vectors*/) {
     Unpacker unpacker = in;
     for (std::size_t g = 0; g < past_.size(); ++g) {
       fetch(ahead_of(g, next));

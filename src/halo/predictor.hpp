@@ -25,6 +25,8 @@ class Predictor {
   void decode(Unpacker& in, const Predictor& next, std::span<double> values);
 
   std::size_t bytes() const { return past_.size() * sizeof(Past); }
+  /// The last values, if they were all one.
+  std::optional<double> resting() const { return past_.empty() ? uniform_ : std::nullopt; }
 
   using Doubles = double __attribute__((vector_size(sizeof(Words))));
   using Floats = float __attribute__((vector_size(sizeof(Words) / 2)));

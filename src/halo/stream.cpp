@@ -1,6 +1,7 @@
 #include "halo/stream.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace adhex::halo {
 
@@ -19,24 +20,41 @@ void Stream::follow(std::span<const Part> parts) {
 
 std::size_t Stream::bytes() const {
   std::size_t bytes = 0;
-  for (const Followed& part : parts_) bytes += sizeof part + part.predictor.bytes();
+  for (const Followed& part : parts_) bytes += sizeof part + part.bytes();
   return bytes;
 }
 
-const Predictor& Stream::after(std::size_t part) const {
-  while (part + 1 < parts_.size() && parts_[++part].predictor.bytes() == 0) {
+const Stream::Followed& Stream::after(std::size_t part) const {
+  if (parts_[part].bytes() == 0) return parts_[part];
+  while (part + 1 < parts_.size() && parts_[++part].bytes() == 0) {
   }
-  return parts_[part].predictor;
+  return parts_[part];
 }
 
-void Stream::encode(Message& message, std::span<const Part> parts) {
+LatticePredictor& Stream::Followed::turn_to_lattice(std::size_t count) {
+  on_lattice.begin(count, std::exchange(predictor, {}).resting());
+  return on_lattice;
+}
+
+Predictor& Stream::Followed::leave_lattice() {
+  on_lattice = {};
+  return predictor;
+}
+
+void Stream::encode(Message& message, std::span<const Part> parts, bool rounded) {
   follow(parts);
   Packer out(message.values.size() / sizeof(Group) + parts.size(),
              parts.size() * Predictor::most_notes);
   const auto* values = std::bit_cast<const double*>(message.values.data());
   for (std::size_t i = 0; i < parts.size(); values += parts[i++].count) {
-    Predictor& predictor = parts_[i].predictor;
-    predictor.encode({values, parts[i].count}, predictor.bytes() == 0 ? predictor : after(i), out);
+    const std::span part(values, parts[i].count);
+    const Lattice lattice = rounded && !part.empty() ? lattice_of(part) : Lattice();
+    const Followed& next = after(i);
+    if (lattice.exponent && !lattice.uniform) {
+      parts_[i].turn_to_lattice(part.size()).encode(part, *lattice.exponent, next.on_lattice, out);
+    } else {
+      parts_[i].leave_lattice().encode(lattice.uniform ? part.first(1) : part, next.predictor, out);
+    }
   }
   message.values = out.finish();
   message.coded = true;
@@ -49,8 +67,13 @@ void Stream::decode(Message& message, std::span<const Part> parts) {
   auto [bytes, values] = Bytes::allocate<double>(count + group_size);
   Unpacker in(message.values);
   for (std::size_t i = 0; i < parts.size(); values += parts[i++].count) {
-    Predictor& predictor = parts_[i].predictor;
-    predictor.decode(in, predictor.bytes() == 0 ? predictor : after(i), {values, parts[i].count});
+    const std::span part(values, parts[i].count);
+    const Followed& next = after(i);
+    if (!part.empty() && LatticePredictor::has_written(in.peek())) {
+      parts_[i].turn_to_lattice(part.size()).decode(in, next.on_lattice, part);
+    } else {
+      parts_[i].leave_lattice().decode(in, next.predictor, part);
+    }
   }
   in.finish();
   message.values = bytes.slice(0, count * sizeof(double));

@@ -15,6 +15,12 @@ double voltage_range(const Problem& problem);
 /// voltage's range, or less if the model's band has a very low floor. It is 0 if no tile may sleep.
 double voltage_shift(const Problem& problem);
 
+/// Only recorded times give the adjoint a scale that is known to be safe.
+inline bool may_round_adjoint(const Problem& problem, const Beat& beat) {
+  return problem.sleeps &&
+         (beat.observation == Observation::map || beat.observation == Observation::electrodes);
+}
+
 constexpr bool rounds_voltage_after(int step) { return step % 4 == 3; }
 
 }  // namespace adhex::model

@@ -187,7 +187,11 @@ std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
     sums[term.held_out ? sum_held_out_square : sum_square].add(term.weight * residual * residual);
     if (term.held_out) return;
     sums[sum_residual].add(term.weight * residual);
-    if (!term.reached) sums[sum_unreached_weight].add(term.weight);
+    if (!term.reached) return sums[sum_unreached_weight].add(term.weight);
+    const double pull = term.weight * residual;
+    sums[sum_pull_weight].add(term.weight * term.weight);
+    sums[sum_pull_residual].add(term.weight * pull);
+    sums[sum_pull_square].add(pull * pull);
   });
   return sums;
 }

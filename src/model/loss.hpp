@@ -25,6 +25,10 @@ enum LossSum : std::size_t {
   sum_unreached_weight,
   sum_product,           ///< Of the simulated and the recorded traces.
   sum_simulated_square,  ///< With sum_product, it gives the best gain.
+  /// w^2, w^2 r and w^2 r^2 of the times that a front has reached, which have a derivative.
+  sum_pull_weight,
+  sum_pull_residual,
+  sum_pull_square,
   loss_sums
 };
 

@@ -5,6 +5,7 @@
 
 #include "fit/registers.hpp"
 #include "fit/starts.hpp"
+#include "model/grain.hpp"
 #include "model/larchmont.hpp"
 #include "model/sources.hpp"
 #include "sweep/observer.hpp"
@@ -29,6 +30,11 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 bool is_brief(const Op& op) {
   return std::holds_alternative<fit::FieldOp>(op) || std::holds_alternative<fit::CellOp>(op) ||
          std::holds_alternative<Look>(op);
+}
+
+void note_extremes(std::span<const double> conductivities, BandTotals& totals) {
+  const auto [least, most] = std::ranges::minmax(conductivities);
+  totals.add({.conductivity = most, .resistivity = 1 / least});
 }
 
 }  // namespace
@@ -264,6 +270,12 @@ Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
   totals_.bands.resize(context_.team.number + 1);
   totals_.bands.back() = passes_->band_totals(info_.id);
+  if (op.reversed && model::may_round_adjoint(*problem_, problem_->beats[op.beat])) {
+    for (const model::Parameter& sigma : std::span(problem_->parameters).first(2)) {
+      note_extremes(sigma.uniform ? std::span(&*sigma.uniform, 1) : std::span(get(sigma.name)),
+                    totals_.bands.back());
+    }
+  }
   readout_.emplace(*problem_, op.beat, *cells_);
   for (auto& entry : readout_->values(passes_->samples())) {
     registers_[entry.first] = std::move(entry.second);
@@ -316,7 +328,7 @@ Routine Block::run(const Reverse& op) {
   }
   auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
-  co_await passes_->reverse(std::move(seeds), gradient);
+  co_await passes_->reverse(std::move(seeds), gradient, op.scale);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   for (auto& entry : gradient) {
     co_await ghosts_->scatter_add(entry.first, entry.second);

@@ -7,6 +7,7 @@
 #include "base/pipeline.hpp"
 #include "halo/bit_packing.hpp"
 #include "halo/unsound.hpp"
+#include "sweep/tile_codec.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -16,7 +17,6 @@ using halo::group_size;
 using halo::lane_count;
 using halo::Words;
 
-constexpr std::size_t tile_cells = Strides().plane * band::tile_side;
 /// A field is coded in slabs of about this many values, which threads can share.
 constexpr std::size_t slab_values = 1 << 17;
 
@@ -44,20 +44,14 @@ struct Slab {
   }
 
   /// Adds the guess, times `sign`. The second difference along the rows is taken to be that of the
-  /// plane before. At a tile's faces the strides lead elsewhere, so there the guess uses less.
+  /// plane before.
   void add_guess(Words& sum, std::uint64_t sign, std::size_t at) const {
     if (at >= values.size()) return;
-    const std::size_t row = strides.tiled ? at / lane_count % band::tile_side : 2;
-    const bool has_plane = !strides.tiled || at % tile_cells >= Strides().plane;
     const auto add_along_rows = [&](std::uint64_t weight, std::size_t back) {
-      if (row == 1) add(sum, weight, at, back + strides.row);
-      if (row < 2) return;
       add(sum, 2 * weight, at, back + strides.row);
       add(sum, -weight, at, back + 2 * strides.row);
     };
-    if (row == 0 && !has_plane) return add(sum, sign, at, strides.row);
     add_along_rows(sign, 0);
-    if (!has_plane) return;
     add(sum, sign, at, strides.plane);
     add_along_rows(-sign, strides.plane);
   }
@@ -65,7 +59,7 @@ struct Slab {
 
 Bytes encode_slab(const Slab& slab) {
   halo::Packer out(halo::groups_of(slab.values.size()), 0);
-  halo::with_widest_vectors([&out, slab] {
+  halo::with_widest_vectors([&out, slab](auto /*vectors*/) {
     halo::Packer packer = out;
     for (std::size_t at = 0; at < slab.values.size(); at += group_size) {
       Group misses{};
@@ -84,7 +78,7 @@ Bytes encode_slab(const Slab& slab) {
 void decode_slab(const Bytes& code, std::span<double> values, Strides strides) {
   halo::Unpacker in(code);
   in.expect(halo::groups_of(values.size()));
-  halo::with_widest_vectors([&in, values, strides] {
+  halo::with_widest_vectors([&in, values, strides](auto /*vectors*/) {
     halo::Unpacker unpacker = in;
     for (std::size_t first = 0; first < values.size(); first += group_size) {
       Group words;
@@ -127,7 +121,8 @@ Strides Strides::of(const Box& box) {
 Bytes encode_field(std::span<const double> values, Strides strides) {
   std::vector<Bytes> slabs(count_slabs(values.size(), strides));
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
-    slabs[number] = encode_slab({slab_of(values, number, strides), strides});
+    const auto slab = slab_of(values, number, strides);
+    slabs[number] = strides.tiled ? encode_tiles(slab) : encode_slab({slab, strides});
   });
   return encode(slabs);
 }
@@ -142,7 +137,8 @@ void decode_field(const Bytes& coded, std::span<double> values, Strides strides)
   if (std::ssize(slabs) != count_slabs(values.size(), strides))
     throw halo::Unsound("a checkpoint could not be decoded");
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
-    decode_slab(slabs[number], slab_of(values, number, strides), strides);
+    const auto slab = slab_of(values, number, strides);
+    strides.tiled ? decode_tiles(slabs[number], slab) : decode_slab(slabs[number], slab, strides);
   });
 }
 

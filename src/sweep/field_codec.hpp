@@ -1,5 +1,6 @@
 // Lossless coding of checkpoints and saved fields. Each value's bits are guessed from those of the
 // values around it, taken as integers, which for a front's exponential tails is its logarithm.
+// Values that come tile after tile are left to tile_codec.hpp.
 #pragma once
 
 #include <span>

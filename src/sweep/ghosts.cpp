@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "base/pipeline.hpp"
+#include "model/grain.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -53,7 +54,8 @@ Ghosts::Ghosts(const model::Problem& problem, BlockId block, const Cells& cells,
       of_vectors_(
           problem.partition(), block, cells, 1,
           [&](Index cell) { return cells.padded_index(cell); },
-          address_of(problem, context.team.number, hosts)) {}
+          address_of(problem, context.team.number, hosts)),
+      grain_(problem) {}
 
 std::set<BlockId> Ghosts::neighbours() const {
   std::set<BlockId> blocks;
@@ -170,18 +172,38 @@ void Ghosts::share_out(const Lane& lane, const Work& work) {
   for (const halo::Ledger& part : ledgers) ledger.add(part);
 }
 
+AdjointGrain::RouteOf Ghosts::ghost_routes(std::size_t link) const {
+  return [this, link](const halo::Array& array) -> const halo::Route& {
+    return of_stepper_.ghost_route(link, array);
+  };
+}
+
+/// Whether this exchange's values and the earlier ones of its streams lie on lattices.
+bool Ghosts::is_rounded(const Lane& lane) const {
+  const halo::Occasion& occasion = lane.transfer.occasion;
+  if (lane.payload.tiles.mask == nullptr || occasion.pass == Pass::tangent) return false;
+  if (occasion.pass == Pass::reverse) return grain_.rounds() && weights_.contains(occasion.step);
+  return model::rounds_voltage_after(problem_.round_steps - 1);
+}
+
 void Ghosts::pack(Lane& lane, std::span<const std::size_t> links, halo::Ledger& ledger,
                   std::vector<halo::Message>& messages) {
   const halo::Occasion& occasion = lane.transfer.occasion;
   std::function<Bytes(const Box&)> signals;
   if (carries_signals(occasion)) signals = std::bind_front(&Band::signals, &band_, occasion.step);
+  const bool rounded = is_rounded(lane);
+  if (rounded && occasion.pass == Pass::reverse) {
+    for (const std::size_t link : links)
+      grain_.round(lane.payload, ghost_routes(link), weights_.at(occasion.step)[link]);
+  }
   lane.exchange->send(occasion, links, lane.payload, ledger, messages, signals);
   for (std::size_t i = 0; i < links.size() && !is_field(occasion.pass); ++i) {
     halo::Stream& stream = lane.out[links[i]];
     if (messages[i].values.empty()) {
       stream.restart();
     } else if (context_.is_remote(messages[i].name.target)) {
-      stream.encode(messages[i], lane.exchange->outgoing(links[i], occasion.pass, lane.payload));
+      stream.encode(messages[i], lane.exchange->outgoing(links[i], occasion.pass, lane.payload),
+                    rounded);
     }
   }
 }
@@ -208,6 +230,7 @@ void Ghosts::send(Lane& lane) {
     const std::lock_guard lock(mutex);
     std::ranges::move(messages, std::back_inserter(transfer.out));
   });
+  if (transfer.occasion.pass == Pass::reverse) weights_.erase(transfer.occasion.step);
   for (std::size_t link = 0; link < exchange.links(); ++link) {
     if (lane.duties[link].talks && !lane.duties[link].sends_values)
       transfer.out.push_back({exchange.name_to(link, transfer.occasion)});
@@ -231,7 +254,7 @@ void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger) {
 
 /// The signals come first, since they say which of the ghosts are awake. Links fill different
 /// ghosts, but add to the same cells, which they must do in plan order.
-void Ghosts::receive(Lane& lane) {
+void Ghosts::receive(Lane& lane, bool weighs) {
   const halo::Occasion& occasion = lane.transfer.occasion;
   lane.exchange->fetch_if_small(occasion.pass, lane.payload);
   links_.clear();
@@ -244,11 +267,13 @@ void Ghosts::receive(Lane& lane) {
   }
   if (occasion.pass == Pass::forward) keep_in_cache(lane);
   const bool adds = halo::transposed(occasion.pass);
+  if (weighs) weights_[occasion.step].assign(lane.duties.size(), {});
   share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
     for (const std::size_t link : links) {
       const bool replays = lane.duties[link].replays;
       replays ? replay(lane, link, ledger) : decode(lane, link);
       if (!replays && !adds) apply(lane, link, ledger);
+      if (weighs) weights_.at(occasion.step)[link] = grain_.weigh(lane.payload, ghost_routes(link));
     }
   });
   for (std::size_t link = 0; link < lane.duties.size() && adds; ++link) {
@@ -257,12 +282,12 @@ void Ghosts::receive(Lane& lane) {
   lane.transfer.in.clear();
 }
 
-Routine Ghosts::finish(Pass pass) {
+Routine Ghosts::finish(Pass pass, bool weighs) {
   Await await{std::exchange(fresh_, {}), halo::Occasion{.pass = pass, .coarse = coarse_}.lane()};
   Lane& lane = lanes_[await.lane];
   if (lane.exchange != nullptr || !await.fresh.empty()) co_await context_.port.ask(&await);
   if (lane.exchange == nullptr) co_return;
-  context_.timed(&Spent::packing, [&] { receive(lane); });
+  context_.timed(&Spent::packing, [&] { receive(lane, weighs); });
   lane.exchange = nullptr;
 }
 

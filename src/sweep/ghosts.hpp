@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "halo/exchange.hpp"
+#include "sweep/adjoint_grain.hpp"
 #include "sweep/band.hpp"
 #include "sweep/ghost_cache.hpp"
 #include "sweep/requests.hpp"
@@ -35,7 +36,11 @@ class Ghosts {
   /// pass's vectors must be left alone. With nothing begun, finish() only sends. A first sweep's
   /// exchanges also carry the band's signals.
   void begin(halo::Pass pass, int round);
-  Routine finish(halo::Pass pass);
+  /// If it `weighs` a fill, that round's scatter-add rounds the ghosts by grain() first.
+  Routine finish(halo::Pass pass, bool weighs = false);
+
+  AdjointGrain& grain() { return grain_; }
+  void forget_weights() { weights_.clear(); }
 
   /// Whoever runs the passes says what it is for, and how much room it has.
   GhostCache& cache() { return cache_; }
@@ -89,7 +94,9 @@ class Ghosts {
   void decode(Lane& lane, std::size_t link);
   void apply(Lane& lane, std::size_t link, halo::Ledger& ledger);
   void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger);
-  void receive(Lane& lane);
+  void receive(Lane& lane, bool weighs);
+  AdjointGrain::RouteOf ghost_routes(std::size_t link) const;
+  bool is_rounded(const Lane& lane) const;
   std::uint64_t hash_of_sleep(std::size_t link) const;
   Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded, bool deep = true);
   halo::Ledger& ledger_for(halo::Pass pass);
@@ -106,7 +113,9 @@ class Ghosts {
   std::vector<std::size_t> links_;  ///< Those that have work in the exchange at hand.
   GhostCache cache_;
   bool opens_stretch_ = false;
-  std::vector<Cached> cached_;  ///< By link.
+  AdjointGrain grain_;
+  std::map<int, std::vector<AdjointGrain::Weights>> weights_;  ///< By step and link.
+  std::vector<Cached> cached_;                                 ///< By link.
   int evaluation_ = 0;
   int beat_ = 0;
   halo::Ledger ledger_;

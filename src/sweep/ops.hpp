@@ -119,7 +119,9 @@ struct Pull {
 /// registers, or for the first team's later beats adds to them.
 struct Reverse {
   std::string pull;
-  ADHEX_FIELDS(pull)
+  /// The pull's size, by which the adjoint is rounded: see adjoint_grain.hpp. With 0 it is not.
+  double scale = 0;
+  ADHEX_FIELDS(pull, scale)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
@@ -340,13 +342,18 @@ struct BandTotals {
   /// Blocks whose state is no longer finite. It may have come from a bit that flipped in another
   /// block, so the job is refused only when all have passed their checks.
   std::uint32_t blown_up = 0;
-  ADHEX_FIELDS(awake, all, failures, shares, blown_up)
+  /// The largest conductivity, and the largest inverse of one, if the adjoint may be rounded.
+  double conductivity = 0;
+  double resistivity = 0;
+  ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity)
 
   void add(const BandTotals& other) {
     awake += other.awake;
     all += other.all;
     failures += other.failures;
     blown_up += other.blown_up;
+    conductivity = std::max(conductivity, other.conductivity);
+    resistivity = std::max(resistivity, other.resistivity);
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

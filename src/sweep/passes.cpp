@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "model/grain.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::sweep {
@@ -86,6 +87,8 @@ void Passes::start_beat(Forward op) {
   in_reverse_ = blew_up_ = false;
   op_ = std::move(op);
   ghosts_.set_beat(op_.beat);
+  ghosts_.forget_weights();
+  fold_weights_.clear();
   saver_.begin_beat(op_);
   band_.start(op_.beat, op_.dense);
   beat_.checkpoints.assign(op_.shape.slots, {});
@@ -158,12 +161,37 @@ Routine Passes::next_rounds() {
   }
 }
 
+bool Passes::weighs() const {
+  return action_.value().kind == Kind::record && !op_.dense && !op_.coarse &&
+         model::may_round_adjoint(problem_, problem_.beats[op_.beat]);
+}
+
+halo::Payload Passes::awake_part(model::Vector vector, int round) {
+  halo::Payload payload{.tiles = band_.awake_at(steps_of(round).first_step)};
+  stepper_.state().append_to(payload, vector);
+  return payload;
+}
+
+AdjointGrain::RouteOf Passes::owned_route() const {
+  return [this](const halo::Array&) -> const halo::Route& { return snapshots_.route(); };
+}
+
+Routine Passes::finish_reversal(int round) {
+  co_await ghosts_.finish(Pass::reverse);
+  const auto weights = fold_weights_.extract(round);
+  if (!weights) co_return;
+  context_.timed(&Spent::saving, [&] {
+    ghosts_.grain().round(awake_part(model::Vector::adjoint, round), owned_route(),
+                          weights.mapped());
+  });
+}
+
 Routine Passes::fill_ghosts(Pass pass, int round) {
   const int step = steps_of(round).first_step;
   band_.wake(step);
   band_.observe(step, beat_.samples);
   ghosts_.begin(pass, round);
-  co_await ghosts_.finish(pass);
+  co_await ghosts_.finish(pass, pass == Pass::forward && weighs());
   band_.decide(step);
 }
 
@@ -207,6 +235,12 @@ void Passes::advance(std::vector<Sample>* samples) {
   const int round = action_.value().first++;
   const model::Round steps = steps_of(round);
   const auto taped = action_->kind == Kind::record ? model::Taped::yes : model::Taped::no;
+  if (round % schedule::fold_rounds == 0 && round > 0 && weighs()) {
+    context_.timed(&Spent::saving, [&] {
+      fold_weights_[round] =
+          ghosts_.grain().weigh(awake_part(model::Vector::state, round), owned_route());
+    });
+  }
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
     const std::size_t sampled = beat_.samples.size();
     stepper_.advance(steps, taped, samples);
@@ -246,7 +280,7 @@ Routine Passes::begin_recomputing() {
 }
 
 Routine Passes::recompute() {
-  co_await ghosts_.finish(Pass::recomputation);
+  co_await ghosts_.finish(Pass::recomputation, weighs());
   advance(nullptr);
   co_await begin_recomputing();
 }
@@ -270,10 +304,10 @@ Routine Passes::reverse_segment() {
   Saver::Checkpoints checkpoints = cursor_.value().saved_at(segment.end);
   co_await begin_recomputing();
   for (int round = segment.end - 1; round >= segment.first; --round) {
-    co_await ghosts_.finish(Pass::reverse);
+    co_await finish_reversal(round + 1);
     reverse_round(round);
     if (round > 0 && saver_.is_due(round)) {
-      co_await ghosts_.finish(Pass::reverse);
+      co_await finish_reversal(round);
       std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
       co_await saver_.save_reverse(round, checkpoints);
     }
@@ -281,7 +315,8 @@ Routine Passes::reverse_segment() {
   }
 }
 
-Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient) {
+Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient, double scale) {
+  ghosts_.grain().set_scale(scale);
   beat_.gradient = std::move(gradient);
   beat_.gradient_parity = beat_.guarded_gradient().actual_parity();
   beat_.seeds = std::move(seeds);

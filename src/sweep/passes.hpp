@@ -24,7 +24,8 @@ class Passes {
   /// The stepper's tangent starts from `direction`.
   Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
-  Routine reverse(std::vector<model::Sample> seeds, Fields& gradient);
+  /// `scale` is a Reverse's.
+  Routine reverse(std::vector<model::Sample> seeds, Fields& gradient, double scale);
 
   /// Between beats, for a coarse grid to use its memory.
   void release_tape() { stepper_.tape().reserve(0); }
@@ -52,6 +53,13 @@ class Passes {
   void advance(std::vector<model::Sample>* samples);
   Routine begin_recomputing();
   Routine recompute();
+  /// Whether the state of the next round of `action_` is needed to round its adjoint.
+  bool weighs() const;
+  /// A vector's owned cells in the tiles that are awake in `round`.
+  halo::Payload awake_part(model::Vector vector, int round);
+  AdjointGrain::RouteOf owned_route() const;
+  /// Ends the scatter-add of `round`, and after a fold rounds the adjoint that a save would hold.
+  Routine finish_reversal(int round);
   Routine reverse_segment();
   void reverse_round(int round);
 
@@ -68,7 +76,8 @@ class Passes {
 
   Forward op_;
   std::optional<schedule::Cursor> cursor_;
-  std::optional<schedule::Action> action_;  ///< What is left of it.
+  std::optional<schedule::Action> action_;             ///< What is left of it.
+  std::map<int, AdjointGrain::Weights> fold_weights_;  ///< By round.
   bool stores_in_reverse_ = false;
   bool in_reverse_ = false;
   bool blew_up_ = false;

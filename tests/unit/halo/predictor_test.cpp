@@ -14,7 +14,7 @@ namespace {
 struct Coder {
   Bytes encode(const Bytes& values) {
     Message message{.values = values};
-    stream.encode(message, std::array{Part{0, values.size() / sizeof(double)}});
+    stream.encode(message, std::array{Part{0, values.size() / sizeof(double)}}, rounded);
     return message.values;
   }
   Bytes decode(const Bytes& coded, std::size_t count) {
@@ -22,6 +22,7 @@ struct Coder {
     stream.decode(message, std::array{Part{0, count}});
     return message.values;
   }
+  bool rounded = false;
   Stream stream;
 };
 
@@ -95,6 +96,64 @@ TEST(Predictor, APartAtRestTakesNoMemoryAndGoesOnFromThere) {
     EXPECT_EQ(sender.stream.bytes() < 256, round % 3 != 2);
     ASSERT_EQ(receiver.decode(coded, values.size()), Bytes::adopt(values));
   }
+}
+
+/// A front that passes 256 cells, rounded to 2^-58.
+Bytes rounded_front(int round) {
+  Values values(256);
+  for (int i = 0; i < 256; ++i) {
+    const double v = 0.94 / (1 + std::exp(40 + 0.01 * i - 0.15 * round));
+    values[i] = (v + 0x1.8p-6) - 0x1.8p-6;
+  }
+  return Bytes::adopt(values);
+}
+
+TEST(Predictor, RoundedValuesTakeFarFewerBytesInStepsOfTheirLattice) {
+  Coder sender{true};
+  Coder receiver;
+  Coder plain;
+  std::size_t in_steps = 0;
+  std::size_t in_bits = 0;
+  for (int round = 0; round < 500; ++round) {
+    const Bytes values = rounded_front(round);
+    const Bytes coded = sender.encode(values);
+    ASSERT_EQ(receiver.decode(coded, 256), values) << round;
+    in_steps += coded.size();
+    in_bits += plain.encode(values).size();
+  }
+  EXPECT_LT(in_steps, in_bits * 6 / 10);
+}
+
+TEST(Predictor, KeepsEveryBitOfValuesThatComeOntoALatticeAndLeaveIt) {
+  std::mt19937_64 random(2);
+  const Values strays{-0.0, 5e-324, 1e300, 0x1p-440, 1 / 3.0, HUGE_VAL, -HUGE_VAL, std::nan("")};
+  for (const std::size_t count : {0, 1, 7, 8, 9, 27, 300}) {
+    Coder sender{true};
+    Coder receiver;
+    for (int round = 0; round < 3000; ++round) {
+      const int exponent = round % 7 == 0 ? static_cast<int>(random() % 1000) - 500 : -58;
+      const auto drop = static_cast<int>(random() % 64);
+      Values values(count);
+      for (double& value : values)
+        value =
+            std::ldexp(static_cast<double>(static_cast<std::int64_t>(random()) >> drop), exponent);
+      const double stray = strays[random() % strays.size()];
+      if (round % 11 == 0 && count > 0) values[random() % count] = stray;
+      if (round % 13 == 0) std::ranges::fill(values, stray);
+      const Bytes bytes = Bytes::adopt(values);
+      ASSERT_EQ(receiver.decode(sender.encode(bytes), count), bytes) << count << " " << round;
+    }
+  }
+}
+
+TEST(Predictor, RefusesARoundedMessageThatIsCutOffOrWhosePastItLacks) {
+  Coder sender{true};
+  Bytes coded = sender.encode(rounded_front(200));
+  for (std::size_t size = 0; size < coded.size(); ++size) {
+    EXPECT_THROW(Coder().decode(Bytes::copy(coded.view().substr(0, size)), 256), Unsound);
+  }
+  coded = sender.encode(rounded_front(201));
+  EXPECT_THROW(Coder().decode(coded, 256), Unsound);
 }
 
 }  // namespace

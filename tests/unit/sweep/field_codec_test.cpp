@@ -37,6 +37,23 @@ TEST(FieldCodec, SmoothFieldsShrinkAndConstantOnesVanish) {
   EXPECT_LT(encode_field(Values(4096, 1)).size(), 700U);
 }
 
+TEST(FieldCodec, RoundedTilesKeepEveryBitAndSpendNoneBelowTheirGrain) {
+  for (const std::size_t count : {4096, 4093}) {
+    Values values;
+    Box{{}, {64, 8, 8}}.for_each([&](Index c) {
+      const double foot = 1e-9 * std::exp(-0.2 * c[0] - 0.1 * c[1]) * std::cos(c[2]);
+      values.push_back((foot + 0x1.8p-6) - 0x1.8p-6);
+    });
+    values.resize(count);
+    values[700] = -0.0;
+    const Bytes coded = encode_field(values);
+    EXPECT_LT(coded.size(), 2 * count);
+    Values back(count);
+    decode_field(coded, back);
+    EXPECT_EQ(Bytes::adopt(back), Bytes::adopt(values));
+  }
+}
+
 TEST(FieldCodec, RefusesEveryCutOffField) {
   Values values(20, 1.5);
   const Bytes coded = encode_field(values);

@@ -1,0 +1,74 @@
+#include "sweep/adjoint_grain.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/grain.hpp"
+
+namespace adhex::sweep {
+namespace {
+
+/// Of the adjoint's scale. Where residuals cancel, a coarser grain shows against the reference.
+constexpr double grain_of_scale = 0x1p-56;
+/// About as many as an upstroke takes. A seed is the pull times that time over the voltage's range.
+constexpr double upstroke_steps = 32;
+/// A voltage that has been rounded to rest may be this share of its range away from there.
+constexpr double least_departure = 0x1p-58;
+/// A gate may depend on the voltage before it has visibly moved. So it is taken to have moved by at
+/// least this much of its own size, for each range that the voltage has.
+constexpr double least_response = 0x1p-8;
+constexpr int widest_weight = 400;
+
+}  // namespace
+
+AdjointGrain::AdjointGrain(const model::Problem& problem)
+    : problem_(problem),
+      equation_(equation_of(problem).info()),
+      voltage_range_(problem.sleeps ? model::voltage_range(problem) : 0) {}
+
+void AdjointGrain::set_scale(double scale) {
+  const double stored_with = problem_.dt / 8;  // The least of the kernel's Rates.
+  const double grain = grain_of_scale * scale * upstroke_steps * problem_.dt * stored_with;
+  exponent_ = std::isnormal(grain) ? std::optional(std::ilogb(grain)) : std::nullopt;
+}
+
+AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state,
+                                          const RouteOf& route_of) const {
+  thread_local std::vector<double> of_voltage;  // By tile.
+  of_voltage.resize(std::max(of_voltage.size(), state.tiles.mask->lives.size()));
+  Weights weights;
+  for (std::size_t field = 0; field < state.arrays.size(); ++field) {
+    const halo::Array& array = state.arrays[field];
+    const halo::Route& route = route_of(array);
+    const double initial = equation_.states[field].initial;
+    const double response = least_response * std::abs(initial) / voltage_range_;
+    for (const halo::Route::Runs& part : route.parts()) {
+      if (!state.tiles.has(part.tile)) continue;
+      const double least =
+          field == 0 ? least_departure * voltage_range_ : response * of_voltage[part.tile];
+      const double weight = std::max(array.field.departure(route, part, initial), least);
+      if (field == 0) of_voltage[part.tile] = weight;
+      const int exponent = std::isnan(weight) ? widest_weight : std::ilogb(weight);
+      weights.push_back(
+          static_cast<std::int16_t>(std::clamp(exponent, -widest_weight, widest_weight) + 1));
+    }
+  }
+  return weights;
+}
+
+void AdjointGrain::round(const halo::Payload& adjoint, const RouteOf& route_of,
+                         const Weights& weights) const {
+  if (!exponent_) return;
+  auto weight = weights.begin();
+  for (const halo::Array& array : adjoint.arrays) {
+    const halo::Route& route = route_of(array);
+    for (const halo::Route::Runs& part : route.parts()) {
+      if (!adjoint.tiles.has(part.tile)) continue;
+      ADHEX_CHECK(weight != weights.end());
+      array.field.round(route, part, *exponent_ - *weight++);
+    }
+  }
+  ADHEX_CHECK(weight == weights.end());
+}
+
+}  // namespace adhex::sweep
