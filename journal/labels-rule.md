@@ -93,7 +93,9 @@ R heads every matrix `X1, X2, ...`, so its square maps are now refused until the
 
 ## What no rule can see
 
-Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order. So is a further coordinate `CS 3, CS 4, His 1, RV 2` beside the ids 1 to 4:
-headings-10 wants that very input read in order, and labels-17 wants it refused. Dropping `own.main` before `reorders` in `receiver_order.cpp` trades one for the other.
+Traces headed `ch1, ch2, ...`, or named only on one side, are taken in the receivers' order.
+
+A further coordinate `CS 3, CS 4, His 1, RV 2` beside the ids 1 to 4 is refused. Two cases give that very input: headings-10 wants it read in order, and [labels-17](bugs/labels-17.md) wants it matched or refused.
+No rule meets both. We first read it in order, and then went back to 0.3.0's refusal, since a wrong answer is worse.
 
 A flag under a word that is not in the vocabulary, with cells of 0 and 1, is an unused column. Users who add `scar` expect all points to count, and the note names the column.

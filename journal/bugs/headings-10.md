@@ -12,6 +12,4 @@
 
 **Cost.** None.
 
-**Settled** by [the rule for labels](../labels-rule.md): ids that count 1, 2, 3, ... are no names, so only one side has names, and the traces keep their order.
-The same input could mean those ids, which is why 0.3.0 refused it. That holds only where a catheter's poles stand together. `E3, E1, E2`, `3-CS, 1-RV, 2-His` and `His 2, CS 1, RV 3` are still refused.
-So are headings whose numbers are just those ids in another order. As a further coordinate they are taken in order, which is the open bug labels-17.
+**Left.** [The rule for labels](../labels-rule.md) at first took those traces in order, which caused [labels-17](labels-17.md). The input is ambiguous, and is refused again.

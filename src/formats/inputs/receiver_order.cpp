@@ -359,7 +359,7 @@ class Matching {
       for (const NameList& theirs : receivers_) {
         if ((own.main && !holds_numbers(own) && theirs.main && first_shuffled(theirs)) ||
             (own.main && is_numbered && counts_out_of_order(theirs)) ||
-            (own.main && !theirs.heading.empty() && holds_numbers(theirs) && reorders(own, theirs)))
+            (!theirs.heading.empty() && holds_numbers(theirs) && reorders(own, theirs)))
           refuse_names({&own}, {&theirs}, "are numbered in different orders");
       }
     }
