@@ -25,17 +25,18 @@ which is why most of the test must wait for the reverse pass.
 |---|---|
 | a front much wider than the voltage diffuses, or many sites | a lead averages over one path's cells at most, which follow from the mean conductivities |
 | a narrow passage while the front is wide elsewhere | the gradient's own concentration, its squared 1-norm over its squared 2-norm, caps the cells too |
-| a few electrodes | each time's last bit counts, at random |
+| a few electrodes | each time's last bit counts, at random; of many, a quarter |
+| a front that nearly fails in a scar | if the gradient peaks in a scar, one point may be off by a delay of four whole maps |
 | one conductivity has a fifth of the delays | its part of the gradient stands for that, but at least a sixth. Without it, the slabs' `sigma_l` needed a rerun. With one conductivity alone the part is unknown, and counts as 1 |
 | a plane front in even tissue | its cells all round alike, so nothing averages. Cells whose neighbours have the same time count as many as the grid is wide |
 | several beats | their errors are independent, unless they are paced alike |
 
 **We nearly missed the plane front.** All the jobs of the calibration had a point source or an uneven field. It came to mind only when a test's two mirrored cells had the same time. Plane fronts then seemed harmless, with errors of 5e-16,
-since a cable's two runs keep equal bits. Once sleeping jobs rounded their voltage, four bars of 20 x 12 cells were off by 1.3 to 3.1 times the estimate. They are now at most 0.22 of it, and run densely after their forward pass.
+since a cable's two runs keep equal bits. Once sleeping jobs rounded their voltage, four bars of 20 x 12 cells were off by 1.3 to 2.4 times the estimate. They are now at most 0.22 of it, and run densely after their forward pass.
 Sheets pay for that needlessly: their errors stayed under 0.09 of the old estimate.
 
 **The old test was too low for cotangents.** With white or alternating ones, random hearts were off by up to 4.9 times its estimate. None of them passed the bound without a rerun, but one could have. Each time's slopes are off at random by many last bits,
-so that error is the gradient of a noise. It was at most 24 last bits, and we allow 48. For a large noisy cotangent that is less than the old estimate.
+so that error is the gradient of a noise. It was at most 24 last bits in the calibration, and we allow 96. For a large noisy cotangent that is less than the old estimate.
 
 ## Calibration
 About 800 jobs: random hearts, plain strips, sheets and bars, wide fronts, 150 slabs at 0.125 mm, and the real ventricles at 0.5 mm.
@@ -49,6 +50,22 @@ About 800 jobs: random hearts, plain strips, sheets and bars, wide fronts, 150 s
 | **all terms, with margins of 4.5 on the sum and 2.5 on the peak** | **0.52** | **0.41, 0.52, 0.69, 0.83, 0.99** |
 
 The five slabs' errors were 0.11, 0.03, 0.15, 0.12 and 0.38 of the bound. So at 0.3 ms and 100 ms no sound test can pass every job: the error is a random number whose spread is a fifth of the bound, and more when the noise happens to cancel near the site.
+
+## New seeds
+With the voltage rounded, 231 new seeds of `tests/band/test_near_fits.py` gave 228 jobs that slept. Of these 108 were rerun, 13 of them early, and 18 were over the bound. The seeds are made to be hard, and 0.3.0's test was not run on them.
+
+**One job passed its bound without a rerun, by 2.2 times** (seed 5236, now a test). Its front crawled through a scar, where one time was off by 3e-13 ms. The bound is on the plain gradient, which peaks in the scar, while the estimate weighed
+each entry by its conductivity and so looked elsewhere. Reading that cell's delay off the gradient's peak failed twice, with estimates of 0.12 and 0.5. Such jobs now get the worst delay. Four more jobs were off by 1.2 to 1.7 times their estimates:
+one was rerun, one is now, and for two with errors near 1e-14 the slopes' margin was doubled. The final constants have had no run of new seeds of their own.
+
+| 0.3 ms of noise, 100 ms, before that mending | estimates, of the bound | the first one's error |
+|---|---|---|
+| the real ventricles at 0.5 mm, five noises | 0.69, 0.69, 0.68, 0.84, 0.77 | 0.10 |
+| a slab of 256 x 128 x 128 cells, paced at a corner, three noises | 0.76, **3.2**, 0.77 | 0.06 |
+
+## A narrower band
+A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. With 0.3 ms of noise the gradient was off by 1.1e-13, for 0.9e-13, and the mean time by -2.1e-17 ms, for 1.5e-17. The estimate was the same.
+That is one job, and too few to take it: the estimate has no term for a bias, which would grow with the root of the cells, and an earlier prototype with that floor was off by 2e-12 on 17 million cells at 1 ms.
 
 ## Deciding early
 After the forward pass, the histogram also gives the gradient that a white noise of this size would have, and the part of the residuals that adds up along the front's way. If the error is over 1.5 bounds of the larger, the beat runs densely at once.

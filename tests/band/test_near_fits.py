@@ -13,9 +13,10 @@ from random_hearts import Keys
 from test_sleeping import SIZE, Run, dense, near_dense, strip
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_NEAR_FITS", "0-11").split("-"))
+CRAWLING = 5236  # Its front nearly fails in a scar, where one time is off by 3e-13 ms.
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+@pytest.mark.parametrize("seed", [*range(FIRST, LAST + 1), CRAWLING])
 def test_a_random_one_keeps_its_bound(seed: int, tmp_path: Path) -> None:
     fit = NearFit(seed, SIZE, tmp_path)
     truth = Run(tmp_path, dense(fit.job)).arrays

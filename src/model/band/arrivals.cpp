@@ -65,17 +65,23 @@ void Arrivals::add_point(double time, double weight, double residual,
   if (time > end_ * (1 - 1e-12)) return;  // An electrode's shares need not add up to exactly 1.
   sums_[weights + bin_of(time)].add(weight);
   sums_[residuals + bin_of(time)].add(weight * residual);
-  sums_[squared_residuals].add(weight * residual * residual);
   if (element) {
-    element_weights_[grid_.index(*element)] += weight;
-  } else {
-    sums_[squared_weights].add(weight * weight);
+    // The electrodes of one element pull as one point, whose residual is their mean.
+    Lump& lump = elements_[grid_.index(*element)];
+    lump.weight += weight;
+    lump.pull += weight * residual;
+    return;
   }
+  sums_[squared_weights].add(weight * weight);
+  sums_[squared_residuals].add(weight * residual * residual);
 }
 
 std::vector<ExactSum> Arrivals::sums() const {
   std::vector<ExactSum> all = sums_;
-  for (const auto& [element, weight] : element_weights_) all[squared_weights].add(weight * weight);
+  for (const auto& [element, lump] : elements_) {
+    all[squared_weights].add(lump.weight * lump.weight);
+    if (lump.weight > 0) all[squared_residuals].add(lump.pull / lump.weight * lump.pull);
+  }
   return all;
 }
 

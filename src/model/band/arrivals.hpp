@@ -31,12 +31,17 @@ class Arrivals {
   std::vector<ExactSum> sums() const;
 
  private:
+  struct Lump {
+    double weight = 0;
+    double pull = 0;  ///< The weighted residuals.
+  };
+
   std::size_t bin_of(double time) const;
 
   Box grid_;
   double end_;
   std::vector<ExactSum> sums_;
-  std::map<std::uint64_t, double> element_weights_;
+  std::map<std::uint64_t, Lump> elements_;
 };
 
 /// How a front passed a beat's recorded points. A cell's delay is the time that the front takes to

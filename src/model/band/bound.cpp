@@ -19,9 +19,10 @@ constexpr double last_bit = 0x1p-53;
 // The margins over a typical error. They were measured: see journal/dense-reruns.md.
 constexpr double margin_of_sum = 4.5;   ///< On the sum of a gradient's magnitudes.
 constexpr double margin_of_peak = 2.5;  ///< On its largest entry.
+constexpr double margin_of_point = 4;
 constexpr double margin_of_loss = 8;
 constexpr double bits_of_a_slope = 4;  ///< By which a time's slopes are off, if all err alike.
-constexpr double bits_of_a_seed = 48;  ///< And if each errs at random.
+constexpr double bits_of_a_seed = 96;  ///< And if each errs at random.
 
 double squared(double x) { return x * x; }
 
@@ -35,9 +36,12 @@ double walk(const Problem& problem, double squared_delays) {
   return last_bit * std::sqrt(upstroke(problem) / problem.dt * squared_delays);
 }
 
-/// What the weighted mean of the times gains from their own last bits.
+/// What the weighted mean of the times gains from their own last bits. Those of eight points may
+/// all flip, but of many points under a quarter do.
 double flips(const Passage& passage) {
-  return last_bit * passage.latest * std::sqrt(passage.squared_weights + passage.twin_weights);
+  const double flipped = std::clamp(8 * passage.squared_weights, 0.25, 1.0);
+  return last_bit * passage.latest *
+         std::sqrt(flipped * passage.squared_weights + passage.twin_weights);
 }
 
 /// The cells that a time depends on after `travel` ms. A front evens out its leads only as far as
@@ -77,6 +81,21 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
       std::hypot(part_of_delays(gauges, array) * walk(problem, squares), flips(passage));
   return lead * std::max(margin_of_sum * passage.delays / size.weighed_sum,
                          margin_of_peak * passage.largest_delay / size.weighed_peak);
+}
+
+/// The same, if the gradient peaks in a scar. A front may nearly fail there, so that one cell's
+/// delay is longer than the whole map, and a single point's error decides.
+double error_in_a_scar(const Problem& problem, const Gauges& gauges, const Passage& passage,
+                       const std::string& array) {
+  constexpr double longest_delay = 4;  // In latest times.
+  const GradientSize& size = gauges.gradients.at(array);
+  if (passage.residual == 0 || !gauges.means.contains(array)) return 0;
+  // The quotient is at most the largest entry, so the parameter is under half its mean there.
+  const bool peaks_in_a_scar =
+      gauges.means.at(array) * size.squares / size.sum > 2 * size.weighed_peak;
+  if (!peaks_in_a_scar) return 0;
+  return margin_of_point * walk(problem, squared(longest_delay * passage.latest)) /
+         passage.residual;
 }
 
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
@@ -154,12 +173,14 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
   for (const auto& [array, size] : gauges.gradients) {
     if (size.weighed_sum == 0) continue;
     double squares = 0;
+    double point = 0;
     double slopes = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
+      point = std::max(point, error_in_a_scar(problem, gauges, beat.passage, array));
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
     }
-    const double error = std::sqrt(squares) + slopes;
+    const double error = std::max(std::sqrt(squares), point) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
   return worst / dense_bound(problem, gauges.loss);
