@@ -43,7 +43,8 @@ void start_node(const NodeOptions& options) {
                             .data = options.data,
                             .threads = options.threads != 0 ? options.threads : os::usable_cores(),
                             .listener = Descriptor(options.listener)};
-  const std::uint64_t memory = options.memory != 0 ? options.memory : os::memory_for_jobs();
+  const std::uint64_t memory =
+      options.memory != 0 ? options.memory : os::memory_for_jobs(settings.threads);
   if (!temporary) return run_node(cluster, std::move(settings), memory);
   run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));
 }

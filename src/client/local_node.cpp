@@ -15,7 +15,7 @@ LocalNodes with_defaults(LocalNodes nodes) {
     bad_input("a node has from 1 to {} threads, not {}", most_threads, nodes.threads);
   }
   if (nodes.threads == 0) nodes.threads = std::max(1, os::usable_cores() / nodes.count);
-  if (nodes.memory == 0) nodes.memory = os::memory_for_jobs() / nodes.count;
+  if (nodes.memory == 0) nodes.memory = os::memory_for_jobs(nodes.threads) / nodes.count;
   if (nodes.program.empty()) nodes.program = os::this_program();
   return nodes;
 }

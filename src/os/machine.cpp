@@ -54,7 +54,7 @@ double core_quota(const fs::path& cgroup) {
 
 /// Under `ulimit -v` or `-d`. Those also count what is only reserved: for the libraries, and a
 /// stack for each thread that computes or serves.
-double address_space_for_data() {
+double address_space_for_data(int threads) {
   constexpr double libraries = 128 << 20;
   constexpr int serving_threads = 16;
   rlimit all{RLIM_INFINITY};
@@ -62,7 +62,7 @@ double address_space_for_data() {
   ::getrlimit(RLIMIT_AS, &all);
   ::getrlimit(RLIMIT_DATA, &data);
   const auto limit = static_cast<double>(std::min(all.rlim_cur, data.rlim_cur));
-  const double stacks = double{most_stack_bytes} * (usable_cores() + serving_threads);
+  const double stacks = double{most_stack_bytes} * (threads + serving_threads);
   return std::max(limit - libraries - stacks, limit / 4);
 }
 
@@ -91,9 +91,9 @@ int usable_cores() {
   return std::max(1, static_cast<int>(std::ceil(cores)));
 }
 
-std::uint64_t usable_memory() {
+std::uint64_t usable_memory(int threads) {
   auto bytes = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  bytes = std::min(bytes, address_space_for_data());
+  bytes = std::min(bytes, address_space_for_data(threads));
   for (const fs::path& cgroup : own_cgroups()) {
     for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       for (const double limit : limits_in(cgroup / file)) bytes = std::min(bytes, limit);

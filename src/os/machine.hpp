@@ -12,12 +12,13 @@ namespace adhex::os {
 /// The cores that this process may use, within its affinity and its cgroup's quota.
 int usable_cores();
 
-/// The bytes of memory that this process may use, within its cgroup's limit.
-std::uint64_t usable_memory();
+/// The bytes of memory that this process may use, within its cgroup's limit and `ulimit`'s, if it
+/// computes on so many threads.
+std::uint64_t usable_memory(int threads);
 
 /// The part of that which jobs may plan with. The rest is for messages, pieces on their way to the
 /// disk, etcd and the system.
-inline std::uint64_t memory_for_jobs() { return usable_memory() / 5 * 4; }
+inline std::uint64_t memory_for_jobs(int threads) { return usable_memory(threads) / 5 * 4; }
 
 /// Different between hosts, even clones of one image. It changes with the host's name and
 /// addresses, so it is only a proposal for a MachineName.
