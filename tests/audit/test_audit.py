@@ -1,8 +1,10 @@
 """A local cluster keeps every promise under faults, and the checker notices when one is broken."""
 
 import copy
+import fcntl
 import importlib.util
 import os
+import pickle
 import re
 import time
 from collections.abc import Iterator
@@ -35,9 +37,7 @@ def callers() -> Iterator[int]:
         yield 1 if package else 0
 
 
-@pytest.fixture(scope="module")
-def history(tmp_path_factory: pytest.TempPathFactory, callers: int) -> History:
-    folder = tmp_path_factory.mktemp("audit")
+def record_under_faults(folder: Path, callers: int) -> History:
     record = folder / "record.jsonl"
     users = [folder / f"{name}.toml" for name in ("ana", "ben", "cy")]
     with lasting_cluster(folder / "cluster", nodes=5) as cluster, ThreadPoolExecutor(1) as pool:
@@ -52,6 +52,19 @@ def history(tmp_path_factory: pytest.TempPathFactory, callers: int) -> History:
     assert not [log for log in folder.glob("cluster/nodes/*/log") if CRASH.search(log.read_text())]
     calls = read_record(record)
     return History(calls, expectations([str(PROGRAM)], calls, {}))
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory: pytest.TempPathFactory, callers: int) -> History:
+    """One record for all of pytest's processes, so the one that is judged is the one doctored."""
+    own = tmp_path_factory.getbasetemp()
+    file = (own.parent if "PYTEST_XDIST_WORKER" in os.environ else own) / "history.pickle"
+    with file.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not file.exists():
+            made = record_under_faults(tmp_path_factory.mktemp("audit"), callers)
+            file.write_bytes(pickle.dumps((made.calls, made.expected)))
+    return History(*pickle.loads(file.read_bytes()))
 
 
 def test_every_promise_is_kept_under_faults(history: History) -> None:
