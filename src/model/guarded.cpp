@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/planted.hpp"
 #include "halo/unsound.hpp"
 
 namespace adhex::model {
@@ -28,6 +29,7 @@ void Guarded::check() const {
 }
 
 void throw_corrupted(std::string_view name) {
+  if (planted("flips-go-unnoticed")) return;
   throw halo::Corrupted(fmt::format("the memory of its {} has changed by itself", name));
 }
 

@@ -27,6 +27,6 @@ struct Guarded {
   void check() const;
 };
 
-[[noreturn]] void throw_corrupted(std::string_view name);
+void throw_corrupted(std::string_view name);
 
 }  // namespace adhex::model

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/planted.hpp"
 #include "halo/unsound.hpp"
 
 namespace adhex::sweep {
@@ -18,7 +19,7 @@ Snapshots::Snapshots(const model::Problem& problem, const Cells& cells, model::B
       strides_(problem.sleeps ? Strides() : Strides::of(cells.owned())) {}
 
 void Snapshots::hold_to(int round, std::uint64_t hash) const {
-  if (hashes_.find(round).value_or(hash) != hash) {
+  if (hashes_.find(round).value_or(hash) != hash && !planted("flips-go-unnoticed")) {
     throw halo::Unsound(fmt::format("the state before round {} is not what it first was", round));
   }
 }

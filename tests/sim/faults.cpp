@@ -33,6 +33,7 @@ const std::vector<Faults::Kind>& Faults::all_kinds() {
       {"bad records", &Faults::spoil_records, Harm::wide},
       {"empty disk", &Faults::empty_disk, Harm::data},
       {"old disk", &Faults::roll_disk_back, Harm::data},
+      {"flipped bit", &Faults::flip_bit, Harm::data},
       {"damaged files", &Faults::damage_disk, Harm::data},
       {"lost checkpoint", &Faults::lose_checkpoint, Harm::data},
       {"replaced machine", &Faults::replace_machine, Harm::data},
@@ -276,6 +277,41 @@ Callback Faults::take_memory(SimNode& node) {
 Callback Faults::lose_long_packets(SimNode& node) {
   world_.network.narrow.insert(node.name());
   return [this, &node] { world_.network.narrow.erase(node.name()); };
+}
+
+// Only a few times, since ten failed checks in one beat rightly get a job refused.
+Callback Faults::flip_bit(SimNode& node) {
+  constexpr int most_flips = 6;
+  if (flips_ == most_flips) return [] {};
+  if (flips_++ == 0) {
+    moments_.emplace([this](const auto& arrays) { flip_if_due(arrays); });
+    lift_bars();
+  }
+  flips_due_.insert(node.name());
+  return [this, &node] { flips_due_.erase(node.name()); };
+}
+
+void Faults::flip_if_due(const std::function<Arrays()>& arrays) {
+  if (!flips_due_.contains(SimHost::computing()->name())) return;
+  const std::optional<Flip> flip = draw_flip(arrays(), world_.random);
+  if (!flip) return;
+  spdlog::info("bit {} flips in the {} of a block", flip->bit, flip->array);
+  flips_due_.erase(SimHost::computing()->name());
+  flip->strike();
+}
+
+// As an operator would now and then, or a job that needs every machine would wait for ever.
+void Faults::lift_bars() {
+  operator_.ask(jobs::GetCluster{}, [this](const ClusterStatus& status) {
+    for (const NodeStatus& node : status.nodes) {
+      if (!node.note.starts_with("barred") || node.member.state != Member::State::up) continue;
+      const auto& nodes = cluster_.nodes();
+      if (std::ranges::find(nodes, node.member.name, &SimNode::name)->retiring) continue;
+      operator_.ask(jobs::ChangeNode{node.member.name, jobs::ChangeNode::Action::resume},
+                    [](jobs::Done) {});
+    }
+    world_.after(20s, [this] { lift_bars(); });
+  });
 }
 
 Callback Faults::damage_disk(SimNode& node) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "sim/disk_faults.hpp"
+#include "sim/flips.hpp"
 #include "sim/sim_client.hpp"
 
 namespace adhex::sim {
@@ -60,6 +61,9 @@ class Faults {
   Callback fail_disk(SimNode& node);
   Callback take_memory(SimNode& node);
   Callback lose_long_packets(SimNode& node);
+  Callback flip_bit(SimNode& node);
+  void flip_if_due(const std::function<Arrays()>& arrays);
+  void lift_bars();
   Callback damage_disk(SimNode& node);
   Callback lose_checkpoint(SimNode& node);
   Callback replace_machine(SimNode& node);
@@ -75,6 +79,9 @@ class Faults {
   Duration mean_gap_{};
   std::set<std::pair<NodeName, NodeName>> lose_ghosts_;
   bool has_hung_ = false;
+  std::set<NodeName> flips_due_;
+  int flips_ = 0;                       ///< That have been ordered.
+  std::optional<FlipMoments> moments_;  ///< From the first.
   bool healed_ = false;
   Duration healed_at_{};
   std::size_t count_ = 0;

@@ -100,6 +100,7 @@ void Errand::fetch_piece(const Output& output, std::uint32_t block) {
     client_.audit().expect(reply.status == Status::found, "job {}'s {} is {}", id_, output.name,
                            reply.status == Status::lost ? "lost" : "forbidden to its owner");
     fingerprint_.pieces[{output.name, block}] = checksum(reply.bytes.view());
+    pieces_[{output.name, block}] = reply.bytes;
     if (output.name.starts_with("grad_")) {
       has_gradient_ |= std::ranges::any_of(reply.bytes.view(), [](char byte) { return byte != 0; });
     }

@@ -71,6 +71,8 @@ class Errand {
   const JobStatus& status() const { return status_; }
   const Outcome& outcome() const { return outcome_; }
   const Fingerprint& fingerprint() const { return fingerprint_; }
+  /// By output and block.
+  const std::map<std::pair<std::string, std::uint32_t>, Bytes>& pieces() const { return pieces_; }
   bool has_gradient() const { return has_gradient_; }
 
  private:
@@ -91,6 +93,7 @@ class Errand {
   JobStatus status_;
   Outcome outcome_;
   Fingerprint fingerprint_;
+  std::map<std::pair<std::string, std::uint32_t>, Bytes> pieces_;
 };
 
 }  // namespace adhex::sim

@@ -135,6 +135,23 @@ Workload small_workload(std::uint64_t seed) {
   return build(design, random);
 }
 
+Workload banded_workload(std::uint64_t seed) {
+  Random random(seed);
+  for (;;) {
+    Workload workload =
+        build({.kind = seed % 3 == 1 ? "forward" : "gradient",
+               .shape = {random.between(80, 112), random.between(8, 16), random.between(1, 8)},
+               .blocks = {random.between(2, 4), random.between(1, 2), 1},
+               .steps = random.between(140, 260),
+               .round_steps = 4,
+               .beats = random.chance(0.25) ? 2 : 1,
+               .masked = random.chance(0.4),
+               .electrodes = random.chance(0.25)},
+              random);
+    if (workload.job.problem.sleeps) return workload;
+  }
+}
+
 Workload wide_workload(std::uint64_t seed, int side) {
   Random random(seed);
   return build({.shape = {3 * side, 2 * side, 2 * side},

@@ -18,6 +18,8 @@ struct Workload {
 /// electrodes and a second beat. Most fits move their sites, and some have regions, a coarse grid,
 /// probes for their trust, or error bars.
 Workload small_workload(std::uint64_t seed);
+/// A forward job or a gradient of 2 to 8 blocks, in a bar that is long enough for tiles to sleep.
+Workload banded_workload(std::uint64_t seed);
 /// A gradient of `side` cubed blocks.
 Workload wide_workload(std::uint64_t seed, int side);
 
