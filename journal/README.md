@@ -33,6 +33,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Losses on traces](traces.md)
 - [Velocities in m/s](velocities.md)
 - [Models as plug-ins](plug-ins.md)
+- [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)
 
 ## Ghosts, checkpoints and saves
 

@@ -8,6 +8,7 @@
 #include "driver/coarse_plan.hpp"
 #include "fit/objective.hpp"
 #include "model/band/bound.hpp"
+#include "model/jumps.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/orders.hpp"
 #include "saves/job_state.hpp"
@@ -271,6 +272,7 @@ class Program {
   Routine verify_run(bool observed);
   Routine verify_tangent(bool observed);
   Routine verify_transpose();
+  Routine compare_wide_difference(model::Jump jump, std::size_t& runs, Check& check);
   Routine verify_taylor(double loss);
   /// `runs` counts the Taylor test's. One that an earlier epoch has made is not made again.
   Routine shifted_misfit(sweep::Names moved, double shift, std::size_t& runs, double& found);

@@ -6,6 +6,7 @@
 
 #include "driver/program.hpp"
 #include "model/band/bound.hpp"
+#include "model/jumps.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -310,7 +311,28 @@ Routine Program::verify_taylor(double loss) {
     if (!told || !check.passed || std::abs(check.right) > std::abs(told->right)) told = check;
     if (!check.passed) break;
   }
-  if (told) verification().checks.push_back(of_derivatives(*told));
+  if (!told) co_return;
+  const std::optional<model::Jump> jump = told->passed ? model::find_jump(problem_) : std::nullopt;
+  std::optional<Check> wide;
+  if (jump) co_await compare_wide_difference(*jump, runs, wide.emplace());
+  // Not before the last run, since a save holds the checks.
+  verification().checks.push_back(of_derivatives(*told));
+  if (wide) verification().checks.push_back(*wide);
+}
+
+/// A step of a hundredth spans many of the small jumps that the model's jump puts into the loss.
+Routine Program::compare_wide_difference(model::Jump jump, std::size_t& runs, Check& check) {
+  constexpr double step = 0.01;
+  constexpr double tolerance = 0.01;
+  double above = 0;
+  double below = 0;
+  co_await shifted_misfit(variables(), step, runs, above);
+  co_await shifted_misfit(variables(), -step, runs, below);
+  check = agreement(
+      fmt::format(
+          "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",
+          jump.state, equation_of(problem_).info().states.front().name, jump.voltage),
+      (above - below) / (2 * step), verification().slope, tolerance);
 }
 
 }  // namespace adhex::driver

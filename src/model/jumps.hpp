@@ -1,0 +1,23 @@
+// Finds where a cell model's step jumps, as it does if a rate has two formulas that do not meet.
+//
+// A jump makes the loss a fine staircase. The gradient and a small finite difference then agree on
+// the slope of one stair, which may be far from the slope of the staircase.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "model/equation.hpp"
+
+namespace adhex::model {
+
+struct Jump {
+  std::string state;  ///< Whose next value jumps.
+  double voltage = 0;
+};
+
+/// The largest that one excited cell meets within the job's duration, beside that state's fastest
+/// change. A parameter that is a field has its default value. A stencil model has none.
+std::optional<Jump> find_jump(const Problem& problem);
+
+}  // namespace adhex::model

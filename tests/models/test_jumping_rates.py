@@ -1,0 +1,61 @@
+"""`verify` names a rate that jumps, and fails it if the jump misleads the gradient."""
+
+import pytest
+from harness import adhex_json
+from model_jobs import write
+from plugins import SOURCES, build
+
+# Above v = 0.3, `leap` adds to the excitation. So it is the size of a jump, and 0 gives none.
+LEAPING = (
+    SOURCES["fitzhugh"]
+    .replace(
+        'CellParameter{"a"', 'CellParameter{"leap", "1/ms", 0, any_sign, ""}, CellParameter{"a"'
+    )
+    .replace("[gain, a, tau]", "[gain, leap, a, tau]")
+    .replace("* (1 - v);", "* (1 - v) + where(v > 0.3, leap * (1 - v), 0 * leap * v);")
+)
+
+
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("leaping") / "models"
+    build(LEAPING, folder)
+    return folder
+
+
+def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025):
+    stimulus = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": amplitude}
+    job = {
+        "kind": "gradient",
+        "differentiate": ["sigma_l", "sigma_t"],
+        "grid": {"shape": [24, 20, 1], "spacing": 0.25},
+        "time": {"dt": dt, "duration": 40},
+        "model": model,
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
+        "beat": [{"cotangent": 1, "stimulus": [stimulus]}],
+    }
+    checks = adhex_json("verify", write(folder, "job", job), "--threads=1", code=code)["checks"]
+    wide = [check for check in checks if check["name"].startswith("wide difference")]
+    assert all(check["passed"] for check in checks if check not in wide)
+    return wide
+
+
+def test_a_jump_that_misleads_the_gradient_fails_and_is_named(models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    [check] = wide_checks(tmp_path, {"name": "fitzhugh", "leap": 0.1}, code=3)
+    assert check["name"].endswith("the rate of v jumps at v = 0.3")
+    assert not check["passed"]
+    assert check["error"] > 0.05
+
+
+def test_a_jump_that_does_no_harm_is_named_and_passes(models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    [check] = wide_checks(tmp_path, {"name": "fitzhugh", "leap": 0.0005})
+    assert check["passed"]
+
+
+def test_smooth_models_have_no_such_test(models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    assert wide_checks(tmp_path, {"name": "fitzhugh"}) == []
+    assert wide_checks(tmp_path, {"name": "mitchell-schaeffer"}) == []
+    assert wide_checks(tmp_path, {"name": "ten-tusscher"}, amplitude=50, dt=0.01) == []
