@@ -95,6 +95,15 @@ class Cells {
   Values pad(const Values& owned) const;
   Values unpad(const Values& padded) const;
 
+  /// Calls visit(array) for each of its arrays, none of which ever changes.
+  void for_each_array(const auto& visit) const {
+    visit(flags_);
+    for (const Rows* rows : {&owned_rows_, &padded_rows_}) {
+      visit(rows->starts);
+      visit(rows->spans);
+    }
+  }
+
  private:
   static constexpr std::uint8_t active_bit = 16;
 

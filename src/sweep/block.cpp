@@ -107,6 +107,7 @@ void Block::seal_registers() {
 
 void Block::check_registers() const {
   registers_.check();
+  cell_tables_.check();  // They say which cell each value of a register belongs to.
   if (guest_) guest_->check_registers();
 }
 
@@ -139,6 +140,8 @@ void Block::build(const Bytes& mask, const Hosts& hosts) {
   cells_.emplace(problem_->grid, problem_->partition().box(info_.id),
                  equation.radius * problem_->round_steps, mask);
   if (own_context_) check_cells();
+  cells_->for_each_array([this](const auto& array) { cell_tables_.add(array); });
+  cell_tables_.parity = cell_tables_.actual_parity();
   stepper_ = equation_.stepper(*problem_, *cells_);
   band_.emplace(*problem_, *cells_, *stepper_);
   ghosts_.emplace(*problem_, info_.id, *cells_, equation, stepper_->state(), *band_, context_,

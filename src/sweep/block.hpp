@@ -145,6 +145,7 @@ class Block {
   bool corrupted_ = false;
 
   std::optional<Cells> cells_;
+  model::Guarded cell_tables_{"tables of cells"};
   std::unique_ptr<model::Stepper> stepper_;
   std::optional<Band> band_;
   std::optional<Ghosts> ghosts_;

@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "promises/rig.hpp"
+#include "sweep/observer.hpp"
+
 namespace adhex::testing {
 namespace {
 
@@ -26,6 +29,22 @@ TEST(RegisterFlips, AreCaughtInAGradientsInputsSumsAndOutputs) {
                 IsSupersetOf({"sigma_l", "observed_0", "observed_1", "weights_0", "activation_0",
                               "grad_sigma_t"}));
   }
+}
+
+TEST(RegisterFlips, AreCaughtInTheTablesOfCells) {
+  Rig rig(two_beats(JobKind::forward), 1);
+  bool flipped = false;
+  sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+    round.cells.for_each_array([&](const auto& array) {
+      if (!std::exchange(flipped, true))
+        const_cast<std::byte&>(std::as_bytes(std::span(array)).back()) ^= std::byte{1};
+    });
+  };
+  rig.run();
+  sweep::round_observer() = {};
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr("tables of cells"));
+  EXPECT_TRUE(rig.outcome);
 }
 
 TEST(RegisterFlips, AreCaughtInAForwardJob) {
