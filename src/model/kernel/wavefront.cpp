@@ -51,7 +51,8 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int st
   if (awake.packed_size() == 0) return;
   add_stages(pass, steps);
   cut(strip_count(awake, fitting_lines(pass, steps, form, states, rows.planes()), steps, states));
-  if (strips() > 1) handed_ = scratch(Scratch::wavefront, y_carries_size() * steps * rows.planes());
+  if (strips() > 1)
+    handed_ = scratch(Scratch::wavefront, y_carries_size() * steps * (rows.planes() + steps));
 }
 
 void Wavefront::add_stages(Pass pass, int steps) {
@@ -141,17 +142,17 @@ void Wavefront::visit_slice(const Strip& strip, int front, int n,
   const auto joined_at = [&](int y) {
     return y > box.lo[1] && y < box.hi[1] && starts[y - 1] < starts[y] && starts[y] < starts[y + 1];
   };
-  const std::size_t size = y_carries_size();
-  const auto handed = [&] { return handed_ + (x * stages_.size() + n) * size; };
-  if (joined_at(rows.begin)) {
-    std::copy_n(handed(), size, strip.y_carries);
-  } else {
-    std::fill_n(strip.y_carries, size, 0);
-  }
   Slice slice = this->slice(strip, n, x, rows);
+  const std::size_t size = y_carries_size();
+  if (joined_at(rows.begin) || joined_at(rows.end)) {
+    double* const handed = handed_ + (front * stages_.size() + n) * size;
+    slice.y_carries = handed;
+    // The next slice's carries follow, and have left the cache since the strip before wrote them.
+    for (std::size_t i = size; i < 2 * size; i += line_width) __builtin_prefetch(handed + i, 0, 2);
+  }
+  if (!joined_at(rows.begin)) std::fill_n(static_cast<double*>(slice.y_carries), size, 0);
   slice.lookahead = lookahead(strip, slice, n);
   visit(slice);
-  if (joined_at(rows.end)) std::copy_n(strip.y_carries, size, handed());
 }
 
 Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) const {

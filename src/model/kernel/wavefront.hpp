@@ -64,7 +64,8 @@ class Wavefront {
   std::size_t numbers_;  ///< For each cell in a carry: two with a tangent.
   std::vector<Stage> stages_;
   std::vector<int> cuts_;
-  double* handed_ = nullptr;  ///< The y carries from strip to strip, for each plane and stage.
+  /// The y carries of each front and stage. One strip after another works on them in place.
+  double* handed_ = nullptr;
 };
 
 }  // namespace adhex::model
