@@ -30,10 +30,8 @@ ADHEX_INLINE void record(double* taped, const double* line, LaneParity& recorded
 }
 
 /// A lane that sleeps may hold NaN.
-ADHEX_INLINE void record_voltage(const Slice& slice, const double* plane, const Line& listed,
+ADHEX_INLINE void record_voltage(double* taped, const double* plane, const Line line,
                                  LaneParity& recorded) {
-  double* const taped = slice.tape.voltage + (&listed - slice.lines) * line_width;
-  const Line line = listed;
   unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
     const int lane = part * lane_count;
     const Lanes values = only(lanes_of(line.cells, part), load(plane + line.at.here + lane));
@@ -62,14 +60,17 @@ class AdvancedCells {
         slice_(slice),
         parameters_(arrays),
         state_(arrays.state + slice.start, arrays.stride),
+        taped_(moved(slice.tape.voltage, slice.live.begin * line_bytes)),
         crossings_(crossings) {}
 
-  ADHEX_INLINE void advance(const Line& line, const N* inflows) {
+  /// For each live line in turn.
+  ADHEX_INLINE void advance(const Line& listed, const N* inflows, bool taped) {
     for (int field = 1; field < states; ++field)
-      prefetch(state_[field] + (&line)[states_ahead<Model>].at.here, 0);
-    if (slice_.tape.voltage != nullptr) {
-      record_voltage(slice_, state_[0], line, recorded_);
-      if (!Parameters::rewinds) record_gates(line);
+      prefetch(state_[field] + (&listed)[states_ahead<Model>].at.here, 0);
+    const Line line = listed;
+    if (taped) {
+      record_voltage(std::exchange(taped_, taped_ + line_width), state_[0], line, recorded_);
+      if (!Parameters::rewinds) record_gates(listed);
     }
     const std::uint8_t live = line.cells & slice_.live_lanes[line.z / line_width];
     if (is_small<Model> || live != 0) advance_line(line, live, inflows);
@@ -84,7 +85,7 @@ class AdvancedCells {
 
   /// Gates that are rewound are recorded after a line's last step.
   ADHEX_INLINE void record_last_gates(Range group) {
-    if (!Parameters::rewinds || slice_.tape.voltage == nullptr) return;
+    if (!Parameters::rewinds) return;
     const Range next = slice_.live_next;
     for (int i = group.begin; i < std::min(group.end, next.begin); ++i)
       record_gates(slice_.lines[i]);
@@ -113,16 +114,16 @@ class AdvancedCells {
           rising(value_of(before[part]), widen<Lanes>(arrays_.threshold), value_of(after[part]))
           << part * lane_count;
     });
-    if ((risen & live) != 0) [[unlikely]] {
+    if (risen != 0) [[unlikely]] {
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
         const int lane = part * lane_count;
-        crossings_ = append_crossings(crossings_, ((risen & live) >> lane) % (1U << lane_count),
+        crossings_ = append_crossings(crossings_, (risen >> lane) % (1U << lane_count),
                                       line.place + lane, before[part], after[part]);
       });
     }
   }
 
-  /// Returns the voltage before and after the step.
+  /// Returns the voltage before and after the step. They are equal in a lane that is not live.
   ADHEX_INLINE std::pair<N, N> advance_part(std::ptrdiff_t at, LaneMask live, const N& inflow) {
     const auto changes = [&](int field) {
       return is_dual<N> ? arrays_.tangent + slice_.start + field * arrays_.stride : nullptr;
@@ -131,19 +132,27 @@ class AdvancedCells {
     auto next = Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt);
     std::get<0>(next) = std::get<0>(next) + inflow;
     if (slice_.rounds_voltage) round_to_grain(std::get<0>(next), arrays_.voltage_shift);
+    Lanes voltage;
     unroll<states>([&](auto i) {
       const Lanes value = widen<Lanes>(value_of(std::get<i>(next)));
       const Lanes old = value_of(std::get<i>(now));
-      changes_.replace(state_[i] + at, old, blend(live, value, old));
+      const Lanes stored = blend(live, value, old);
+      changes_.replace(state_[i] + at, old, stored);
+      if constexpr (i == 0) voltage = stored;
       if (is_dual<N>) store_where(live, changes(i) + at, change_of(std::get<i>(next)));
     });
-    return {std::get<0>(now), std::get<0>(next)};
+    if constexpr (is_dual<N>) {
+      return {std::get<0>(now), {voltage, std::get<0>(next).partials}};
+    } else {
+      return {std::get<0>(now), voltage};
+    }
   }
 
   Arrays arrays_;
   Slice slice_;
   Parameters parameters_;
   States<Model> state_;
+  double* taped_;
   Crossing* crossings_;
   LaneParity changes_;
   LaneParity recorded_;
@@ -156,16 +165,36 @@ ADHEX_INLINE void with_form(Form form, const auto& visit) {
   visit(std::integral_constant<Form, Form::solid>{});
 }
 
+/// The live lines of a slice that no stimulus reaches. Each case is a function of its own, so that
+/// its loop tests nothing and has the registers to itself.
+template <class Model, Form form, bool taped>
+[[gnu::flatten, gnu::noinline]] Crossing* advance_in_one_loop(const Arrays& arrays,
+                                                              const Slice& slice,
+                                                              Progress& progress,
+                                                              Crossing* crossings) {
+  if (slice.live.size() == 0) return crossings;
+  AdvancedCells<Model, Lanes, UniformParameters<Model>> cells(arrays, slice, crossings);
+  conduct<Lanes, form, false, false>(
+      arrays, slice, slice.live, progress,
+      [&](const Line& line, const Lanes* inflows)
+          ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
+  if (taped) cells.record_last_gates(slice.live);
+  return cells.finish();
+}
+
 template <class Model, class N, class Parameters>
 [[gnu::flatten]] Crossing* advance_slice(const Arrays& arrays, const Slice& slice,
                                          Crossing* crossings) {
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
-  if (slice.tape.voltage != nullptr) {
+  const bool taped = slice.tape.voltage != nullptr;
+  if (taped) {
     LaneParity recorded;
     for (const Range rim : {low, Range{slice.live.end, slice.visited.end}}) {
-      for (const Line& line : slice.lines_in(rim))
-        record_voltage(slice, arrays.state + slice.start, line, recorded);
+      for (std::ptrdiff_t i = rim.begin; i < rim.end; ++i) {
+        record_voltage(slice.tape.voltage + i * line_width, arrays.state + slice.start,
+                       slice.lines[i], recorded);
+      }
     }
     recorded.add_to(slice.parities->tape);
   }
@@ -173,27 +202,24 @@ template <class Model, class N, class Parameters>
   const InflowKernel kernel = is_dual<N> ? arrays.inflows.tangent : arrays.inflows.forward;
   for_each_inflow<Model, N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
 
-  AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
-  const auto take = [&](const Line& line, const N* inflows)
-                        ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); };
-  const auto advance = [&](const auto& step_group) ADHEX_INLINE_LAMBDA {
-    in_pieces<group_lines<Model>>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
-      step_group(group);
-      cells.record_last_gates(group);
-    });
-  };
   // Only here are there enough registers for the elements and the cells in one loop.
   if constexpr (one_loop && is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
-    with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-      advance([&](Range group) ADHEX_INLINE_LAMBDA {
-        conduct<N, form, false>(arrays, slice, group, progress, take);
+    if (slice.forcing == nullptr) {
+      with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
+        crossings =
+            (taped ? advance_in_one_loop<Model, form, true>
+                   : advance_in_one_loop<Model, form, false>)(arrays, slice, progress, crossings);
       });
-    });
-  } else {
-    advance([&](Range group) ADHEX_INLINE_LAMBDA {
-      take_inflows<Model, N>(kernel, arrays, slice, group, progress, take);
-    });
+      return crossings;
+    }
   }
+  AdvancedCells<Model, N, Parameters> cells(arrays, slice, crossings);
+  in_pieces<group_lines<Model>>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
+    take_inflows<Model, N>(kernel, arrays, slice, group, progress,
+                           [&](const Line& line, const N* inflows)
+                               ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
+    if (taped) cells.record_last_gates(group);
+  });
   return cells.finish();
 }
 

@@ -18,8 +18,8 @@ class Assembler {
   ADHEX_INLINE Assembler(const Arrays& arrays, const Slice& slice, const Edge<N>& z_carry)
       : z_carry_(z_carry),
         y_carries_(static_cast<char*>(slice.y_carries)),
-        x_carries_(static_cast<char*>(slice.x_carries)),
-        first_place_(slice.first_place),
+        x_carries_(held(moved(static_cast<char*>(slice.x_carries),
+                              -std::ptrdiff_t{slice.first_place} * (sizeof(N) / lane_count)))),
         q_(arrays.mean_square) {}
 
   ADHEX_INLINE Side<N> along_y(const Line& line, int part, const Modes<Z>& fluxes) {
@@ -33,9 +33,7 @@ class Assembler {
     return {a.sum.value, a.x.value, a.z.value, a.xz.value};
   }
 
-  ADHEX_INLINE N* x_carries(const Line& line) const {
-    return carries<N>(x_carries_, line.place - first_place_);
-  }
+  ADHEX_INLINE N* x_carries(const Line& line) const { return carries<N>(x_carries_, line.place); }
 
   ADHEX_INLINE N along_z_and_x(const Side<N>& side, N* x_carry) {
     const Side<Z> a = known(side);
@@ -50,12 +48,6 @@ class Assembler {
 
   const Edge<N>& z_carry() const { return z_carry_; }
 
-  ADHEX_INLINE void fetch(const Line& line) const {
-    if (form == Form::sheet) return;
-    prefetch_soon<form>(x_carries_,
-                        (std::ptrdiff_t{line.place} - first_place_) * (sizeof(N) / lane_count));
-  }
-
  private:
   static constexpr bool flat = form == Form::sheet;
 
@@ -65,13 +57,12 @@ class Assembler {
 
   template <class T>
   ADHEX_INLINE static T* carries(char* first, std::size_t cells) {
-    return reinterpret_cast<T*>(first + cells * (sizeof(T) / lane_count));
+    return reinterpret_cast<T*>(moved(first, cells * (sizeof(T) / lane_count)));
   }
 
   Edge<N> z_carry_;
   char* y_carries_;
-  char* x_carries_;
-  std::ptrdiff_t first_place_;
+  char* x_carries_;  ///< Where those of place 0 would be.
   double q_;
 };
 

@@ -7,10 +7,15 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-/// The address may lie outside the array.
-ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
+/// The result may lie outside the array.
+template <class T>
+ADHEX_INLINE T* moved(T* array, std::ptrdiff_t bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(array) + bytes));
+  return reinterpret_cast<T*>(reinterpret_cast<std::intptr_t>(array) + bytes);
+}
+
+ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
+  __builtin_prefetch(moved(array, bytes));
 }
 
 /// For a line further down the list. With narrow vectors a line takes so long that the processor
@@ -22,8 +27,7 @@ ADHEX_INLINE void prefetch_soon(const void* array, std::ptrdiff_t bytes) {
 
 /// Into the second level of the cache, for a later slice.
 ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
-  const std::intptr_t address = reinterpret_cast<std::intptr_t>(array) + offset * 8;
-  __builtin_prefetch(reinterpret_cast<void*>(address), 0, 2);  // NOLINT(performance-no-int-to-ptr)
+  __builtin_prefetch(moved(array, offset * std::ptrdiff_t{sizeof(double)}), 0, 2);
 }
 
 class Prefetcher {

@@ -104,7 +104,7 @@ struct NoSensitivities {
 };
 
 /// Takes a batch from its fluxes to its inflows. It holds copies, which no store can alias.
-template <class N, Form form, bool reverse>
+template <class N, Form form, bool reverse, bool may_force = !reverse>
 class Sums {
  public:
   ADHEX_INLINE Sums(const Arrays& arrays, const Slice& slice, Progress& progress)
@@ -122,12 +122,11 @@ class Sums {
 
   /// `sides` has what along_y() gave for each part of the line.
   ADHEX_INLINE void finish(const Line& listed, const Side<N>* sides, const auto& take) {
-    assembler_.fetch((&listed)[lines_ahead]);
     if (prefetcher_.due()) prefetcher_.fetch<reverse>(arrays_, slice_.tape, form);
     const Line line = listed;
     N* const carries = assembler_.x_carries(line);
     N inflows[line_parts]{};
-    if (!reverse && forcing_.values != nullptr) [[unlikely]] {
+    if (may_force && forcing_.values != nullptr) [[unlikely]] {
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
         inflows[part] = forcing_[line.place - slice_.first_place + part * lane_count];
       });
@@ -156,8 +155,9 @@ class Sums {
   Source<N> forcing_;
 };
 
-/// Calls take(a line, the inflow of each of its parts) for each of the batch.
-template <class N, Form form, bool reverse>
+/// Calls take(a line, the inflow of each of its parts) for each of the batch. `may_force` is false
+/// where the slice is known to have no stimulus.
+template <class N, Form form, bool reverse, bool may_force = !reverse>
 ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch, Progress& progress,
                           const auto& take) {
   using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
@@ -170,7 +170,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch,
   Accumulator sensitivities(arrays, slice, batch, taped_faces);
   const Source<N> tensors =
       Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start * size);
-  Sums<N, form, reverse> sums(arrays, slice, progress);
+  Sums<N, form, reverse, may_force> sums(arrays, slice, progress);
 
   const Line* const lines = slice.lines;
   Side<N> sides[one_loop ? 1 : batch_lines][line_parts];

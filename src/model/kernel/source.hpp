@@ -10,9 +10,9 @@ namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
 inline constexpr int line_parts = line_width / lane_count;
-/// The lines that an InflowKernel takes at once. What its loops hand on must stay in the first
-/// level of the cache.
-inline constexpr int batch_lines = line_parts == 1 ? 64 : 8;
+/// The lines that an InflowKernel takes at once. What several loops hand on must stay in the first
+/// level of the cache. A single loop is slow to start again.
+inline constexpr int batch_lines = line_parts == 1 ? 256 : 8;
 
 using model::held;
 using model::only;
