@@ -9,7 +9,7 @@ namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
 template <class Model>
-inline constexpr bool is_small = Model::states.size() <= 4;
+inline constexpr bool is_small = Model::states.size() <= small_model_states;
 
 /// The lines whose cells are stepped in one go. A large model's loop is slow to start again.
 template <class Model>

@@ -57,7 +57,9 @@ class Prefetcher {
   ADHEX_INLINE void fetch(const Arrays& arrays, const TapePlace& tape, Form form) const {
     const double* fields = reverse ? arrays.adjoint : arrays.state;
     prefetch_later(fields, lookahead_->start + at().next_x);
-    for (int i = 1; i < arrays.states; ++i) prefetch_later(fields, offset() + i * arrays.stride);
+    // A large model fetches its gates in its own loop, which has the time to wait for them.
+    const int states = arrays.states <= small_model_states ? arrays.states : 1;
+    for (int i = 1; i < states; ++i) prefetch_later(fields, offset() + i * arrays.stride);
     tensors(form, arrays.coefficients);
     if (!reverse) return;
     tensors(form, arrays.sensitivities);

@@ -13,6 +13,8 @@ inline constexpr int line_parts = line_width / lane_count;
 /// The lines that an InflowKernel takes at once. What several loops hand on must stay in the first
 /// level of the cache. A single loop is slow to start again.
 inline constexpr int batch_lines = line_parts == 1 ? 256 : 8;
+/// A cell model with more states than this is large.
+inline constexpr int small_model_states = 4;
 
 using model::held;
 using model::only;
