@@ -173,34 +173,6 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch,
   Sums<N, form, reverse, may_force> sums(arrays, slice, progress);
 
   const Line* const lines = slice.lines;
-#ifdef ADHEX_LATE_SUMS
-  if constexpr (one_loop) {
-    const auto head = [&](std::ptrdiff_t i) ADHEX_INLINE_LAMBDA {
-      const std::ptrdiff_t later = lines[i + lines_ahead].at.here * size;
-      fetch_tensor<form>(tensors.values + later);
-      sensitivities.fetch(later);
-      const Line line = lines[i];
-      const std::ptrdiff_t record = line.at.here * size;
-      auto modes = masked(lanes_of(line.elements, 0), reader.next(field, i));
-      sensitivities.add(i, record, modes);
-      const auto tensor = tensor_of<form, N>(
-          [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors[record + place]); });
-      return sums.along_y(line, 0, fluxes(tensor, modes));
-    };
-    Side<N> side = head(batch.begin);
-    for (std::ptrdiff_t i = batch.begin + 1; i < batch.end; ++i) {
-      Side<N> next = head(i);
-      sums.finish(lines[i - 1], &side, take);
-      side.sum = next.sum;
-      side.x = next.x;
-      side.z = next.z;
-      side.xz = next.xz;
-    }
-    sums.finish(lines[batch.end - 1], &side, take);
-    sums.end_batch();
-    return sensitivities.end_batch(slice);
-  }
-#endif
   Side<N> sides[one_loop ? 1 : batch_lines][line_parts];
   for (std::ptrdiff_t i = batch.begin; i < batch.end; ++i) {
     const std::ptrdiff_t later = lines[i + lines_ahead].at.here * size;

@@ -7,10 +7,6 @@
 #include "base/pipeline.hpp"
 #include "model/scratch.hpp"
 
-#ifndef ADHEX_SPAN_MIB
-#define ADHEX_SPAN_MIB 2
-#endif
-
 namespace adhex::model {
 namespace {
 
@@ -20,7 +16,7 @@ constexpr int most_runners = 8;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? ADHEX_SPAN_MIB << 20 : 1 << 20; }
+std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
 int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
