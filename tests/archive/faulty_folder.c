@@ -3,9 +3,9 @@
 //
 //   read-only, full   no file can be made
 //   hangs             opening anything waits until the link changes
-//   a number N        the Nth sync, rename or removal of all processes never returns. A file that
-//   was
-//                     to be synced loses its second half. $FAULTY_FOLDER.stalled is then made.
+//   a number N        the Nth sync, rename or removal of all processes never returns. A file
+//                     that is being written loses its second half.
+//                     $FAULTY_FOLDER.stalled is then made.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -49,8 +49,9 @@ static void stall_if_due(const char* path, int file) {
   char word[32];
   if (!is_faulty(path) || count("changes") != atol(fault(word))) return;
   struct stat status;
-  if (fstat(file, &status) == 0 && S_ISREG(status.st_mode) && ftruncate(file, status.st_size / 2))
-    abort();
+  const int is_written = fstat(file, &status) == 0 && S_ISREG(status.st_mode) &&
+                         (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY;
+  if (is_written && ftruncate(file, status.st_size / 2)) abort();
   count("stalled");
   for (;;) pause();
 }

@@ -3,6 +3,7 @@
 ADHEX_KILLS=0-49 gives other seeds. Each has four kills.
 """
 
+import itertools
 import os
 import random
 import shutil
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from archives import ArchivedRun, kill_all
-from harness import wait_until
+from harness import read_result, wait_until
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_KILLS", "0-2").split("-"))
 KILLS = 4
@@ -60,3 +61,29 @@ def test_it_always_goes_on(request: pytest.FixtureRequest, tmp_path: Path, seed:
     if not furthest or not furthest[0]:
         assert len(run.entries()) <= 3
         assert not [file for file in run.files() if file.name.endswith("~unfinished")]
+
+
+@pytest.mark.usefixtures("faulty")
+def test_kills_while_an_empty_folder_is_filled_leave_nothing_in_the_way(job, tmp_path, monkeypatch):
+    """Each run is killed one sync or rename later than the one before."""
+    run = ArchivedRun(job, tmp_path)
+    digest = run.finish(nodes=1)[0]["digest"]
+    names = sorted(file.name for file in run.out.iterdir())
+    shutil.rmtree(run.out)
+    run.out.mkdir()
+    monkeypatch.setenv("FAULTY_FOLDER", str(run.out))
+    half_filled = 0
+    for change in itertools.count(len(names) + 1):
+        for suffix in "fault", "changes", "stalled":
+            run.out.with_suffix(f".{suffix}").unlink(missing_ok=True)
+        run.out.with_suffix(".fault").symlink_to(str(change))
+        process = run.start(nodes=1)
+        wait_until(lambda p=process: p.poll() is not None or (tmp_path / "out.stalled").exists())
+        kill_all(process)
+        if process.returncode != -9:
+            break
+        half_filled += any(run.out.glob("[a-z]*"))
+    assert process.returncode == 0
+    assert half_filled > 1
+    assert sorted(file.name for file in run.out.glob("[a-z]*")) == names
+    assert read_result(run.out)["digest"] == digest

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <fstream>
+#include <map>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -19,6 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::string draft_prefix = ".adhex-partial-";
+const char* const draft_name = "result";  ///< As in Draft::path().
+/// Beside a draft whose files are being moved: their names, first the one that is moved last.
+const char* const list_name = "moving";
 
 /// Absolute, with links followed and no trailing slash, so that it has a parent and a name.
 fs::path resolved(const fs::path& folder) {
@@ -26,11 +31,29 @@ fs::path resolved(const fs::path& folder) {
   return path.has_filename() ? path : path.parent_path();
 }
 
+/// What a killed command had moved from its draft into `folder`, if it had not moved all: each
+/// name, with its place in that draft.
+std::map<std::string, fs::path> half_moved(const fs::path& folder) {
+  std::map<std::string, fs::path> places;
+  for (const fs::path& holder : fs::directory_iterator(folder)) {
+    if (!holder.filename().native().starts_with(draft_prefix)) continue;
+    const fs::path draft = holder / draft_name;
+    std::ifstream list(holder / list_name);
+    std::string name;
+    if (!std::getline(list, name) || !fs::exists(draft / name)) continue;
+    while (std::getline(list, name)) {
+      if (!fs::exists(draft / name)) places[name] = draft / name;
+    }
+  }
+  return places;
+}
+
 /// A new file system has lost+found, and a command that was killed leaves its draft.
 bool holds_nothing(const fs::path& folder) {
-  return std::all_of(fs::directory_iterator(folder), {}, [](const fs::directory_entry& entry) {
+  const std::map<std::string, fs::path> left = half_moved(folder);
+  return std::all_of(fs::directory_iterator(folder), {}, [&](const fs::directory_entry& entry) {
     const std::string name = entry.path().filename();
-    return name == "lost+found" || name.starts_with(draft_prefix);
+    return name == "lost+found" || name.starts_with(draft_prefix) || left.contains(name);
   });
 }
 
@@ -100,18 +123,27 @@ void Draft::publish(const fs::path& last) const {
   sync_to_disk(target_.parent_path());
 }
 
-/// The lock keeps two commands from mixing their results, where the file system has locks.
+/// The lock keeps two commands from mixing their results, where the file system has locks. What a
+/// killed command has left goes back into its draft, so nothing is deleted.
 void Draft::move_files_in(const fs::path& last) const {
   const Descriptor lock(::open(target_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   ::flock(lock.get(), LOCK_EX);
   if (!holds_nothing(target_)) {
     throw fs::filesystem_error("", std::make_error_code(std::errc::directory_not_empty));
   }
+  for (const auto& [name, place] : half_moved(target_)) {
+    if (fs::exists(target_ / name)) fs::rename(target_ / name, place);
+  }
+  std::vector<fs::path> files(fs::directory_iterator(path()), {});
+  std::erase(files, path() / last);
+  std::string list = last.native() + '\n';
+  for (const fs::path& file : files) list += file.filename().native() + '\n';
+  write(fs::path("..") / list_name, list);
+  for (const fs::path& made : {holder_ / list_name, holder_}) sync_to_disk(made);
   std::vector<fs::path> moved;
   try {
-    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(path()), {})) {
-      if (file.filename() != last) fs::rename(file, moved.emplace_back(target_ / file.filename()));
-    }
+    for (const fs::path& file : files)
+      fs::rename(file, moved.emplace_back(target_ / file.filename()));
     sync_to_disk(target_);
     fs::rename(path() / last, moved.emplace_back(target_ / last));
     sync_to_disk(target_);
