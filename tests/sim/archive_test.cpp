@@ -427,6 +427,13 @@ class ArchiveStory {
         if (errand.fingerprint() != undisturbed) return "a run gave other bits";
         break;
       }
+      const JobSummary& summary = errand.status().summary;
+      const auto says = [&](const char* words) {
+        return summary.reason.find(words) != std::string::npos;
+      };
+      if (summary.state == JobState::refused && !says("its archive can't be taken up") &&
+          !says("its last save could not be archived"))
+        return "a run was refused: " + summary.reason;
       if (errand.finished() || random_.chance(0.04)) run.reset();
     }
     runs.clear();

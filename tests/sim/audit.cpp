@@ -173,7 +173,8 @@ void Audit::check_save(JobId id, const Progress& progress) {
   spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
   const bool returns = is_a_return(id, progress);
-  const bool is_from_archive = history.record.archive && history.run.epoch == 0;
+  const bool is_from_archive =
+      history.record.archive && history.run.epoch == 0 && history.saves.empty();
   expect(returns || is_from_archive || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
