@@ -4,7 +4,7 @@ import json
 import logging
 import signal
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from . import _core
@@ -13,33 +13,39 @@ from ._future import Future
 
 
 class _Terminated(BaseException):
-    """SIGTERM has come."""
+    """The signal in its argument has come."""
 
 
 @contextmanager
 def ending_in_good_order() -> Iterator[None]:
-    """Where SIGTERM would end the process at once, it first unwinds this block."""
+    """Where SIGTERM or SIGHUP would end the process at once, it first unwinds this block."""
     is_main = threading.current_thread() is threading.main_thread()
-    if not is_main or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
-        yield
-        return
+    fatal = [
+        number
+        for number in (signal.SIGTERM, signal.SIGHUP)
+        if is_main and signal.getsignal(number) == signal.SIG_DFL
+    ]
 
-    def unwind(_number: int, _frame: object) -> None:
+    def handle_by(handler: Callable[[int, object], None] | signal.Handlers) -> None:
+        for number in fatal:
+            signal.signal(number, handler)
+
+    def unwind(number: int, _frame: object) -> None:
         # A batch system may send it to the process and to its group.
-        signal.signal(signal.SIGTERM, lambda *_: None)
-        raise _Terminated
+        handle_by(lambda *_: None)
+        raise _Terminated(number)
 
-    signal.signal(signal.SIGTERM, unwind)
+    handle_by(unwind)
     try:
         yield
     except _Terminated as terminated:
         for note in getattr(terminated, "__notes__", []):
             logging.getLogger("adhex").warning("%s", note)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        signal.raise_signal(signal.SIGTERM)
+        handle_by(signal.SIG_DFL)
+        signal.raise_signal(terminated.args[0])
         raise
     finally:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        handle_by(signal.SIG_DFL)
 
 
 def park(job: Future, source: _core.Submission, error: BaseException) -> bool:

@@ -86,10 +86,10 @@ class Cluster:
         With an `archive`, the same call goes on from where this one was ended: see adhex.run.
         """
         if archive is not None:
-            return self._run_archived(as_job(job), queue, Path(archive), archive_every)
+            return self._run_archived(as_job(job), queue, archive, archive_every)
         return self._run(as_job(job), queue, keep_result=True)
 
-    def _run_archived(self, job: Job, queue: str | None, folder: Path, seconds: float) -> Result:
+    def _run_archived(self, job: Job, queue: str | None, folder: StrPath, seconds: float) -> Result:
         submission, inputs = prepare(job, self._connection)
         tie = Tie(archive=_core.ArchiveUse(folder, seconds, submission))
         queue = _core.private_queue() if queue is None else queue
@@ -210,7 +210,7 @@ def run(
     """Runs one job on a temporary cluster. A result that it can't return is left in a folder.
 
     The folder `archive` keeps a fit's iterations, and a long evaluation's step every
-    `archive_every` seconds and on Ctrl-C or SIGTERM. The same call goes on from there.
+    `archive_every` seconds and on Ctrl-C, SIGTERM or SIGHUP. The same call goes on from there.
     """
     cluster = Cluster(nodes=nodes, threads=threads)
     if archive is not None:

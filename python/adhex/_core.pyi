@@ -74,7 +74,7 @@ class Submission:
 default_archive_seconds: float
 
 class ArchiveUse:
-    def __init__(self, folder: PathLike[str], seconds: float, job: Submission, /) -> None: ...
+    def __init__(self, folder: str | PathLike[str], seconds: float, job: Submission, /) -> None: ...
 
 class Connection:
     @overload

@@ -9,6 +9,8 @@
 #include "client/archive_folder.hpp"
 #include "client/estimate.hpp"
 #include "formats/doubts/outcome.hpp"
+#include "formats/result/array_file.hpp"
+#include "formats/result/assemble.hpp"
 #include "os/caller.hpp"
 #include "os/tuning.hpp"
 
@@ -28,7 +30,14 @@ struct RunOptions : JobOptions {
 
 void present(const formats::Result& result, const RunOptions& options) {
   print_result(result, options.output, options.json);
-  options.output.write_timeline(result);
+  const std::optional<std::string>& timeline = options.output.timeline;
+  try {
+    options.output.write_timeline(result);
+  } catch (const Failure&) {
+    // A command with an archive may have been given before, or twice at once.
+    if (!options.archive || !std::filesystem::is_regular_file(timeline.value_or(""))) throw;
+    print_note(fmt::format("{} exists already, and stays as it is", timeline.value_or("")));
+  }
 }
 
 formats::Result wait_and_write(Session& session, const RunOptions& options) {
@@ -101,16 +110,25 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   return result;
 }
 
-void run(const RunOptions& given) {
-  RunOptions options = given;
-  const formats::JobFile file = formats::read_job_file(options.job);
-  if (!may_be_repeated(options)) {
-    options.output.check();
-  } else if (std::filesystem::exists(options.output.timeline.value_or(""))) {
-    options.output.timeline.reset();  // The same command wrote that too.
+/// Another run may have written the folder, in another format or before a file was removed.
+void require_arrays(const formats::Result& result, const OutputOptions& output) {
+  for (const formats::ResultArray& array : formats::assembled_arrays(result)) {
+    const std::string file = array.name + formats::extension(output.format());
+    if (!std::filesystem::exists(std::filesystem::path(output.folder) / file)) {
+      bad_input(
+          "the result's folder {} lacks {}, and is never changed; remove it or choose another",
+          output.folder, file);
+    }
   }
+}
+
+void run(const RunOptions& options) {
+  const formats::JobFile file = formats::read_job_file(options.job);
+  if (!may_be_repeated(options)) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
-  present(runner(options, file), options);
+  const formats::Result result = runner(options, file);
+  if (options.archive) require_arrays(result, options.output);
+  present(result, options);
 }
 
 Table size_rows(const formats::Prepared& prepared) {

@@ -61,6 +61,9 @@ std::string describe(const State& state, const Job& job) {
   std::vector<std::string> parts;
   if (!progress->history.empty())
     parts.push_back(fmt::format("iteration {}", progress->history.back().number));
+  // The history stands still while a fit tries other starts, and finds its trust and error bars.
+  const saves::JobState saved = saves::decode_state(progress->state);
+  if (saved.contest || saved.ending) parts.push_back(fmt::format("evaluation {}", at.evaluation));
   if (job.problem.beats.size() > 1 && rank_of(state, job).is_step())
     parts.push_back(fmt::format("beat {}", at.beat));
   if (at.phase == Phase::forward) parts.push_back(fmt::format("forward step {}", at.step));

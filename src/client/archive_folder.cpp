@@ -10,7 +10,8 @@ OpenedArchive open_archive(const std::filesystem::path& folder, double seconds, 
                            const Patience& patience) {
   constexpr double year = 365 * 24 * 3600;
   if (folder.empty()) bad_input("the archive's folder has an empty name");
-  if (folder.native().find("://") != std::string::npos)
+  // Python's Path makes "s3:/bucket" of "s3://bucket".
+  if (folder.begin()->native().ends_with(':'))
     bad_input("the archive {} is a URL, and an archive must be a folder", folder.native());
   if (!(seconds >= 0 && seconds <= year))
     bad_input("the time between two archived steps is from 0 to {} s, not {}", year, seconds);

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from archives import ArchivedRun, kill_all
-from harness import PROGRAM, adhex, adhex_json, finish, read_result, write_job
+from harness import PROGRAM, adhex, adhex_json, finish, read_result, write_job, write_long_fit
 
 
 @pytest.mark.parametrize(("before", "after"), [(4, 2), (1, 3)])
@@ -58,6 +58,45 @@ def test_a_finished_job_is_not_computed_again(fit, tmp_path):
         job.parent / "undisturbed/sigma_l.npy"
     ).read_bytes()
     assert run.files() == files
+
+
+def test_a_folder_that_lacks_an_array_does_not_pass_for_the_result(job, tmp_path):
+    run = ArchivedRun(job, tmp_path)
+    run.finish(nodes=1)
+    assert "lacks activation_0.h5" in finish(run.start("--format", "hdf5", nodes=1), 2).stderr
+    (run.out / "grad_sigma_l.npy").unlink()
+    assert "lacks grad_sigma_l.npy" in finish(run.start(nodes=1), 2).stderr
+
+
+def test_a_timeline_that_another_run_has_written_is_kept_and_named(fit, tmp_path):
+    run = ArchivedRun(fit[0], tmp_path)
+    trace = tmp_path / "trace.json"
+    process = run.start("--timeline", trace, nodes=1)
+    run.wait_for(process, lambda entry: True)
+    trace.write_text("the other run's")
+    for said in finish(process).stderr, run.finish("--timeline", trace, nodes=1)[1]:
+        assert f"{trace} exists already, and stays as it is" in said
+    assert trace.read_text() == "the other run's"
+
+
+def test_progress_after_the_last_iteration_is_named(tmp_path):
+    job = write_long_fit(tmp_path / "job", 3, "error_bars = 200", blocks=(1, 1, 1))
+    run = ArchivedRun(job, tmp_path)
+    process = run.start(nodes=1)
+    run.wait_for(process, lambda entry: entry.evaluations >= 20)
+    process.terminate()
+    said = finish(process, 1).stderr
+    assert f"Its archive has iteration 3, evaluation {run.entries()[-1].evaluations}" in said
+
+
+@pytest.mark.parametrize("name", ["s3://bucket/prefix", Path("s3://bucket/prefix"), ""])
+def test_python_makes_no_folder_of_a_url_or_an_empty_name(job, tmp_path, monkeypatch, name):
+    package = pytest.importorskip("adhex")
+    (tmp_path / "here").mkdir()
+    monkeypatch.chdir(tmp_path / "here")
+    with pytest.raises(package.BadInputError, match="is a URL" if name else "empty name"):
+        package.run(job, threads=1, archive=name)
+    assert not list(Path().iterdir())
 
 
 def test_another_result_is_never_taken_for_its_own(job, tmp_path):
@@ -172,7 +211,7 @@ print(result.info["digest"], len(result.info["recoveries"]))
 """
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])
 def test_python_goes_on_too(fit, tmp_path, number):
     job, undisturbed = fit
     run = ArchivedRun(job, tmp_path)
