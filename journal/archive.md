@@ -57,6 +57,25 @@ The ratios' median is 0.995, and their noise is larger than the target of 3%, so
 - **That `[resources]` may simply change,** since they move no bit. With another `save_every`, a regular save fell within one of the saved beat's segments, and broke an invariant in 2 of 151 stories. The segments are now cut again. A directed test with random resources passed without the fix, twice, so the test looks at the plan itself.
 - **That a put which fails has failed.** In bd5f6899 such an entry was removed as garbage, though it was whole and the furthest. Four of 1,500 stories showed it. The next listing now confirms it.
 
+## A second tester
+
+Another model, which had written none of it, used it from the manual. It ended twelve kinds of job again and again, by SIGTERM to every process, SIGINT, SIGHUP and SIGKILL, and went on with one to three nodes.
+Every digest and array was the undisturbed one. The faults were all at the edges:
+
+| what it did | what happened | now |
+|---|---|---|
+| `archive="s3://bucket/x"` or `""` in Python | `Path` made `s3:/bucket/x` and `.` of them before the check. The state went to the working folder, which may be scratch | refused, as by the command |
+| SIGHUP to Python | it died with nothing archived, against the manual | as SIGTERM |
+| a kill while the result was moved into an empty `--out` | the arrays stood in the way of every later run | the draft lists its files first, and the next run moves them back into it. Deleting them would have been shorter, but nothing in a user's folder is ever deleted |
+| the finished command again, with another `--format` or after an array was removed | exit code 0, and no such file | an error |
+| two runs at once with one `--timeline` | the slower failed at its end. And a finished command passed over any such file in silence | the file stays, and a note says so |
+| ending a fit during its error bars | "Its archive has iteration 5", eight times running, as if it were stuck | it also names the evaluation |
+
+Two things stay open.
+
+- **New numerics** (archives-1). Leaving them out of the job's hash would be wrong: a fit that mixes two releases has other bits than an undisturbed one, so its states and result must not lie under that one's name. It needs a look into the older folder, and a name of its own for the mixture. No release before this one has archives, so the release that next raises the numerics can still add it.
+- **Shared packs** (archives-2). One wrong bit in each of a fit's ten files in turn lost all nine iterations three times. Two chains of entries that share nothing would about double what is written. Going on from the last fields without the pairs is cheaper, but gives other bits.
+
 ## Left
 
 - The archived inputs are never read, so damage to them goes unseen. They are for restoring a lasting cluster, which has no client to bring them.

@@ -1,0 +1,63 @@
+"""A fit's archive is rewritten as a release with the numerics before these would have left it. The
+fit must go on from its last iteration, as it does on a cluster that is upgraded. `control` rewrites
+it with the same numerics."""
+
+import ctypes
+import hashlib
+import struct
+
+import msgpack
+from cases.archives.kit import run_to
+from cases.bounds.kit import CONTROL
+from cases.known.kit import end, scratch
+
+# Places among the fields of a Job.
+RESOURCES, LABEL, NUMERICS, NOTES = 3, 6, 7, 8
+
+
+class Hash(ctypes.Structure):
+    _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
+
+
+xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+xxh3.restype, xxh3.argtypes = Hash, [ctypes.c_char_p, ctypes.c_size_t]
+
+
+def fields_of(packed):
+    """Of an array, each with its own bytes."""
+    reader = msgpack.Unpacker()
+    reader.feed(packed)
+    ends = [(reader.skip(), reader.tell())[1] for _ in range(reader.read_array_header())]
+    return [packed[first:last] for first, last in zip([1, *ends], ends, strict=False)]
+
+
+def array_of(fields):
+    return msgpack.Packer().pack_array_header(len(fields)) + b"".join(fields)
+
+
+def key_of(job):
+    hashed = job[: NOTES + 1]
+    hashed[RESOURCES], hashed[LABEL], hashed[NOTES] = map(msgpack.packb, ([None, None], "", []))
+    return hashlib.sha256(array_of(hashed)).hexdigest()[:32]
+
+
+with scratch() as folder:
+    run_to(folder, 6)
+    (own,) = (folder / "archive").iterdir()
+    entries = {file: msgpack.unpackb(file.read_bytes()[:-16]) for file in own.glob("*.entry")}
+    (inputs,) = own.glob("inputs-*.entry")
+    kind, job = fields_of(fields_of(entries[inputs][2])[2])
+    job = fields_of(job)
+    assert key_of(job) == own.name
+    job[NUMERICS] = msgpack.packb(msgpack.unpackb(job[NUMERICS]) - (not CONTROL))
+    for file, (*formats, body) in entries.items():
+        fields = fields_of(body)
+        fields[0] = msgpack.packb(key_of(job))
+        if file == inputs:
+            fields[2] = array_of([kind, array_of(job)])
+        sealed = msgpack.packb([*formats, array_of(fields)])
+        checksum = xxh3(sealed, len(sealed))
+        file.write_bytes(sealed + struct.pack("<QQ", checksum.high, checksum.low))
+    own.rename(own.with_name(key_of(job)))
+    taken = run_to(folder, 2)
+end(["the fit began again"] * (taken < 6), f"it went on from iteration {taken}")
