@@ -59,7 +59,7 @@ The ratios' median is 0.995, and their noise is larger than the target of 3%, so
 
 ## A second tester
 
-Another model, which had written none of it, used it from the manual. It ended twelve kinds of job again and again, by SIGTERM to every process, SIGINT, SIGHUP and SIGKILL, and went on with one to three nodes.
+Another model, which had written none of it, used it from the manual. It ended forward runs, gradients and fits of many kinds 136 times in all, by SIGTERM to every process, SIGINT, SIGHUP and SIGKILL, and went on with one to three nodes.
 Every digest and array was the undisturbed one. The faults were all at the edges:
 
 | what it did | what happened | now |
