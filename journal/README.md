@@ -10,7 +10,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The kernel's loops have little left to give](kernel-loops.md)
 - [The kernel is bound by the lines that it reads](kernel-traffic.md)
 - [AVX2: three short loops](kernel-avx2.md)
-- [Fewer instructions gave the kernel a tenth](kernel-instructions.md)
+- [Fewer instructions gave the kernel a tenth at most](kernel-instructions.md)
 - [Running parities: exact checks for flipped bits](parities.md)
 - [The stepper in three parts](stepper-parts.md)
 - [Derivatives of a cell model: duals whose type lists their inputs](cell-model-derivatives.md)

@@ -1,8 +1,8 @@
-# Fewer instructions gave the kernel a tenth
+# Fewer instructions gave the kernel a tenth at most
 
 ## The problem
 The cardiac kernel is most of a job on one machine. A gradient has some 650 instructions for eight cells, of which 291 are vector
-operations, so we hoped that removing the rest would give much of a factor 1.35. It gave 1.05 to 1.10.
+operations, so we hoped that removing the rest would give much of a factor 1.35. It gave 1.04 to 1.10.
 
 ## How it was measured
 The machine was a Zen 5 guest at 3.6 GHz with no counters, under a load of 90 to 250 on 32 cores. Two runs of one program differed by up to
@@ -64,7 +64,15 @@ All together, for a whole gradient of Mitchell-Schaeffer:
 | planar and banded, with AVX2 | 1.04, nearly all in reverse |
 
 An idle Zen 3, which has only AVX2, ran `adhex bench larchmont --shape 256 128 128 --blocks 2 1 2 --threads 4` in turns. Before these changes
-(04cf78a7) it took 47.2, 48.9 and 48.8 s, and after them 46.7, 45.7 and 47.0 s, with the same digest.
+(04cf78a7) it took 47.2, 48.9 and 48.8 s, and after them 46.7, 45.7 and 47.0 s, with the same digest. That is 1.04, and the ranges barely part.
+
+**Against 0.3.0 that job is still slower there,** where the aim was 1.35 times as fast. The checks for flipped bits cost AVX2 about 6%.
+These are seconds on the Zen 3, in turns. Nothing was timed on an idle machine with AVX-512, or beside Devito.
+
+| job | 0.3.0 | 34cc6e51 | speed |
+|---|---|---|---|
+| that job | 44.7, 46.1, 43.7 | 48.6, 46.9, 44.9 | 0.95 |
+| 128 x 128 x 64 cells, dense, 256 steps, one thread | 5.03, 5.21, 5.10 | 5.63, 5.38, 5.30 | 0.95 |
 
 ## What failed
 The first two and the taller strips are in 91e45943, behind macros. The others were edits of a line or two, or a throwaway loop for one form.
