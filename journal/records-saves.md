@@ -62,8 +62,19 @@ The planted bug `later-records-win` is the old rule, and both new kinds of round
 On the final code it ran 2,000 new seeds of each of four earlier kinds of round, 1,000 each of five keepers, of unnoted orders and of the two tests of `guard_faults_test.cpp`, and 400 of former keepers.
 No write was lost. Two seeds failed: 3814, above, and 1228, which is [orders-12](bugs/orders-12.md).
 
+## A second look
+
+A model that had written none of this checked the changed tests, and tried to break the rule.
+
+- **The two cases of a returning keeper** can't hold in their old form. That keeper has a saved job of which the `restore` knew nothing, and the other side has saved too. The disks would be the same if the job had come after the `restore`, on folders that came and went. Only the clocks differ.
+  The cases now also run a job during the fork, and fetch the keeper's own.
+- **The case of the empty side** had lost its history without a save. That is now `keepers/empty_side_gives_way_to_the_only_records`.
+- **`NorIfAFounderThatMissedItReturns`** had been weakened: a restart that began earlier overwrote the notes of an order, and so undid it. A keeper now takes a new life as it notes an order, so no earlier restart has a seat for it. The story has its old check again.
+- **The ledger** was right to let both sides of a true fork serve, but its two new excuses did not ask for the bad disk that they name. They do now.
+- **On real nodes,** 38 power cuts just after submissions, each with an old or empty disk, lost none of 82 jobs. Clusters of 0.3.0 with a `restore` in their past were upgraded, taken back without one node, and upgraded again.
+
 ## Left
 
-- An order of an older release shows only as a leap in the generations, and is taken to have known of everything. Disks from before such an order that restart under this release, and save, are set aside without a fork.
+- [orders-13](bugs/orders-13.md), [orders-14](bugs/orders-14.md) and [keepers-11](bugs/keepers-11.md).
 - `src/etcd` has grown by about 50 lines of 5,990. The notes of orders are no longer needed against a loss, but stay, since they prevent forks.
 - After a real setback, as by `restore`, a recovery still says that nodes "were restarted".

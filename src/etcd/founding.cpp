@@ -221,9 +221,8 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   Past& past = roster.past;
   // Releases without marks saved with one voter too.
   if (is_unmarked && !verdict.roster.seats.empty()) past.saved_in = {roster.cluster_life.id};
-  if (past.founder == 0) past.taken_over = verdict.roster.position.generation;
   if (sets_back && past.saves.contains(past.founder)) past.saves[past.founder].voters = 0;
-  past.founder = founder;
+  past.hand_to(founder, verdict.roster.position);
   if (roster.voters() > 1) roster.count_saves();
   return {std::move(roster), founder, true};
 }

@@ -50,12 +50,6 @@ Failure not_restarted(const std::string& reason) {
   return {FailureKind::other, "the records were not restarted: " + reason};
 }
 
-bool all_serve(const Roster& roster, const Reports& reports) {
-  return std::ranges::all_of(roster.seats, [&](const Seat& seat) {
-    return state_of(seat, reports) == Report::State::serving;
-  });
-}
-
 std::vector<NodeName> members_down(const View& view) {
   std::vector<NodeName> nodes;
   for (const Member& member : view.members) {
@@ -518,7 +512,7 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
                        !candidates(launch.roster, view_).empty();
   const Report* damaged = first_damaged(launch.roster, reports);
   if (damaged != nullptr && damaged->seat.life == life_.id && life_.damaged_for > damage_notice &&
-      all_serve(launch.roster, reports) && !refills) {
+      seats == launch.roster.seats && all_voters_serve(launch.roster, reports) && !refills) {
     return life_.damage;
   }
 

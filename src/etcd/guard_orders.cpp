@@ -80,6 +80,7 @@ void Guard::await_order(Roster roster) {
     roster.seats.insert(roster.seats.end(), entered.seats.begin(), entered.seats.end());
     roster.position = std::max(roster.position, entered.position);
   }
+  life_.id = mix(life_.id) | 1;  // A restart that seated the old life would overwrite the note.
   survey_.introduce(roster);
   replica_.await(roster, in_this_life([this, roster](bool worked) {
                    if (worked) holding_.entered = roster;

@@ -47,23 +47,27 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
 
 /// Whether the operator has gone back to an older release since `line`, and restored a backup
 /// there. Such a release counts no saves, so its order shows only as a leap in the generations.
+/// A restore from before the upgrade leaps too. Only a release without marks hides which it was.
 bool has_leapt(const Roster& rival, const Roster& line) {
+  const auto knows = [&](Life founder) {
+    return has_mark(rival, founder) || std::ranges::count(rival.past.takeovers, founder) > 0;
+  };
+  const bool hides = rival.marks.empty() || rival.past.saved_in.contains(rival.cluster_life.id);
   const std::int64_t old =
       rival.past.founder == 0 ? rival.position.generation : rival.past.taken_over;
   return old - line.position.generation > setback_leap &&
-         may_be_one_life(rival.cluster_life, line.cluster_life);
+         may_be_one_life(rival.cluster_life, line.cluster_life) &&
+         (hides || std::ranges::all_of(line.past.takeovers, knows));
 }
 
-/// One of its keepers has made that leap with the very disk of its seat, so the order came later.
+/// Half of its voters have made that leap with the very disks of their seats, so it came later.
 bool was_rolled_back(const Roster& line, const Roster& rival, const Reports& reports) {
-  return has_leapt(rival, line) && !serves(line, reports) &&
-         std::ranges::any_of(line.seats, [&](const Seat& seat) {
-           const auto found = reports.find(seat.node);
-           if (found == reports.end()) return false;
-           const Holding& holding = found->second.holding;
-           return holding.disk == seat.disk && are_rivals(holding.known, line) &&
-                  !are_rivals(holding.known, rival);
-         });
+  const std::size_t gone = std::ranges::count_if(reports, [&](const auto& one) {
+    const Holding& holding = one.second.holding;
+    return std::ranges::count(line.seats, holding.disk, &Seat::disk) > 0 &&
+           are_rivals(holding.known, line) && !are_rivals(holding.known, rival);
+  });
+  return has_leapt(rival, line) && !serves(line, reports) && 2 * gone >= line.voters();
 }
 
 /// Whether `line` loses nothing if `rival` replaces it. What older releases have saved is in a
@@ -157,11 +161,6 @@ bool is_stray(const Report& report, const Roster& line, const Reports& reports) 
   return !may_yield(known, line) && !is_given_up(known, line, reports);
 }
 
-Kin kin_by_marks(const Roster& one, const Roster& other) {
-  if (are_marked(one, other)) return kin_of(one.marks, other.marks);
-  return may_be_one_life(one.cluster_life, other.cluster_life) ? Kin::same : Kin::rival;
-}
-
 /// Whether the node has given up that copy, or may do so.
 bool is_left(const Roster& copy, const Roster& known) {
   return are_rivals(copy, known) && !is_ahead(copy, known);
@@ -171,11 +170,12 @@ bool is_left(const Roster& copy, const Roster& known) {
 
 Kin kin_of(const Roster& one, const Roster& other) {
   if (one.seats.empty() || other.seats.empty() || planted("compare-by-position")) return Kin::same;
-  const Kin kin = kin_by_marks(one, other);
+  const Kin life = may_be_one_life(one.cluster_life, other.cluster_life) ? Kin::same : Kin::rival;
+  const Kin kin = are_marked(one, other) ? kin_of(one.marks, other.marks) : life;
   if (kin == Kin::rival || planted("later-records-win")) return kin;
   const bool is_newer = kin == Kin::later || (kin == Kin::same && one.position > other.position);
   const auto& [newer, older] = is_newer ? std::tie(one, other) : std::tie(other, one);
-  return includes(newer.past.saves, older.past.saves) || has_leapt(newer, older) ? kin : Kin::rival;
+  return includes(newer.past.saves, older.past.saves) ? kin : Kin::rival;
 }
 
 /// A disk may hold a last write that was never confirmed. That is no save, if the records have

@@ -131,8 +131,8 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   if (std::ranges::count(roster.marks, self.life) == 0) roster.marks.push_back(self.life);
   const Holding& own = scene.own().holding;
   Past& past = roster.past = own.known.past;  // With `noted_by`, if an order is given again.
-  if (past.founder == 0) past.taken_over = own.known.position.generation;
-  past.founder = past.order = self.life;
+  past.hand_to(self.life, own.known.position);
+  past.order = self.life;
   past.ordered_at = order.given_at;
   past.saves = scene.saves(order);
   past.has_unsaved |= order.backup.past.has_unsaved || (own.copy && own.copy->past.has_unsaved);

@@ -63,18 +63,27 @@ struct Past {
   /// or the cluster life's id where those are not known.
   std::set<std::uint64_t> saved_in;
   std::uint64_t order = 0;  ///< The last of its marks that an operator's order has added.
-  Marks unused_marks;       ///< Release 0.3.0 stored these two.
-  std::uint64_t unused_mark = 0;
-  std::int64_t taken_over = 0;  ///< The last generation that an older release ran.
-  std::int64_t ordered_at = 0;  ///< See Override::given_at.
+  /// The founders that took over from an older release, or from nothing. Release 0.3.0 hands this
+  /// list on, so its order shows whether it came after them.
+  Marks takeovers;
+  std::uint64_t unused_mark = 0;  ///< Release 0.3.0 stored it.
+  std::int64_t taken_over = 0;    ///< The last generation that an older release ran.
+  std::int64_t ordered_at = 0;    ///< See Override::given_at.
   /// Until its second voter: the keepers that noted its order, and may not know that it was
   /// founded.
   std::set<NodeName> noted_by;
   Life founder = 0;  ///< Of this generation. It is 0 if an older release runs it.
   Saves saves;
   bool has_unsaved = false;  ///< A lone voter has changed jobs. That is saved once there are two.
-  ADHEX_FIELDS(saved_in, order, unused_marks, taken_over, ordered_at, noted_by, unused_mark,
-               founder, saves, has_unsaved)
+  ADHEX_FIELDS(saved_in, order, takeovers, taken_over, ordered_at, noted_by, unused_mark, founder,
+               saves, has_unsaved)
+
+  /// `life` founds the generation that follows `last`.
+  void hand_to(Life life, Position last) {
+    if (std::exchange(founder, life) != 0) return;
+    taken_over = last.generation;
+    takeovers.push_back(life);
+  }
 };
 
 /// Who may vote, as of a position. It is stored among the records, and a life gets its seat before

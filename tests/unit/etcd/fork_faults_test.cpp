@@ -54,7 +54,7 @@ class Forks {
     const bool is_made_afresh = seed_ % (twist_ == Twist::five_keepers ? 2 : 7) == 0;
     if (goes_on && is_made_afresh && cluster_.nodes.size() > 3) goes_on = start_afresh();
     for (int round = 0; goes_on && round < 3; ++round) {
-      may_spoil_ = true;
+      ledger_.may_spoil = true;
       backups_.push_back(cluster_.contents());
       if (twist_ == Twist::five_keepers && random_.chance(0.6)) spoil_two();
       if (twist_ == Twist::lost_founders && round < 2 && random_.chance(0.7)) lose_a_founder();
@@ -159,14 +159,14 @@ class Forks {
   }
 
   void spoil() {
-    if (!std::exchange(may_spoil_, false)) return;
+    if (!std::exchange(ledger_.may_spoil, false)) return;
     if (lost_founder_ && random_.chance(0.7)) return bring_back_the_founder();
     spoil(cluster_.nodes[random_.chance(0.7) ? 0 : random_.below(cluster_.nodes.size())]);
   }
 
   void spoil_two() {
     if (cluster_.roster().voters() < 5) return;
-    may_spoil_ = false;
+    ledger_.may_spoil = false;
     for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
     for (int count = 0; count < 2; ++count) spoil(cluster_.nodes[random_.below(5)]);
     ledger_.let_serve(former_life_);
@@ -184,7 +184,7 @@ class Forks {
     cluster_.world.network.mute = cluster_.world.network.deaf = {node.host.name()};
     cluster_.world.run_for(random_.up_to(20s));
     ModelCluster::kill(node);
-    may_spoil_ = false;
+    ledger_.may_spoil = false;
     lost_founder_ = {&node, std::exchange(node.disk, {})};
     end_faults();
   }
@@ -232,7 +232,7 @@ class Forks {
       cluster_.world.run_for(20s);
     }
     kill_all();
-    may_spoil_ = false;
+    ledger_.may_spoil = false;
     ledger_.let_sides_part();
     stayer.disk = stayers_disk;
     second.disk = seconds_disk;
@@ -257,7 +257,7 @@ class Forks {
     cluster_.world.run_until([&] { return giver.serves(); }, 100s);
     kill_all();
     cluster_.is_quiet = false;
-    may_spoil_ = false;
+    ledger_.may_spoil = false;
     ledger_.let_sides_part();
     if (is_keeper) std::swap(giver.disk, stand_in);
     for (ModelNode& node : cluster_.nodes) {
@@ -347,7 +347,7 @@ class Forks {
   bool may_fork(const Roster& unwanted, const Roster& wanted) const {
     const auto has_left = [&](const Marks& one, const Marks& other) {
       return ledger_.has_rashly_left(one, other) ||
-             (!may_spoil_ && ledger_.was_ordered_since(one, other) &&
+             (!ledger_.may_spoil && ledger_.was_ordered_since(one, other) &&
               ledger_.has_grown_since(one, other));
     };
     const bool both_have_saved = !includes(unwanted.past.saves, wanted.past.saves) &&
@@ -358,10 +358,12 @@ class Forks {
   }
 
   /// An order that has not heard of all saves gives way, and its nodes have then lost their copies.
+  /// A restore hears of all saves unless a disk is bad.
   bool has_undone_an_order(const Roster& line) const {
     return std::ranges::any_of(cluster_.etcd(), [&](const auto& generation) {
       const std::optional<ModelSetback>& order = generation.second.setback;
       return order && order->at > healed_at_ &&
+             (order->seed != Seed::backup || !ledger_.may_spoil) &&
              std::ranges::count(line.marks, generation.first) == 0 &&
              !includes(generation.second.contents.roster.past.saves, line.past.saves);
     });
@@ -437,7 +439,7 @@ class Forks {
     const bool has_forked = first_to_warn("have forked") != nullptr;
     if (has_forked) end_the_fork();
     while (const ModelNode* warner = first_to_warn("too much is lost")) {
-      if (!has_forked && (may_spoil_ || warner->disk.known.voters() > 1) &&
+      if (!has_forked && (ledger_.may_spoil || warner->disk.known.voters() > 1) &&
           !has_undone_an_order(warner->disk.known))
         ledger_.note("too much is said to be lost");
       if (!ledger_.first_wrong.empty() || ++losses_accepted_ > 10) break;
@@ -461,7 +463,6 @@ class Forks {
   ModelCluster cluster_;
   sim::Random& random_;
   Ledger ledger_;
-  bool may_spoil_ = false;
   int losses_accepted_ = 0;
   Duration healed_at_{};
   ClusterLife life_;

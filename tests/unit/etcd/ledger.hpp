@@ -84,6 +84,7 @@ class Ledger {
   }
 
   std::string first_wrong;
+  bool may_spoil = false;  ///< No disk has been spoiled in this round.
 
  private:
   struct Saved {
@@ -122,7 +123,7 @@ class Ledger {
   /// Whether `line` has an order that did not hear of the last saves of a generation that it ended,
   /// and `other` has gone on with those. That takes a bad disk, and makes the two a fork.
   bool has_missed_saves_of(const Marks& line, const Roster& other) const {
-    return std::ranges::any_of(line, [&](std::uint64_t mark) {
+    return !may_spoil && std::ranges::any_of(line, [&](std::uint64_t mark) {
       if (order_of(mark) == nullptr || has(other.marks, mark)) return false;
       const Saves& known = cluster_.etcd().at(mark).contents.roster.past.saves;
       return std::ranges::any_of(known, [&](const auto& last) {

@@ -15,6 +15,17 @@ using testing::Not;
 
 MATCHER_P(Has, writes, "") { return std::ranges::includes(arg, writes); }
 
+/// As release 0.3.0 would have written it, with or without a restore and some restarts since.
+void make_older(Roster& roster, bool was_restored) {
+  if (roster.seats.empty()) return;
+  if (was_restored) {
+    roster.marks.insert(roster.marks.end(), {7, 9});
+    roster.position.generation += setback_leap + 10;
+  }
+  roster.past = {.saved_in = {roster.marks.back()}};
+  roster.unfold();
+}
+
 class Lines : public testing::Test {
  protected:
   using Indices = std::initializer_list<int>;
@@ -722,6 +733,54 @@ TEST_F(Lines, AlsoIfThatRestartIsTheFirstAfterAReleaseThatCountedNoSaves) {
   EXPECT_THAT(warning(0), IsEmpty());
 }
 
+// The leap of that restore looks like that of a return to the older release.
+TEST_F(Lines, OrIfTheirDisksAreFromBeforeARestoreByThatRelease) {
+  for (const bool has_saved : {false, true}) {
+    const std::vector<int> writes = replace_two_keepers_and_bring_back_their_time();
+    for (const int index : {0, 1, 3, 4}) {
+      node(index).disk.edit_rosters([&](Roster& roster) { make_older(roster, index >= 3); });
+    }
+    cluster->is_quiet = !has_saved;
+    start({0, 1, 2});
+    pass(10s);
+    const std::vector<int> stale = served();
+    start({3, 4});
+    cluster->pass_to_calm(30s);
+    if (has_saved) {
+      for (const int index : {0, 3}) EXPECT_THAT(warning(index), HasSubstr("have forked"));
+      EXPECT_THAT(served(), Has(stale));
+      EXPECT_THAT(node(3).disk.copy.value().writes, Has(writes));
+    } else {
+      EXPECT_THAT(served(), Has(writes));
+      EXPECT_THAT(warning(0), IsEmpty());
+    }
+  }
+}
+
+// They have the very disks of their seats on the other side, as after a return to that release.
+TEST_F(Lines, NorDoDisksWithSuchARestoreReplaceWhatWasSavedSince) {
+  for (const int swapped : {1, 2}) {
+    begin(3);
+    kill({0, 1, 2});
+    pass(1s);
+    std::vector<ModelDisk> restored;
+    for (ModelNode& each : cluster->nodes) {
+      restored.push_back(each.disk);
+      restored.back().edit_rosters([](Roster& roster) { make_older(roster, true); });
+      each.disk.edit_rosters([](Roster& roster) { make_older(roster, false); });
+    }
+    start({0, 1, 2});
+    pass(10s);
+    const std::vector<int> writes = served_and_held_by(2);
+    kill({0, 1, 2});
+    for (int index = 0; index < swapped; ++index) node(index).disk = restored[index];
+    start({0, 1, 2});
+    cluster->pass_to_calm(30s);
+    EXPECT_THAT(warning(2), HasSubstr("have forked"));
+    EXPECT_THAT(node(2).disk.copy.value().writes, Has(writes));
+  }
+}
+
 // A node that could not follow its leader any more would drop its jobs, and count as restarted.
 TEST_F(Lines, ADiskThatIsLostWhileAKeeperLeavesPartsNoNodeFromItsLeader) {
   begin(4);
@@ -1175,7 +1234,7 @@ TEST_F(Lines, NorIfThatRestoreCameJustAsTheyBeganToRestart) {
   }
 }
 
-TEST_F(Lines, IfAFounderThatMissedItReturnsTheRestoreSavesNothingAndGivesWay) {
+TEST_F(Lines, NorIfAFounderThatMissedItReturns) {
   begin(5, 5);
   kill({0, 1, 2, 3, 4});
   for (ModelNode& each : cluster->nodes) each.disk.member = cluster->contents();
@@ -1190,15 +1249,14 @@ TEST_F(Lines, IfAFounderThatMissedItReturnsTheRestoreSavesNothingAndGivesWay) {
   pass(5s);
   start({4});
   pass(200s);
+  for (const int index : {0, 2, 3, 4}) EXPECT_FALSE(node(index).serves());
   EXPECT_TRUE(node(1).guard->health().lone);
-  kill({1});
-  const std::vector<int> writes = served();
+  const Line restored = node(1).guard->line();
   cut_off({});
-  start({1});
   cluster->pass_to_calm(30s);
-  EXPECT_THAT(served(), Has(writes));
+  served();
   EXPECT_EQ(cluster->keepers().size(), 5U);
-  EXPECT_THAT(warning(1), IsEmpty());
+  EXPECT_THAT(cluster->roster().marks, testing::IsSupersetOf(restored.marks));
 }
 
 TEST_F(Lines, FiveRestartWithTwoDisksFromBeforeAFreshStartAndNameThem) {

@@ -2,8 +2,8 @@
 the third is off. The operator restores the same backup, as `restore` allows "on any node if
 nothing is served", and the cluster confirms a job. Then the third keeper boots. The cluster must
 go on, and keep that job. The third keeper has a saved job of which the restore knew nothing, so
-`status` must name a fork, which the operator ends as it says. `control` leaves out the first
-restore."""
+`status` must name a fork. The operator fetches that job, and ends the fork as `status` says.
+`control` leaves out the first restore."""
 
 import shutil
 import sys
@@ -11,7 +11,7 @@ import time
 
 from cases.harness.hosts import lab, until
 from cases.operator.ops import CONTROL, back_up, begin, records, wrong_ones
-from cases.records.keepers import conclude, finish, settle, sound, start
+from cases.records.keepers import conclude, finish, settle, sound, start, why
 
 with lab(3) as c:
     start(c)
@@ -20,7 +20,7 @@ with lab(3) as c:
     if not CONTROL:
         assert records(c, "h0", "restore", backup)["rc"] == 0
         settle(c)
-    earlier = finish(c, 2)[0]
+    earlier = finish(c, 2)
     time.sleep(2)
     c.kill(*c.nodes)
     for node in ("h0", "h1"):
@@ -37,18 +37,24 @@ with lab(3) as c:
     else:
         begin(c, "h2")
     time.sleep(10)
-    status = until(c.status, 30)
-    is_named = status and any("have forked" in warning for warning in status["warnings"])
-    stopped = not is_named or wrong_ones(c, jobs)
+
+    def is_named():
+        return any("have forked" in warning for warning in (c.status() or {}).get("warnings", []))
+
+    if not until(is_named, 30):
+        conclude(f"no fork is named: {c.status() or why(c)}", "")
+    jobs.append(finish(c, 4))
+    wrong = wrong_ones(c, jobs)
+
+    c.kill("h0", "h1")
+    time.sleep(4)
+    assert records(c, "h2", "accept-loss")["rc"] == 0
+    wrong += wrong_ones(c, [earlier], 60)
+
     c.kill("h2")
     (c.data("h2") / "records").rename(c.disk("h2") / "unwanted")
-    begin(c, "h2")
-    stopped = stopped or not until(lambda: sound(c), 30)
-    wrong = wrong_ones(c, jobs)
-    conclude(
-        (stopped or wrong)
-        and f"after job {earlier} came job {jobs[1][0]}. The keeper's return "
-        f"{'stopped or silently changed' if stopped else 'did not stop'} the cluster; "
-        + (wrong[0] if wrong else "the jobs came back"),
-        "the cluster went on, with its jobs",
-    )
+    begin(c)
+    if not until(lambda: sound(c), 60):
+        conclude(f"the fork did not end: {c.status() or why(c)}", "")
+    wrong += wrong_ones(c, jobs)
+    conclude(wrong and wrong[0], "the cluster went on, and each side kept its jobs")
