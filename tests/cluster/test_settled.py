@@ -100,6 +100,21 @@ def test_a_cluster_gives_a_jobs_inputs_back(
     np.testing.assert_array_equal(listed[:, :4], rows)
 
 
+@pytest.mark.parametrize("fitted", [["sigma_l"], ["sigma_l", "sigma_t"], ["scale"]])
+def test_a_cluster_gives_a_fits_inputs_back(
+    shared_cluster: LastingCluster, tmp_path: Path, fitted: list[str]
+) -> None:
+    bounds = {name: [0.5, 1.5] if name == "scale" else [0.02, 0.35] for name in fitted}
+    fit = {"parameters": fitted, "bounds": bounds, "iterations": 1}
+    job_id = shared_cluster.submit(placed_job(tmp_path, kind="fit", fit=fit))
+    shared_cluster.result(job_id, tmp_path / "result")
+    assert (tmp_path / "result/velocity_l.npy").exists()
+    back = tmp_path / "back"
+    shared_cluster.run("inputs", job_id, "--out", back)
+    np.testing.assert_array_equal(np.load(back / "guess_sigma_l.npy"), np.full(SHAPE, 0.2))
+    assert not list(back.glob("velocity*"))
+
+
 @pytest.mark.parametrize("guess", ["sigma.nii", "deleted.nii", 0.1])
 def test_a_continued_fit_keeps_its_grid(tmp_path: Path, guess: str | float) -> None:
     fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.02, 0.35]}, "iterations": 1}

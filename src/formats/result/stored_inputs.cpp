@@ -95,6 +95,9 @@ Result with_inputs_as_outputs(const Result& result, const std::set<std::string>&
   Result shown = result;
   shown.preview = true;  // The digest is that of the outputs.
   shown.outcome.outputs.clear();
+  // Velocities are worked out from a fit's outputs, and are none of its inputs.
+  shown.job.provenance.speed_tables.clear();
+  shown.job.provenance.speed_curves.clear();
   for (const auto& [name, pieces] : result.job.inputs) {
     if (!others.contains(name)) shown.outcome.outputs.push_back({.name = name});
   }
