@@ -71,6 +71,7 @@ A model that had written none of this checked the changed tests, and tried to br
 - **The case of the empty side** had lost its history without a save. That is now `keepers/empty_side_gives_way_to_the_only_records`.
 - **`NorIfAFounderThatMissedItReturns`** had been weakened: a restart that began earlier overwrote the notes of an order, and so undid it. A keeper now takes a new life as it notes an order, so no earlier restart has a seat for it. The story has its old check again.
 - **The ledger** was right to let both sides of a true fork serve, but its two new excuses did not ask for the bad disk that they name. They do now.
+- **A restart could be tried for ever,** in 2 of 1,300 seeds of `swap_faults_test.cpp`. A keeper refused it, since its copy had a save that the restart lacked, but its `known` did not show that, so nobody saw a rival. It now follows its copy as it refuses.
 - **On real nodes,** 38 power cuts just after submissions, each with an old or empty disk, lost none of 82 jobs. Clusters of 0.3.0 with a `restore` in their past were upgraded, taken back without one node, and upgraded again.
 
 ## Left

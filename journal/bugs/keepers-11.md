@@ -1,6 +1,6 @@
 # keepers-11: the last save before a power cut can be taken for an unconfirmed write
 
-**Open.** `swap_faults_test.cpp` found it in 7 of about 1,000 seeds. That model swaps any number of disks, and reads only the writes on them.
+**Open.** `swap_faults_test.cpp` gave up a save in 11 of 1,000 seeds. Seven were read, and all had this cause. That model swaps any number of disks, and reads only the writes on them.
 
 **Cause.** A keeper notes a save in `known` up to a second after it. What a copy has beyond `known` is taken to be unconfirmed, if the records have restarted from the same voters (`is_ahead`). That is true while they bear their bad disks, and false if all disks with the save were away.
 

@@ -428,7 +428,8 @@ void Guard::enter(const Launch& launch) {
   if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
   const Kin kin = kin_of(launch.roster, line_of(holding_));
   if (launch.founder != life_.id && (kin == Kin::rival || kin == Kin::earlier)) return;
-  if (holding_.copy && is_ahead(*holding_.copy, launch.roster)) return;
+  // The copy has a save that `known` had no time to note. The others must hear of it.
+  if (holding_.copy && is_ahead(*holding_.copy, launch.roster)) return learn(*holding_.copy);
   spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
   life_.state = State::waiting;

@@ -189,6 +189,13 @@ TEST(SwapFaults, NoNodeGivesUpASave) { expect_no_swap_to_lose(false); }
 
 TEST(SwapFaults, NorOneThatCameAfterTheLastOrder) { expect_no_swap_to_lose(true); }
 
+// In both, a keeper's copy has a save that the restart lacks, and that its `known` does not show.
+TEST(SwapFaults, ARestartThatAKeeperMustRefuseIsNotTriedForEver) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_EQ(Swaps(864, false).run(), "");
+  EXPECT_EQ(Swaps(182, true).run(), "");
+}
+
 TEST(SwapFaults, OneWouldIfLaterRecordsAlwaysWon) {
   spdlog::set_level(spdlog::level::off);
   const PlantBug plant("later-records-win");
