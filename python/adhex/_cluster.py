@@ -3,6 +3,7 @@
 import json
 import logging
 import re
+import weakref
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -13,6 +14,7 @@ from ._errors import BadInputError
 from ._future import Future
 from ._job import Job, JobLike, StrPath, as_job, prepare
 from ._result import Result
+from ._unwanted import UnwantedJobs
 
 _PROGRAM = Path(__file__).parent / "bin" / "adhex"
 _log = logging.getLogger("adhex")
@@ -48,6 +50,8 @@ class Cluster:
         else:
             raise BadInputError("nodes and threads are for a temporary cluster, which has no file")
         self._notes: set[str] = set()
+        self._unwanted = UnwantedJobs(self._connection)
+        weakref.finalize(self, self._unwanted.remove_all)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is another client of the same cluster, and does not keep a temporary one alive."""
@@ -61,7 +65,10 @@ class Cluster:
 
     def close(self) -> None:
         """Ends a temporary cluster, and all that it holds. A lasting one's jobs go on."""
-        self._connection.close()
+        try:
+            self._unwanted.remove_all()
+        finally:
+            self._connection.close()
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
@@ -171,6 +178,7 @@ class Cluster:
 
     def results(self, queue: str | None = None) -> list[dict[str, Any]]:
         """The released jobs in submission order, as `adhex results --json` gives them."""
+        self._unwanted.remove_all()
         lines, held, behind = self._connection.results(queue)
         if held:
             _log.warning("results held back behind job %d, which has not ended: %d", behind, held)
@@ -178,6 +186,7 @@ class Cluster:
 
     def status(self) -> dict[str, Any]:
         """Nodes, queues and jobs, as `adhex status --json` gives them."""
+        self._unwanted.remove_all()
         return dict(json.loads(self._connection.status()))
 
     def _submit(
@@ -188,6 +197,7 @@ class Cluster:
         key: str = "",
         tie: Tie = ATTENDED,
     ) -> Future:
+        self._unwanted.remove_all()
         self._log_once(json.loads(submission.describe())["notes"])
         return Future(self._connection, *self._connection.submit(submission, queue, key, tie))
 

@@ -14,7 +14,6 @@ from ._job import Job, prepare
 from ._result import Result
 
 _SECONDS_BETWEEN_CALLS = 0.25
-_SECONDS_TO_DISCARD = 5.0
 _MOST_SKIPPED = 200
 
 
@@ -72,11 +71,9 @@ class PausedJob:
         return cluster._collect([future], submission, queue, {}, keep_result=False)
 
     def discard(self) -> None:
-        """If this fails, the cluster cancels the job by itself."""
         if not self._done_with:
             self._done_with = True
-            with suppress(Error, TimeoutError):
-                self._cluster._connection.end(self._future._ref, False, _SECONDS_TO_DISCARD)
+            self._cluster._unwanted.add(self._future._ref)
 
     def _exists(self) -> bool:
         try:
