@@ -162,17 +162,20 @@ def test_vmap_gives_a_loops_bits(local: adhex.Cluster) -> None:
     assert unfinished(local) == []
 
 
-def test_beats_run_at_once_and_ctrl_c_ends_them_all(local: adhex.Cluster) -> None:
+def test_beats_run_at_once_and_ctrl_c_ends_them_all() -> None:
+    """On a cluster of its own, since other tests' functions may still have paused jobs."""
+
     def interrupt() -> None:
-        wait_until(lambda: len(unfinished(local)) == len(COTANGENT))
+        wait_until(lambda: len(unfinished(own)) == len(COTANGENT))
         os.kill(os.getpid(), signal.SIGINT)
 
     endless = tiny_job(time={"dt": 0.05, "steps": 5_000_000, "dense": True})
-    maps = adhex.jax.activation_maps(endless, ["sigma_l"], local)
-    threading.Thread(target=interrupt).start()
-    with pytest.raises(KeyboardInterrupt):
-        jax.vjp(maps, SIGMA_L)
-    assert unfinished(local) == []
+    with adhex.Cluster(nodes=2, threads=1) as own:
+        maps = adhex.jax.activation_maps(endless, ["sigma_l"], own)
+        threading.Thread(target=interrupt).start()
+        with pytest.raises(KeyboardInterrupt):
+            jax.vjp(maps, SIGMA_L)
+        assert unfinished(own) == []
 
 
 @contextmanager
