@@ -63,6 +63,43 @@ one was rerun, one is now, and for two with errors near 1e-14 the slopes' margin
 | the real ventricles at 0.5 mm, five noises | 0.69, 0.69, 0.68, 0.84, 0.77 | 0.10 |
 | a slab of 256 x 128 x 128 cells, paced at a corner, three noises | 0.76, **3.2**, 0.77 | 0.06 |
 
+## Hidden paths
+A model that wrote none of this tried to break it, with reruns switched off and the estimate printed. The table above, of the ventricles, is from before this.
+
+| jobs | slept | rerun | of those, needlessly | past the bound with no rerun | the worst with none, of the bound |
+|---|---|---|---|---|---|
+| `test_near_fits.py`, seeds 8000 to 8500 | 492 | 239 | 183 | 0 | 0.15 |
+| oblique, layered and mirrored fronts, sources, `chi`, shields, weights of 1e4 | 100 | 59 | 52 | 0 | 0.04 |
+| a scar in one lane, beside a wide front; crawling fronts | 1,311 | 639 | 468 | **13** | **300** |
+| a gap of two cells that feeds half the tissue, beside a wide front | 734 | 315 | 124 | **53** | **193** |
+
+Random seeds do not find these, since a noise everywhere makes the gradient peak where its error does. They need a part with little residual, as recordings that are made from the model have, or as an optimiser may leave. There were three causes.
+
+- **The error peaks in a scar, and the gradient elsewhere.** The guard for scars waited for the gradient to peak there. The error was up to 700 times the estimate.
+- **A gap is not in the histogram** while a wide front runs beside it. The gradient's concentration was to show it, but does not if the residuals beyond it cancel.
+- **A front that waits at each cell** errs for longer than an upstroke: 1.9 times the estimate for seed 8010.
+
+0.3.0's estimate is about ten times as large on these, and still too small by up to 148 times. With a residual 20 times as large, 0.3.0 itself passed its bound by 3.1 times on one gap.
+
+**The mending** takes 0.3.0's estimate as a floor wherever such a path can hide, with a margin.
+
+| tissue | margin | the largest error, in 0.3.0's estimates |
+|---|---|---|
+| a mask, or cells over three upstrokes wide; even weights | 16 | 5.5 |
+| the same, with uneven weights or electrodes | up to 48 | 23, and one of 64 whose front died at the gap's mouth |
+| a diffusivity under a third of the mean | 8 times that contrast, up to 320 | under half the margin |
+
+**It costs much.** The real ventricles at 0.5 mm, with a smooth residual of 2.45 ms, are at 0.65 of their bound by the floor, and at 0.002 without. So they have lost all that this entry had gained near a fit, and are rerun up to 1.6 ms, where 0.3.0 stopped at 0.1.
+A dense scar is nearly always rerun. Whole slabs and sheets are as before, and so are fits.
+
+**It is not enough** (numerics-8). The floor compares sums, and the error is one peak, so a wider front beside the gap hides it again. A floor on the peak, from a strand's own lead and delay, needed a margin of 34 for gaps and 2,600 for scars.
+That would rerun every gradient with a mask: the ventricles above would be at 17 bounds with no slack. Nothing that the driver knows tells them from the case. Two ways are left: to find narrow and slow passages in the mask and the map, which would also give smooth hearts
+their speed back; or the dense forward pass under [What lost](#what-lost), which needs no estimate.
+
+Cotangents were up to 3 times their estimate near block, but never over 0.3 of the bound. Their gradient's test is unchanged.
+
+After the mending, 492 new seeds of the last two kinds ran with their reruns, and 99 had none. The worst gradient of those was at 0.17 of its bound. But one **loss** was at 3.7: a sum of cotangents times the times, which nearly cancelled. Nothing had ever guarded that. Eight last bits of its terms' 2-norm must now be within the bound.
+
 ## A narrower band
 A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. With 0.3 ms of noise the gradient was off by 1.1e-13, for 0.9e-13, and the mean time by -2.1e-17 ms, for 1.5e-17. The estimate was the same.
 That is one job, and too few to take it: the estimate has no term for a bias, which would grow with the root of the cells, and an earlier prototype with that floor was off by 2e-12 on 17 million cells at 1 ms.

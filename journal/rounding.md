@@ -68,4 +68,12 @@ The first build lost the band's totals in a pause, which measures again with no 
 
 - Rounds of 1 or 2 steps send unrounded voltages on most rounds, so their forward ghosts keep the old predictor. That includes ten Tusscher's, whose voltage has few bits below the grain anyway.
 - A fit's coarse grid could take a far coarser grain, and rounds no adjoint.
-- The predictors' past is up to half as large again for an awake ghost, and the memory plan still counts the old size for every ghost.
+
+## A second look
+
+A model that wrote none of this tried to break it.
+
+- **One digest.** A slab of 150 x 36 x 17 cells in six blocks, with rounded adjoints, had one digest and receipt on 1, 2 and 6 nodes, on AVX-512, AVX2 and plain code, and on a mixed cluster through two kills in reverse, with ample and with little memory.
+- **The reference.** Twenty-one aimed jobs were at most 1.3e-14 from it, but for one at 3.8e-13. That one's gradient nearly cancels, and it had slept only because reruns were switched off.
+- **Memory.** The predictors' past is six words where the plan counted four. With two thin blocks, all awake and a limit of 570 MiB, a node took 594, where 0.3.0 took 564. The plan now counts the six for any job that may sleep. That job's limit is then 618 MiB, and the nodes took 588 and 629, within the slack that the manual states.
+- **Rounding makes thin paths err sooner.** Without it a narrow front keeps the dense run's bits for a while. Six jobs with a scar near the stimulus were within 3e-15 of the dense run in 0.3.0, and 100 to 100,000 times further with rounding (scaled to the same residual). See [the dense reruns](dense-reruns.md#hidden-paths).

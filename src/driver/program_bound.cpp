@@ -8,6 +8,15 @@
 #include "model/sources.hpp"
 
 namespace adhex::driver {
+namespace {
+
+/// The largest and the least term of one in a list of Gauge ops.
+double largest_of(const sweep::Totals& totals, std::size_t op) { return totals.maxima[2 * op]; }
+double least_of(const sweep::Totals& totals, std::size_t op) {
+  return 1 / totals.maxima[2 * op + 1];
+}
+
+}  // namespace
 
 Routine Program::evaluate_within_bound() {
   if (!state_.repeats_densely) {
@@ -39,8 +48,8 @@ Routine Program::gauge_beats(model::Gauges& gauges) {
     sweep::Totals totals;
     co_await stage(std::move(ops), totals);
     gauges.beats.back().cotangent_times = totals.sums[0].value();
-    gauges.beats.back().largest_term = totals.maxima[0];
-    gauges.beats.back().latest = totals.maxima[1];
+    gauges.beats.back().largest_term = largest_of(totals, 0);
+    gauges.beats.back().latest = largest_of(totals, 1);
   }
 }
 
@@ -60,8 +69,11 @@ Routine Program::gauge_tissue(model::Gauges& gauges) {
   if (fields.empty()) co_return;
   sweep::Totals totals;
   co_await stage(std::move(ops), totals);
-  for (std::size_t i = 0; i < fields.size(); ++i)
+  for (std::size_t i = 0; i < fields.size(); ++i) {
     gauges.means[fields[i]] = totals.sums[i].value() / gauges.cells;
+    gauges.means["least " + fields[i]] = least_of(totals, i);
+    gauges.means["largest " + fields[i]] = largest_of(totals, i);
+  }
 }
 
 Routine Program::gauge_gradients(model::Gauges& gauges) {
@@ -82,7 +94,7 @@ Routine Program::gauge_gradients(model::Gauges& gauges) {
     model::GradientSize& size = gauges.gradients[model::array_of(name)];
     size.sum += totals.sums[next++].value();
     size.squares += totals.sums[next++].value();
-    size.weighed_peak = std::max(size.weighed_peak, factor * totals.maxima[next]);
+    size.weighed_peak = std::max(size.weighed_peak, factor * largest_of(totals, next));
     size.weighed_sum += factor * totals.sums[next++].value();
   }
   Values by_sources;

@@ -204,7 +204,13 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
     const std::string& name = problem.parameters[p].name;
     if (std::ranges::count(mean_parameters, name) > 0) {
       double& mean = gauges.means[name];
-      for (std::size_t i = p; i < table.size(); i += width) mean += table[i] / gauges.cells;
+      double& least = gauges.means["least " + name] = INFINITY;
+      double& largest = gauges.means["largest " + name];
+      for (std::size_t i = p; i < table.size(); i += width) {
+        mean += table[i] / gauges.cells;
+        if (table[i] > 0) least = std::min(least, table[i]);
+        largest = std::max(largest, table[i]);
+      }
     }
     if (!problem.parameters[p].differentiate) continue;
     const Values& gradient = result.outputs.at(gradient_name(name));

@@ -36,6 +36,8 @@ std::uint64_t sent_fields(const Job& job) {
   return job.kind == JobKind::forward ? equation.states.size() : equation.adjoint_fields();
 }
 
+std::uint64_t lanes_of(const Job& job) { return job.kind == JobKind::forward ? 1 : 2; }
+
 /// Its plan's links, each with its routes, and with the messages and the predictors of each lane.
 /// Deep ghosts around small blocks make thousands.
 std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
@@ -51,8 +53,15 @@ std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
       Box{partition.place_of(padded.lo), partition.place_of(padded.hi - one) + one}.size();
   if (problem.grid.periodic == std::array<bool, 3>{})
     places = std::min<std::uint64_t>(places, problem.blocks.size());
-  const std::uint64_t lanes = job.kind == JobKind::forward ? 1 : 2;
-  return (places - 1) * (of_routes + lanes * (of_lane + sent_fields(job) * of_predictors));
+  return (places - 1) * (of_routes + lanes_of(job) * (of_lane + sent_fields(job) * of_predictors));
+}
+
+/// Rounded ghosts are predicted from six words of their past, where footprint_of_cells() counts
+/// four. Each lane has a past for each way, and all ghosts may be awake at once.
+std::uint64_t memory_of_longer_pasts(const Job& job, const model::BlockInfo& block) {
+  constexpr std::uint64_t more_words = 2;
+  if (!job.problem.sleeps) return 0;
+  return 2 * lanes_of(job) * more_words * word * (block.padded - block.cells) * sent_fields(job);
 }
 
 /// The beats' lists are inputs, and are held twice while they load. The loss has one beat's, also
@@ -226,6 +235,7 @@ std::vector<Footprint> footprints(const Job& job) {
         prints.emplace_back(footprint_of_cells(job, problem.blocks[i], beats[i].readout));
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
+                                  memory_of_longer_pasts(job, problem.blocks[i]) +
                                   memory_of_lists(job, problem.blocks[i], lists);
     print.shared = shared;
     print.fixed += shared + brought - std::min(brought, forgiven(problem, print));

@@ -93,19 +93,22 @@ Routine Block::run(const Compare& op) {
   co_return;
 }
 
+/// A second maximum is the inverse of the least term above 0.
 Routine Block::run(const Gauge& op) {
   const Values& values = get(op.name);
   const Values* factors = op.by.empty() ? nullptr : &get(op.by);
   ExactSum sum;
   double largest = 0;
+  double least = INFINITY;
   for (std::size_t i = 0; i < values.size(); ++i) {
     const double term = std::abs(values[i] * (factors != nullptr ? (*factors)[i] : 1));
     if (!std::isfinite(term)) continue;
     sum.add(term);
     largest = std::max(largest, term);
+    if (term > 0) least = std::min(least, term);
   }
   totals_.sums.push_back(sum);
-  totals_.maxima.push_back(largest);
+  totals_.maxima.insert(totals_.maxima.end(), {largest, 1 / least});
   co_return;
 }
 

@@ -5,6 +5,7 @@ ADHEX_NEAR_FITS=FIRST-LAST asks for other seeds.
 
 import os
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -69,3 +70,57 @@ def test_cells_across_a_plane_front_may_all_round_alike(
     np.save(tmp_path / "times.npy", times + 0.2 * random.normal(size=shape))
     job |= {"differentiate": ["sigma_l"], "beat": [beat | {"observed": "times.npy"}]}
     assert near_dense(tmp_path, job).info["dense_reruns"] == reruns
+
+
+def with_a_quiet_part(folder: Path, job: Keys, part: Any, weight: float, noise: float) -> Keys:
+    """The recordings are the job's own times in that part, and noisy elsewhere."""
+    times = Run(folder, dense(job) | {"kind": "forward"}).times
+    residual = noise * np.random.default_rng(0).normal(size=times.shape) * ~part
+    np.save(folder / "times.npy", times + residual)
+    np.save(folder / "weights.npy", np.where(part, weight, 1.0))
+    score = {"observed": "times.npy", "weights": "weights.npy", "offset": 0}
+    return job | {"beat": [{"stimulus": job["beat"][0]["stimulus"]} | score]}
+
+
+def two_lanes(folder: Path, mask: Any, scale: Any) -> Keys:
+    """A plane front enters both."""
+    sigma = scale * 0.3 * (1 + 0.1 * np.random.default_rng(1).random(mask.shape))
+    np.save(folder / "mask.npy", mask)
+    np.save(folder / "sigma.npy", sigma)
+    stimulus = {"lo": [0, 0, 0], "hi": [2, 99, 99], "duration": 2, "amplitude": 0.5}
+    return strip(
+        grid={"shape": mask.shape, "mask": "mask.npy", "blocks": [1, 1, 1]},
+        time={"steps": 1600},
+        tissue={"sigma_l": "sigma.npy", "sigma_t": "sigma.npy"},
+        beat=[{"stimulus": [stimulus]}],
+        differentiate=["sigma_l"],
+    )
+
+
+def test_a_front_crawls_in_a_scar_beside_a_wide_one(tmp_path: Path) -> None:
+    """The error peaks in the scar, and the gradient elsewhere."""
+    x, y, _ = np.indices((200, 48, 1))
+    scar = (x > 40) & (y < 8)
+    job = two_lanes(tmp_path, np.ones(x.shape), np.where(scar, np.where(y < 4, 0.02, 1e-6), 1))
+    job = with_a_quiet_part(tmp_path, job, scar, 30, 2)
+    for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
+        assert run.info["dense_reruns"] == 1
+
+
+def test_a_front_squeezes_through_a_gap_beside_a_wide_one(tmp_path: Path) -> None:
+    x, y, _ = np.indices((170, 64, 1))
+    gaps = (y // 2 == 16) | ((x < 60) & (y >= 2) & (y < 32))
+    job = with_a_quiet_part(tmp_path, two_lanes(tmp_path, ~gaps, 1), y < 32, 30, 6)
+    for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
+        assert run.info["dense_reruns"] == 1
+
+
+def test_a_sum_of_times_may_cancel_though_its_gradient_does_not(tmp_path: Path) -> None:
+    job = strip(tissue={"fibres": [3, 1, 0]})
+    times = np.nan_to_num(Run(tmp_path, job | {"kind": "forward"}).times)
+    noise = np.random.default_rng(0).normal(size=times.shape) * (times > 0)
+    cotangent = noise - times * (1 - 1e-7) * np.sum(noise * times) / np.sum(times**2)
+    np.save(tmp_path / "cotangent.npy", cotangent)
+    job["beat"] = [job["beat"][0] | {"cotangent": "cotangent.npy"}]
+    for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
+        assert run.info["dense_reruns"] == 1

@@ -23,6 +23,8 @@ constexpr double margin_of_point = 4;
 constexpr double margin_of_loss = 8;
 constexpr double bits_of_a_slope = 4;  ///< By which a time's slopes are off, if all err alike.
 constexpr double bits_of_a_seed = 96;  ///< And if each errs at random.
+constexpr double margin_of_gaps = 16;  ///< On error_of_hidden_paths(), if all cells count alike.
+constexpr double margin_of_scars = 8;  ///< The same, for each unit of their contrast.
 
 double squared(double x) { return x * x; }
 
@@ -98,6 +100,61 @@ double error_in_a_scar(const Problem& problem, const Gauges& gauges, const Passa
          passage.residual;
 }
 
+std::uint64_t tissue_cells(const Problem& problem) {
+  std::uint64_t cells = 0;
+  for (const BlockInfo& block : problem.blocks) cells += block.cells;
+  return cells;
+}
+
+bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
+
+/// It is wider for uneven weights, since all of them may lie beyond one gap.
+double margin_for_gaps(const Problem& problem, const Passage& passage) {
+  const double unevenness = passage.squared_weights * static_cast<double>(tissue_cells(problem));
+  return margin_of_gaps * std::clamp(unevenness, 1.0, 3.0);
+}
+
+/// By how much the slowest cell's diffusivity may be under the mean. Beside a field's mean, the
+/// gauges have its least and its largest value.
+double contrast_of(const Gauges& gauges) {
+  const auto over_mean = [&](const std::string& extreme, const std::string& name) {
+    const auto found = gauges.means.find(extreme + " " + name);
+    return found == gauges.means.end() ? 1 : found->second / gauges.means.at(name);
+  };
+  return over_mean("largest", "chi") * over_mean("largest", "cm") /
+         std::min(over_mean("least", "sigma_l"), over_mean("least", "sigma_t"));
+}
+
+/// Whether the cells are so much wider than an upstroke that the front waits at each one.
+bool crawls(const Problem& problem, const Gauges& gauges) {
+  constexpr double most_widths = 3;
+  const auto& mean = gauges.means;
+  const double diffusivity =
+      std::min(mean.at("sigma_l"), mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
+  const double widest = most_widths * std::sqrt(diffusivity * upstroke(problem));
+  for (int axis = 0; axis < 3; ++axis) {
+    if (problem.grid.shape[axis] > 1 && problem.grid.spacing[axis] > widest) return true;
+  }
+  return false;
+}
+
+/// The margin on error_of_hidden_paths(). It is 0 for tissue that has none.
+double margin_for_tissue(const Problem& problem, const Gauges& gauges, const Passage& passage) {
+  constexpr double least_scar = 3;
+  constexpr double blocking_scar = 40;  // A front that nearly fails errs most.
+  const double contrast = contrast_of(gauges);
+  if (contrast <= least_scar && !has_gaps(problem) && !crawls(problem, gauges)) return 0;
+  return std::max(margin_for_gaps(problem, passage),
+                  margin_of_scars * std::min(contrast, blocking_scar));
+}
+
+/// A front may squeeze through a gap or crawl in a scar while it is wide elsewhere. The bins do not
+/// show that, and nor does the gradient if the residuals beyond it cancel. In such tissue every
+/// time is taken to be off by its last bit, all in one direction. This is that error's weighed sum.
+double error_of_hidden_paths(const Passage& passage) {
+  return last_bit * squared(passage.latest) / 2;
+}
+
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
 /// their error is the gradient of a noise. A time's slope by the conductivities' scale is half that
 /// time. Errors in that show where several beats cancel, or the cotangents of twins.
@@ -116,6 +173,15 @@ double error_of_slopes(const Problem& problem, const Gauges& gauges, const Sleep
   const double alike =
       problem.beats.size() > 1 ? terms : part_of_delays(gauges, array) * beat.cotangent_times;
   return last_bit * (bits_of_a_seed * noise * std::sqrt(paths) + bits_of_a_slope * alike / 2);
+}
+
+/// The relative error of a loss that sums cotangents times the times. Its terms may cancel while
+/// the gradient's do not.
+double error_of_summed_times(const Gauges& gauges) {
+  double noise = 0;  // No less than the terms' 2-norm.
+  for (const SleepingBeat& beat : gauges.beats)
+    noise += std::sqrt(beat.largest_term) * std::sqrt(beat.cotangent_times);
+  return noise > 0 ? margin_of_loss * last_bit * noise / std::abs(gauges.loss) : 0;
 }
 
 /// For each beat, how many are paced as it is. They have the same errors, while those of others are
@@ -164,23 +230,29 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
   const double of_noise =
       1.5 * passage.residual * std::sqrt(passage.squared_weights) * passage.delays;
   const double expected = std::max(of_noise, passage.pull / 2);
-  return expected > 0 && margin_of_sum * lead * passage.delays > likely_over * allowed * expected;
+  const double hidden =
+      has_gaps(problem) ? margin_for_gaps(problem, passage) * error_of_hidden_paths(passage) : 0;
+  const double error = std::max(margin_of_sum * lead * passage.delays, hidden);
+  return expected > 0 && error > likely_over * allowed * expected;
 }
 
 double share_of_bound(const Problem& problem, const Gauges& gauges) {
   const Values alike = beats_paced_alike(problem);
-  double worst = 0;
+  double worst = error_of_summed_times(gauges);
   for (const auto& [array, size] : gauges.gradients) {
     if (size.weighed_sum == 0) continue;
     double squares = 0;
     double point = 0;
+    double hidden = 0;
     double slopes = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
       point = std::max(point, error_in_a_scar(problem, gauges, beat.passage, array));
+      hidden += margin_for_tissue(problem, gauges, beat.passage) *
+                error_of_hidden_paths(beat.passage) / size.weighed_sum;
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
     }
-    const double error = std::max(std::sqrt(squares), point) + slopes;
+    const double error = std::max({std::sqrt(squares), point, hidden}) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
   return worst / dense_bound(problem, gauges.loss);
