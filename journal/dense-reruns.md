@@ -96,6 +96,9 @@ A dense scar is nearly always rerun. Whole slabs and sheets are as before, and s
 That would rerun every gradient with a mask: the ventricles above would be at 17 bounds with no slack. Nothing that the driver knows tells them from the case. Two ways are left: to find narrow and slow passages in the mask and the map, which would also give smooth hearts
 their speed back; or the dense forward pass under [What lost](#what-lost), which needs no estimate.
 
+**We took that floor on the peak all the same,** since a wrong answer is worse than a late one. It closes the case, and tests/band passes, but it has had no new seeds. So a gradient of real ventricles now runs twice, where 0.3.0 ran it once.
+That was not timed; a rerun cost 2.7 times on slabs. Such a job should at least go dense at once, until one of those two ways is built.
+
 Cotangents were up to 3 times their estimate near block, but never over 0.3 of the bound. Their gradient's test is unchanged.
 
 After the mending, 492 new seeds of the last two kinds ran with their reruns, and 99 had none. The worst gradient of those was at 0.17 of its bound. But one **loss** was at 3.7: a sum of cotangents times the times, which nearly cancelled. Nothing had ever guarded that. Eight last bits of its terms' 2-norm must now be within the bound.

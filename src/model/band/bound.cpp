@@ -155,6 +155,21 @@ double error_of_hidden_paths(const Passage& passage) {
   return last_bit * squared(passage.latest) / 2;
 }
 
+/// The weighed peak of that error, if all the weight lies beyond a strand two cells wide at whose
+/// mouth the front nearly fails. Unlike the sum, it is not hidden by a wider front elsewhere.
+double peak_of_hidden_paths(const Problem& problem, const Gauges& gauges, const Passage& passage) {
+  constexpr double margin = 100;
+  constexpr double blocking_scar = 64;
+  if (margin_for_tissue(problem, gauges, passage) == 0) return 0;
+  const auto& mean = gauges.means;
+  const double diffusivity =
+      std::sqrt(mean.at("sigma_l") * mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
+  const double delay =
+      std::ranges::max(problem.grid.spacing) * std::sqrt(upstroke(problem) / diffusivity);
+  const double lead = std::hypot(walk(problem, passage.delays * delay), flips(passage));
+  return margin * std::min(contrast_of(gauges), blocking_scar) * lead * delay / 2;
+}
+
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
 /// their error is the gradient of a noise. A time's slope by the conductivities' scale is half that
 /// time. Errors in that show where several beats cancel, or the cotangents of twins.
@@ -250,6 +265,8 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
       point = std::max(point, error_in_a_scar(problem, gauges, beat.passage, array));
       hidden += margin_for_tissue(problem, gauges, beat.passage) *
                 error_of_hidden_paths(beat.passage) / size.weighed_sum;
+      point =
+          std::max(point, peak_of_hidden_paths(problem, gauges, beat.passage) / size.weighed_peak);
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
     }
     const double error = std::max({std::sqrt(squares), point, hidden}) + slopes;
