@@ -13,6 +13,8 @@ namespace {
 constexpr Duration yield_patience = std::chrono::seconds(10);
 /// A silence that lasts for so many more limits ends the epoch, though the leader finds no fault.
 constexpr int limits_until_verdict = 2;
+/// Blocks that share no ghosts with a failed one never stop. They are given so many limits.
+constexpr int limits_for_a_cause = 8;
 /// Long enough for a restart or a short cut in the network.
 constexpr Duration least_wait_for_holders = std::chrono::seconds(30);
 /// A slow disk holds up the end of a short beat for no longer.
@@ -337,9 +339,24 @@ double Driver::seconds_to_wait_for_holders() const {
   return std::max(evaluation, seconds(least_wait_for_holders));
 }
 
+/// A flipped bit spreads with the ghosts, so a neighbour's check may fail first, and a sound
+/// machine would be barred. The block that holds the flip is on its way to the same check, where it
+/// names its own memory. So the other blocks may go on until they have all stopped.
+bool Driver::waits_for_cause(const Fault& fault) {
+  if (!fault.failed_on || fault.corrupted || fault.hung || assignment_.placement.nodes.size() == 1)
+    return false;
+  const Duration now = host_.now();
+  const std::uint64_t steps = report_.effort.dense_cell_steps;
+  if (!failed_check_) failed_check_ = {now, now, steps};
+  if (std::exchange(failed_check_->cell_steps, steps) != steps) failed_check_->last_step = now;
+  return now - failed_check_->last_step < assignment_.silence &&
+         now - failed_check_->heard < limits_for_a_cause * assignment_.silence;
+}
+
 void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
   if (fault.kind == Fault::Kind::unsound) {
+    if (waits_for_cause(fault)) return;
     const bool is_resumed = work_ && work_->saves.first_save() && work_->saves.rest() != nullptr;
     return end_epoch({.cause = fault.message,
                       .unsound = true,

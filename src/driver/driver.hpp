@@ -52,6 +52,7 @@ class Driver {
   void dismiss();
   void watch();
   double seconds_to_wait_for_holders() const;
+  bool waits_for_cause(const Fault& fault);
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
   bool saves_steps() const;
@@ -101,6 +102,12 @@ class Driver {
   Duration beat_ended_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;
+  struct FailedCheck {
+    Duration heard;
+    Duration last_step;  ///< When any block was last seen to compute.
+    std::uint64_t cell_steps;
+  };
+  std::optional<FailedCheck> failed_check_;
   std::optional<Duration> crowded_since_;
 
   Duration started_;

@@ -44,7 +44,9 @@ void Report::merge(const Report& other) {
   effort.add(other.effort);
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());
-  if (other.fault && (!fault || fault->kind < other.fault->kind)) fault = other.fault;
+  // A change in a node's own memory comes first, since it may have caused the others' failures.
+  const auto rank = [](const Fault& of) { return std::pair(of.kind, of.corrupted); };
+  if (other.fault && (!fault || rank(*fault) < rank(*other.fault))) fault = other.fault;
   if (!stuck) stuck = other.stuck;
   if (note.empty()) note = other.note;
   for (const EpochWork& work : other.earlier_work) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "model/grain.hpp"
+#include "model/guarded.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -18,6 +20,12 @@ constexpr double least_departure = 0x1p-58;
 /// least this much of its own size, for each range that the voltage has.
 constexpr double least_response = 0x1p-8;
 constexpr int widest_weight = 400;
+
+/// Weights rest from the taping of a round until its reversal. So weigh() ends them with their
+/// parity, which makes that of the whole 0.
+std::int16_t parity_of_weights(const AdjointGrain::Weights& weights) {
+  return std::reduce(weights.begin(), weights.end(), std::int16_t{0}, std::bit_xor<std::int16_t>());
+}
 
 }  // namespace
 
@@ -53,6 +61,7 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state,
           static_cast<std::int16_t>(std::clamp(exponent, -widest_weight, widest_weight) + 1));
     }
   }
+  if (!weights.empty()) weights.push_back(parity_of_weights(weights));
   return weights;
 }
 
@@ -60,15 +69,17 @@ void AdjointGrain::round(const halo::Payload& adjoint, const RouteOf& route_of,
                          const Weights& weights) const {
   if (!exponent_) return;
   auto weight = weights.begin();
+  const auto end = weights.end() - (weights.empty() ? 0 : 1);
   for (const halo::Array& array : adjoint.arrays) {
     const halo::Route& route = route_of(array);
     for (const halo::Route::Runs& part : route.parts()) {
       if (!adjoint.tiles.has(part.tile)) continue;
-      ADHEX_CHECK(weight != weights.end());
+      ADHEX_CHECK(weight != end);
       array.field.round(route, part, *exponent_ - *weight++);
     }
   }
-  ADHEX_CHECK(weight == weights.end());
+  ADHEX_CHECK(weight == end);
+  if (parity_of_weights(weights) != 0) model::throw_corrupted("weights of rounding");
 }
 
 }  // namespace adhex::sweep

@@ -26,10 +26,14 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 }
 
 /// Such ops come in runs of hundreds that rewrite the same few registers, so those are sealed only
-/// when the run has ended.
+/// when the run has ended. Writing the smoother's matrix ends a run, since that then rests through
+/// many sweeps.
 bool is_brief(const Op& op) {
-  return std::holds_alternative<fit::FieldOp>(op) || std::holds_alternative<fit::CellOp>(op) ||
-         std::holds_alternative<Look>(op);
+  if (const auto* field = std::get_if<fit::FieldOp>(&op)) {
+    return !std::holds_alternative<fit::Stiffen>(*field) &&
+           !std::holds_alternative<fit::SetBlur>(*field);
+  }
+  return std::holds_alternative<fit::CellOp>(op) || std::holds_alternative<Look>(op);
 }
 
 void note_extremes(std::span<const double> conductivities, BandTotals& totals) {

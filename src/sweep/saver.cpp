@@ -86,7 +86,11 @@ void Saver::add(Save& save, int tick, const std::string& name,
                 const std::function<Bytes()>& bytes) {
   Key key{op_.first_save + tick, name};
   if (written_.contains(key)) return;
-  context_.timed(&Spent::saving, [&] { save.pieces.push_back({key.first, name, bytes()}); });
+  // A piece waits in memory until those before it are on the disks, and no parity guards it there.
+  context_.timed(&Spent::saving, [&] {
+    const Bytes made = bytes();
+    save.pieces.push_back({key.first, name, made, checksum(made.view())});
+  });
   writing_.push_back(std::move(key));
 }
 
@@ -96,7 +100,6 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
   for (const std::string& name : op_.carried) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.read(name)); });
   }
-  for (Save::Piece& piece : save.pieces) piece.sum = checksum(piece.bytes.view());
   registers_.check();
   int first = 0;
   for (const int end : chunk_ends(problem_, context_.tick)) {

@@ -88,8 +88,9 @@ void EpochWorker::report_news() {
   const Report& last = last_report_;
   const bool finished = report.done && !(last.done && last.stage == report.stage);
   const bool saved = !std::ranges::includes(last.saves, report.saves);
-  const bool troubled =
-      (report.fault && !last.fault) || report.silences.size() > last.silences.size();
+  const bool failed =
+      report.fault && (!last.fault || (report.fault->corrupted && !last.fault->corrupted));
+  const bool troubled = failed || report.silences.size() > last.silences.size();
   if (!finished && !saved && !troubled) return;
   sampler_.catch_up();
   send(std::move(report));

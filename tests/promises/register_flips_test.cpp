@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fit/smoother.hpp"
 #include "promises/rig.hpp"
 #include "sweep/observer.hpp"
 
@@ -55,6 +56,27 @@ TEST(RegisterFlips, AreCaughtInAForwardJob) {
 TEST(RegisterFlips, AreCaughtInAFitsFieldsAndHistory) {
   EXPECT_THAT(flip_registers(two_beats(JobKind::fit), 200),
               IsSupersetOf({"iterate", "level", "sigma_l", "fibre_x", "grad_sigma_l"}));
+}
+
+// The smoother's matrix is written once, and then rests through a long run of brief ops.
+TEST(RegisterFlips, AreCaughtInTheSmoothersMatrixBetweenItsSweeps) {
+  const CutJob job = two_beats(JobKind::fit);
+  Rig calm(job, 3);
+  calm.run();
+
+  const Fields* registers = nullptr;
+  sweep::registers_observer() = [&](const Fields& of_block) {
+    if (registers == nullptr) registers = &of_block;
+  };
+  Rig rig(job, 3);
+  rig.run([&] { return registers != nullptr && registers->contains(fit::pivot_name); });
+  sweep::registers_observer() = {};
+  ASSERT_FALSE(rig.outcome);
+  auto& pivot = const_cast<double&>(registers->at(fit::pivot_name).back());
+  pivot = std::bit_cast<double>(std::bit_cast<std::uint64_t>(pivot) ^ 1ULL << 50);
+  rig.run();
+  EXPECT_EQ(rig.outcome.value_or(Outcome()).digest, calm.outcome.value().digest);
+  EXPECT_EQ(rig.troubles.size(), 1U);
 }
 
 }  // namespace

@@ -179,6 +179,19 @@ TEST_F(FailedChecks, APassThatAnotherBeganBarsAMachineOnlyForItsOwnMemory) {
   }
 }
 
+TEST_F(FailedChecks, ANeighbourThatNoticesAFlipFirstIsNotBarred) {
+  for (const NodeName flipped : {"n3", "n5"}) {
+    // The first block of each node to get there fails, but only one of them for its own memory.
+    check = [&, failed = std::set<NodeName>()](const NodeName& node, const auto& round) mutable {
+      is_in_memory = node == flipped;
+      return round.epoch == 1 && failed.insert(node).second ? "the sums differ" : "";
+    };
+    EXPECT_TRUE(finish(start()).fingerprint() == calm);
+    EXPECT_THAT(barred(), ElementsAre(flipped));
+    ask(jobs::ChangeNode{flipped, jobs::ChangeNode::Action::resume});
+  }
+}
+
 TEST_F(FailedChecks, AtMostAThirdOfTheMachinesAreBarred) {
   for (const char* node : {"n5", "n4", "n3"}) {
     fail_on(node);
