@@ -30,6 +30,13 @@ jax.config.update("jax_enable_x64", True)
 COTANGENT = np.random.default_rng(1).normal(size=(2, *SHAPE))
 
 
+@pytest.fixture
+def local() -> Iterator[adhex.Cluster]:
+    """One for each test, since an earlier test's functions may still have paused jobs."""
+    with adhex.Cluster(nodes=2, threads=1) as running:
+        yield running
+
+
 def unfinished(cluster: adhex.Cluster) -> list[Any]:
     return [job for job in cluster.status()["jobs"] if not job["released"]]
 
@@ -162,20 +169,17 @@ def test_vmap_gives_a_loops_bits(local: adhex.Cluster) -> None:
     assert unfinished(local) == []
 
 
-def test_beats_run_at_once_and_ctrl_c_ends_them_all() -> None:
-    """On a cluster of its own, since other tests' functions may still have paused jobs."""
-
+def test_beats_run_at_once_and_ctrl_c_ends_them_all(local: adhex.Cluster) -> None:
     def interrupt() -> None:
-        wait_until(lambda: len(unfinished(own)) == len(COTANGENT))
+        wait_until(lambda: len(unfinished(local)) == len(COTANGENT))
         os.kill(os.getpid(), signal.SIGINT)
 
     endless = tiny_job(time={"dt": 0.05, "steps": 5_000_000, "dense": True})
-    with adhex.Cluster(nodes=2, threads=1) as own:
-        maps = adhex.jax.activation_maps(endless, ["sigma_l"], own)
-        threading.Thread(target=interrupt).start()
-        with pytest.raises(KeyboardInterrupt):
-            jax.vjp(maps, SIGMA_L)
-        assert unfinished(own) == []
+    maps = adhex.jax.activation_maps(endless, ["sigma_l"], local)
+    threading.Thread(target=interrupt).start()
+    with pytest.raises(KeyboardInterrupt):
+        jax.vjp(maps, SIGMA_L)
+    assert unfinished(local) == []
 
 
 @contextmanager
