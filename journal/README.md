@@ -126,6 +126,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 ## Runs of the main job
 
 - [A timeline that is always on](timeline.md)
+- [The main job against 0.3.0, as changes arrive](main-job-runs.md)
 - [The baseline](baseline.md)
 - [Inputs for the Larchmont run and its stand-ins](larchmont-inputs.md)
 - [The Larchmont run against its budget](larchmont-budget.md)
