@@ -35,9 +35,14 @@ GCC's. Clang gains more, but developers would then test another compiler's progr
 | change | what it gains alone | taken |
 |---|---|---|
 | `-Og` for the tests' own code, which was 44% of a whole build | two test sources, from 22.0 and 17.5 s to 14.4 and 10.3 | yes |
-| `./run test LAYER`, in a build of single sources | see below | yes |
-| clang-tidy's verdicts, kept by the text of a source and all its headers | see below | yes |
+| `./run test LAYER`, in a build of single sources | `./run test sweep` took 13 s after an edit of `saver.cpp`, and 28 s after one of its header, on six jobs under a load of 65 | yes |
+| clang-tidy's verdicts, kept by the text of a source and all its headers | an unchanged source costs a listing of its headers; not timed alone | yes |
 | no absolute paths in ccache's keys | a second clone compiles nothing that the first has | yes |
+| one record for the audit's tests | each of pytest's eight processes had made its own, with five nodes under faults | yes |
 | declaring fmt's `vformat_to` as an external template | it is 42% of the code of a source that logs, but only 32 do | no: it names fmt's internals |
 
 The verdicts' key is not the preprocessed text, as was first proposed: that lacks comments, and so `NOLINT`, and the macros' definitions.
+
+## What is left
+An edit of a header that most sources see, such as `grid/cells.hpp` or `fit/settings.hpp`, still recompiles nearly everything, and clang-tidy parses it all again.
+The whole of the checks has not been timed with warm caches on a quiet machine. Its longest tests are the keepers' seeded models and the simulator under the address sanitizer, at up to ten minutes each under load.
