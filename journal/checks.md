@@ -50,3 +50,9 @@ All the Python tests passed on two cores both times, with nothing changed.
 | `bench` and `run` on a huge grid failed with `bad_alloc` under a 512 MiB cap. | | They checked the size after making the stimuli, and after cutting the inputs. |
 | One whole run in four failed: a client met another cluster's certificate. | | A test had killed a node, and another cluster took its port. The client gave up, although two of its nodes answered. It now passes over such a node, and each process of the tests has its own ports. |
 | `adhex models build` failed in a minimal Debian root. | | Nothing else needs `make`, so it was not listed. |
+
+## A planted bug that few seeds caught
+The search for `name-is-trusted` first caught it at seed 227 of its 300, which took 26 minutes under the address sanitizer beside the other parts. Any change to the protocol draws all seeds anew, so it could also have failed by chance.
+The bug needs a file with other bytes under its name, which must then be read. Its search now makes damaged files half of each storm, and 18 of the first 200 seeds catch it, by the same violations as before.
+
+We also cut the 100 ordinary seeds into four tests, and took that back. They take 40 s in all on a calm core, and a batch of 25 had as few as 4 epochs with teams, so its check that enough was tried would fail by chance.

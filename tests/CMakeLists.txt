@@ -8,7 +8,11 @@ target_link_libraries(adhex_test_main PUBLIC GTest::gmock spdlog::spdlog)
 function(adhex_register_tests name)
   # The tests' own code compiles in 0.6 of the time so. The product's libraries stay optimised.
   target_compile_options(test_${name} PRIVATE -Og -Wno-mismatched-new-delete)
-  gtest_discover_tests(test_${name} TEST_PREFIX ${name}. NO_PRETTY_VALUES
+  # The longest tests are in these programs. CTest starts those with a higher cost first.
+  set(long_programs node promises etcd sim)
+  list(FIND long_programs ${name} place)
+  math(EXPR cost "(${place} + 1) * 1000")
+  gtest_discover_tests(test_${name} TEST_PREFIX ${name}. NO_PRETTY_VALUES PROPERTIES COST ${cost}
                        DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300)
 endfunction()
 

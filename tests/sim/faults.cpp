@@ -49,10 +49,13 @@ const Faults::Kind& Faults::any_kind(Harm worst) {
 Faults::Faults(SimCluster& cluster, Audit& audit)
     : cluster_(cluster), world_(cluster.world()), audit_(audit), disks_(cluster, audit) {}
 
-void Faults::start(Duration mean_gap, Harm worst) {
+void Faults::start(Duration mean_gap, Harm worst, std::string_view frequent) {
   mean_gap_ = mean_gap;
   for (int count = world_.random.between(2, 12); count > 0; --count) {
     kinds_.push_back(any_kind(worst));
+  }
+  for (const Kind& kind : all_kinds()) {
+    if (kind.name == frequent && kind.harm <= worst) kinds_.resize(2 * kinds_.size(), kind);
   }
   strike_later();
 }

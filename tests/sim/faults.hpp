@@ -18,7 +18,8 @@ class Faults {
     wide,
     data,
   };
-  void start(Duration mean_gap, Harm worst);
+  /// Half of the faults are of the kind that `frequent` names, if it is no worse than `worst`.
+  void start(Duration mean_gap, Harm worst, std::string_view frequent = {});
   void strike_until_healed();
   /// Ends all faults, and starts no more.
   void heal();

@@ -66,6 +66,7 @@ struct Plan {
   std::vector<const KnownJob*> jobs;
   Trial trial = Trial::storm;
   Duration work{};  ///< How long the jobs would take if they kept all machines busy.
+  std::string frequent_fault;
 
   std::size_t machines_left() const { return shape.machines - (trial == Trial::storm ? 0 : 1); }
 };
@@ -102,6 +103,7 @@ Plan make_plan(const Scenario& scenario) {
     plan.shape.outside_leader = plan.trial == Trial::loss && random.chance(0.3);
   }
   plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
+  plan.frequent_fault = scenario.frequent_fault;
   size_machines(plan, random);
   return plan;
 }
@@ -156,7 +158,7 @@ class Story {
   void weather_storm() {
     const bool alone = plan_.trial == Trial::storm;
     faults_.start(world_.random.one_of(std::array{700ms, 2000ms, 5000ms}),
-                  alone ? Faults::Harm::data : Faults::Harm::wide);
+                  alone ? Faults::Harm::data : Faults::Harm::wide, plan_.frequent_fault);
     wait_for_errands(alone ? 10s + world_.random.up_to(40s) : world_.random.up_to(15s));
     faults_.heal();
     world_.run_for(2s);  // The last machines come back from a blackout.

@@ -13,6 +13,8 @@ struct Scenario {
   std::uint64_t seed = 0;
   int machines = 0;  ///< With 0, the seed picks a few.
   std::string bug;   ///< To plant, once the undisturbed results are known.
+  /// A kind of fault, by its name in faults.cpp, that makes up half of any storm that may have it.
+  std::string frequent_fault;
 };
 
 struct Verdict {

@@ -43,7 +43,8 @@ TEST_F(Simulation, ASeedReplaysExactly) {
 
 struct Bug {
   const char* name;
-  const char* violation;  ///< That it causes, as a regular expression.
+  const char* violation;   ///< That it causes, as a regular expression.
+  const char* fault = "";  ///< The kind that brings it out, if few seeds would have enough of that.
 };
 
 const char* const too_few_copies = "was recorded with .* synced on [01] machines";
@@ -54,9 +55,10 @@ const std::array bugs{
     Bug{"ack-before-sync", too_few_copies},
     Bug{"one-copy-counts", "was recorded with .* synced on 1 machines"},
     Bug{"same-machine-counts-twice", "was recorded with .* synced on 1 machines"},
-    Bug{"skip-checksum", "differs from its undisturbed run|is sound on only"},
+    Bug{"skip-checksum", "differs from its undisturbed run|is sound on only", "damaged files"},
     // A state's hash mostly notices the other bytes. AreNotHandedToAClient shows the other bits.
-    Bug{"name-is-trusted", "differs from its undisturbed run|is not what it first was"},
+    Bug{"name-is-trusted", "differs from its undisturbed run|is not what it first was",
+        "damaged files"},
     Bug{"release-out-of-order", "was released before job"},
     Bug{"submit-retry-duplicates", "one submission made jobs"},
     Bug{"save-reported-early", too_few_copies}, Bug{"save-forgets-accumulators", other_bits},
@@ -68,11 +70,12 @@ class Planted : public Simulation, public testing::WithParamInterface<Bug> {};
 
 /// In a process of its own: a bug that lets damaged bytes in may also end the program, and that
 /// does not count.
-bool causes_its_violation(const Bug& bug, std::uint64_t seed) {
+bool causes_its_violation(const Bug& bug, Scenario scenario) {
   constexpr int caught = 42;
   const pid_t child = ::fork();
   if (child == 0) {
-    const std::string violation = simulate({.seed = seed, .bug = bug.name}).violation;
+    scenario.bug = bug.name;
+    const std::string violation = simulate(scenario).violation;
     ::_exit(testing::Value(violation, testing::ContainsRegex(bug.violation)) ? caught : 0);
   }
   int status = 0;
@@ -82,8 +85,9 @@ bool causes_its_violation(const Bug& bug, std::uint64_t seed) {
 
 TEST_P(Planted, BugIsCaughtByTheViolationThatItCauses) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
-    if (!causes_its_violation(GetParam(), seed)) continue;
-    EXPECT_EQ(simulate({seed}).violation, "") << "seed " << seed << " fails without the bug too";
+    const Scenario scenario{.seed = seed, .frequent_fault = GetParam().fault};
+    if (!causes_its_violation(GetParam(), scenario)) continue;
+    EXPECT_EQ(simulate(scenario).violation, "") << "seed " << seed << " fails without the bug too";
     return;
   }
   FAIL() << "no seed caught it";
