@@ -18,7 +18,7 @@ Not every caught flip would have mattered. 1,580 of the flips came before the ch
 |---|---|---|
 | a copy of the job's description | 8 | Open, as flips-1. It wants a checksum that travels from the client to each block |
 | the smoother's matrix (the one drawn by size) | 1 | mended |
-| the wavefront's scratch, a round's seeds, the points of a screening, the sources' sums and a block's padded array after their last check | 1 each | The promises name them as values that are passing through |
+| the wavefront's scratch, a round's seeds, the points of a screening, the sources' sums and a block's padded array after their last check | 1 each | [mended later](flips-in-transit.md) |
 
 ## What was mended
 - **The smoother's matrix** was written by a brief op, so it had no parity through all the sweeps that read it. It is 8 of the smoother's 11 values for each cell. Writing it now ends a run of brief ops. What that costs was not measured; sealing after *every* such op [cost about 1% of a fit](resting-vectors.md).

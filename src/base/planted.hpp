@@ -3,6 +3,7 @@
 // measure. See journal/simulator.md.
 #pragma once
 
+#include <span>
 #include <string_view>
 
 namespace adhex {
@@ -12,6 +13,10 @@ bool planted(std::string_view bug);
 
 /// Where the bug is to strike, for bugs that can strike in several places.
 int planted_place();
+
+/// If this bug is on, flips a bit of the largest of `values`, as a faulty memory would. It lets
+/// planted_place() chances pass, and then strikes once. Values that are all 0 are no chance.
+void plant_flip(std::string_view bug, std::span<double> values);
 
 /// Switches one bug on while it lives. `bug` must outlive it.
 class PlantBug {

@@ -34,6 +34,12 @@ Values& Registers::at(const std::string& name) {
   return (*this)[name];
 }
 
+void Registers::put(const std::string& name, Values values, Parity parity) {
+  (*this)[name] = std::move(values);
+  written_.erase(name);
+  parities_[name] = parity;
+}
+
 void Registers::erase(const std::string& name) {
   if (read_.erase(name) > 0) verify(name);
   values_.erase(name);

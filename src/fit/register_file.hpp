@@ -30,6 +30,8 @@ class Registers {
   Values& operator[](const std::string& name);
   /// The same of one that exists.
   Values& at(const std::string& name);
+  /// Writes a register whose parity is known, so that it is sealed at once.
+  void put(const std::string& name, Values values, Parity parity);
   void erase(const std::string& name);
 
   void seal();

@@ -122,14 +122,22 @@ const Fields& Block::recordings(int beat) const {
                                          model::observed_traces_name(given, beat)});
 }
 
-void Block::put(const std::string& name, Values values, bool adds) {
-  if (adds) std::ranges::transform(get(name), values, values.begin(), std::plus());
-  registers_[name] = std::move(values);
+Parity Block::put(const std::string& name, Values values, bool adds) {
+  const Parity given = parity_of_values(values);
+  Parity parity = given;
+  if (adds) {
+    const Values& before = get(name);
+    for (std::size_t i = 0; i < values.size(); ++i)
+      replace(values[i], before[i] + values[i], parity);
+  }
+  registers_.put(name, std::move(values), parity);
+  return given;
 }
 
-Routine Block::pad(std::string name, const Values& owned, Fields& padded) {
-  Values& values = padded[name] = cells_->pad(owned);
-  co_await ghosts_->fill(name, values);
+Routine Block::pad(std::string name, const Values& owned, InTransit& vectors) {
+  vectors.parity ^= parity_of_values(vectors.padded[name]) ^ parity_of_values(owned);
+  Values& values = vectors.padded[name] = cells_->pad(owned);
+  co_await ghosts_->fill(name, values, &vectors.parity);
 }
 
 void Block::check_cells() const {
@@ -253,12 +261,12 @@ Routine Block::run(const Prepare& op) {
   const auto shifts = [&](const std::string& name) {
     return std::ranges::count(op.shifted, name) != 0;
   };
-  Fields padded;
+  InTransit fields;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.uniform) continue;
     Values moved;
     if (shifts(parameter.name)) moved = shifted(parameter.name, op.shift);
-    co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, padded);
+    co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, fields);
   }
   if (registers_.contains(model::sources_name))
     model::place_sources(shifted(model::sources_name, shifts(model::sources_name) ? op.shift : 0),
@@ -266,11 +274,13 @@ Routine Block::run(const Prepare& op) {
   for (const model::Beat& beat : problem_->beats) {
     for (const model::Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != model::Stimulus::Shape::region) continue;
-      co_await pad(stimulus.region, get(stimulus.region), padded);
+      co_await pad(stimulus.region, get(stimulus.region), fields);
     }
   }
-  stepper_->set_parameters(padded);
-  band_->set_parameters(padded);
+  fields.check();  // A flipped bit may look like bad input.
+  stepper_->set_parameters(fields.padded);
+  band_->set_parameters(fields.padded);
+  fields.check();
 }
 
 Routine Block::run(const Forward& op) {
@@ -285,8 +295,9 @@ Routine Block::run(const Forward& op) {
   }
   readout_.emplace(*problem_, op.beat, *cells_);
   for (auto& entry : readout_->values(passes_->samples())) {
-    registers_[entry.first] = std::move(entry.second);
+    put(entry.first, std::move(entry.second), false);
   }
+  passes_->check_samples();
   make_losses(op.beat);
   registers_.erase(padded_times_name);
   if (!time_loss_->reads_ghosts()) co_return;
@@ -329,18 +340,20 @@ Routine Block::run(const Pull& op) {
 }
 
 Routine Block::run(const Reverse& op) {
-  Fields gradient;
+  InTransit gradient;
   for (const model::Parameter& parameter : problem_->parameters) {
-    if (parameter.differentiate) gradient[parameter.name].resize(info_.padded);
+    if (parameter.differentiate) gradient.padded[parameter.name].resize(info_.padded);
   }
   auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
   co_await passes_->reverse(std::move(seeds), gradient, op.scale);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
-  for (auto& entry : gradient) {
-    co_await ghosts_->scatter_add(entry.first, entry.second);
-    put(model::gradient_name(entry.first), cells_->unpad(entry.second), adds);
+  Parity stored = 0;  // A scatter-add leaves zeros in the ghosts, so the owned cells have it all.
+  for (auto& entry : gradient.padded) {
+    co_await ghosts_->scatter_add(entry.first, entry.second, &gradient.parity);
+    stored ^= put(model::gradient_name(entry.first), cells_->unpad(entry.second), adds);
   }
+  if (stored != gradient.parity) model::throw_corrupted("padded vectors");
   if (has_sources(*problem_))
     put(model::gradient_name(model::sources_name), stepper_->source_gradient(), adds);
 }

@@ -74,6 +74,7 @@ class Block {
   // In block_screen.cpp.
   Routine run(const SetAside& op);
   Routine run(const Screen& op);
+  fit::Screening screen(const Screen& op) const;
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);
@@ -118,8 +119,10 @@ class Block {
   /// These cover the coarse block that it hosts too. See fit::Registers.
   void seal_registers();
   void check_registers() const;
-  void put(const std::string& name, Values values, bool adds);
-  Routine pad(std::string name, const Values& owned, Fields& padded);
+  /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.
+  Parity put(const std::string& name, Values values, bool adds);
+  /// Adds a vector with filled ghosts to `vectors`. `owned` is a register, or has just been made.
+  Routine pad(std::string name, const Values& owned, InTransit& vectors);
   void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }
   void add_count(std::size_t count) {
     totals_.sums.push_back(ExactSum(static_cast<double>(count)));

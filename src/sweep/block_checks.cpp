@@ -51,15 +51,17 @@ Routine Block::run(const Direct& /*op*/) {
 }
 
 Routine Block::run(const Tangent& op) {
-  Fields direction;
+  InTransit direction;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (!parameter.differentiate) continue;
     co_await pad(parameter.name, get(direction_name(parameter.name)), direction);
   }
   const std::string of_sources = direction_name(model::sources_name);
-  if (registers_.contains(of_sources)) direction[model::sources_name] = get(of_sources);
+  if (registers_.contains(of_sources))
+    direction.parity ^= parity_of_values(direction.padded[model::sources_name] = get(of_sources));
   std::vector<model::Sample> tangents;
-  co_await passes_->tangent(op, direction, tangents);
+  co_await passes_->tangent(op, direction.padded, tangents);
+  direction.check();
   registers_[op.into] =
       model::Readout(*problem_, op.beat, *cells_).tangent(passes_->samples(), tangents);
 }

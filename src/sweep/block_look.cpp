@@ -12,14 +12,15 @@ Routine Block::run(const Look& op) {
   ghosts_->set_beat(0);
   Values values = get(op.name);
   for (int left = std::abs(op.cells); left > 0; left -= cells_->depth()) {
-    Fields padded;
-    co_await pad(op.into, values, padded);
-    const Values& around = padded.at(op.into);
+    InTransit field;
+    co_await pad(op.into, values, field);
+    const Values& around = field.padded.at(op.into);
     cells_->for_each(cells_->owned(), [&](Index cell, std::size_t i) {
       int steps = std::min(left, cells_->depth());
       for (; steps > 0 && cells_->simulated(cell + step); --steps) cell = cell + step;
       values[i] = steps == 0 ? around[cells_->padded_index(cell)] : 0;
     });
+    field.check();
   }
   registers_[op.into] = std::move(values);
 }

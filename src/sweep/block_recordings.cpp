@@ -19,9 +19,8 @@ std::string replaced_name(const std::string& input) { return "replaced." + input
 Routine Block::times_for(const model::TimeLoss& loss, std::string name, Values& times) {
   times = get(name);
   if (!loss.reads_ghosts()) co_return;
-  Fields padded;
-  co_await pad(name, times, padded);
-  times = std::move(padded.at(name));
+  times = cells_->pad(times);
+  co_await ghosts_->fill(name, times);
 }
 
 Routine Block::rerecord_times(const Rerecord& op) {

@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/codec.hpp"
+#include "base/planted.hpp"
 #include "fit/site_fronts.hpp"
 #include "model/parameter_names.hpp"
 #include "sweep/block.hpp"
@@ -57,11 +59,20 @@ Routine Block::run(const SetAside& op) {
 Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
   totals_.screenings.resize(context_.team.number);
-  fit::Screening& screening = totals_.screenings.emplace_back(fit::most_set_aside(*problem_));
+  // It sorts and copies its points, which no parity can follow. But it is rare, so it is done
+  // twice.
+  const fit::Screening& first = totals_.screenings.emplace_back(screen(op));
+  if (encode(screen(op)) != encode(first)) model::throw_corrupted("screened points");
   if (beat.timed()) {
     fit::note_leads(*problem_, passes_->beat(), *cells_,
                     get(model::activation_name(passes_->beat())), totals_.maxima);
   }
+  co_return;
+}
+
+fit::Screening Block::screen(const Screen& op) const {
+  const model::Beat& beat = problem_->beats[passes_->beat()];
+  fit::Screening screening(fit::most_set_aside(*problem_));
   std::optional<Point> spacing;
   if (!time_loss_->reads_ghosts() && !(beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
@@ -73,6 +84,7 @@ Routine Block::run(const Screen& op) {
     auto points = time_loss_->residuals(loss_times(), op.offset, tile);
     std::erase_if(points, fit::takes_no_part);
     note_conductivity(*problem_, *cells_, registers_, points);
+    if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
     if (!spacing) model::join_pixels(points);
     if (!gathers && are_enough(points))
       return screening.screen(std::move(points), fit::sets_aside(beat), spacing);
@@ -83,7 +95,7 @@ Routine Block::run(const Screen& op) {
   trace_loss_->for_each_value(loss_traces(), op.gain, [&](const model::TraceValue& value) {
     screening.add_trace_value(value);
   });
-  co_return;
+  return screening;
 }
 
 }  // namespace adhex::sweep

@@ -5,7 +5,9 @@
 
 #include "base/hash.hpp"
 #include "base/pipeline.hpp"
+#include "base/planted.hpp"
 #include "model/grain.hpp"
+#include "sweep/in_transit.hpp"
 
 namespace adhex::sweep {
 namespace {
@@ -96,22 +98,28 @@ void Ghosts::begin(Pass pass, int round) {
   begin(of_stepper_, {.pass = pass, .step = step}, std::move(payload));
 }
 
-Routine Ghosts::fill(std::string_view name, Values& padded) {
-  return transfer_field(Pass::field, name, padded);
+Routine Ghosts::fill(std::string_view name, Values& padded, Parity* parity) {
+  return transfer_field(Pass::field, name, padded, parity);
 }
 
 Routine Ghosts::fill_nearest(std::string_view name, Values& padded) {
-  return transfer_field(Pass::field, name, padded, false);
+  return transfer_field(Pass::field, name, padded, nullptr, false);
 }
 
-Routine Ghosts::scatter_add(std::string_view name, Values& padded) {
-  return transfer_field(Pass::field_gradient, name, padded);
+Routine Ghosts::scatter_add(std::string_view name, Values& padded, Parity* parity) {
+  return transfer_field(Pass::field_gradient, name, padded, parity);
 }
 
-Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded, bool deep) {
+Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded, Parity* parity,
+                               bool deep) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
-  begin(of_vectors_, {.pass = pass, .field = field}, {{{halo::Field(padded.data()), deep}}});
-  return finish(pass);
+  Parity own = parity == nullptr ? parity_of_values(padded) : 0;
+  const halo::Field values(padded.data(), nullptr, parity == nullptr ? &own : parity);
+  begin(of_vectors_, {.pass = pass, .field = field}, {{{values, deep}}});
+  plant_flip("flip-in-a-padded-vector", padded);
+  co_await finish(pass);
+  if (parity == nullptr && own != parity_of_values(padded))
+    model::throw_corrupted("padded vectors");
 }
 
 Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {

@@ -49,9 +49,10 @@ class Ghosts {
   /// Before a beat's first recomputation. From then on the cache must drop nothing.
   Routine tell_cached_rounds();
 
-  /// The same two for a padded vector.
-  Routine fill(std::string_view name, Values& padded);
-  Routine scatter_add(std::string_view name, Values& padded);
+  /// The same two for a padded vector. They keep its running `parity`. If it has none, they guard
+  /// it while they wait.
+  Routine fill(std::string_view name, Values& padded, Parity* parity = nullptr);
+  Routine scatter_add(std::string_view name, Values& padded, Parity* parity = nullptr);
   /// Fills only the first layer of ghosts.
   Routine fill_nearest(std::string_view name, Values& padded);
 
@@ -98,7 +99,8 @@ class Ghosts {
   AdjointGrain::RouteOf ghost_routes(std::size_t link) const;
   bool is_rounded(const Lane& lane) const;
   std::uint64_t hash_of_sleep(std::size_t link) const;
-  Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded, bool deep = true);
+  Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded, Parity* parity,
+                         bool deep = true);
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;

@@ -315,10 +315,10 @@ Routine Passes::reverse_segment() {
   }
 }
 
-Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient, double scale) {
+Routine Passes::reverse(std::vector<Sample> seeds, InTransit& gradient, double scale) {
   ghosts_.grain().set_scale(scale);
-  beat_.gradient = std::move(gradient);
-  beat_.gradient_parity = beat_.guarded_gradient().actual_parity();
+  beat_.gradient = std::move(gradient.padded);
+  beat_.gradient_parity = gradient.parity;
   beat_.seeds = std::move(seeds);
   beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
   stepper_.start_adjoint();
@@ -335,10 +335,10 @@ Routine Passes::reverse(std::vector<Sample> seeds, Fields& gradient, double scal
   ghosts_.cache().clear();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
   beat_.seeds = std::vector<Sample>();
-  gradient = std::move(beat_.gradient);
+  gradient = {std::move(beat_.gradient), beat_.gradient_parity};
   // A fold may drop the sign of a zero in a tile that has already been saved for good.
-  for (auto& [name, values] : gradient) {
-    for (double& value : values) value += 0.0;
+  for (auto& [name, values] : gradient.padded) {
+    for (double& value : values) replace(value, value + 0.0, gradient.parity);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sweep/ghosts.hpp"
+#include "sweep/in_transit.hpp"
 #include "sweep/saver.hpp"
 
 namespace adhex::sweep {
@@ -25,7 +26,7 @@ class Passes {
   Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   /// `scale` is a Reverse's.
-  Routine reverse(std::vector<model::Sample> seeds, Fields& gradient, double scale);
+  Routine reverse(std::vector<model::Sample> seeds, InTransit& gradient, double scale);
 
   /// Between beats, for a coarse grid to use its memory.
   void release_tape() { stepper_.tape().reserve(0); }
@@ -34,6 +35,8 @@ class Passes {
   BandTotals band_totals(BlockId block) const;
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
+  /// After they have been used. Throws halo::Corrupted if they have changed.
+  void check_samples() const { beat_.guarded_samples().check(); }
 
  private:
   void start_beat(Forward op);

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "sweep/observer.hpp"
 
@@ -90,6 +91,38 @@ TEST(Parities, AGradientFindsAFlipWithAndWithoutSaves) {
 
 TEST(Parities, AFlipThatBlowsUpTheNeighboursTooDoesNotGetTheJobRefused) {
   expect_found(rod(JobKind::forward, 0), {{Pass::forward, 90, "state", std::uint64_t{1} << 62}});
+}
+
+/// Plants the flip at each of its first `chances`.
+void expect_found_in_transit(const Scene& scene, const char* flip, int chances, const char* array) {
+  const Outcome calm = outcome_of(scene);
+  for (int chance = 0; chance < chances; ++chance) {
+    SCOPED_TRACE(fmt::format("{}, at chance {}", flip, chance));
+    const PlantBug plant(flip, chance);
+    Rig rig(cut(scene), 3);
+    rig.run();
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->digest, calm.digest);
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_THAT(rig.troubles[0].cause, HasSubstr(array));
+  }
+}
+
+TEST(Parities, FindAFlipWithinARound) {
+  expect_found_in_transit(rod(JobKind::forward, 64), "flip-between-planes", 8, "carries");
+  expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-a-seed", 3, "seeds");
+}
+
+TEST(Parities, FindAFlipBetweenThePasses) {
+  Scene scene{
+      .grid = {{10, 8, 6}, {0.25, 0.27, 0.23}},
+      .blocks = {2, 1, 1},
+      .steps = 70,
+      .kind = JobKind::fit,
+      .electrodes = {{{4, 3, 2}, 0, {0.5, 0.25, 0.75}, 3, 1}, {{2, 5, 1}, 1, {0, 1, 0}, 2, 2}}};
+  // Parameters, times, pulls, gradients and the optimiser's fields are all among these.
+  expect_found_in_transit(scene, "flip-in-a-padded-vector", 40, "padded vectors");
+  expect_found_in_transit(scene, "flip-in-a-screened-point", 2, "screened points");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 // and is not computed.
 #pragma once
 
+#include "model/kernel/lane_parity.hpp"
 #include "model/kernel/prefetch.hpp"
 #include "model/numbers/or_zero.hpp"
 
@@ -43,10 +44,14 @@ class Assembler {
         {{predecessors(last.sum, up.sum.value), false}, {predecessors(last.x, up.x.value), flat}},
         a, q_);
     if (flat) return b.sum.value;
-    return lower_cell(Z{std::exchange(*x_carry, upper_cell(b).value), false}, b).value;
+    const N above = upper_cell(b).value;
+    const N below = held(std::exchange(*x_carry, above));
+    if constexpr (!is_dual<N>) x_changes_.add(below, above);
+    return lower_cell(Z{below, false}, b).value;
   }
 
   const Edge<N>& z_carry() const { return z_carry_; }
+  const LaneParity& x_changes() const { return x_changes_; }
 
  private:
   static constexpr bool flat = form == Form::sheet;
@@ -64,6 +69,7 @@ class Assembler {
   char* y_carries_;
   char* x_carries_;  ///< Where those of place 0 would be.
   double q_;
+  LaneParity x_changes_;
 };
 
 }  // namespace ADHEX_VECTORS_NAME

@@ -202,6 +202,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   });
   adjoint_parity ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
+  filed.check();
   slot.check(total(parities, &Parities::tape));
 }
 

@@ -140,6 +140,7 @@ class Sums {
 
   ADHEX_INLINE void end_batch() {
     z_carry() = assembler_.z_carry();
+    assembler_.x_changes().add_to(*slice_.x_carries_parity);
     prefetcher_.save(progress_);
   }
 

@@ -113,7 +113,8 @@ struct Slice {
   std::uint32_t first_place;  ///< The Line::place with which x_carries and forcing begin.
   std::uint32_t places;       ///< How many they have.
   void* x_carries;
-  void* y_carries;  ///< For one full row.
+  void* y_carries;                 ///< For one full row.
+  SpreadParity* x_carries_parity;  ///< A running one. With a tangent it is not kept.
   Lookahead lookahead;
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.

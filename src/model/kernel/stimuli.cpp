@@ -181,6 +181,8 @@ Values Stimuli::gradient(const Rates& rates) const {
   }
   Values gradient(total.size());
   std::ranges::transform(total, gradient.begin(), &ExactSum::value);
+  // The pass has had its last check.
+  for (const Guarded& used : {guarded_sums(), guarded_cells(), rates.guarded()}) used.check();
   return gradient;
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/pipeline.hpp"
+#include "base/planted.hpp"
+#include "model/guarded.hpp"
 #include "model/scratch.hpp"
 
 namespace adhex::model {
@@ -88,23 +90,28 @@ Wavefront::Strip Wavefront::begin_strip(int number) const {
   const std::size_t x_size = stages_.size() * x_carries_size(places);
   double* room = scratch(Scratch::tile, x_size + y_carries_size());
   std::fill_n(room, x_size, 0);
-  return {number, rows, places, room, room + x_size};
+  return {number, rows, places, {room, x_size}, room + x_size, {}};
 }
 
 void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
   if (strips() == 0) return;
+  Parity carried = 0;
   Pipeline::run(strips(), [&](Pipeline& pipeline, int number) {
-    const Strip strip = begin_strip(number);
+    Strip strip = begin_strip(number);
     for (int front = awake_.planes().begin; front < awake_.planes().end + stages() - 1; ++front) {
       pipeline.follow(number, front);
       for (int n = 0; n < stages(); ++n) visit_slice(strip, front, n, visit);
       pipeline.pass(number, front);
+      plant_flip("flip-between-planes", strip.x_carries);
     }
+    merge_into(carried, parity_of(std::as_bytes(std::span(strip.carried.lanes))) ^
+                            parity_of(std::as_bytes(strip.x_carries)));
     _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
   });
+  if (carried != 0 && numbers_ == 1) throw_corrupted("carries");
 }
 
-Slice Wavefront::slice(const Strip& strip, int n, int x, Range rows) const {
+Slice Wavefront::slice(Strip& strip, int n, int x, Range rows) const {
   const Stage& stage = stages_[n];
   const List& list = awake_.list(x);
   const auto line = [&](int y) { return list.rows[std::clamp(y, rows.begin, rows.end)]; };
@@ -125,11 +132,12 @@ Slice Wavefront::slice(const Strip& strip, int n, int x, Range rows) const {
           .live_lanes = stage.live_lanes.data(),
           .first_place = static_cast<std::uint32_t>(first_row) * rows_.width(),
           .places = static_cast<std::uint32_t>(strip.places),
-          .x_carries = strip.x_carries + n * x_carries_size(strip.places),
-          .y_carries = strip.y_carries};
+          .x_carries = strip.x_carries.data() + n * x_carries_size(strip.places),
+          .y_carries = strip.y_carries,
+          .x_carries_parity = &strip.carried};
 }
 
-void Wavefront::visit_slice(const Strip& strip, int front, int n,
+void Wavefront::visit_slice(Strip& strip, int front, int n,
                             const std::function<void(Slice&)>& visit) const {
   const Box& box = stages_[n].visited;
   const int x = front - n;
@@ -150,9 +158,19 @@ void Wavefront::visit_slice(const Strip& strip, int front, int n,
     // The next slice's carries follow, and have left the cache since the strip before wrote them.
     for (std::size_t i = size; i < 2 * size; i += line_width) __builtin_prefetch(handed + i, 0, 2);
   }
-  if (!joined_at(rows.begin)) std::fill_n(static_cast<double*>(slice.y_carries), size, 0);
+  const std::span y_carries(static_cast<double*>(slice.y_carries), size);
+  const auto note_y_carries = [&] {
+    strip.carried.lanes[0] ^= parity_of(std::as_bytes(y_carries));
+  };
+  if (joined_at(rows.begin)) {
+    plant_flip("flip-between-strips", y_carries);
+    note_y_carries();
+  } else {
+    std::ranges::fill(y_carries, 0);
+  }
   slice.lookahead = lookahead(strip, slice, n);
   visit(slice);
+  if (joined_at(rows.end)) note_y_carries();
 }
 
 Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) const {

@@ -24,7 +24,8 @@ class Wavefront {
   int strips() const { return static_cast<int>(cuts_.size()) - 1; }
 
   /// Visits each slice that has lines, after those that it depends on. Slices of different strips
-  /// may be visited at the same time, by this thread's helpers.
+  /// may be visited at the same time, by this thread's helpers. Throws halo::Corrupted if a carry
+  /// has changed while it waited for the next plane or strip.
   void for_each(const std::function<void(Slice&)>& visit) const;
 
  private:
@@ -42,8 +43,10 @@ class Wavefront {
     int number;
     Range rows;  ///< At the first stage.
     std::size_t places;
-    double* x_carries;  ///< Stage after stage.
+    std::span<double> x_carries;  ///< Stage after stage.
     double* y_carries;
+    /// Of the carries that it has left and those that it has taken up. In a round they cancel.
+    SpreadParity carried;
   };
 
   int stages() const { return static_cast<int>(stages_.size()); }
@@ -54,9 +57,8 @@ class Wavefront {
   void add_stages(Pass pass, int steps);
   void cut(int count);
   Strip begin_strip(int number) const;
-  Slice slice(const Strip& strip, int n, int x, Range rows) const;
-  void visit_slice(const Strip& strip, int front, int n,
-                   const std::function<void(Slice&)>& visit) const;
+  Slice slice(Strip& strip, int n, int x, Range rows) const;
+  void visit_slice(Strip& strip, int front, int n, const std::function<void(Slice&)>& visit) const;
   Lookahead lookahead(const Strip& strip, const Slice& slice, int n) const;
 
   const Rows& rows_;

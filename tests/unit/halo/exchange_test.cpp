@@ -168,6 +168,21 @@ TEST(Exchange, RefusesAnotherStepsOrDirectionsValuesUnderTheRightName) {
   }
 }
 
+TEST(Exchange, RefusesAMessageInWhichAnyOneBitHasFlipped) {
+  for (const Pass pass : {Pass::forward, Pass::reverse}) {
+    for (std::size_t bit = 0; bit < 9 * 64UL; ++bit) {
+      Blocks blocks({{{6, 3, 3}}, {2, 1, 1}}, 1, [](Index) { return true; });
+      blocks.set([](BlockId id, Index cell) { return small_integer(id, cell); });
+      const auto flip = [&](Message& message) {
+        auto words = message.values.to_vector<std::uint64_t>();
+        words.at(bit / 64) ^= 1ULL << bit % 64;
+        message.values = Bytes::adopt(words);
+      };
+      EXPECT_THROW(blocks.run(pass, true, flip), Unsound) << bit;
+    }
+  }
+}
+
 TEST(Exchange, CatchesABugInTheAddingLoopInEachDirection) {
   for (const char* bug : {"add-drops", "add-repeats", "add-alters"}) {
     for (int direction = 0; direction < 27; ++direction) {

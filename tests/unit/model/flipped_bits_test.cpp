@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/planted.hpp"
 #include "halo/unsound.hpp"
 #include "model/vectors.hpp"
 #include "unit/model/cap_vectors.hpp"
@@ -133,12 +134,28 @@ TEST(FlippedBits, AreFoundInTheTables) {
        .amplitude = 1,
        .smooth = Smooth{.duration = 0.4, .speed = 0.5, .edge = 0.3}});
   SteppedBlocks blocks(given);
+  Arrays last;
   blocks.after_round = [&](bool reverse, int round, const Arrays& arrays) {
     if (!reverse || round > 2) return;
+    last = arrays;
     for (const char* name : {"masses", "lists", "stimuli", "crossings", "sources"})
       expect_found_at_once(arrays, name, random);
   };
   blocks.gradient(blocks.forward(true));
+  flip(last, "sources", random, any_bit(random));
+  EXPECT_THAT(failure_of([&] { blocks.source_gradient(); }), HasSubstr("sources"));
+}
+
+TEST(FlippedBits, AreFoundInWhatOneStripLeavesForTheNext) {
+  TissueCase given(3, "mitchell-schaeffer", {{{4, 160, 128}, {0.2, 0.25, 0.3}}, {1, 1, 1}});
+  given.tissue = [](Index /*cell*/) { return true; };
+  given.problem.round_steps = 4;
+  given.problem.steps = 8;
+  given.problem.beats[0].stimuli = {{.radius = 100, .end_step = 8, .amplitude = 1}};
+  given.vary_all();
+  SteppedBlocks blocks(given);
+  const PlantBug plant("flip-between-strips");
+  EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("carries"));
 }
 
 TEST(FlippedBits, InAListAreStillFoundAfterTheMaskHasReplacedIt) {

@@ -23,6 +23,8 @@ class SteppedBlocks {
   Samples tangents(const Fields& direction);
   /// With `restart`, every round ends with a trip through accumulators().
   Fields gradient(const Samples& seeds, bool restart = false);
+  /// The first block's, after gradient().
+  Values source_gradient() const { return blocks_[0].stepper->source_gradient(); }
 
   /// A field over the grid, with zeros where nothing is simulated.
   Values gather(Vector vector, int field);
