@@ -16,7 +16,7 @@ Only the chosen designs were built. The others were rejected on paper, for the r
 
 **Where the index is.** With an index in each pack, a reader must open every pack to find one piece. With all of it in the entry, a pack is bare bytes, and one ranged read gets any piece. The entry of a step with 16 blocks had 30 to 35 kB, beside 92 MB of packs.
 
-**Whole or incremental.** A save shares most items with the one before: checkpoints, and a fit's pairs of vectors. In a gradient of 614,400 cells, the first archived step took 92 MB, and the next, 1,152 steps later, 10.6 MB. Packs are given up once under a quarter of their items are needed.
+**Whole or incremental.** A save shares most items with the one before: checkpoints, and a fit's pairs of vectors. In a gradient of 614,400 cells, the first archived step took 92 MB, and the next, 1,152 steps later, 10.6 MB. Packs are given up once under a quarter of their items are needed. Later, [two chains](bugs/archives-2.md) replaced the one.
 
 **Freeing, with two runs and no lock.** A lease needs clocks, and an object store has no lock. The danger is a run that lists, decides to remove a slower run's packs, and pauses. The slower run overtakes it with an entry that shares those packs, frees the first run's entries, and then the removal lands. Each side therefore writes before it lists, and an entry that shares packs is withdrawn if the listing shows a rival beyond its base. `ARivalsLateRemovalsLoseNothing` tells that story, and loses progress with the rule switched off. An entry never uses another writer's packs, so a run that goes on writes its first save whole.
 
@@ -71,14 +71,11 @@ Every digest and array was the undisturbed one. The faults were all at the edges
 | two runs at once with one `--timeline` | the slower failed at its end. And a finished command passed over any such file in silence | the file stays, and a note says so |
 | ending a fit during its error bars | "Its archive has iteration 5", eight times running, as if it were stuck | it also names the evaluation |
 
-Two things stay open.
-
-- **New numerics** (archives-1). Leaving them out of the job's hash would be wrong: a fit that mixes two releases has other bits than an undisturbed one, so its states and result must not lie under that one's name. It needs a look into the older folder, and a name of its own for the mixture. No release before this one has archives, so the release that next raises the numerics can still add it.
-- **Shared packs** (archives-2). One wrong bit in each of a fit's ten files in turn lost all nine iterations three times. Two chains of entries that share nothing would about double what is written. Going on from the last fields without the pairs is cheaper, but gives other bits.
+Two losses were fixed later: [new numerics](bugs/archives-1.md) and [shared packs](bugs/archives-2.md).
 
 ## Left
 
-- The archived inputs are never read, so damage to them goes unseen. They are for restoring a lasting cluster, which has no client to bring them.
+- The archived inputs are read only after an upgrade, so damage to them goes unseen. They are for restoring a lasting cluster, which has no client to bring them.
 - Packs of a killed write stay until a run gets further than they are, since nothing tells them from a write under way.
 - The leader talks to every node for each entry, and not through its tree.
 - No real NFS or Lustre was used. One that hides a new file from another machine for long makes a write count as failed.

@@ -170,11 +170,11 @@ void try_to_discard(Connection& connection, Ref job, double timeout) {
 }
 
 ArchiveUse open_archive(const std::filesystem::path& folder, double seconds,
-                        const Submission& submission) {
+                        Submission& submission) {
   std::atomic<bool> interrupt = false;
   return interruptibly(interrupt, {}, 0, [&] {
     const client::Patience patience{.interrupted = [&] { return interrupt.load(); }};
-    return client::open_archive(folder, seconds, submission.job(), patience).use;
+    return client::open_archive(folder, seconds, submission, patience).use;
   });
 }
 

@@ -64,7 +64,7 @@ bool may_be_repeated(const RunOptions& options) {
   return options.archive && digest_in(options.output.folder);
 }
 
-std::optional<ArchiveUse> open_archive(const RunOptions& options, const Job& job) {
+std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submission& submission) {
   namespace fs = std::filesystem;
   if (!options.archive) return std::nullopt;
   const auto whole = [](const fs::path& folder) {
@@ -73,17 +73,17 @@ std::optional<ArchiveUse> open_archive(const RunOptions& options, const Job& job
   if (whole(*options.archive).starts_with(whole(options.output.folder)))
     bad_input(
         "the archive can't be within the folder of --out, which must stay empty for the result");
-  const client::OpenedArchive opened =
-      client::open_archive(*options.archive, options.archive_seconds, job, terminal_patience());
+  const client::OpenedArchive opened = client::open_archive(
+      *options.archive, options.archive_seconds, submission, terminal_patience());
   if (!opened.has_result) options.output.check();
   if (!opened.has_state) print_note("the archive has nothing of this job yet, so it starts afresh");
   return opened.use;
 }
 
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
-  const client::Submission submission = options.prepare(file);
+  client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
-  Session session(options, submission, open_archive(options, submission.job()));
+  Session session(options, submission, open_archive(options, submission));
   if (may_be_repeated(options)) {
     session.wait();
     if (const auto result = session.result_in(options.output.folder)) return *result;

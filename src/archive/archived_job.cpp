@@ -13,11 +13,12 @@ namespace {
 /// A lost node fails a write or two, and that is no news of the archive.
 constexpr int cluster_failures_borne = 4;
 
-Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id) {
+Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
-  const std::string location = around.job_table.kept().at(id).archive.value().location;
-  const std::string key = key_of(*job);
-  return {around.host, couriers, job, location, key, around.open(location, key)};
+  const ArchiveUse& use = around.job_table.kept().at(id).archive.value();
+  const std::string key = is_earlier ? use.earlier_key : key_of(*job);
+  return {around.host, couriers, job, use.location, key, around.open(use.location, key),
+          is_earlier};
 }
 
 }  // namespace
@@ -51,12 +52,18 @@ void ArchivedJob::take_up(Restorer::Restored restored) {
                           "its archive can't be taken up: " + restored.error->reason);
   }
   for (const std::string& warning : restored.warnings) warn(warning);
-  live->run.restored = restored.last_epoch;
+  live->run.restored = std::max(live->run.restored, restored.last_epoch);
+  const bool has_earlier = !job_table.kept().at(id_).archive.value().earlier_key.empty();
+  if (!restored.state && has_earlier && !earlier_shelf_) {
+    earlier_restorer_.emplace(earlier_shelf_.emplace(shelf_of(around_, shelf_.couriers, id_, true)),
+                              id_, std::bind_front(&ArchivedJob::take_up, this));
+    return;
+  }
   live->archiving.holds_job = false;
   is_restored_ = true;
   origin_ = restored.origin;
   if (restored.state) {
-    reached_ = rank_of(*restored.state, live->job);
+    if (origin_) reached_ = rank_of(*restored.state, live->job);
     reached_text_ = describe(*restored.state, live->job);
     spdlog::info("job {} takes {} from its archive", id_, reached_text_);
     job_table.note_archived(id_, reached_text_, true);

@@ -53,6 +53,8 @@ class ArchivedJob {
   Shelf shelf_;
   Pace pace_;
   std::optional<Restorer> restorer_;
+  std::optional<Shelf> earlier_shelf_;
+  std::optional<Restorer> earlier_restorer_;
   std::optional<Writer> writer_;
   std::optional<Stamp> origin_;
   bool is_restored_ = false;

@@ -6,8 +6,9 @@
 // 1. An entry uses only its own writer's packs.
 // 2. A writer removes another's objects only if they are behind an entry of its own, and only if a
 //    listing that it began after writing that entry shows no entry of the other's which is further.
-// 3. An entry may use the packs of its writer's previous one, its base. It then counts only if a
-//    listing that was begun after writing it shows no other writer's entry beyond that base.
+// 3. An entry may use the packs of its writer's last but one, its base. It then counts only if no
+//    listing since that base, up to one that was begun after writing the entry, shows another
+//    writer's entry beyond the base.
 //
 // Each side writes before it lists, so at least one of the two sees the other.
 #pragma once
@@ -38,6 +39,7 @@ class Catalogue {
 
   bool has(const std::string& name) const { return names_.contains(name); }
   bool has_inputs() const { return inputs_.has_value(); }
+  const std::optional<Stamp>& inputs() const { return inputs_; }
   std::uint32_t last_generation() const;
   /// Whether another writer has an entry that is as far as `rank`.
   bool has_rival(const WriterId& writer, const Rank& rank) const;

@@ -5,6 +5,7 @@
 #include "archive/rehome.hpp"
 #include "base/codec.hpp"
 #include "control/timing.hpp"
+#include "saves/before_trust.hpp"
 #include "saves/save_tracker.hpp"
 
 namespace adhex::archive {
@@ -48,8 +49,9 @@ void Restorer::choose(const Catalogue& listed) {
   std::set<Candidate> candidates;
   restored_.warnings.clear();
   for (const Stamp& stamp : listed.entries()) {
-    candidates.insert({listed.trusted_rank(stamp), stamp});
-    if (shelf_.job->kind == JobKind::fit) candidates.insert({stamp.rank.evaluation_start(), stamp});
+    if (!shelf_.is_earlier) candidates.insert({listed.trusted_rank(stamp), stamp});
+    if (shelf_.job->kind == JobKind::fit && stamp.rank.stage == Rank::Stage::progress)
+      candidates.insert({stamp.rank.evaluation_start(), stamp});
   }
   for (const auto& [candidate, error] : rejected_) {
     // An entry that has gone meanwhile was replaced by another run, and that is no damage.
@@ -72,14 +74,16 @@ void Restorer::unpack(const Bytes& object) {
   if (nodes.empty()) return handle({ArchiveError::Kind::cluster, "no node is up"});
   const auto make_plan = [object, nodes, chosen = candidate_, id = job_, job = shelf_.job,
                           location = shelf_.location, key = shelf_.key,
+                          is_earlier = shelf_.is_earlier,
                           nonce = shelf_.host.random() | 1]() -> Plan {
     const auto found = from_object(object, key, chosen.stamp);
     if (const auto* error = std::get_if<ArchiveError>(&found)) return {*error};
     try {
       const auto& entry = std::get<Entry>(found);
-      const State old = chosen.rank == chosen.stamp.rank
-                            ? entry.state
-                            : saves::before_evaluation(std::get<Progress>(entry.state));
+      State old = entry.state;
+      if (is_earlier || chosen.rank != chosen.stamp.rank)
+        old = saves::before_evaluation(std::get<Progress>(old));
+      if (is_earlier) old = saves::before_trust(std::get<Progress>(old));
       const Rehoming rehoming(old, id, nodes, nonce);
       Plan plan{
           .state = rehoming.state(), .seconds = entry.seconds, .last_epoch = rehoming.last_epoch()};
@@ -104,7 +108,7 @@ void Restorer::send_out(Plan plan) {
                                         if (error) return handle(*error);
                                         restored_.state = state;
                                         restored_.seconds = seconds;
-                                        restored_.origin = candidate_.stamp;
+                                        if (!shelf_.is_earlier) restored_.origin = candidate_.stamp;
                                         end();
                                       });
 }

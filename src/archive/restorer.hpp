@@ -12,7 +12,7 @@ class Restorer {
     std::optional<ArchiveError> error;  ///< With one, the job must not start.
     /// A Progress or an Outcome, which names pieces of this cluster. None for a fresh start.
     std::optional<State> state;
-    std::optional<Stamp> origin;  ///< Of that state.
+    std::optional<Stamp> origin;  ///< Of that state, unless it is an earlier release's.
     double seconds = 0;           ///< As in an Entry.
     Epoch last_epoch = 0;         ///< No piece that it has stored names a later one.
     std::vector<std::string> warnings;

@@ -17,6 +17,7 @@ struct Shelf {
   std::string location;
   std::string key;
   std::unique_ptr<Archive> archive;
+  bool is_earlier = false;  ///< Whether it is that of ArchiveUse::earlier_key, which is only read.
   std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
 
   using Listed = std::function<void(const Catalogue&)>;

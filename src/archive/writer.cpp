@@ -45,18 +45,19 @@ void Writer::begin(const Catalogue& before) {
 }
 
 void Writer::reuse_from_base(const Catalogue& before) {
-  if (!base_ || (before.is_passed(base_->stamp) && !planted("archive-ignores-rivals"))) return;
+  if (kept_.size() < 2 || !bases_.contains(kept_.front().stamp)) return;
+  const Entry& base = *bases_.at(kept_.front().stamp);
   const auto is_listed = [&](const std::string& name) { return before.has(name); };
-  if (!std::ranges::all_of(base_->pack_names(), is_listed)) return;
+  if (!std::ranges::all_of(base.pack_names(), is_listed)) return;
   Entry& entry = *attempt_.value().entry;
   std::map<Stamp, std::vector<const PackedItem*>> needed;
   for (const ItemId& id : items_of(entry.state)) {
-    if (const PackedItem* item = base_->find(id)) needed[item->stamp].push_back(item);
+    if (const PackedItem* item = base.find(id)) needed[item->stamp].push_back(item);
   }
   for (const auto& [stamp, items] : needed) {
     if (items.size() * sparsest_packs < items.front()->packed_with) continue;
     for (const PackedItem* item : items) entry.items.push_back(*item);
-    attempt_.value().base = base_->stamp;
+    attempt_.value().base = base.stamp;
   }
 }
 
@@ -150,6 +151,7 @@ void Writer::list_then(void (Writer::*next)(const Catalogue&)) {
     const std::optional<Unconfirmed> last = std::exchange(unconfirmed_, std::nullopt);
     // The catalogue may count on the entry that has just been withdrawn.
     if (last && !confirm(*last, found)) return list_then(next);
+    forget_unsafe_bases(found);
     (this->*next)(found);
   };
   shelf_.list(listed, std::bind_front(&Writer::end, this));
@@ -163,10 +165,10 @@ bool Writer::confirm(const Unconfirmed& last, const Catalogue& after) {
   if (!is_passed && is_listed(entry.stamp.entry_name()) &&
       std::ranges::all_of(entry.pack_names(), is_listed)) {
     keep(entry);
-    if (entry.stamp.rank.stage == Rank::Stage::progress) base_ = last.entry;
+    if (entry.stamp.rank.stage == Rank::Stage::progress) bases_[entry.stamp] = last.entry;
     return true;
   }
-  if (is_passed) base_.reset();
+  if (is_passed) bases_.erase(*last.base);
   shelf_.unsound.insert(entry.stamp);
   Attempt& attempt = attempt_.value();
   if (attempt.entry == last.entry && !attempt.written.error) {
@@ -176,6 +178,14 @@ bool Writer::confirm(const Unconfirmed& last, const Catalogue& after) {
                   : "what was just written is not there; do all nodes share the folder?"};
   }
   return false;
+}
+
+/// A rival that has passed an entry may yet remove its packs, even once the rival's own have gone.
+void Writer::forget_unsafe_bases(const Catalogue& listed) {
+  std::erase_if(bases_, [&](const auto& base) {
+    return std::ranges::count(kept_, base.first, &Kept::stamp) == 0 ||
+           (listed.is_passed(base.first) && !planted("archive-ignores-rivals"));
+  });
 }
 
 /// Beside a result, a fit's last iteration is worth its room, and a step's checkpoints are not.

@@ -1,8 +1,8 @@
 // Writes a job's states to its archive, one at a time, and removes what they replace. It follows
 // the rules in catalogue.hpp.
 //
-// An item that the previous entry has is not written again. Two entries are kept, so that damage to
-// the last one costs little.
+// Two entries are kept, and they share no pack, so one damaged object costs at most the last entry.
+// A new entry replaces the older one, and does not write again the items which that one has.
 #pragma once
 
 #include "archive/shelf.hpp"
@@ -56,6 +56,7 @@ class Writer {
   void put_entry();
   void list_then(void (Writer::*next)(const Catalogue&));
   bool confirm(const Unconfirmed& last, const Catalogue& after);
+  void forget_unsafe_bases(const Catalogue& listed);
   void keep(const Entry& entry);
   void free_and_end(const Catalogue& listed);
   void end(const std::optional<ArchiveError>& error);
@@ -64,7 +65,8 @@ class Writer {
   WriterId id_;
   std::uint32_t serial_ = 0;
   std::vector<Kept> kept_;
-  std::shared_ptr<const Entry> base_;  ///< The last entry of a save that it has confirmed.
+  /// Those of the kept saves whose packs a later entry may use.
+  std::map<Stamp, std::shared_ptr<const Entry>> bases_;
   std::optional<Unconfirmed> unconfirmed_;
   std::optional<Attempt> attempt_;
   Lifetime lifetime_;

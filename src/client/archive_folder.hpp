@@ -3,9 +3,8 @@
 
 #include <filesystem>
 
-#include "client/retry.hpp"
+#include "client/submission.hpp"
 #include "protocol/archive.hpp"
-#include "protocol/job.hpp"
 
 namespace adhex::client {
 
@@ -19,8 +18,9 @@ struct OpenedArchive {
 };
 
 /// Makes the job's own folder in `folder`. Throws a bad-input Failure if that can't be made or
-/// read. `seconds` lie between two archived steps of one evaluation.
-OpenedArchive open_archive(const std::filesystem::path& folder, double seconds, const Job& job,
-                           const Patience& patience);
+/// read. `seconds` lie between two archived steps of one evaluation. A fit that an earlier release
+/// began there replaces the submission's job: see earlier_fit.hpp.
+OpenedArchive open_archive(const std::filesystem::path& folder, double seconds,
+                           Submission& submission, const Patience& patience);
 
 }  // namespace adhex::client

@@ -50,6 +50,12 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   return prepared.job;
 }
 
+void Submission::replace_job(Job job, Fetch fetch) {
+  validate(job);
+  if (job.inputs != prepared_.job.inputs) fetch_ = std::move(fetch);
+  prepared_.job = std::move(job);
+}
+
 void Submission::supply(std::set<Hash> wanted, const Take& take) const {
   for (const auto& [content, bytes] : kept_) {
     if (wanted.erase(content) > 0) take(content, bytes);

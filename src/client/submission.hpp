@@ -30,6 +30,8 @@ class Submission {
   const Job& job() const { return prepared_.job; }
   /// The job that its file makes with `layout` for the defaults. It reads the arrays again.
   Job job_cut_as(const jobs::Layout& layout) const;
+  /// For another release's job of the same file. `fetch` gives its inputs, if they differ.
+  void replace_job(Job job, Fetch fetch);
 
   /// Called from several threads at once.
   using Take = std::function<void(const Hash& content, const Bytes& bytes)>;

@@ -36,10 +36,6 @@ jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& liv
   return {summary, live.job, std::move(*preview), true, seal};
 }
 
-jobs::Layout layout_of(const Job& job) {
-  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps, job.problem.dt};
-}
-
 }  // namespace
 
 CallHandler::CallHandler(Parts parts)

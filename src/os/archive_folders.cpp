@@ -28,7 +28,10 @@ std::vector<std::string> names_in(const fs::path& folder) {
   for (fs::directory_iterator next(folder, error); !error && next != fs::end(next);
        next.increment(error))
     names.push_back(next->path().filename());
-  if (error) fail("cannot list {}: {}", folder.native(), error.message());
+  if (error) {
+    throw FileFailure(error.value(),
+                      fmt::format("cannot list {}: {}", folder.native(), error.message()));
+  }
   return names;
 }
 
@@ -198,25 +201,46 @@ OpenArchive archive_folders(RealHost& host, Duration patience) {
   };
 }
 
-std::vector<std::string> prepare_archive_folder(const fs::path& location, const std::string& key,
-                                                const std::function<bool()>& interrupted) {
-  std::packaged_task<std::vector<std::string>()> task([folder = location / key] {
-    make_shared_folders(folder);
-    return names_in(folder);
-  });
-  std::future<std::vector<std::string>> names = task.get_future();
+template <class Work>
+auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes) const {
+  using Found = decltype(work());
+  std::packaged_task<Found()> task(std::move(work));
+  std::future<Found> found = task.get_future();
   std::thread(std::move(task)).detach();
   constexpr auto glance = std::chrono::milliseconds(50);
-  for (auto left = archive_patience; names.wait_for(glance) != std::future_status::ready;) {
-    if (interrupted()) throw Interrupted();
+  Duration left = archive_patience + std::chrono::seconds(bytes / slowest_bytes_per_second);
+  while (found.wait_for(glance) != std::future_status::ready) {
+    if (interrupted_()) throw Interrupted();
     left -= glance;
-    if (left <= Duration()) bad_input("the archive {} does not answer", location.native());
+    if (left <= Duration()) bad_input("the archive {} does not answer", location_.native());
   }
   try {
-    return names.get();
+    return found.get();
   } catch (const Failure& failure) {
-    bad_input("the archive {} can't be used: {}", location.native(), failure.what());
+    const auto* of_file = dynamic_cast<const FileFailure*>(&failure);
+    const int code = of_file == nullptr ? 0 : of_file->code();
+    if (may_be_absent && (code == ENOENT || code == ENOTDIR || code == EACCES)) return Found();
+    bad_input("the archive {} can't be used: {}", location_.native(), failure.what());
   }
+}
+
+std::vector<std::string> ArchiveReader::prepare(const std::string& key) const {
+  const auto make_and_list = [folder = location_ / key] {
+    make_shared_folders(folder);
+    return names_in(folder);
+  };
+  return wait_for(make_and_list, false);
+}
+
+std::vector<std::string> ArchiveReader::list(const std::string& key) const {
+  return wait_for([folder = location_ / key] { return names_in(folder); }, true);
+}
+
+Bytes ArchiveReader::get(const std::string& key, const std::string& name,
+                         Archive::Range range) const {
+  return wait_for(
+      [range, file = location_ / key / name] { return read_file(file, range.first, range.size); },
+      true, range.size == Archive::Range().size ? 0 : range.size);
 }
 
 }  // namespace adhex::os

@@ -21,10 +21,26 @@ class RealHost;
 /// so it can't mistake a file system that is not mounted for an empty archive.
 OpenArchive archive_folders(RealHost& host, Duration patience = archive_patience);
 
-/// For the client: makes the job's folder if need be, and lists it. Throws a bad-input Failure if
-/// it can't, and Interrupted once `interrupted` says so.
-std::vector<std::string> prepare_archive_folder(const std::filesystem::path& location,
-                                                const std::string& key,
-                                                const std::function<bool()>& interrupted);
+/// An archive as a client sees it. Each call blocks. It throws a bad-input Failure if the archive
+/// fails or hangs, and Interrupted once `interrupted` says so.
+class ArchiveReader {
+ public:
+  ArchiveReader(std::filesystem::path location, std::function<bool()> interrupted)
+      : location_(std::move(location)), interrupted_(std::move(interrupted)) {}
+
+  /// Makes the job's folder if need be, and lists it.
+  std::vector<std::string> prepare(const std::string& key) const;
+  /// With an empty key, it lists the jobs. A folder that has gone, or is another user's, is empty.
+  std::vector<std::string> list(const std::string& key) const;
+  /// Likewise, such an object is empty.
+  Bytes get(const std::string& key, const std::string& name, Archive::Range range = {}) const;
+
+ private:
+  template <class Work>
+  auto wait_for(Work work, bool may_be_absent, std::uint64_t bytes = 0) const;
+
+  std::filesystem::path location_;
+  std::function<bool()> interrupted_;
+};
 
 }  // namespace adhex::os

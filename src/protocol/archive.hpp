@@ -24,7 +24,9 @@ namespace adhex {
 struct ArchiveUse {
   std::string location;  ///< A folder's absolute path.
   Duration period{};     ///< Between two steps of one evaluation.
-  ADHEX_FIELDS(location, period)
+  /// Of the same fit under an earlier release, to go on from if the job has no state. Often empty.
+  std::string earlier_key;
+  ADHEX_FIELDS(location, period, earlier_key)
 };
 
 /// What has become of a job's archive, in words for the user.

@@ -61,6 +61,10 @@ bool is_outdated(const Job& job) {
          is_before(job.problem.model_version, equation_of(job.problem).info().version);
 }
 
+jobs::Layout layout_of(const Job& job) {
+  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps, job.problem.dt};
+}
+
 Job upgraded(Job job) {
   if (!is_outdated(job)) return job;
   model::Problem& problem = job.problem;

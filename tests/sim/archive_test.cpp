@@ -35,6 +35,7 @@ struct Sitting {
     Duration period = 1s;
     Resources resources;
     int most_threads = 1;
+    std::string earlier_key;
   };
   Sitting(std::uint64_t seed, const Workload& workload, SimArchive* archive, const Plan& plan)
       : world(seed),
@@ -54,7 +55,7 @@ struct Sitting {
   static jobs::Submit submission(const Workload& workload, SimArchive* archive, const Plan& plan) {
     jobs::Submit submit{.token = "job", .job = workload.job};
     submit.job.resources = plan.resources;
-    if (archive != nullptr) submit.tie.archive = {"/archive", plan.period};
+    if (archive != nullptr) submit.tie.archive = {"/archive", plan.period, plan.earlier_key};
     return submit;
   }
 
@@ -223,8 +224,27 @@ TEST_F(Archives, NoDamagedObjectIsUsed) {
       Sitting next = sit({.seconds = 3});
       EXPECT_EQ(next.finish(), undisturbed) << name;
       EXPECT_THAT(next.news().warnings, Contains(HasSubstr(name)));
+      EXPECT_THAT(next.news().taken_up, HasSubstr("iteration")) << name;
     }
   }
+}
+
+TEST_F(Archives, AnUpgradedFitTakesOnlyTheIterationAndLeavesTheEarlierFolderAlone) {
+  {
+    Sitting first = sit({.seconds = 600, .resources = {.save_every = 2}});
+    ASSERT_TRUE(first.run_until(
+        [&] { return inspector.furthest() > after(2) && inspector.furthest().is_step(); }));
+  }
+  const SimArchive::Objects before = inspector.objects();
+  Workload upgraded = workload;
+  upgraded.job.problem.upgraded = true;
+  Sitting next(++seed, upgraded, &archive, {.earlier_key = archive::key_of(workload.job)});
+  next.finish();
+  const Position& taken = next.errand.outcome().recoveries.at(0).saved;
+  EXPECT_EQ(taken.evaluation, inspector.furthest().evaluations);
+  EXPECT_EQ(taken.phase, Phase::loading);
+  EXPECT_EQ(inspector.objects(), before);
+  EXPECT_EQ(Inspector(archive, upgraded.job).furthest().stage, Rank::Stage::result);
 }
 
 TEST_F(Archives, AnArchiveThatFailsLaterStopsNoJob) {

@@ -10,11 +10,11 @@ from cases.bounds.kit import BALL
 from cases.known.kit import ADHEX
 
 
-def start(folder):
+def start(folder, noise_seed):
     """A fit that outlasts the case, with an archive."""
     shape = (32, 24, 4)
     x, y, _ = 0.25 * np.indices(shape)
-    noise = np.random.default_rng(0).normal(0, 0.1, shape)
+    noise = np.random.default_rng(noise_seed).normal(0, 0.1, shape)
     np.save(folder / "times.npy", np.hypot(x / 0.5, y / 0.3) + noise)
     keys = {
         "kind": "fit",
@@ -43,9 +43,9 @@ def start(folder):
     return subprocess.Popen([ADHEX, *words], cwd=folder, stderr=subprocess.PIPE, text=True)
 
 
-def run_to(folder, iteration):
+def run_to(folder, iteration, noise_seed=0):
     """Ends the fit once it has shown that iteration. Gives the one that it went on from, or 0."""
-    process, said = start(folder), ""
+    process, said = start(folder, noise_seed), ""
     for line in process.stderr:
         said += line
         if line.split()[0] == str(iteration):

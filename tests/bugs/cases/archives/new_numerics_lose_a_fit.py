@@ -4,6 +4,7 @@ it with the same numerics."""
 
 import ctypes
 import hashlib
+import shutil
 import struct
 
 import msgpack
@@ -58,6 +59,12 @@ with scratch() as folder:
         sealed = msgpack.packb([*formats, array_of(fields)])
         checksum = xxh3(sealed, len(sealed))
         file.write_bytes(sealed + struct.pack("<QQ", checksum.high, checksum.low))
-    own.rename(own.with_name(key_of(job)))
+    earlier = own.rename(own.with_name(key_of(job)))
     taken = run_to(folder, 2)
-end(["the fit began again"] * (taken < 6), f"it went on from iteration {taken}")
+    faults = ["the fit began again"] * (taken < 6)
+    faults += ["another fit took it up"] * (run_to(folder, 2, noise_seed=1) > 0)
+    if not CONTROL:
+        faults += ["it lies under an undisturbed run's name"] * any(own.glob("*"))
+        shutil.rmtree(earlier)
+        faults += ["it needs the earlier folder for good"] * (run_to(folder, 2) < taken)
+end(faults, f"it went on from iteration {taken}")

@@ -1,0 +1,112 @@
+#include "client/earlier_fit.hpp"
+
+#include <algorithm>
+
+#include "archive/catalogue.hpp"
+#include "archive/entry.hpp"
+#include "control/stored.hpp"
+#include "os/archive_folders.hpp"
+#include "protocol/upgrade.hpp"
+
+namespace adhex::client {
+namespace {
+
+struct StoredFit {
+  archive::Entry inputs;
+  archive::Rank furthest;
+  Job job;  ///< As this release runs it.
+
+  bool is_earlier() const { return is_outdated(std::get<Job>(inputs.state)); }
+};
+
+/// `stored`, as this release runs it. Nothing if the submission is another job, or if this release
+/// would take the stored one to mean something else.
+std::optional<Job> as_upgrade_of(Job stored, const Submission& submission) {
+  const Job& given = submission.job();
+  if (stored.kind != given.kind || stored.problem.model != given.problem.model ||
+      stored.problem.grid.shape != given.problem.grid.shape ||
+      !(is_outdated(stored) || (stored.problem.upgraded && stored.numerics == given.numerics &&
+                                stored.problem.model_version == given.problem.model_version)))
+    return std::nullopt;
+  stored.resources = given.resources;
+  stored.label = given.label;
+  stored.accepted = given.accepted;
+  try {
+    const jobs::Layout layout = layout_of(stored);
+    const Job alike = layout == layout_of(given) ? given : submission.job_cut_as(layout);
+    if (control::checksum_of(stored) == control::checksum_of(alike) ||
+        control::have_one_source(stored, alike))
+      return upgraded(std::move(stored));
+  } catch (const Failure& failure) {
+    if (failure.kind() == FailureKind::other) throw;
+  }
+  return std::nullopt;
+}
+
+std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::string& key,
+                                    const Submission& submission) {
+  const archive::Catalogue found(reader.list(key), {});
+  const std::vector<archive::Stamp> states = found.entries();
+  const std::optional<archive::Stamp> stamp = found.inputs();
+  if (states.empty() || !stamp) return std::nullopt;
+  auto read = archive::from_object(reader.get(key, stamp->entry_name()), key, *stamp);
+  auto* inputs = std::get_if<archive::Entry>(&read);
+  if (inputs == nullptr || !std::holds_alternative<Job>(inputs->state)) return std::nullopt;
+  std::optional<Job> job = as_upgrade_of(std::get<Job>(inputs->state), submission);
+  if (!job) return std::nullopt;
+  StoredFit fit{std::move(*inputs), states.front().rank, std::move(*job)};
+  // Whoever runs a finished fit again wants this release's result.
+  if (fit.is_earlier() && fit.furthest.stage == archive::Rank::Stage::result) return std::nullopt;
+  return fit;
+}
+
+/// For the inputs that this release prepares with other bits.
+Submission::Fetch archived_inputs(const os::ArchiveReader& reader, const StoredFit& fit) {
+  std::map<Hash, std::pair<std::string, Archive::Range>> places;
+  for (const archive::PackedItem& item : fit.inputs.items) {
+    for (std::size_t block = 0; block < item.pieces.size(); ++block) {
+      const archive::Extent& at = item.pieces[block];
+      places[fit.job.inputs.at(item.id.name).at(block)] = {item.stamp.pack_name(at.packer, at.part),
+                                                           {at.first, at.size}};
+    }
+  }
+  return [reader, key = fit.inputs.key, places = std::move(places)](const Hash& content) {
+    const auto& [pack, range] = places.at(content);
+    Bytes piece = reader.get(key, pack, range);
+    if (content_hash(piece) != content) {
+      bad_input(
+          "an earlier release began this fit, and its inputs are damaged in the archive's {}/{}; "
+          "finish it with that release, or remove that folder to begin again",
+          key, pack);
+    }
+    return piece;
+  };
+}
+
+}  // namespace
+
+std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
+                                const Patience& patience) {
+  const os::ArchiveReader reader(location, patience.interrupted);
+  const std::size_t key_length = Hash().hex().size();
+  std::vector<StoredFit> fits;
+  for (const std::string& key : reader.list({})) {
+    if (key.size() != key_length) continue;
+    if (auto fit = stored_fit(reader, key, submission)) fits.push_back(std::move(*fit));
+  }
+  if (fits.empty()) return {};
+  // First the one that this release has gone on with already, and then the furthest.
+  std::ranges::sort(fits, std::greater(), [](const StoredFit& fit) {
+    return std::tuple(!fit.is_earlier(), fit.furthest, fit.inputs.key);
+  });
+  const StoredFit& chosen = fits.front();
+  // The inputs are read later, on other threads, whose callers heed an interrupt themselves.
+  submission.replace_job(chosen.job, archived_inputs({location, [] { return false; }}, chosen));
+  const auto earlier =
+      std::ranges::find_if(fits, [key = archive::key_of(chosen.job)](const StoredFit& fit) {
+        return fit.is_earlier() && archive::key_of(fit.job) == key;
+      });
+  return earlier == fits.end() ? "" : earlier->inputs.key;
+}
+
+}  // namespace adhex::client

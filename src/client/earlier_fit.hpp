@@ -1,0 +1,19 @@
+// An unfinished fit that an earlier release has left in an archive. Its folder has another name
+// than this release gives the job, so it is found by the job that is stored with its inputs.
+//
+// The fit goes on as that stored job, upgraded, as it would on a lasting cluster. That job has a
+// folder of its own, so what mixes two releases never lies under the name of an undisturbed run.
+#pragma once
+
+#include <filesystem>
+
+#include "client/submission.hpp"
+
+namespace adhex::client {
+
+/// If the archive has such a fit of the same file and arrays, makes that the submission's job.
+/// Gives the key of the earlier release's folder, or an empty one if there is none.
+std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
+                                const Patience& patience);
+
+}  // namespace adhex::client
