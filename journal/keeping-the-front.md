@@ -42,5 +42,11 @@ A site that the recording does not show is still overtaken: its start goes from 
 I expected the search to stall at the limit, and the verdict to name the site from the rejected steps. It did not stall. It made a patch at half the true conductivity, in which the site lingers for 5 to 10 ms
 before its front leaves, and the residuals looked like noise. So a third shell gives the front's speed, and a site whose front took over twice as long as that allows fails the verdict.
 
-## What it does not see
-A stimulus that is a region has no outline to lay shells around, and a beat with only traces has no map of times. That is the open bug fits-18.
+## Regions and traces
+A stimulus that is a region has no outline to lay shells around (fits-18). Its shells now follow from each cell's distance through the tissue, which the blocks spread in a fixed number of exchanges.
+A box round the region would have been less code, but says nothing of a ring or a bent line. The weak region of the case fired in none of the fitted tissue before, and in all of it now.
+
+I had written that a beat with only traces has no map of times. Every cardiac beat has one, so its spheres had been guarded all along. The same mistake had a worse effect: the rule that such a beat
+counts its activated cells was never reached, so its only front could be lost. A unit test shows that; the one fit that I tried did not lose it.
+
+A region of several patches counts as one site, whose front is kept while any patch fires.

@@ -94,7 +94,8 @@ fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& 
   using State = fit::Front::State;
   constexpr double unexplained = 0.9;  // Traces that stay at 0 leave a relative residual of 1.
   const State state = outcome.late > 0 ? State::travelling : State::ended;
-  if (problem.beats[beat].timed()) return {1 - outcome.unreached, state};
+  if (problem.beats[beat].of_times() != model::Observation::none)
+    return {1 - outcome.unreached, state};
   double cells = 0;
   for (const model::BlockInfo& block : problem.blocks) cells += static_cast<double>(block.cells);
   return {1 - static_cast<double>(outcome.unactivated) / cells,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <queue>
 
 #include "model/sources.hpp"
 
@@ -20,8 +21,6 @@ constexpr double lingering_reach = 0.9;
 enum Lead : std::uint8_t { inner, outer, distant, after_stimulus, leads_of_site };
 constexpr double unactivated = 1;
 constexpr double at_end = 2;
-
-bool has_several_sites(const model::Beat& beat) { return beat.timed() && beat.stimuli.size() > 1; }
 
 std::size_t first_lead(const model::Problem& problem, int beat) {
   std::size_t sites = 0;
@@ -43,6 +42,24 @@ double thickness_of(const Grid& grid) {
   }
   return 1.01 * widest;
 }
+
+/// The shells round a site, by the distance from it.
+struct Shells {
+  explicit Shells(const Grid& grid)
+      : thickness(thickness_of(grid)), margin(std::max(least_margin, thickness)) {}
+
+  double extent() const { return 2 * (margin + thickness); }
+
+  std::optional<Lead> at(double distance) const {
+    const double shell = (distance - margin) / thickness;
+    const double to_distant = shell - (margin + thickness) / thickness;
+    if (shell < 0 || (shell >= 2 && to_distant < 0) || to_distant >= 1) return std::nullopt;
+    return shell < 1 ? inner : (shell < 2 ? outer : distant);
+  }
+
+  double thickness;
+  double margin;
+};
 
 /// A sphere or a box, as the places within `radius` of those from `lo` to `hi`.
 struct Outline {
@@ -69,10 +86,8 @@ struct Outline {
   }
 };
 
-std::optional<Outline> outline_of(const model::Stimulus& site) {
-  using Shape = model::Stimulus::Shape;
-  if (site.shape == Shape::region || model::enters(site)) return std::nullopt;
-  if (site.shape == Shape::box) return Outline{site.lo, site.hi};
+Outline outline_of(const model::Stimulus& site) {
+  if (site.shape == model::Stimulus::Shape::box) return Outline{site.lo, site.hi};
   return Outline{site.center, site.center, site.radius};
 }
 
@@ -93,28 +108,65 @@ Front front_of_site(std::span<const double> leads) {
 
 }  // namespace
 
-void note_leads(const model::Problem& problem, int beat, const Cells& cells, const Values& times,
-                Values& leads) {
-  if (!has_several_sites(problem.beats[beat])) return;
-  const Grid& grid = problem.grid;
-  const double thickness = thickness_of(grid);
-  const double margin = std::max(least_margin, thickness);
-  leads.resize(std::max(leads.size(), first_lead(problem, beat + 1)));
-  std::span<double> rest = std::span(leads).subspan(first_lead(problem, beat));
-  for (const model::Stimulus& site : problem.beats[beat].stimuli) {
-    const std::span<double> own = std::exchange(rest, rest.subspan(leads_of_site));
-    const std::optional<Outline> outline = outline_of(site);
-    if (!outline) continue;
-    own[after_stimulus] = lead_of(problem, site.end_step * problem.dt + latency);
-    const Box around = outline->cells_within(2 * (margin + thickness), grid, cells.owned());
-    cells.for_each(around, [&](Index cell, std::size_t /*number*/) {
-      const double shell = (outline->distance_to(grid.position(cell)) - margin) / thickness;
-      const double to_distant = shell - (margin + thickness) / thickness;
-      if (shell < 0 || (shell >= 2 && to_distant < 0) || to_distant >= 1) return;
-      double& lead = own[shell < 1 ? inner : (shell < 2 ? outer : distant)];
-      lead = std::max(lead, lead_of(problem, times[cells.owned_index(cell)]));
+void spread_nearness(const Cells& cells, Values& nearness) {
+  const Grid& grid = cells.grid();
+  const double extent = Shells(grid).extent();
+  std::queue<Index> changed;
+  cells.for_each(cells.padded(), [&](Index cell, std::size_t i) {
+    if (nearness[i] > 0) changed.push(cell);
+  });
+  for (; !changed.empty(); changed.pop()) {
+    const Index cell = changed.front();
+    const double here = nearness[cells.padded_index(cell)];
+    Box{{-1, -1, -1}, {2, 2, 2}}.for_each([&](Index step) {
+      if (!cells.simulated(cell + step)) return;
+      double& there = nearness[cells.padded_index(cell + step)];
+      if (there >= here) return;
+      const Point& h = grid.spacing;
+      const double left =
+          here - std::hypot(step[0] * h[0], step[1] * h[1], step[2] * h[2]) / extent;
+      if (left <= there) return;
+      there = left;
+      changed.push(cell + step);
     });
   }
+}
+
+int nearness_fills(const Cells& cells) {
+  const Grid& grid = cells.grid();
+  double steps = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    steps = std::max(
+        steps, std::min<double>(Shells(grid).extent() / grid.spacing[axis], grid.shape[axis]));
+  }
+  return static_cast<int>(std::ceil(steps / cells.depth()));
+}
+
+void note_leads(const model::Problem& problem, int beat, std::size_t number, const Cells& cells,
+                const Values& times, const Values& nearness, Values& leads) {
+  const Grid& grid = problem.grid;
+  const Shells shells(grid);
+  leads.resize(std::max(leads.size(), first_lead(problem, beat + 1)));
+  const model::Stimulus& site = problem.beats[beat].stimuli[number];
+  if (model::enters(site)) return;
+  const auto own = std::span(leads).subspan(first_lead(problem, beat) + number * leads_of_site);
+  own[after_stimulus] = lead_of(problem, site.end_step * problem.dt + latency);
+  const auto note = [&](Index cell, double distance) {
+    if (const std::optional<Lead> shell = shells.at(distance))
+      own[*shell] = std::max(own[*shell], lead_of(problem, times[cells.owned_index(cell)]));
+  };
+  if (site.shape == model::Stimulus::Shape::region) {
+    const Values near = cells.unpad(nearness);
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      if (near[i] > 0) note(cell, (1 - near[i]) * shells.extent());
+    });
+    return;
+  }
+  const Outline outline = outline_of(site);
+  cells.for_each(outline.cells_within(shells.extent(), grid, cells.owned()),
+                 [&](Index cell, std::size_t /*number*/) {
+                   note(cell, outline.distance_to(grid.position(cell)));
+                 });
 }
 
 std::vector<Front> site_fronts(const model::Problem& problem, int beat,

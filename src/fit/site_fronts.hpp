@@ -17,14 +17,27 @@
 
 namespace adhex::fit {
 
-/// Writes how early one block's cells in those shells were activated. `leads` has a place for each
-/// shell of each beat, and the greatest of any block counts. `times` is an owned vector.
-void note_leads(const model::Problem& problem, int beat, const Cells& cells, const Values& times,
-                Values& leads);
+inline bool has_several_sites(const model::Beat& beat) {
+  return beat.timed() && beat.stimuli.size() > 1;
+}
 
-/// One for each stimulus, or none if the beat has only one, or no recorded times. The reach is 1 if
+/// A region has no outline, so its shells follow from each cell's nearness to it. That is 1 in the
+/// region, and falls along the shortest way through the tissue, to 0 beyond the last shell.
+///
+/// This spreads a padded vector of it as far as the block sees. It is complete once that has
+/// followed each of nearness_fills() fills of the ghosts.
+void spread_nearness(const Cells& cells, Values& nearness);
+int nearness_fills(const Cells& cells);
+
+/// Writes how early one block's cells in the shells of one of several sites were activated. `leads`
+/// has a place for each shell of each beat, and the greatest of any block counts. `times` is an
+/// owned vector, and only a region needs its `nearness`.
+void note_leads(const model::Problem& problem, int beat, std::size_t number, const Cells& cells,
+                const Values& times, const Values& nearness, Values& leads);
+
+/// One for each stimulus, or none if the beat has only one, or yields no times. The reach is 1 if
 /// it fired, a little less if its front lingered, and else 0. It is optional if it is needless, or
-/// is a region or an entering front.
+/// is an entering front.
 std::vector<Front> site_fronts(const model::Problem& problem, int beat,
                                std::span<const double> leads);
 

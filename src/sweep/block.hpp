@@ -75,6 +75,7 @@ class Block {
   Routine run(const SetAside& op);
   Routine run(const Screen& op);
   fit::Screening screen(const Screen& op) const;
+  Routine note_site_leads();
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);

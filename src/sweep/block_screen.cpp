@@ -56,6 +56,25 @@ Routine Block::run(const SetAside& op) {
   co_return;
 }
 
+Routine Block::note_site_leads() {
+  const int beat = passes_->beat();
+  const std::vector<model::Stimulus>& sites = problem_->beats[beat].stimuli;
+  for (std::size_t number = 0; number < sites.size(); ++number) {
+    const model::Stimulus& site = sites[number];
+    Values near;
+    if (site.shape == model::Stimulus::Shape::region) {
+      near = cells_->pad(get(site.region));
+      for (double& value : near) value = value != 0 ? 1 : 0;
+      for (int left = fit::nearness_fills(*cells_); left > 0; --left) {
+        co_await ghosts_->fill(site.region, near);
+        fit::spread_nearness(*cells_, near);
+      }
+    }
+    fit::note_leads(*problem_, beat, number, *cells_, get(model::activation_name(beat)), near,
+                    totals_.maxima);
+  }
+}
+
 Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
   totals_.screenings.resize(context_.team.number);
@@ -63,11 +82,7 @@ Routine Block::run(const Screen& op) {
   // twice.
   const fit::Screening& first = totals_.screenings.emplace_back(screen(op));
   if (encode(screen(op)) != encode(first)) model::throw_corrupted("screened points");
-  if (beat.timed()) {
-    fit::note_leads(*problem_, passes_->beat(), *cells_,
-                    get(model::activation_name(passes_->beat())), totals_.maxima);
-  }
-  co_return;
+  if (fit::has_several_sites(beat)) co_await note_site_leads();
 }
 
 fit::Screening Block::screen(const Screen& op) const {
