@@ -16,7 +16,7 @@ Not every caught flip would have mattered. 1,580 of the flips came before the ch
 
 | the wrong ones hit | flips | what was done |
 |---|---|---|
-| a copy of the job's description | 8 | Open, as flips-1. It wants a checksum that travels from the client to each block |
+| a copy of the job's description | 8 | Mended later: [flips-1](bugs/flips-1.md) |
 | the smoother's matrix (the one drawn by size) | 1 | mended |
 | the wavefront's scratch, a round's seeds, the points of a screening, the sources' sums and a block's padded array after their last check | 1 each | [mended later](flips-in-transit.md) |
 

@@ -111,8 +111,13 @@ void Recorder::begin() {
   commit();
 }
 
+void Recorder::resign() {
+  has_resigned_ = true;
+  deposed_();
+}
+
 void Recorder::commit() {
-  if (!records_.is_keeper() || host_.now() - begun_ > longest_outage) {
+  if (has_resigned_ || !records_.is_keeper() || host_.now() - begun_ > longest_outage) {
     deposed_();
     return;
   }

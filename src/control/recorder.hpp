@@ -35,6 +35,8 @@ class Recorder {
   std::shared_ptr<const Ahead> write_ahead(Record record, Callback ready);
   /// Forgets what waits, because those who asked for it are gone.
   void forget();
+  /// For a leader that can't trust its memory. No further transaction begins, and `deposed` runs.
+  void resign();
 
  private:
   struct Entry {
@@ -58,6 +60,7 @@ class Recorder {
   std::size_t entries_in_flight_ = 0;
   Duration ticked_ = host_.now();
   bool is_stepping_ahead_ = false;
+  bool has_resigned_ = false;
   Duration begun_{};
   Trigger begin_soon_;
   Lifetime lifetime_;

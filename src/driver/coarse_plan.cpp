@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/fingerprint.hpp"
 #include "fit/coarse_grid.hpp"
 
 namespace adhex::driver {
@@ -88,6 +89,9 @@ CoarsePlan::CoarsePlan(const Assignment& assignment, std::span<const ExactSum> s
       schedule::Segments::cut(rounds, 0, static_cast<int>(std::clamp<double>(length, 1, rounds)));
   const int slots = std::min(fine.slots, segments.count(0, rounds));
   shape = {segments, slots, slots};
+  problem_fingerprint = fingerprint(problem);
 }
+
+bool CoarsePlan::has_its_problem() const { return fingerprint(problem) == problem_fingerprint; }
 
 }  // namespace adhex::driver

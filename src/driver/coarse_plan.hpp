@@ -13,7 +13,11 @@ struct CoarsePlan {
   CoarsePlan(const Assignment& assignment, std::span<const ExactSum> survey,
              const schedule::Shape& fine);
 
+  /// Whether no bit has flipped in `problem`.
+  bool has_its_problem() const;
+
   model::Problem problem;
+  std::uint64_t problem_fingerprint = 0;
   /// For each coarse block, one of the first team's. They lie evenly over the nodes.
   sweep::Hosts hosts;
   /// On no node does its tape take more than half the memory of the fine one.

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/codec.hpp"
+#include "base/fingerprint.hpp"
 #include "halo/exchange.hpp"
 
 namespace adhex::driver {
@@ -42,6 +43,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       leadership_(leadership),
       shared_assignment_(std::make_shared<const Assignment>(std::move(assignment))),
       assignment_(*shared_assignment_),
+      job_fingerprint_(fingerprint(assignment_.job)),
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
       pacer_(host.now()),
       log_(assignment_, host.now()),
@@ -60,13 +62,22 @@ void Driver::guarded(Action&& action) {
   try {
     const FlushSubnormals flush;
     action();
+  } catch (const halo::Corrupted& error) {
+    end_epoch({.cause = error.what(), .unsound = true, .failed_on = host_.name()});
   } catch (const halo::Unsound& error) {
     end_epoch({.cause = error.what(), .unsound = true});
   } catch (const Failure& failure) {
+    if (!check_job()) return;
     ended_ = true;
     dismiss();
     leadership_.give_up(assignment_.id, epoch(), failure.what());
   }
+}
+
+bool Driver::check_job() {
+  if (fingerprint(assignment_.job) == job_fingerprint_) return true;
+  end_epoch({.cause = changed_job_message, .unsound = true, .failed_on = host_.name()});
+  return false;
 }
 
 /// Planning walks the schedule, which may have millions of segments. A short one does not wait for
@@ -151,6 +162,7 @@ void Driver::advance() {
     }
   }
   make_room();
+  if (ended_) return;
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
     if (work_->saves.shown() && !recording_) pause(**cotangents);
@@ -184,6 +196,7 @@ void Driver::make_room() {
 
 void Driver::pause(AwaitCotangents& need) {
   paused_ = true;
+  if (!check_job()) return;
   need.shown.manifest = work_->saves.shown_manifest();  // Only written pieces have their sums.
   leadership_.show(assignment_.id, epoch(), need.shown,
                    lifetime_.bind([this, &need](Inputs cotangents) {
@@ -217,6 +230,7 @@ void Driver::run_program() {
 
 void Driver::record(Progress progress, const Callback& then) {
   recording_ = true;
+  if (!check_job()) return;
   progress.epoch = epoch();
   progress.recoveries = work_->recoveries.all();
   saves::JobState state = saves::decode_state(progress.state);
@@ -422,6 +436,7 @@ void Driver::end_epoch(Trouble trouble) {
 }
 
 void Driver::finish() {
+  if (!check_job()) return;
   time_recoveries();
   Outcome outcome = std::move(work_->program.outcome());
   outcome.seconds = job_seconds().value();

@@ -40,6 +40,8 @@ class Driver {
 
   template <class Action>
   void guarded(Action&& action);
+  /// Ends the epoch, and returns false, if a bit has flipped in its copy of the job.
+  bool check_job();
   void plan();
   void begin(saves::CheckpointPlan planned);
   void tick();
@@ -74,6 +76,7 @@ class Driver {
   Leadership& leadership_;
   std::shared_ptr<const Assignment> shared_assignment_;  ///< With the task that plans.
   const Assignment& assignment_;
+  std::uint64_t job_fingerprint_;
   std::optional<Work> work_;
   Branches root_;
   saves::SavePacer pacer_;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/fingerprint.hpp"
 #include "halo/exchange.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
@@ -73,6 +74,8 @@ Routine Program::dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_ti
   Dispatch dispatch;
   dispatch.stage = {++stages_, std::move(ops), first_tick, position_};
   co_await port_.ask(&dispatch);
+  if ((optimiser_ && !optimiser_->has_its_settings()) || (coarse_ && !coarse_->has_its_problem()))
+    throw halo::Corrupted(changed_job_message);
   totals = std::move(dispatch.totals);
   PackedSums sums = totals.coarse_sums;
   sums.append(totals.sums);

@@ -1,6 +1,7 @@
 #include "fit/lbfgs.hpp"
 
 #include "base/codec.hpp"
+#include "base/fingerprint.hpp"
 #include "fit/means.hpp"
 #include "fit/preconditioner.hpp"
 #include "fit/registers.hpp"
@@ -45,7 +46,7 @@ class Lbfgs final : public Descent {
         components_(components_of(settings_)),
         anisotropy_(settings_.staged ? fitted_anisotropy(settings_) : std::nullopt),
         state_(std::move(state)) {
-    state_.search.limit(settings_.sources);
+    limit_sources();
   }
 
   Request ask() const override {
@@ -132,6 +133,7 @@ class Lbfgs final : public Descent {
   const std::vector<Iteration>& history() const override { return state_.search.history(); }
   std::string verdict() const override { return state_.search.reason(); }
   bool converged() const override { return state_.search.converged(); }
+  bool has_its_settings() const override { return fingerprint(settings_) == settings_fingerprint_; }
 
  private:
   using Ops = std::vector<FieldOp>;
@@ -316,14 +318,22 @@ class Lbfgs final : public Descent {
       }
     }
     const Search::Next next = state_.search.judge(trial, settings_);
-    state_.search.limit(settings_.sources);
+    limit_sources();
     for (const std::string& name : kept()) std::erase(state_.stale, name);
     state_.stage = next == Search::Next::evaluate ? Stage::evaluate
                    : next == Search::Next::aim    ? Stage::aim
                                                   : Stage::finish;
   }
 
+  /// A fingerprint that was wrong stays so.
+  void limit_sources() {
+    settings_fingerprint_ ^= fingerprint(settings_);
+    state_.search.limit(settings_.sources);
+    settings_fingerprint_ ^= fingerprint(settings_);
+  }
+
   Settings settings_;
+  Fingerprint settings_fingerprint_ = fingerprint(settings_);
   Beginning beginning_;
   std::vector<std::string> components_;
   std::optional<Anisotropy> anisotropy_;

@@ -126,6 +126,8 @@ class Optimiser {
   virtual std::string verdict() const = 0;
   /// Whether it finished at a minimum.
   virtual bool converged() const = 0;
+  /// Whether no bit has flipped in its copy of the settings.
+  virtual bool has_its_settings() const = 0;
 };
 
 /// A new optimiser, or with `state` a restored one. `settings` are those of a valid job.

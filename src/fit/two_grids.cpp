@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/codec.hpp"
+#include "base/fingerprint.hpp"
 #include "fit/pass_ops.hpp"
 #include "fit/passes.hpp"
 #include "fit/registers.hpp"
@@ -149,6 +150,10 @@ class TwoGrids final : public Optimiser {
     return at_limit ? reached_limit(settings_.iterations) : exact_->verdict();
   }
   bool converged() const override { return exact_ ? exact_->converged() : state_.converged; }
+  bool has_its_settings() const override {
+    return fingerprint(settings_) == settings_fingerprint_ && coarse_->has_its_settings() &&
+           (!exact_ || exact_->has_its_settings());
+  }
 
  private:
   int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
@@ -284,7 +289,8 @@ class TwoGrids final : public Optimiser {
     forget_earlier_sources(history_);
   }
 
-  Settings settings_;
+  const Settings settings_;
+  Fingerprint settings_fingerprint_ = fingerprint(settings_);
   GridState state_;
   std::unique_ptr<Descent> coarse_;
   std::unique_ptr<Descent> exact_;  ///< From the hand-over on.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/fingerprint.hpp"
 #include "placement/placer.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
@@ -64,8 +65,10 @@ void CallHandler::read(const Ticket& ticket, const control::Call& call) {
     count_coding(call.request);
     open.request = jobs::decode_request(call.request);
     open.is_large = call.request.size() > control::part_bytes;
-    if (auto* submit = std::get_if<jobs::Submit>(&open.request))
+    if (auto* submit = std::get_if<jobs::Submit>(&open.request)) {
       submit->job.owner = open.user.owner();
+      open.job_fingerprint = fingerprint(submit->job);
+    }
     open.patient = jobs::patience_of(open.request) > Duration{};
     return serve(open);
   });
@@ -279,6 +282,8 @@ CallHandler::Served CallHandler::take_once_written(Open& open, std::vector<Hash>
 /// A retry may have made the job while this call's inputs were looked for.
 jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool same_job) {
   const auto& call = std::get<jobs::Submit>(open.request);
+  // The client then sends it again.
+  if (fingerprint(call.job) != open.job_fingerprint) return jobs::Unavailable{changed_job_message};
   const std::string queue = queues::resolve_queue(open.user, call.queue);
   const JobRecord* record = context_.job_table.find(open.user.name, call.token);
   if (record == nullptr) {

@@ -55,6 +55,7 @@ class CallHandler {
     bool due = false;      ///< Whether a look at it is in the backlog.
     bool looked = false;   ///< Whether the job's arrays have been looked for.
     bool is_large = false;
+    std::uint64_t job_fingerprint = 0;            ///< Of a submission's job, as it came.
     std::shared_ptr<const control::Ahead> ahead;  ///< The parts of its job.
   };
   /// Nothing: the call waits, or is busy.

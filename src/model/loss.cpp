@@ -78,7 +78,7 @@ struct TimeLoss::Term {
 };
 
 TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
-    : beat_(problem.beats[beat]), cells_(cells), end_time_(problem.dt * problem.steps) {
+    : beat_(problem.beats[beat]), cells_(cells), problem_(problem) {
   if (beat_.of_times() == Observation::none) return;
   const Values& observed = input(inputs, recorded_name(beat_, beat));
   if (beat_.listed()) {
@@ -111,7 +111,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
   const auto interpolate = [&](Term term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
-      term.time += term.shares[i] * (std::isnan(time) ? end_time_ : time);
+      term.time += term.shares[i] * (std::isnan(time) ? problem_.dt * problem_.steps : time);
       if (std::isnan(time) && term.shares[i] > 0) term.reached = false;
     }
     visit(term);

@@ -80,7 +80,7 @@ class TimeLoss {
 
   const Beat& beat_;
   const Cells& cells_;
-  double end_time_;
+  const Problem& problem_;
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;
   const Values* pixels_ = nullptr;

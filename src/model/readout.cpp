@@ -16,7 +16,7 @@ Readout::Readout(const Problem& problem, int beat, const Cells& cells)
       time_count_(problem.beats[beat].timed() ? cells.owned_count() : 0),
       size_(time_count_ + receivers_in(problem.beats[beat], cells.owned()).size() * problem.steps) {
   if (!problem.beats[beat].timed()) return;
-  threshold_ = *std::ranges::find(problem.parameters, "threshold", &Parameter::name)->uniform;
+  threshold_ = &*std::ranges::find(problem.parameters, "threshold", &Parameter::name)->uniform;
 }
 
 std::size_t Readout::place_of(const Sample& sample) const {
@@ -26,7 +26,7 @@ std::size_t Readout::place_of(const Sample& sample) const {
 
 double Readout::value_of(const Sample& sample) const {
   if (!is_crossing(sample)) return sample.before;
-  const double fraction = (threshold_ - sample.before) / (sample.after - sample.before);
+  const double fraction = (*threshold_ - sample.before) / (sample.after - sample.before);
   return problem_.dt * (sample.step + fraction);
 }
 
@@ -35,8 +35,8 @@ Sample Readout::slopes_of(const Sample& sample) const {
   if (!is_crossing(sample)) return {sample.cell, sample.step, 1, 0};
   const double rise = sample.after - sample.before;
   const double scale = problem_.dt / (rise * rise);
-  return {sample.cell, sample.step, scale * (threshold_ - sample.after),
-          scale * (sample.before - threshold_)};
+  return {sample.cell, sample.step, scale * (*threshold_ - sample.after),
+          scale * (sample.before - *threshold_)};
 }
 
 Fields Readout::values(std::span<const Sample> samples) const {

@@ -47,7 +47,7 @@ class Readout {
   std::uint32_t first_receiver_;
   std::size_t time_count_;
   std::size_t size_;
-  double threshold_ = 0;
+  const double* threshold_ = nullptr;  ///< In the problem, where a flipped bit is found.
 };
 
 /// activation_name(), traces_name() or both.

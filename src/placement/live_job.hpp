@@ -30,7 +30,8 @@ struct LiveJob {
   std::optional<Progress> held;
 
   // Not recorded.
-  Duration aged{};  ///< The moment at which the times in `run` hold.
+  std::uint64_t job_fingerprint = 0;  ///< See base/fingerprint.hpp.
+  Duration aged{};                    ///< The moment at which the times in `run` hold.
   Standing standing;
   Duration driver_heard{};
   /// Since when a long message to or from its driver has been on its way, beyond the time that a

@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/fingerprint.hpp"
 #include "base/planted.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
@@ -133,8 +134,16 @@ void JobTable::index(const JobRecord& record) {
 
 void JobTable::specify(LiveJob& live, SpecRecord spec) {
   live.job = std::move(spec.job);
+  live.job_fingerprint = fingerprint(live.job);
   live.demand = std::move(spec.demand);
   if (live.progress) live.standing.position = live.progress->position;
+}
+
+bool JobTable::check_job(const LiveJob& live) {
+  if (fingerprint(live.job) == live.job_fingerprint) return true;
+  spdlog::error("job {}: {}", live.id, changed_job_message);
+  recorder_.resign();
+  return false;
 }
 
 const JobRecord* JobTable::find(const std::string& user, const std::string& token) const {
@@ -213,6 +222,7 @@ bool JobTable::resume(LiveJob& live, const Job& job) {
   if (checksum_of(expected) != checksum_of(job)) return false;
   live.paused.reset();
   live.job = job;
+  live.job_fingerprint = fingerprint(job);
   JobRecord& record = kept_.at(live.id);
   record.pause = Pause::over;
   record.checksum = checksum_of(job);
@@ -367,6 +377,7 @@ void JobTable::abandon(JobId id) {
 
 void JobTable::end(JobRecord& record, JobState state, std::optional<Record> result) {
   const JobId id = record.summary.id;
+  check_job(live_.at(id));  // If it has changed, this end is never recorded.
   spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
                record.summary.reason);
   room_.subtract(record);

@@ -105,6 +105,10 @@ class JobTable {
   /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
   control::JobNotice notice(JobId id) const;
 
+  /// Returns false if a bit has flipped in its copy of the job. The leader then resigns, and
+  /// records nothing more. The next one reads the job from the records.
+  bool check_job(const placement::LiveJob& live);
+
  private:
   void load_setback(const Record& setback);
   control::SpecRecord spec_of(const std::string& user, const Job& job);

@@ -79,6 +79,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
     LiveJob& live = found->second;
     if (!live.run.active || live.run.epoch != epoch || host_.now() < live.assignment_arrived)
       return;
+    if (!job_table_.check_job(live)) return;
     live.age(host_.now());
     const control::RunRecord& run = live.run;
     const NodeName& driver = run.placement.nodes.front();

@@ -30,9 +30,7 @@ std::int16_t parity_of_weights(const AdjointGrain::Weights& weights) {
 }  // namespace
 
 AdjointGrain::AdjointGrain(const model::Problem& problem)
-    : problem_(problem),
-      equation_(equation_of(problem).info()),
-      voltage_range_(problem.sleeps ? model::voltage_range(problem) : 0) {}
+    : problem_(problem), equation_(equation_of(problem).info()) {}
 
 void AdjointGrain::set_scale(double scale) {
   const double stored_with = problem_.dt / 8;  // The least of the kernel's Rates.
@@ -48,12 +46,13 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state,
   for (std::size_t field = 0; field < state.arrays.size(); ++field) {
     const halo::Array& array = state.arrays[field];
     const halo::Route& route = route_of(array);
+    const double voltage_range = model::voltage_range(problem_);
     const double initial = equation_.states[field].initial;
-    const double response = least_response * std::abs(initial) / voltage_range_;
+    const double response = least_response * std::abs(initial) / voltage_range;
     for (const halo::Route::Runs& part : route.parts()) {
       if (!state.tiles.has(part.tile)) continue;
       const double least =
-          field == 0 ? least_departure * voltage_range_ : response * of_voltage[part.tile];
+          field == 0 ? least_departure * voltage_range : response * of_voltage[part.tile];
       const double weight = std::max(array.field.departure(route, part, initial), least);
       if (field == 0) of_voltage[part.tile] = weight;
       const int exponent = std::isnan(weight) ? widest_weight : std::ilogb(weight);

@@ -34,7 +34,6 @@ class AdjointGrain {
  private:
   const model::Problem& problem_;
   const model::EquationInfo& equation_;
-  double voltage_range_;
   std::optional<int> exponent_;  ///< Of the grain for a weight of 1.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/fingerprint.hpp"
 #include "fit/registers.hpp"
 #include "fit/starts.hpp"
 #include "model/grain.hpp"
@@ -62,12 +63,34 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
 
 const Request* Block::resume() {
   try {
-    return context_.port.resume();
+    const Request* request = context_.port.resume();
+    if (request != nullptr && std::holds_alternative<Save*>(*request)) check_problem();
+    return request;
   } catch (const halo::Corrupted& error) {
     corrupted_ = true;
     throw halo::Corrupted(
         fmt::format("block {}, by tick {}: {}", info_.id, context_.tick, error.what()));
   }
+}
+
+// The cells have a copy of the grid, which takes the place of the problem's once they are made.
+Fingerprint Block::problem_fingerprint() const {
+  const bool has_two = own_problem_ && given_problem_;
+  return fingerprint(*problem_, problem_->rough, has_two ? fingerprint(*given_problem_) : 0,
+                     cells_ ? cells_->grid() : problem_->grid);
+}
+
+bool Block::has_its_problem() const { return problem_fingerprint() == problem_fingerprint_; }
+
+void Block::check_problem() const {
+  if (!has_its_problem()) model::throw_corrupted("copy of the job");
+  if (guest_) guest_->check_problem();
+}
+
+void Block::change_problem(const auto& change) {
+  check_problem();
+  change(*own_problem_);
+  problem_fingerprint_ = problem_fingerprint();
 }
 
 void Block::reset() {
@@ -78,7 +101,7 @@ void Block::reset() {
   time_loss_.reset();
   trace_loss_.reset();
   restore_inputs();
-  if (own_problem_) own_problem_->beats = given_problem_->beats;
+  if (own_problem_) change_problem([&](model::Problem& own) { own.beats = given_problem_->beats; });
   registers_.keep_only(inputs_);
   if (ghosts_) ghosts_->reset();
 }
@@ -94,6 +117,10 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
       co_await routine;
     } catch (const Failure&) {
       check_registers();  // A flipped bit may look like bad input, and must not refuse the job.
+      check_problem();
+      throw;
+    } catch (const halo::Unsound&) {
+      check_problem();  // If that is the cause, no other machine is to blame.
       throw;
     }
     if (!is_brief(op)) seal_registers();
@@ -268,9 +295,10 @@ Routine Block::run(const Prepare& op) {
     if (shifts(parameter.name)) moved = shifted(parameter.name, op.shift);
     co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, fields);
   }
-  if (registers_.contains(model::sources_name))
-    model::place_sources(shifted(model::sources_name, shifts(model::sources_name) ? op.shift : 0),
-                         *own_problem_);
+  if (registers_.contains(model::sources_name)) {
+    const Values numbers = shifted(model::sources_name, shifts(model::sources_name) ? op.shift : 0);
+    change_problem([&](model::Problem& own) { model::place_sources(numbers, own); });
+  }
   for (const model::Beat& beat : problem_->beats) {
     for (const model::Stimulus& stimulus : beat.stimuli) {
       if (stimulus.shape != model::Stimulus::Shape::region) continue;

@@ -31,8 +31,8 @@ class Block {
   /// Runs to the next request, or returns null when the ops are done. Throws halo::Unsound if a
   /// check fails, and a Failure if the job can't be run at all.
   const Request* resume();
-  /// Whether it has thrown halo::Corrupted. reset() does not mend that: make a new block.
-  bool is_corrupted() const { return corrupted_; }
+  /// Whether a bit has flipped in its memory. reset() does not mend that: make a new block.
+  bool is_corrupted() const { return corrupted_ || !has_its_problem(); }
 
   /// Abandons the ops, and all but its inputs and its buffers, for a new epoch.
   void reset();
@@ -120,6 +120,12 @@ class Block {
   /// These cover the coarse block that it hosts too. See fit::Registers.
   void seal_registers();
   void check_registers() const;
+  /// Whether its copies of the problem are as it was given them, or as it last changed them.
+  bool has_its_problem() const;
+  std::uint64_t problem_fingerprint() const;
+  /// Throws halo::Corrupted unless they are, and the coarse block's too.
+  void check_problem() const;
+  void change_problem(const auto& change);
   /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.
   Parity put(const std::string& name, Values values, bool adds);
   /// Adds a vector with filled ghosts to `vectors`. `owned` is a register, or has just been made.
@@ -162,6 +168,7 @@ class Block {
   std::optional<Frames> frames_;
   std::unique_ptr<Block> guest_;  ///< The coarse block that it hosts, if any.
   bool on_coarse_grid_ = false;
+  std::uint64_t problem_fingerprint_ = problem_fingerprint();
 };
 
 }  // namespace adhex::sweep

@@ -151,6 +151,7 @@ Routine Block::run(const SurveyCoarse& op) {
 }
 
 Routine Block::run(const Coarsen& op) {
+  check_problem();
   guest_.reset();
   frames_.reset();
   transfer_.reset();

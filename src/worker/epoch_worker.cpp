@@ -96,7 +96,13 @@ void EpochWorker::report_news() {
   send(std::move(report));
 }
 
+/// A save, a result and a refusal all last, so none is told of before the job has been checked.
 void EpochWorker::send(Report report) {
+  const bool lasts = !std::ranges::includes(last_report_.saves, report.saves) || report.fault;
+  if (lasts && !local_.check_job()) {
+    report = gather();
+    report.saves.clear();
+  }
   last_report_ = report;
   report.samples = sampler_.take();
   host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/fingerprint.hpp"
 #include "base/pipeline.hpp"
+#include "halo/unsound.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -37,6 +39,7 @@ LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, 
       save_io_(host, pieces, job, epoch, setup, count_here(setup, host.name()), std::move(changed)),
       began_(host.now()),
       last_tick_(began_) {
+  job_fingerprint_ = fingerprint(setup.job, setup.job.problem);
   here_->resize(sweep::first_id(*problem_, setup.placement.teams(problem_->blocks.size())));
   for (std::size_t index = 0; index < setup.placement.node_of_block.size(); ++index) {
     if (setup.placement.of(index) != host.name()) continue;
@@ -89,6 +92,7 @@ void LocalBlocks::begin(Stage stage) {
   position_ = stage.position;
   tasks_->set_tick(first_tick_);
   ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
+  ops_fingerprint_ = fingerprint(*ops_);
   for (const auto& [index, slot] : *slots_) stage_ == 1 ? take_over(index) : start(index);
 }
 
@@ -143,7 +147,21 @@ void LocalBlocks::finish(std::size_t index) {
   totals_.add(slots_->at(index)->block->take_totals());
   if (--unfinished_ > 0) return;
   in_stage_.change(host_.now(), -1);
+  check_ops();
   changed_();
+}
+
+bool LocalBlocks::check_job() {
+  return note_check(fingerprint(setup_.job, *problem_) == job_fingerprint_) && check_ops();
+}
+
+bool LocalBlocks::check_ops() {
+  return note_check(!ops_ || fingerprint(*ops_) == ops_fingerprint_);
+}
+
+bool LocalBlocks::note_check(bool passed) {
+  if (!passed) fault_ = fault_of(halo::Corrupted(changed_job_message), host_.name());
+  return passed;
 }
 
 void LocalBlocks::give_up_task() {

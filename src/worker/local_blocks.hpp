@@ -36,6 +36,10 @@ class LocalBlocks {
   Router& router() { return router_; }
   SaveIo& save_io() { return save_io_; }
 
+  /// Gives it a fault, and returns false, if a bit has flipped in the node's copies of the job or
+  /// in the stage's ops. Each block checks its own copy.
+  bool check_job();
+
   /// Measures the pace since the last call.
   void tick();
   Report report() const;
@@ -56,6 +60,8 @@ class LocalBlocks {
   void stopped(std::size_t index, const BlockTasks::Stop& stop);
   void finish(std::size_t index);
   void give_up_task();
+  bool check_ops();
+  bool note_check(bool passed);
   void serve(std::size_t index, const sweep::Request& request);
 
   Lifetime lifetime_;
@@ -75,6 +81,8 @@ class LocalBlocks {
   int first_tick_ = 0;
   Position position_;
   std::shared_ptr<const std::vector<sweep::Ops>> ops_;  ///< For each team.
+  std::uint64_t job_fingerprint_ = 0;
+  std::uint64_t ops_fingerprint_ = 0;
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
   sweep::PackedTotals totals_;

@@ -73,6 +73,7 @@ TEST(Parities, AForwardJobFindsAFlipWithAndWithoutSaves) {
     expect_found(rod(JobKind::forward, save_every), {{Pass::forward, 90, "state"},
                                                      {Pass::forward, 5, "coefficients"},
                                                      {Pass::forward, 5, "masses"},
+                                                     {Pass::forward, 5, "constants"},
                                                      {Pass::forward, 199, "samples"}});
   }
 }
@@ -86,6 +87,22 @@ TEST(Parities, AGradientFindsAFlipWithAndWithoutSaves) {
                                                       {Pass::reverse, 90, "accumulators"},
                                                       {Pass::reverse, 20, "gradient"},
                                                       {Pass::reverse, 0, "adjoint"}});
+  }
+}
+
+TEST(Parities, AFlipInABlocksCopyOfTheJobIsFound) {
+  for (const int save_every : {0, 64}) {
+    const Scene scene = rod(JobKind::forward, save_every);
+    Rig rig(cut(scene), 3);
+    sweep::round_observer() = [done = false](const sweep::ComputedRound& round) mutable {
+      if (!std::exchange(done, true)) const_cast<double&>(round.cells.grid().spacing[0]) /= 2;
+    };
+    rig.run();
+    sweep::round_observer() = {};
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->digest, outcome_of(scene).digest);
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its copy of the job"));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/fingerprint.hpp"
 #include "base/planted.hpp"
 #include "model/tissue.hpp"
 
@@ -74,6 +75,11 @@ Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& b
           std::min<double>(std::ceil(band.wait / time_between(0, 1)), problem.steps))) {
   if (!band.peak) return;
   plateau_ = plateau_of(problem, *band.peak, band::period_of(problem.steps) + 1 + wait_periods_);
+}
+
+Fingerprint Freezing::constants_fingerprint() const {
+  return fingerprint(band_.peak, band_.least_speed, band_.wait, band_.lengths, rest_, threshold_,
+                     wait_periods_, plateau_.damping, plateau_.voltage);
 }
 
 void Freezing::set_parameters(const Fields& padded) {

@@ -24,6 +24,9 @@ class Freezing {
   /// behind what spreads from a frozen one, or if a tile that counts as excited is not.
   bool decide(int period, const Departure& departure, TileTable& tiles);
 
+  /// Of all that it has taken from the problem: see base/fingerprint.hpp.
+  std::uint64_t constants_fingerprint() const;
+
  private:
   double damping(const TileRecord& tile) const;
   double time_between(int first, int last) const;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/fingerprint.hpp"
 #include "base/numerics.hpp"
+#include "model/guarded.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
@@ -32,18 +34,27 @@ double LoneCell::damping(const Values& state) const {
   return (1 - adjoint[0]) / dt_;
 }
 
+RestingCell::RestingCell(const Problem& problem) : cell_(problem), now_{0, cell_.initial_state()} {
+  now_.fingerprint = present_fingerprint();
+  marks_.push_back(now_);
+}
+
+Fingerprint RestingCell::present_fingerprint() const {
+  return fingerprint(cell_, now_.period, now_.state);
+}
+
 std::span<const double> RestingCell::at(int period) {
   constexpr int interval = 64;
-  const int mark = std::min(period / interval, static_cast<int>(marks_.size()) - 1);
-  if (period < period_ || period_ < mark * interval) {
-    period_ = mark * interval;
-    state_ = marks_[mark];
+  const Moment& mark = marks_[std::min<std::size_t>(period / interval, marks_.size() - 1)];
+  if (period < now_.period || now_.period < mark.period) now_ = mark;
+  if (now_.fingerprint != present_fingerprint()) throw_corrupted("resting cell");
+  while (now_.period < period) {
+    cell_.run_period(now_.state);
+    ++now_.period;
+    now_.fingerprint = present_fingerprint();
+    if (now_.period == std::ssize(marks_) * interval) marks_.push_back(now_);
   }
-  while (period_ < period) {
-    cell_.run_period(state_);
-    if (++period_ == std::ssize(marks_) * interval) marks_.push_back(state_);
-  }
-  return state_;
+  return now_.state;
 }
 
 Plateau plateau_of(const Problem& problem, double peak, int periods) {

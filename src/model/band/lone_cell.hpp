@@ -26,22 +26,32 @@ class LoneCell {
   Values parameters_;
   Values initial_;
   double dt_;
+
+ public:
+  ADHEX_FIELDS(parameters_, initial_, dt_)
 };
 
 /// One that nothing stimulates. It may still drift.
 class RestingCell {
  public:
-  explicit RestingCell(const Problem& problem)
-      : cell_(problem), state_(cell_.initial_state()), marks_{state_} {}
+  explicit RestingCell(const Problem& problem);
 
-  /// Its state before the first step of `period`, valid until the next call.
+  /// Its state before the first step of `period`, valid until the next call. Throws
+  /// halo::Corrupted if a bit has flipped in the earlier state from which that is made.
   std::span<const double> at(int period);
 
  private:
+  struct Moment {
+    int period = 0;
+    Values state;
+    std::uint64_t fingerprint = 0;  ///< Of those two and the cell's constants.
+  };
+
+  std::uint64_t present_fingerprint() const;
+
   LoneCell cell_;
-  int period_ = 0;
-  Values state_;
-  std::vector<Values> marks_;  ///< Earlier states, at even intervals.
+  Moment now_;
+  std::vector<Moment> marks_;  ///< Earlier states, at even intervals.
 };
 
 /// A resting cell that is set to `peak`, in each period until its plateau nears its end.

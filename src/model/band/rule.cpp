@@ -4,10 +4,12 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "base/fingerprint.hpp"
 #include "model/band/freezing.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "model/band/waking.hpp"
+#include "model/guarded.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
@@ -85,6 +87,10 @@ struct BandRule::State {
     return resting.at(period)[0] - initial < farthest * (threshold - initial);
   }
 
+  Fingerprint present_constants() const {
+    return fingerprint(floor, freezing.constants_fingerprint());
+  }
+
   const Problem& problem;
   const Cells& cells;
   double floor;
@@ -94,6 +100,7 @@ struct BandRule::State {
   TileTable tiles;
   int last_stimulus = 0;
   bool holds = true;
+  Fingerprint constants = present_constants();
 };
 
 BandRule::BandRule(const Problem& problem, const Cells& cells)
@@ -153,6 +160,7 @@ void BandRule::decide(int period, const Departure& departure) {
   if (!woke_in_time(period, s.calm(period), departure, s.cells, s.tiles)) s.holds = false;
   wake_those_due(period + 1, s.tiles);
   if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
+  if (s.constants != s.present_constants()) throw_corrupted("rule for sleeping tiles");
 }
 
 bool BandRule::holds() const { return state_->holds; }

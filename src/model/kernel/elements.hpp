@@ -31,6 +31,9 @@ class Elements {
   /// Of all arrays of Tensors from now on. At first it is solid.
   void set_form(Form form) { form_ = form; }
 
+  /// What each member of a Tensor is multiplied by, for the grid's spacing.
+  std::span<const double> scales() const { return scales_; }
+
   /// Each writes an array of Tensors.
   void assemble(const TissueValues& tissue, double* coefficients) const;
   void assemble_changes(const TissueValues& tissue, const TissueValues& direction,

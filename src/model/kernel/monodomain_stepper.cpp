@@ -71,6 +71,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .coefficients = forward_.data() + vector_size(),
               .parameters = parameters_.cell().data()} {
   place(Vector::state, forward_);
+  constants_parity_ = guarded_constants().actual_parity();
 }
 
 StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
@@ -302,10 +303,21 @@ Guarded MonodomainStepper::guarded_coefficients() const {
   return coefficients;
 }
 
+Guarded MonodomainStepper::guarded_constants() const {
+  Guarded constants{"constants", constants_parity_};
+  for (const double* number :
+       {&arrays_.dt, &arrays_.threshold, &arrays_.voltage_shift, &arrays_.mean_square}) {
+    constants.add(std::span(number, 1));
+  }
+  constants.add(elements_.scales());
+  return constants;
+}
+
 std::vector<Guarded> MonodomainStepper::guarded() const {
   return {state_.guarded(Vector::state),
           tape_.guarded(),
           guarded_coefficients(),
+          guarded_constants(),
           parameters_.guarded_of_cell(),
           rates_.guarded(),
           guarded_lists(stored_, stored_parity_),

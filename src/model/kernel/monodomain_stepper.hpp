@@ -61,6 +61,7 @@ class MonodomainStepper final : public Stepper {
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
   Guarded guarded_coefficients() const;
+  Guarded guarded_constants() const;
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
@@ -95,6 +96,7 @@ class MonodomainStepper final : public Stepper {
   BlockState state_;
   Tape tape_;
   Arrays arrays_;
+  Parity constants_parity_ = 0;
 };
 
 }  // namespace adhex::model

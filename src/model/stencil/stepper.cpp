@@ -54,6 +54,8 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
     distances_.push_back(
         layout_.offset(layout_.planes_apart(tap.offset), layout_.places_apart(tap.offset)));
   }
+  constants_.add(weights_);
+  constants_.parity = constants_.actual_parity();
   for (int left = 0; left <= problem.round_steps; ++left)
     live_.push_back(layout_.live(cells, left));
 }
@@ -265,7 +267,7 @@ Guarded StencilStepper::guarded_parameters() const {
 
 std::vector<Guarded> StencilStepper::guarded() const {
   return {state_.guarded(Vector::state), tape_.guarded(), guarded_parameters(), sources_.guarded(),
-          receivers_.guarded()};
+          receivers_.guarded(),          constants_};
 }
 
 }  // namespace adhex::model::stencil

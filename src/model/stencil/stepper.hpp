@@ -87,6 +87,7 @@ class StencilStepper final : public Stepper {
   const Cells& cells_;
   Layout layout_;
   Values weights_;
+  Guarded constants_{"constants"};         ///< Those weights.
   std::vector<std::ptrdiff_t> distances_;  ///< Of the taps, in memory.
   std::vector<std::vector<std::uint8_t>> live_;
   std::uint64_t wanted_;

@@ -4,51 +4,19 @@ description, and the case can't tell which one its block reads, so it flips that
 
 It needs the right to trace its own node. `control` flips nothing."""
 
-import ctypes
 import json
 import os
-import re
-import signal
-import struct
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 import numpy as np
 from cases.harness.hosts import until
+from cases.harness.memory import adhex, flip, places_of, stopped
 from cases.records.keepers import conclude
 
 SIGMA_T = 0.1234567
 SHAPE = (32, 32, 8)
-LIBC = ctypes.CDLL(None)
-
-
-def adhex(*words):
-    done = subprocess.run([os.environ["ADHEX"], *map(str, words), "--json"], capture_output=True)
-    return json.loads(done.stdout.splitlines()[-1]) if done.returncode == 0 else None
-
-
-def copy(call, pid, address, buffer):
-    """`call` is process_vm_readv or process_vm_writev."""
-    here, there = (
-        (ctypes.c_size_t * 2)(at, len(buffer)) for at in (ctypes.addressof(buffer), address)
-    )
-    one, flags = ctypes.c_ulong(1), ctypes.c_ulong(0)
-    assert call(pid, here, one, there, one, flags) > 0, "can't reach the node's memory"
-
-
-def flip(pid):
-    value = struct.pack("d", SIGMA_T)
-    flipped = ctypes.create_string_buffer(bytes([value[5] ^ 1]), 1)
-    maps = Path(f"/proc/{pid}/maps").read_text()
-    for ends in re.findall(r"(?m)^(\w+)-(\w+) .*\[heap\]$", maps):
-        first, end = (int(text, 16) for text in ends)
-        heap = ctypes.create_string_buffer(end - first)
-        copy(LIBC.process_vm_readv, pid, first, heap)
-        for found in re.finditer(re.escape(value), heap.raw):
-            copy(LIBC.process_vm_writev, pid, first + found.start() + 5, flipped)
-
 
 with tempfile.TemporaryDirectory() as name:
     root = Path(name)
@@ -70,12 +38,9 @@ with tempfile.TemporaryDirectory() as name:
         node = int((root / "c/nodes/n0/pid").read_text())
         id = adhex("submit", root / "job.json")["id"]
         assert until(lambda: adhex("status", id).get("evaluation"), 60, pause=0.01)
-        os.kill(node, signal.SIGSTOP)
-        try:
-            if "control" not in sys.argv:
-                flip(node)
-        finally:
-            os.kill(node, signal.SIGCONT)
+        with stopped(node):
+            for place in [] if "control" in sys.argv else places_of(SIGMA_T, node):
+                flip(place, node)
         result = adhex("result", id, "--out", root / "flipped")
     finally:
         adhex("cluster", "down", "--dir", root / "c")
