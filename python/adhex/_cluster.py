@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Self
 
 from . import _archive, _core, _ending
 from ._arrays import Input
-from ._errors import BadInputError
+from ._errors import BadInputError, Error
 from ._future import Future
 from ._job import Job, JobLike, StrPath, as_job, prepare
 from ._result import Result
@@ -37,14 +37,23 @@ class Cluster:
 
     A temporary one has `nodes` processes (default 1) with `threads` each (default: all cores
     between them), and ends with close() or with this process. Threads may share a Cluster.
+    With `slurm`, it has a node on each machine of the Slurm allocation that this process is in.
     """
 
     def __init__(
-        self, file: StrPath | None = None, *, nodes: int | None = None, threads: int | None = None
+        self,
+        file: StrPath | None = None,
+        *,
+        nodes: int | None = None,
+        threads: int | None = None,
+        slurm: bool = False,
+        _only_machine: str = "",
     ) -> None:
+        if slurm and (file is not None or nodes is not None):
+            raise BadInputError("slurm starts a node on each machine, so give no file or nodes")
         if file is None:
             count = 1 if nodes is None else nodes
-            self._connection = _core.Connection(_PROGRAM, count, threads or 0)
+            self._connection = _core.Connection(_PROGRAM, count, threads or 0, slurm, _only_machine)
         elif nodes is None and threads is None:
             self._connection = _core.Connection(Path(file))
         else:
@@ -214,6 +223,7 @@ def run(
     *,
     nodes: int | None = None,
     threads: int | None = None,
+    slurm: bool = False,
     archive: StrPath | None = None,
     archive_every: float = _core.default_archive_seconds,
 ) -> Result:
@@ -221,11 +231,20 @@ def run(
 
     The folder `archive` keeps a fit's iterations, and a long evaluation's step every
     `archive_every` seconds and on Ctrl-C, SIGTERM or SIGHUP. The same call goes on from there.
+    With `slurm`, it runs on all machines of the Slurm allocation that this process is in.
     """
-    cluster = Cluster(nodes=nodes, threads=threads)
+    cluster = Cluster(nodes=nodes, threads=threads, slurm=slurm)
     if archive is not None:
         with cluster:
-            return cluster.run(job, archive=archive, archive_every=archive_every)
+            try:
+                return cluster.run(job, archive=archive, archive_every=archive_every)
+            except Error:
+                survivor = cluster._connection.last_survivor()
+                if not slurm or not survivor:
+                    raise
+        _log.warning("only %s is left, so the job goes on there, from its archive", survivor)
+        with Cluster(threads=threads, slurm=True, _only_machine=survivor) as alone:
+            return alone.run(job, archive=archive, archive_every=archive_every)
     try:
         return cluster._run(as_job(job), keep_result=True, closing=True)
     except BaseException:

@@ -6,6 +6,23 @@
 #include "app/wiring.hpp"
 
 namespace adhex::python {
+namespace {
+
+std::function<void(const std::string&)> delay_logger() {
+  return client::now_and_then([](const std::string& reason) { log_warning("waiting: " + reason); });
+}
+
+/// Only srun can keep it waiting.
+std::shared_ptr<client::LocalCluster> start_nodes(const client::LocalNodes& nodes) {
+  if (!nodes.slurm) return app::start_local_cluster(nodes);
+  std::atomic<bool> interrupt = false;
+  return interruptibly(interrupt, {}, 0, [&] {
+    return app::start_local_cluster(
+        nodes, {.interrupted = [&] { return interrupt.load(); }, .on_delay = delay_logger()});
+  });
+}
+
+}  // namespace
 
 void log_warning(const std::string& text) {
   with_gil([&] {
@@ -18,10 +35,10 @@ Connection::Connection(const std::filesystem::path& cluster_file)
     : config_(os::read_config(cluster_file)), file_(absolute(cluster_file)) {}
 
 Connection::Connection(const client::LocalNodes& nodes)
-    : local_(app::start_local_cluster(nodes)),
+    : local_(start_nodes(nodes)),
       config_(local_->config()),
       file_(absolute(local_->config_file())) {
-  call([&](client::Client& client) { client.await_nodes(nodes.count); });
+  call([&](client::Client& client) { client.await_nodes(config_.nodes.size() - 1); });
 }
 
 /// A child process shares its parent's sockets and has none of its threads. So it never uses or
@@ -34,13 +51,13 @@ void Connection::notice_fork() {
   lines_.clear();
 }
 
-bool Connection::can_compute() {
+std::optional<NodeName> Connection::last_survivor() {
   notice_fork();
   try {
     if (local_) client::Survivors(*local_).check_can_compute();
-    return true;
-  } catch (const Failure&) {
-    return false;
+    return std::nullopt;
+  } catch (const client::TooFewNodes& loss) {
+    return loss.survivor();
   }
 }
 
@@ -59,8 +76,7 @@ std::shared_ptr<Connection::Line> Connection::borrow() {
   auto line = std::make_shared<Line>();
   const client::Patience patience{
       .interrupted = [this, &interrupt = line->interrupt] { return interrupt || closed_; },
-      .on_delay = client::now_and_then(
-          [](const std::string& reason) { log_warning("waiting: " + reason); })};
+      .on_delay = delay_logger()};
   line->local = local_;
   local_ ? line->client.emplace(*local_, patience) : line->client.emplace(config_, patience);
   return lines_.emplace_back(std::move(line));

@@ -31,7 +31,9 @@ class Connection {
 
   bool is_temporary() const { return config_.temporary; }
   /// False once this process's temporary cluster has lost too many nodes.
-  bool can_compute();
+  bool can_compute() { return !last_survivor(); }
+  /// From then on: the node that is left, or an empty name.
+  std::optional<NodeName> last_survivor();
 
   /// Calls in other threads fail.
   void close();

@@ -276,9 +276,13 @@ void bind_connection(py::module_& module) {
   using Action = jobs::ChangeJob::Action;
   py::class_<Connection>(module, "Connection")
       .def(py::init<std::filesystem::path>())
-      .def(py::init([](const std::filesystem::path& program, int nodes, int threads) {
-        return std::make_unique<Connection>(
-            client::LocalNodes{.count = nodes, .threads = threads, .program = program});
+      .def(py::init([](const std::filesystem::path& program, int nodes, int threads, bool slurm,
+                       const NodeName& only_machine) {
+        return std::make_unique<Connection>(client::LocalNodes{.count = nodes,
+                                                               .threads = threads,
+                                                               .program = program,
+                                                               .slurm = slurm,
+                                                               .only_machine = only_machine});
       }))
       .def("close", &Connection::close)
       .def("submit", submit)
@@ -291,6 +295,7 @@ void bind_connection(py::module_& module) {
       .def("file", &Connection::file)
       .def("is_temporary", &Connection::is_temporary)
       .def("can_compute", &Connection::can_compute)
+      .def("last_survivor", &Connection::last_survivor)
       .def("fetch", fetch)
       .def("fetch_timeline", fetch_timeline)
       .def("write", write)

@@ -7,6 +7,7 @@
 
 #include "app/commands.hpp"
 #include "app/terminal.hpp"
+#include "app/waiting.hpp"
 #include "base/error.hpp"
 #include "os/log.hpp"
 #include "os/plugins.hpp"
@@ -18,7 +19,10 @@ namespace adhex::app {
 namespace {
 
 int report_failure(FailureKind kind, std::string_view message, bool json) {
-  const int code = static_cast<int>(kind);
+  // As a shell reports SIGTERM. A batch script then knows that the same command would go on.
+  constexpr int told_to_end = 128 + SIGTERM;
+  const int code =
+      kind == FailureKind::other && has_notice() ? told_to_end : static_cast<int>(kind);
   print_note(fmt::format("adhex: {}", message));
   if (json) print_json({{"error", message}, {"exit_code", code}});
   return code;

@@ -12,6 +12,7 @@ void add_models_command(CLI::App& app);
 void add_queue_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_membership_commands(CLI::App& app);
+void add_slurm_task_command(CLI::App& app);
 
 inline void add_commands(CLI::App& app) {
   add_run_commands(app);
@@ -22,6 +23,7 @@ inline void add_commands(CLI::App& app) {
   add_cluster_commands(app);
   add_membership_commands(app);
   add_node_command(app);
+  add_slurm_task_command(app);
   add_user_commands(app);
   add_records_commands(app);
 }

@@ -8,6 +8,7 @@
 #include "base/sizes.hpp"
 #include "client/archive_folder.hpp"
 #include "client/estimate.hpp"
+#include "client/slurm.hpp"
 #include "formats/doubts/outcome.hpp"
 #include "formats/result/array_file.hpp"
 #include "formats/result/assemble.hpp"
@@ -80,9 +81,10 @@ std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submis
   return opened.use;
 }
 
-formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
-  client::Submission submission = options.prepare(file);
-  print_notes(submission.prepared());
+/// With too few machines of an allocation left, the job is still safe in its archive.
+bool outlives_its_nodes(const RunOptions& options) { return options.slurm && options.archive; }
+
+formats::Result run_session(const RunOptions& options, client::Submission& submission) {
   Session session(options, submission, open_archive(options, submission));
   if (may_be_repeated(options)) {
     session.wait();
@@ -93,10 +95,30 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
     return wait_and_write(session, options);
   } catch (const Failure& failure) {
     if (failure.kind() != FailureKind::refused) throw;
+    if (outlives_its_nodes(options) &&
+        dynamic_cast<const client::TooFewNodes*>(&failure) != nullptr)
+      throw;
     const std::string kept = session.write_preview(options.output.folder, options.output.format());
     if (kept.empty()) throw;
     refuse("{}. {}", failure.what(), kept);
   }
+}
+
+formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
+  client::Submission submission = options.prepare(file);
+  print_notes(submission.prepared());
+  RunOptions alone = options;
+  try {
+    return run_session(options, submission);
+  } catch (const client::TooFewNodes& loss) {
+    if (!outlives_its_nodes(options)) throw;
+    if (has_notice() || loss.survivor().empty())
+      fail("{}. The same command goes on from the archive", loss.what());
+    alone.only_machine = loss.survivor();
+  }
+  print_note(fmt::format("only {} is left, so the job goes on there, from its archive",
+                         alone.only_machine));
+  return run_session(alone, submission);
 }
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
@@ -123,6 +145,10 @@ void require_arrays(const formats::Result& result, const OutputOptions& output) 
 }
 
 void run(const RunOptions& options) {
+  if (options.slurm) {
+    client::slurm::count_machines();  // Outside an allocation, say so before any input is read.
+    take_sigterm_as_notice();
+  }
   const formats::JobFile file = formats::read_job_file(options.job);
   if (!may_be_repeated(options)) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
@@ -216,6 +242,12 @@ void add_run_commands(CLI::App& app) {
   command.add_option("--cluster", options.cluster, "Run it on this lasting cluster instead")
       ->type_name("FILE")
       ->excludes("--nodes", "--threads", "--reference");
+  // It gains the other machines of an allocation. It is off because a script may have other uses
+  // for them, such as one job on each. Turn it on to give one job all of them. See
+  // journal/slurm.md.
+  command
+      .add_flag("--slurm", options.slurm, "Start a node on each machine of this Slurm allocation")
+      ->excludes("--nodes", "--cluster", "--reference");
   CLI::Option* archive =
       command
           .add_option("--archive", options.archive, "A folder from which the same command goes on")

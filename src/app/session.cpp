@@ -17,8 +17,7 @@ std::unique_ptr<client::LocalCluster> start_if_local(const SessionOptions& optio
                                                      const Job& job) {
   if (!options.is_local()) return nullptr;
   client::check_fits(job, options.capacities());
-  catch_interrupts();  // Before there is a folder to leave behind.
-  return start_local_cluster(options.local_nodes());
+  return start_local_cluster(options.local_nodes(), terminal_patience());
 }
 
 client::Client connect_to(client::LocalCluster* local, const SessionOptions& options) {
@@ -29,11 +28,15 @@ client::Client connect_to(client::LocalCluster* local, const SessionOptions& opt
 }  // namespace
 
 client::LocalNodes SessionOptions::local_nodes() const {
-  return client::with_defaults({.count = std::max(nodes, 1), .threads = threads});
+  return client::with_defaults({.count = std::max(nodes, 1),
+                                .threads = threads,
+                                .slurm = slurm,
+                                .only_machine = only_machine});
 }
 
 std::vector<Capacity> SessionOptions::capacities() const {
   std::vector<Capacity> all;
+  if (slurm) return all;
   if (is_local()) {
     const client::LocalNodes local = local_nodes();
     all.assign(local.count, {.threads = local.threads, .memory = local.memory});
@@ -67,7 +70,7 @@ Session::Session(const SessionOptions& options, const client::Submission& submis
       client_(connect_to(local_.get(), options)),
       display_(progress_display()),
       has_archive_(archive.has_value()) {
-  if (local_) client_.await_nodes(options.local_nodes().count);
+  if (local_) client_.await_nodes(config_.nodes.size() - 1);
   // If this process is killed, the same command goes on from the archive, in another job.
   const jobs::Tie tie{.attended = archive && !local_, .archive = archive};
   job_ = client_.submit(submission, local_ ? "" : client::private_queue(), {}, tie).job();

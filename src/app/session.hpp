@@ -13,11 +13,14 @@ namespace adhex::app {
 struct SessionOptions : ClientOptions {
   int nodes = 0;  ///< 0 if --nodes was not given.
   int threads = 0;
+  // As in LocalNodes:
+  bool slurm = false;
+  NodeName only_machine;
 
   /// --nodes and --threads win over a cluster that the environment names.
   bool is_local() const { return cluster.empty() || nodes > 0 || threads > 0; }
   client::LocalNodes local_nodes() const;
-  /// What each node has that would run a job.
+  /// What each node has that would run a job. On Slurm that is not known ahead, and it is empty.
   std::vector<Capacity> capacities() const;
   /// Reads the job's inputs, unless its grid alone shows that it can't fit.
   client::Submission prepare(formats::JobFile file) const;

@@ -13,15 +13,24 @@ std::atomic<bool>& interrupt_flag() {
   return flag;
 }
 
+enum class Notice : std::uint8_t { unexpected, expected, given };
+
+std::atomic<Notice>& batch_notice() {
+  static std::atomic<Notice> notice = Notice::unexpected;
+  return notice;
+}
+
 /// `timeout` and the like send one signal twice, so only a later one counts as a second. A hangup
 /// never does, since nobody is there to mean it.
 void on_interrupt(int number) {
   constexpr auto moment = std::chrono::milliseconds(500);
   static std::atomic<client::Clock::time_point> first{};
   const auto now = client::Clock::now();
+  const bool is_notice = number == SIGTERM && batch_notice() != Notice::unexpected;
+  if (is_notice) batch_notice() = Notice::given;
   if (client::Clock::time_point none; first.compare_exchange_strong(none, now)) {
     interrupt_flag() = true;
-  } else if (number != SIGHUP && now - first.load() > moment) {
+  } else if (number != SIGHUP && !is_notice && now - first.load() > moment) {
     std::signal(number, SIG_DFL);
     std::raise(number);
   }
@@ -47,6 +56,10 @@ client::Patience terminal_patience() {
 }
 
 void resume_after_interrupt() { interrupt_flag() = false; }
+
+void take_sigterm_as_notice() { batch_notice() = Notice::expected; }
+
+bool has_notice() { return batch_notice() == Notice::given; }
 
 void add_client_options(CLI::App& command, ClientOptions& options, double default_timeout) {
   constexpr double year = 365 * 24 * 3600;

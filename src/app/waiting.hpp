@@ -15,6 +15,11 @@ client::Patience terminal_patience();
 /// Lets the waits go on after an interrupt. The next one still ends the process at once.
 void resume_after_interrupt();
 
+/// Slurm sends SIGTERM as a notice, and again at the end. From now on it never counts as a second.
+void take_sigterm_as_notice();
+/// Whether such a notice has come.
+bool has_notice();
+
 struct ClientOptions : CommonOptions {
   double timeout = 0;  ///< Seconds for which one call may fail; 0 is for ever.
 };

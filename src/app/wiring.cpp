@@ -133,11 +133,14 @@ void end_soon_after(const Descriptor& lifeline, Callback clean_up) {
 
 }  // namespace
 
-std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes) {
+std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes,
+                                                          const client::Patience& patience) {
   return std::make_unique<client::LocalCluster>(
-      nodes, [](os::RealHost& host, const os::ClusterConfig& cluster) {
+      nodes,
+      [](os::RealHost& host, const os::ClusterConfig& cluster) {
         return std::make_shared<TemporaryNode>(host, cluster, Memory());
-      });
+      },
+      patience);
 }
 
 void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::uint64_t memory) {
@@ -176,7 +179,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
 void run_temporary_node(const os::ClusterConfig& cluster, os::HostSettings settings,
                         std::uint64_t memory, Descriptor lifeline) {
   // A batch system signals every process. The owner still needs the node, and its end ends it.
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  for (const int number : client::notice_signals) std::signal(number, SIG_IGN);
   const std::filesystem::path data = settings.data;
   const auto folder = client::ClusterFolder::around(data);
   os::RealHost host(cluster, std::move(settings));

@@ -9,7 +9,8 @@
 
 namespace adhex::app {
 
-std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes);
+std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNodes& nodes,
+                                                          const client::Patience& patience = {});
 
 /// Runs a node of a lasting cluster until SIGTERM or SIGINT. `memory` is for jobs.
 void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::uint64_t memory);

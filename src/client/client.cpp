@@ -302,7 +302,7 @@ void Client::await_nodes(std::size_t count) {
     const View view =
         link_.call(jobs::GetView{static_cast<std::uint32_t>(count), Glances::shortest});
     const auto up = std::ranges::count(view.members, Member::State::up, &Member::state);
-    if (std::cmp_greater_equal(up, count)) return;
+    if (up + survivors_.ended().size() >= count && up > 0) return;
     retry.after(fmt::format("{} of {} nodes have joined", up, count));
   }
 }

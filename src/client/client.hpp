@@ -96,7 +96,7 @@ class Client {
   /// has ended: cancelled, or refused if the archive failed. It may also have finished meanwhile.
   JobStatus park(JobRef job, const Watcher& watcher = {}, const Submission* source = nullptr);
 
-  /// Returns once `count` nodes are up.
+  /// Returns once `count` nodes are up, but for those of a temporary cluster that have ended.
   void await_nodes(std::size_t count);
 
   JobStatus status(JobRef job) {

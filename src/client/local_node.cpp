@@ -14,9 +14,10 @@ LocalNodes with_defaults(LocalNodes nodes) {
   if (nodes.threads < 0 || nodes.threads > most_threads) {
     bad_input("a node has from 1 to {} threads, not {}", most_threads, nodes.threads);
   }
+  if (nodes.program.empty()) nodes.program = os::this_program();
+  if (nodes.slurm) return nodes;  // Each machine sizes its own node.
   if (nodes.threads == 0) nodes.threads = std::max(1, os::usable_cores() / nodes.count);
   if (nodes.memory == 0) nodes.memory = os::memory_for_jobs(nodes.threads) / nodes.count;
-  if (nodes.program.empty()) nodes.program = os::this_program();
   return nodes;
 }
 
@@ -35,12 +36,17 @@ void ClusterFolder::remove(const os::ClusterConfig& cluster) const {
 }
 
 os::Command node_command(const ClusterFolder& folder, const NodeName& name, const LocalNodes& nodes,
-                         const Descriptor& listener) {
-  return {.program = nodes.program,
-          .arguments = {"node", "--cluster", folder.config(), "--name", name, "--data",
-                        folder.data(name), "--threads", std::to_string(nodes.threads), "--memory",
-                        std::to_string(nodes.memory), "--listener", "3"},
-          .descriptors = {listener.get()}};
+                         const Descriptor& listener, const Descriptor& lifeline) {
+  os::Command command{.program = nodes.program,
+                      .arguments = {"node", "--cluster", folder.config(), "--name", name, "--data",
+                                    folder.data(name), "--threads", std::to_string(nodes.threads),
+                                    "--memory", std::to_string(nodes.memory), "--listener", "3"},
+                      .descriptors = {listener.get()}};
+  if (lifeline) {
+    command.arguments.insert(command.arguments.end(), {"--lifeline", "4"});
+    command.descriptors.push_back(lifeline.get());
+  }
+  return command;
 }
 
 }  // namespace adhex::client

@@ -2,6 +2,8 @@
 // program can take its port, and nothing sent to it meanwhile is lost.
 #pragma once
 
+#include <array>
+#include <csignal>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -14,6 +16,8 @@ namespace adhex::client {
 
 inline const std::string loopback = "127.0.0.1";
 inline constexpr int most_threads = 1024;
+/// With which a batch system may tell every process of a job to end.
+inline constexpr std::array notice_signals{SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2};
 
 /// Nodes that share this machine. With 0, its cores or its memory are split evenly among them.
 struct LocalNodes {
@@ -21,6 +25,9 @@ struct LocalNodes {
   int threads = 0;                ///< For each node.
   std::uint64_t memory = 0;       ///< For each node.
   std::filesystem::path program;  ///< The `adhex` command; by default this program.
+  /// In place of `count` and `memory`: one node on each machine of this Slurm allocation.
+  bool slurm = false;
+  NodeName only_machine;  ///< Of that allocation, if not all.
 };
 
 /// `nodes` with its defaults filled in. Numbers out of range are bad input.
@@ -44,8 +51,9 @@ struct ClusterFolder {
   void remove(const os::ClusterConfig& cluster) const;
 };
 
-/// `nodes` has its defaults filled in.
+/// `nodes` has its defaults filled in. With a `lifeline`, the node is temporary, and ends when that
+/// pipe closes.
 os::Command node_command(const ClusterFolder& folder, const NodeName& name, const LocalNodes& nodes,
-                         const Descriptor& listener);
+                         const Descriptor& listener, const Descriptor& lifeline = {});
 
 }  // namespace adhex::client

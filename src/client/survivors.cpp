@@ -46,23 +46,27 @@ class PortWatch {
 }  // namespace
 
 Survivors::Survivors(LocalCluster& cluster)
-    : count_(cluster.config().nodes.size() - 1), ended_([&cluster] { return cluster.ended(); }) {}
+    : nodes_(cluster.config().nodes.begin() + 1, cluster.config().nodes.end()),
+      ended_([&cluster] { return cluster.ended(); }) {}
 
 Survivors::Survivors(const os::ClusterConfig& cluster)
-    : count_(cluster.nodes.size() - (cluster.temporary ? 1 : 0)),
+    : nodes_(cluster.nodes.begin() + (cluster.temporary ? 1 : 0), cluster.nodes.end()),
       ended_([watch = cluster.temporary ? std::make_shared<PortWatch>(cluster) : nullptr] {
         return watch ? watch->ended() : std::vector<NodeName>();
       }) {}
 
 void Survivors::check_can_compute() const {
   const std::vector<NodeName> lost = ended();
-  if (count_ - lost.size() < std::min<std::size_t>(2, count_)) {
-    refuse("too few nodes are left to finish the job: {} ended", fmt::join(lost, ", "));
-  }
+  if (nodes_.size() - lost.size() >= std::min<std::size_t>(2, nodes_.size())) return;
+  const auto left = std::ranges::find_if(
+      nodes_, [&](const auto& node) { return std::ranges::count(lost, node.name) == 0; });
+  throw TooFewNodes(
+      fmt::format("too few nodes are left to finish the job: {} ended", fmt::join(lost, ", ")),
+      left == nodes_.end() ? "" : left->name);
 }
 
 void Survivors::check_any() const {
-  if (ended().size() == count_) refuse("every node of the cluster has ended");
+  if (ended().size() == nodes_.size()) refuse("every node of the cluster has ended");
 }
 
 }  // namespace adhex::client

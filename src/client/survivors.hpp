@@ -10,6 +10,17 @@
 
 namespace adhex::client {
 
+/// A cluster of several nodes needs two to save a job.
+class TooFewNodes : public Failure {
+ public:
+  TooFewNodes(const std::string& message, NodeName survivor)
+      : Failure(FailureKind::refused, message), survivor_(std::move(survivor)) {}
+  const NodeName& survivor() const { return survivor_; }  ///< Empty if all have ended.
+
+ private:
+  NodeName survivor_;
+};
+
 /// Any thread may use it.
 class Survivors {
  public:
@@ -20,12 +31,13 @@ class Survivors {
 
   std::vector<NodeName> ended() const { return ended_(); }
 
-  /// These throw a refused Failure unless two nodes are left, or the only one; and unless any is.
+  /// Throws TooFewNodes unless two nodes are left, or the only one.
   void check_can_compute() const;
+  /// Throws a refused Failure unless any is left.
   void check_any() const;
 
  private:
-  std::size_t count_;
+  std::vector<os::ListedNode> nodes_;  ///< Those that compute.
   std::function<std::vector<NodeName>()> ended_;
 };
 

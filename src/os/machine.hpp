@@ -1,6 +1,7 @@
 // What this machine has, and which machine it is.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -17,8 +18,10 @@ int usable_cores();
 std::uint64_t usable_memory(int threads);
 
 /// The part of that which jobs may plan with. The rest is for messages, pieces on their way to the
-/// disk, etcd and the system.
-inline std::uint64_t memory_for_jobs(int threads) { return usable_memory(threads) / 5 * 4; }
+/// disk, etcd and the system. `allowed` is a further limit on the whole.
+inline std::uint64_t memory_for_jobs(int threads, std::uint64_t allowed = UINT64_MAX) {
+  return std::min(usable_memory(threads), allowed) / 5 * 4;
+}
 
 /// Different between hosts, even clones of one image. It changes with the host's name and
 /// addresses, so it is only a proposal for a MachineName.

@@ -1,10 +1,12 @@
 #include "os/process.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <sstream>
@@ -48,7 +50,8 @@ std::vector<Descriptor> child_descriptors(const Command& command) {
                            : ::open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC,
                                     S_IRUSR | S_IWUSR));
   if (!log) fail_with_errno("open the log", command.log.native());
-  std::vector<int> sources = {input.get(), log.get(), log.get()};
+  const int output = command.output >= 0 ? command.output : log.get();
+  std::vector<int> sources = {command.input >= 0 ? command.input : input.get(), output, output};
   sources.insert(sources.end(), command.descriptors.begin(), command.descriptors.end());
   std::vector<Descriptor> copies;
   for (const int source : sources) {
@@ -101,6 +104,32 @@ pid_t spawn(const Launch& launch) {
 bool is_runnable(const fs::path& program) { return ::access(program.c_str(), X_OK) == 0; }
 
 }  // namespace
+
+Pipe::Pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) fail_with_errno("make", "a pipe");
+  reading = Descriptor(ends[0]);
+  writing = Descriptor(ends[1]);
+}
+
+bool read_from_pipe(int pipe, std::string& text, Duration patience) {
+  pollfd waiting{.fd = pipe, .events = POLLIN};
+  const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
+  if (::poll(&waiting, 1, static_cast<int>(milliseconds)) <= 0) return true;
+  std::array<char, 4096> buffer{};
+  const ssize_t count = TEMP_FAILURE_RETRY(::read(pipe, buffer.data(), buffer.size()));
+  if (count > 0) text.append(buffer.data(), count);
+  return count > 0;
+}
+
+bool write_to_pipe(int pipe, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::write(pipe, text.data(), text.size()));
+    if (count < 0) return false;
+    text.remove_prefix(count);
+  }
+  return true;
+}
 
 Process::Process(const Command& command) {
   if (!is_runnable(command.program)) fail_with_errno("run", command.program.native());

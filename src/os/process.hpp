@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -22,7 +23,20 @@ struct Command {
   std::vector<int> descriptors;
   /// The child is killed when the thread that started it ends, however that happens.
   bool dies_with_parent = false;
+  int input = -1;   ///< A descriptor for its stdin, in place of /dev/null.
+  int output = -1;  ///< A descriptor for its output, in place of our stderr.
 };
+
+struct Pipe {
+  Pipe();
+  Descriptor reading;
+  Descriptor writing;
+};
+
+/// Appends what comes within `patience`. Returns false once every writing end is closed.
+bool read_from_pipe(int pipe, std::string& text, Duration patience);
+/// Blocks until all is written. Returns false if it can't be.
+bool write_to_pipe(int pipe, std::string_view text);
 
 /// A child in a session of its own, so that a terminal's Ctrl-C does not reach it.
 class Process {
