@@ -1,15 +1,18 @@
-// What the sums of a Measure say of a beat's offset and gain.
+// What the sums of a Measure say of a beat's offset and gains.
 #pragma once
 
 #include <cmath>
 #include <span>
 
+#include "model/observables/observable.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::driver {
 
-inline std::span<const ExactSum> sums_of(const sweep::Totals& measured, int team) {
-  return std::span(measured.sums).subspan(team * sweep::Measure::sums, sweep::Measure::sums);
+using model::BeatSums;
+
+inline BeatSums sums_of(const sweep::Totals& measured, int team) {
+  return BeatSums::from(std::span(measured.sums).subspan(team * BeatSums::count));
 }
 
 /// Offsets count from Beat::clock, but for that of a BeatOutcome.
@@ -19,32 +22,50 @@ inline double given_offset(const model::Beat& beat) {
 }
 
 /// `sums` are those with the given_offset().
-inline double final_offset(const model::Beat& beat, std::span<const ExactSum> sums) {
-  const double weight = sums[model::sum_weight].value();
+inline double final_offset(const model::Beat& beat, const BeatSums& sums) {
+  const double weight = sums.times.weight.value();
   if (!beat.fit_offset || weight <= 0) return given_offset(beat);
-  return -sums[model::sum_residual].value() / weight;
+  return -sums.times.residual.value() / weight;
 }
 
 /// The RMS residual of the times with the final_offset(), from the same sums. NaN without any.
-inline double final_residual(const model::Beat& beat, std::span<const ExactSum> sums) {
+inline double final_residual(const model::Beat& beat, const BeatSums& sums) {
   const double shift = final_offset(beat, sums) - given_offset(beat);
-  return std::sqrt(sums[model::sum_square].value() / sums[model::sum_weight].value() -
-                   shift * shift);
+  return std::sqrt(sums.times.square.value() / sums.times.weight.value() - shift * shift);
 }
 
 /// The 2-norm of the loss's derivative by the recorded times that a front has reached, with the
 /// final_offset(). It is 0 if the offset takes so much off that the rest has no digits.
-inline double final_pull(const model::Beat& beat, std::span<const ExactSum> sums) {
+inline double final_pull(const model::Beat& beat, const BeatSums& sums) {
+  const model::LossSums& times = sums.times;
   const double shift = final_offset(beat, sums) - given_offset(beat);
-  const double unshifted = sums[model::sum_pull_square].value();
-  const double square = unshifted + shift * (2 * sums[model::sum_pull_residual].value() +
-                                             shift * sums[model::sum_pull_weight].value());
+  const double unshifted = times.pull_square.value();
+  const double square =
+      unshifted + shift * (2 * times.pull_residual.value() + shift * times.pull_weight.value());
   if (!std::isnormal(square) || square < 0x1p-40 * unshifted) return 0;
-  return std::sqrt(square) / sums[model::sum_weight].value();
+  return std::sqrt(square) / times.weight.value();
 }
 
-inline double final_gain(const model::Beat& beat, std::span<const ExactSum> sums) {
-  return model::gain_of(beat, sums.subspan(model::loss_sums));
+/// That of a beat's first Measure.
+inline model::Alignment given_alignment(const model::Beat& beat) {
+  model::Alignment given{given_offset(beat)};
+  for (const model::Observable& output : observables_of(beat))
+    given.gains[output.kind()] = output.term(beat).gain;
+  return given;
+}
+
+/// With all that the beat fits, from the sums of that Measure.
+inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums& sums) {
+  model::Alignment best{final_offset(beat, sums)};
+  for (const model::Observable& output : observables_of(beat))
+    best.gains[output.kind()] = output.term(beat).gain_of(sums[output.kind()]);
+  return best;
+}
+
+/// Whether those two may differ.
+inline bool fits_alignment(const model::Beat& beat) {
+  const auto fits_gain = [&](const model::Observable& of) { return of.term(beat).fit_gain; };
+  return beat.fit_offset || std::ranges::any_of(observables_of(beat), fits_gain);
 }
 
 }  // namespace adhex::driver

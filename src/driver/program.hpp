@@ -3,39 +3,14 @@
 
 #include <memory>
 
-#include "base/routine.hpp"
-#include "driver/batch.hpp"
 #include "driver/coarse_plan.hpp"
+#include "driver/evaluator.hpp"
+#include "driver/register_names.hpp"
 #include "fit/objective.hpp"
 #include "model/band/bound.hpp"
 #include "model/jumps.hpp"
-#include "protocol/awake.hpp"
-#include "protocol/orders.hpp"
-#include "saves/job_state.hpp"
-#include "saves/save_tracker.hpp"
 
 namespace adhex::driver {
-
-using saves::BeatState;
-using saves::CheckpointPlan;
-using saves::JobState;
-using saves::SaveTracker;
-
-/// Run `stage` on every block, and answer with the totals.
-struct Dispatch {
-  Stage stage;
-  sweep::PackedTotals totals;
-};
-/// Answer once SaveTracker::kept().
-struct AwaitKept {};
-/// Answer once the save that the beat owes, if any, is recorded or has failed.
-struct AwaitSaved {};
-/// Once SaveTracker::shown(), hand out `shown`, and answer with the true cotangents.
-struct AwaitCotangents {
-  Outcome shown;
-  Inputs cotangents;
-};
-using Need = std::variant<Dispatch*, AwaitKept, AwaitSaved, AwaitCotangents*>;
 
 class Program {
  public:
@@ -46,56 +21,39 @@ class Program {
 
   /// Runs to the next need, or returns null once outcome() is complete. Throws a Failure if the
   /// job must be refused, and halo::Unsound if the ledgers disagree.
-  const Need* resume() { return port_.resume(); }
+  const Need* resume() { return stages_.port.resume(); }
 
   void stop_fit() { stopping_ = true; }
 
   /// In a beat its phase is `forward`, and its step the least that the blocks have reached: they
   /// know more. Once the beat has ended, it is the beat's last step.
-  const Position& position() const { return position_; }
+  const Position& position() const { return stages_.position; }
   /// See Trouble::last_beat.
   Position last_running_beat() const;
-  int beats_at_once() const { return beats_at_once_; }
+  int beats_at_once() const { return evaluator_.beats_at_once(); }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
-  std::uint64_t planned_cell_steps() const { return planned_; }
-  std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
+  std::uint64_t planned_cell_steps() const { return evaluator_.planned_cell_steps(); }
+  std::uint64_t evaluation_cell_steps() const { return evaluator_.evaluation_cell_steps(); }
   /// Of the whole job, once this epoch has computed `cell_steps`.
   double fraction_done(std::uint64_t cell_steps) const;
 
   /// As each beat last ran. Empty until all have in this epoch.
-  const Awake& awake() const { return awake_; }
+  const Awake& awake() const { return evaluator_.awake(); }
 
   /// Without its times and recoveries.
   Outcome& outcome() { return outcome_; }
 
  private:
-  using Ops = sweep::Ops;
-  using TeamOps = std::vector<Ops>;
-
   Routine run();
-  /// The sums of the coarse grid's ops come before the others.
-  Routine stage(TeamOps ops, sweep::Totals& totals, int first_tick = 0);
-  /// For the first team alone.
-  Routine stage(Ops ops, sweep::Totals& totals, int first_tick = 0);
-  Routine dispatch(TeamOps ops, sweep::PackedTotals& totals, int first_tick);
-  TeamOps for_first_team(Ops ops) const;
+  /// Throws halo::Corrupted if a bit has flipped in one of its copies of parts of the job.
+  void check_copies() const;
+  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
+  /// `shift` and `shifted` are as in a Prepare.
+  Routine evaluate(Ops ops, bool reverse, double shift = 0, sweep::Names shifted = {});
   Routine load();
   Routine finish(sweep::Names outputs);
-  static Digest digest_of(const sweep::Totals& sealed, const Outcome& outcome);
   Routine sum_source_gradient(Values& gradient);
   Routine await_kept();
-  /// Counts the next evaluation before it has begun.
-  void plan_ahead(bool reverse);
-  void plan_evaluation(bool reverse);
-  sweep::Names carried(bool reverse) const;
-  sweep::Names readout_names(std::size_t beats) const;
-  sweep::Names differentiated() const;
-  /// Those, and the sources if there are any: the registers that have a gradient.
-  sweep::Names variables() const;
-  bool keeps_maps_early(const Batch& batch, int first_tick) const;
-  bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
-  /// The one that is under way, or is next.
-  Batch batch() const;
   Progress point() const;
   double misfit() const;
 
@@ -104,18 +62,6 @@ class Program {
   double fraction_of_fit(double run) const;
   double fraction_of_verify(std::uint64_t cell_steps) const;
 
-  // In program_beats.cpp.
-  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
-  /// `shift` and `shifted` are as in a Prepare.
-  Routine evaluate(Ops ops, bool reverse, double shift = 0, sweep::Names shifted = {});
-  Routine prepare(Ops first_ops, bool reverse, sweep::Prepare op);
-  Routine run_batch(bool reverse);
-  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
-                         std::span<const model::Passage> passages);
-  TeamOps forward_ops(const Batch& batch, bool reverse);
-  Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
-  Ops hand_in(const Batch& batch, bool reverse) const;
-
   // In program_bound.cpp.
   /// An evaluation whose gradient is handed out, so that it must be within its bound of the dense
   /// run's. If sleeping may have moved it further, all beats run again densely.
@@ -123,15 +69,6 @@ class Program {
   Routine gauge_beats(model::Gauges& gauges);
   Routine gauge_tissue(model::Gauges& gauges);
   Routine gauge_gradients(model::Gauges& gauges);
-  /// Whether the beat's forward pass is followed by a SortArrivals.
-  bool sorts_arrivals(int beat, bool reverse) const;
-  std::size_t first_arrival_sum(int team) const;
-  /// For each of the batch's beats. One that sorts no arrivals has an empty one.
-  std::vector<model::Passage> passages_of(const Batch& batch, const sweep::Totals& measured,
-                                          bool reverse) const;
-
-  // In program_pause.cpp.
-  Routine pause(sweep::Totals& measured);
 
   // In program_fit.cpp.
   Routine fit();
@@ -140,6 +77,8 @@ class Program {
   bool starts_with_gradient() const;
   Routine recall_kept();
   Routine iterate(bool restored);
+  /// Once the last evaluation has become an iteration.
+  void accept_screening();
   void note_captures();
   void note_lost_site();
   /// Runs them on the first team, and settles the ledger.
@@ -234,21 +173,6 @@ class Program {
   Routine record_planted();
   Routine score_planted();
 
-  // In program_screen.cpp.
-  struct Screened {
-    std::optional<fit::Findings> findings;
-    std::optional<double> misfit_as_before;
-    std::vector<fit::Front> sites;
-  };
-  /// Sets the batch's wrong annotations aside, and measures it again without them.
-  Routine screen(const Batch& batch, int tick, sweep::Totals& measured,
-                 std::vector<Screened>& screened);
-  /// Raises `largest_shift` to the most by which setting points aside has moved an offset.
-  Routine screen_once(const Batch& batch, int tick, sweep::Totals& measured,
-                      std::vector<Screened>& screened, double& largest_shift);
-  /// Once the last evaluation has become an iteration.
-  void accept_screening();
-
   // In program_verify.cpp.
   Routine verify();
   saves::Verification& verification() { return state_.verification.value(); }
@@ -261,7 +185,6 @@ class Program {
   Routine keep_dense_run(bool observed);
   /// Compares the last evaluation with that.
   Routine verify_band(bool observed);
-  Awake awake_in_bands() const;
   struct Compared {
     sweep::Names names;
     bool is_gradient = true;
@@ -289,23 +212,10 @@ class Program {
   std::unique_ptr<fit::Optimiser> optimiser_;
   std::optional<CoarsePlan> coarse_;  ///< While there are coarse blocks.
   std::vector<BeatState> beats_;
-  std::map<int, sweep::BandTotals> bands_;  ///< By beat.
-  Awake awake_;
-  Position position_;
-  int beats_at_once_ = 1;
-  std::uint32_t stages_ = 0;
-  std::uint64_t planned_ = 0;
-  std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
-  std::uint64_t whole_evaluation_ = 0;
   bool stopping_ = false;
   Outcome outcome_;
-  Port<Need> port_;
+  Stages stages_;
+  Evaluator evaluator_;
 };
-
-/// The register with d loss / d readout.
-inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
-/// Those of `verify`: a tangent run's readouts, and an output of the dense run.
-inline std::string change_name(int beat) { return "change_" + std::to_string(beat); }
-inline std::string dense_name(const std::string& output) { return "dense_" + output; }
 
 }  // namespace adhex::driver

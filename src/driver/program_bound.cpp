@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
-#include "driver/measures.hpp"
 #include "driver/program.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
@@ -46,7 +45,7 @@ Routine Program::gauge_beats(model::Gauges& gauges) {
     const std::string times = model::activation_name(beat);
     Ops ops{sweep::Gauge{times, model::observed_name(beat)}, sweep::Gauge{times}};
     sweep::Totals totals;
-    co_await stage(std::move(ops), totals);
+    co_await stages_.run(std::move(ops), totals);
     gauges.beats.back().cotangent_times = totals.sums[0].value();
     gauges.beats.back().largest_term = largest_of(totals, 0);
     gauges.beats.back().latest = largest_of(totals, 1);
@@ -68,7 +67,7 @@ Routine Program::gauge_tissue(model::Gauges& gauges) {
   }
   if (fields.empty()) co_return;
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   for (std::size_t i = 0; i < fields.size(); ++i) {
     gauges.means[fields[i]] = totals.sums[i].value() / gauges.cells;
     gauges.means["least " + fields[i]] = least_of(totals, i);
@@ -86,7 +85,7 @@ Routine Program::gauge_gradients(model::Gauges& gauges) {
                            sweep::Gauge{gradient, is_weighed ? name : ""}});
   }
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   std::size_t next = 0;
   for (const auto& [name, uniform, differentiate] : problem_.parameters) {
     if (!differentiate) continue;
@@ -100,31 +99,6 @@ Routine Program::gauge_gradients(model::Gauges& gauges) {
   Values by_sources;
   co_await sum_source_gradient(by_sources);
   for (const double slope : by_sources) gauges.gradients[model::sources_name].add(slope, 1);
-}
-
-/// A fit returns no gradient, so the last bits of its own do not count.
-bool Program::sorts_arrivals(int beat, bool reverse) const {
-  return reverse && assignment_.job.kind != JobKind::fit && problem_.sleeps &&
-         model::has_passage(problem_.beats[beat]) && !state_.evaluation.dense.contains(beat);
-}
-
-/// They follow all teams' sums of a Measure.
-std::size_t Program::first_arrival_sum(int team) const {
-  return plan_.teams() * sweep::Measure::sums + team * model::Arrivals::sum_count;
-}
-
-std::vector<model::Passage> Program::passages_of(const Batch& batch, const sweep::Totals& measured,
-                                                 bool reverse) const {
-  std::vector<model::Passage> passages(batch.beats);
-  for (int team = 0; team < batch.beats; ++team) {
-    if (!sorts_arrivals(batch.first + team, reverse)) continue;
-    const model::Beat& beat = problem_.beats[batch.first + team];
-    const auto sums =
-        std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
-    const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
-    passages[team] = model::passage_of(problem_, sums, shift);
-  }
-  return passages;
 }
 
 }  // namespace adhex::driver

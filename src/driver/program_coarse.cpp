@@ -15,10 +15,10 @@ Routine Program::coarsen() {
   const fit::Coarsening& coarsening = assignment_.job.fit.coarse.value();
   Ops ops{sweep::SurveyCoarse{coarsening}};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals, saves_.first_tick());
+  co_await stages_.run(std::move(ops), totals, saves_.first_tick());
   const CoarsePlan& plan = coarse_.emplace(assignment_, totals.sums, plan_.whole().shape);
   ops = {sweep::Coarsen{coarsening, plan.problem.blocks, plan.hosts}};
-  co_await stage(std::move(ops), totals, saves_.first_tick());
+  co_await stages_.run(std::move(ops), totals, saves_.first_tick());
 }
 
 void Program::add_ops(const fit::Request& request, Ops& ops) {
@@ -53,8 +53,8 @@ void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops
 
 /// Leaves in `ops` the last reverse pass, which can share a stage with what follows.
 Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
-  position_ = {state_.evaluations, 0, Phase::coarse};
-  plan_ahead(false);
+  stages_.position = {state_.evaluations, 0, Phase::coarse};
+  evaluator_.plan_ahead(false);
   fit::Evaluated found;
   ops.insert(ops.end(), {sweep::OnGrid{true}, sweep::Prepare{state_.evaluations}});
   const std::vector<model::Beat>& beats = coarse_.value().problem.beats;
@@ -62,16 +62,15 @@ Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
     add_coarse_forward(request, beat, ops);
     ops.insert(ops.end(), {sweep::Measure{}, sweep::OnGrid{false}});
     sweep::Totals measured;
-    co_await stage(std::move(ops), measured);
+    co_await stages_.run(std::move(ops), measured);
     const auto sums = sums_of(measured, 0);
     const double offset = final_offset(beats[beat], sums);
-    found.misfit +=
-        (sums[model::sum_square].value() + offset * sums[model::sum_residual].value()) / 2;
-    found.count += sums[model::sum_weight].value() * fit::coarse_response * fit::coarse_response /
+    found.misfit += (sums.times.square.value() + offset * sums.times.residual.value()) / 2;
+    found.count += sums.times.weight.value() * fit::coarse_response * fit::coarse_response /
                    static_cast<double>(beats.size());
     found.fronts.push_back(front_of(coarse_.value().problem, beat,
-                                    saves::beat_state(beats[beat], sums, offset).outcome));
-    ops = {sweep::OnGrid{true}, sweep::Pull{offset, 1, pull_name(0)}, sweep::Reverse{pull_name(0)}};
+                                    saves::beat_state(beats[beat], sums, {offset}).outcome));
+    ops = {sweep::OnGrid{true}, sweep::Pull{{offset}, pull_name(0)}, sweep::Reverse{pull_name(0)}};
   }
   ops.emplace_back(sweep::OnGrid{false});
   optimiser_->tell(found);

@@ -7,6 +7,7 @@
 #include "fit/objective.hpp"
 #include "fit/registers.hpp"
 #include "fit/turn.hpp"
+#include "model/observables/observable.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -25,9 +26,11 @@ std::map<std::string, std::string> replacements(const model::Problem& problem,
                                                 const std::vector<sweep::Rerecord>& recordings) {
   std::map<std::string, std::string> by;
   for (const sweep::Rerecord& op : recordings) {
-    if (!op.into[0].empty()) by[model::recorded_name(problem.beats[op.beat], op.beat)] = op.into[0];
-    if (!op.into[1].empty())
-      by[model::observed_traces_name(problem.beats[op.beat], op.beat)] = op.into[1];
+    const model::Beat& beat = problem.beats[op.beat];
+    for (const model::Observable& output : observables_of(beat)) {
+      const std::string& name = op.into[output.kind()];
+      if (!name.empty()) by[output.input_names(beat, op.beat).front()] = name;
+    }
   }
   return by;
 }
@@ -39,15 +42,15 @@ void Program::add_all(const fit::AnyOps& more, Ops& ops) {
     std::visit([&](const auto& known) { ops.emplace_back(known); }, op);
 }
 
-Program::Ops Program::ops_of(const fit::AnyOps& given) {
+Ops Program::ops_of(const fit::AnyOps& given) {
   Ops ops;
   add_all(given, ops);
   return ops;
 }
 
 sweep::Names Program::fitted_registers() const {
-  sweep::Names names = readout_names(problem_.beats.size());
-  std::ranges::copy(differentiated(), std::back_inserter(names));
+  sweep::Names names = outputs_of_beats(problem_);
+  std::ranges::copy(differentiated(problem_), std::back_inserter(names));
   return names;
 }
 
@@ -162,14 +165,14 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
   const model::Beat& given = problem_.beats[beat];
   const BeatOutcome& fitted = ending().beats[beat].outcome;
   const std::string name = fmt::format("rerecorded.{}", beat);
-  const auto named = [&](model::Observation observation, const char* part) {
-    return observation == model::Observation::none ? "" : name + part;
-  };
-  return {.beat = beat,
-          .seed = Digest::key(draw + name),
-          .offset = fitted.offset - given.clock,
-          .gain = fitted.gain,
-          .into = {named(given.of_times(), ".times"), named(given.of_traces(), ".traces")}};
+  const model::ByOutput<const char*> parts{".times", ".traces"};
+  sweep::Rerecord op{
+      beat, Digest::key(draw + name), {fitted.offset - given.clock, {1, fitted.gain}}};
+  for (const model::Observable& output : observables_of(given)) {
+    if (output.term(given).observation != model::Observation::none)
+      op.into[output.kind()] = name + parts[output.kind()];
+  }
+  return op;
 }
 
 /// After the first team's `ops`, has every team take these recordings, or with none the start's
@@ -178,20 +181,20 @@ Routine Program::substitute(Ops ops, std::vector<sweep::Rerecord> recordings) {
   const std::map<std::string, std::string> made_up = replacements(problem_, recordings);
   sweep::Substitute op{made_up};
   op.by.merge(stand_ins());
-  TeamOps all = for_first_team(std::move(ops));
+  TeamOps all = stages_.for_first_team(std::move(ops));
   for (Ops& own : all) {
     for (const auto& [input, name] : made_up) own.emplace_back(sweep::HandOut{name});
     own.emplace_back(op);
   }
   sweep::Totals totals;
-  co_await stage(std::move(all), totals, saves_.first_tick());
+  co_await stages_.run(std::move(all), totals, saves_.first_tick());
 }
 
 Routine Program::end_fit(bool restored) {
   const bool in_ensemble = ending().has_trust;
   if (!in_ensemble) co_await find_trust(restored);
-  sweep::Names outputs = readout_names(problem_.beats.size());
-  std::ranges::copy(differentiated(), std::back_inserter(outputs));
+  sweep::Names outputs = outputs_of_beats(problem_);
+  std::ranges::copy(differentiated(problem_), std::back_inserter(outputs));
   std::ranges::copy(fit::trust_names(assignment_.job.fit), std::back_inserter(outputs));
   co_await find_error_bars(in_ensemble, outputs);
   Ops ops;

@@ -72,7 +72,7 @@ Routine Program::plant_member(bool restored) {
   for (const fit::ErrorBar& bar : error_bars()) {
     add_all(bar.draw_detail(ending().members), ops);
     sweep::Totals drawn;
-    co_await stage(std::move(ops), drawn, saves_.first_tick());
+    co_await stages_.run(std::move(ops), drawn, saves_.first_tick());
     ops = ops_of(bar.plant(ending().members, values_of(drawn.sums)));
   }
   co_await evaluate(std::exchange(ops, {}), false);

@@ -54,7 +54,7 @@ Routine Program::recall_kept() {
   if (assignment_.job.fit.planted)
     ops.emplace_back(sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)});
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals, saves_.first_tick());
+  co_await stages_.run(std::move(ops), totals, saves_.first_tick());
 }
 
 Values Program::values_of(const std::vector<ExactSum>& sums) {
@@ -65,11 +65,18 @@ Values Program::values_of(const std::vector<ExactSum>& sums) {
 
 Routine Program::add_up(Ops ops, Values& sums) {
   ops.emplace_back(sweep::Settle{});
-  TeamOps all = for_first_team(std::move(ops));
+  TeamOps all = stages_.for_first_team(std::move(ops));
   sweep::PackedTotals totals;
-  co_await dispatch(std::move(all), totals, 0);
+  co_await stages_.run_packed(std::move(all), totals, 0);
   state_.receipt.add(totals.receipt);
   sums = totals.sums.values();
+}
+
+void Program::accept_screening() {
+  for (std::size_t beat = 0; beat < beats_.size(); ++beat) {
+    const std::optional<fit::Findings>& found = beats_[beat].outcome.findings;
+    if (found) state_.set_aside[beat] = found->set_aside;
+  }
 }
 
 void Program::note_captures() {

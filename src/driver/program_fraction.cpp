@@ -10,8 +10,9 @@ namespace adhex::driver {
 
 double Program::fraction_done(std::uint64_t cell_steps) const {
   if (assignment_.job.kind == JobKind::verify) return fraction_of_verify(cell_steps);
-  const auto left = static_cast<double>(planned_ - std::min(planned_, cell_steps));
-  const double run = 1 - left / static_cast<double>(whole_evaluation_);
+  const std::uint64_t planned = planned_cell_steps();
+  const auto left = static_cast<double>(planned - std::min(planned, cell_steps));
+  const double run = 1 - left / static_cast<double>(evaluation_cell_steps());
   return assignment_.job.kind == JobKind::fit ? fraction_of_fit(run) : run;
 }
 
@@ -35,7 +36,7 @@ double Program::fraction_of_fit(double run) const {
   if (!state_.ending) return (tried + fraction_of_search(run)) / whole;
   if (ending().has_trust)
     return (starts + trust + ending().members + (optimiser_ ? fraction_of_search(run) : 0)) / whole;
-  const double probe = position_.evaluation == state_.evaluations ? run : 0;
+  const double probe = stages_.position.evaluation == state_.evaluations ? run : 0;
   return (starts + trust * (ending().probes + probe) / probes().count) / whole;
 }
 
@@ -54,7 +55,8 @@ double Program::fraction_of_verify(std::uint64_t cell_steps) const {
   };
   const double saved = before(static_cast<std::size_t>(verified_before_.next),
                               verified_before_.shifted_misfits.size());
-  return (saved + static_cast<double>(cell_steps)) / before(runs.size(), 2 * variables().size());
+  return (saved + static_cast<double>(cell_steps)) /
+         before(runs.size(), 2 * variables(problem_).size());
 }
 
 }  // namespace adhex::driver

@@ -17,15 +17,15 @@ Routine Program::record_planted() {
   co_await evaluate(std::move(ops), false);
   ops = {plant(What::recording), sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)}};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
 }
 
 Routine Program::score_planted() {
   Ops ops{plant(What::score)};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   auto sum = totals.sums.begin();
-  for (const std::string& name : differentiated()) {
+  for (const std::string& name : differentiated(problem_)) {
     const double left = (sum++)->value();
     const double first = (sum++)->value();
     if (first > 0) outcome_.field_errors[name] = std::sqrt(left / first);

@@ -90,12 +90,14 @@ Routine Program::measure_shared(const saves::Ending& search, sweep::Names maps,
     add_set_aside(best.beats[number], op.set_aside);
     add_set_aside(ending().beats[number], op.set_aside);
     Ops ops{sweep::Substitute{}, std::move(op)};
-    Values sums;
-    co_await add_up(std::move(ops), sums);
-    const double weight = sums[model::sum_weight];
+    Values list;
+    co_await add_up(std::move(ops), list);
+    const model::LossSums sums =
+        model::BeatSums::from(std::vector<ExactSum>(list.begin(), list.end())).times;
+    const double weight = sums.weight.value();
     if (weight == 0) continue;
-    const double shift = beat.fit_offset ? sums[model::sum_residual] / weight : 0;
-    const double square = std::max(sums[model::sum_square] / weight - shift * shift, 0.0);
+    const double shift = beat.fit_offset ? sums.residual.value() / weight : 0;
+    const double square = std::max(sums.square.value() / weight - shift * shift, 0.0);
     measured.misfits[number] += (square - outcome.rms * outcome.rms) / 2;
     outcome.rms = std::sqrt(square);
   }

@@ -153,10 +153,10 @@ sweep::Names Program::summed_squares() const {
 Routine Program::coarsen_fitted(Ops& ops) {
   ops.insert(ops.end(), {sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false}});
   sweep::Totals totals;
-  co_await stage(std::exchange(ops, {}), totals);
+  co_await stages_.run(std::exchange(ops, {}), totals);
   co_await coarsen();
   ops.emplace_back(sweep::Recall{summed_squares()});
-  for (const std::string& name : differentiated()) ops.emplace_back(sweep::Restrict{name});
+  for (const std::string& name : differentiated(problem_)) ops.emplace_back(sweep::Restrict{name});
   ops.emplace_back(sweep::OnGrid{true});
   add_fitted_sources(ops);
   ops.insert(ops.end(), {sweep::Prepare{state_.evaluations}, sweep::OnGrid{false}});
@@ -165,8 +165,8 @@ Routine Program::coarsen_fitted(Ops& ops) {
 /// Leaves in `ops` what is still to do, which ends on the coarse grid. Each epoch anchors the
 /// recordings, but the receipt has only the first probe's anchoring.
 Routine Program::probe_coarsely(bool restored, Ops& ops) {
-  position_ = {state_.evaluations, 0, Phase::coarse};
-  plan_ahead(false);
+  stages_.position = {state_.evaluations, 0, Phase::coarse};
+  evaluator_.plan_ahead(false);
   if (!restored) co_await commit(ops);
   co_await coarsen_fitted(ops);
   for (const int first = ending().probes; ending().probes < probes().count;) {
@@ -176,13 +176,13 @@ Routine Program::probe_coarsely(bool restored, Ops& ops) {
     for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
       add_coarse_forward(anchoring, beat, ops);
       sweep::Rerecord recording = probing(beat, 1);
-      recording.offset = 0;
-      recording.into[0] = model::observed_name(beat);
+      recording.alignment.offset = 0;
+      recording.into.times = model::observed_name(beat);
       ops.insert(ops.end(), {recording, sweep::Measure{}});
       sweep::Totals measured;
-      co_await stage(std::move(ops), measured);
+      co_await stages_.run(std::move(ops), measured);
       const double offset = final_offset(coarse_.value().problem.beats[beat], sums_of(measured, 0));
-      ops = {sweep::OnGrid{true}, sweep::Pull{offset, 1, pull_name(0)},
+      ops = {sweep::OnGrid{true}, sweep::Pull{{offset}, pull_name(0)},
              sweep::Reverse{pull_name(0)}};
     }
     co_await add_probe(ops);

@@ -7,6 +7,7 @@
 #include "driver/program.hpp"
 #include "model/band/bound.hpp"
 #include "model/jumps.hpp"
+#include "model/observables/observable.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -72,7 +73,7 @@ double noise_of(const model::Problem& problem, double loss, double slope) {
 }  // namespace
 
 Routine Program::verify() {
-  const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
+  const bool observed = std::ranges::any_of(problem_.beats, model::is_observed);
   if (state_.verification) {
     co_await recall_verification();
   } else {
@@ -97,7 +98,7 @@ Routine Program::verify() {
 }
 
 sweep::Names Program::kept_in_verify() {
-  const bool observed = std::ranges::any_of(problem_.beats, &model::Beat::observed);
+  const bool observed = std::ranges::any_of(problem_.beats, model::is_observed);
   const Next next = verification().next;
   sweep::Names names;
   if (next == Next::run) {
@@ -105,7 +106,7 @@ sweep::Names Program::kept_in_verify() {
       std::ranges::transform(compared.names, std::back_inserter(names), dense_name);
     return names;
   }
-  std::ranges::transform(variables(), std::back_inserter(names), sweep::direction_name);
+  std::ranges::transform(variables(problem_), std::back_inserter(names), sweep::direction_name);
   if (has_sources(problem_)) names.emplace_back(model::sources_name);
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     if (next == Next::tangent && observed) names.push_back(pull_name(beat));
@@ -119,7 +120,7 @@ Routine Program::commit_verification() {
   if (assignment_.job.resources.save_every == 0 || !saves_.kept()) co_return;
   Ops ops{saves_.keep(kept_in_verify(), point())};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
 }
 
 /// The tangent run and its transpose have the parameters of the run before them.
@@ -127,7 +128,7 @@ Routine Program::recall_verification() {
   Ops ops{sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false},
           sweep::Recall{kept_in_verify()}};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
 }
 
 Routine Program::verify_run(bool observed) {
@@ -139,7 +140,7 @@ Routine Program::verify_run(bool observed) {
   Ops ops{sweep::Direct{}};
   if (observed) append_dots_with_direction(ops);
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   verification().slopes = values_of(totals.sums);
   verification().slope = total(totals.sums);
 }
@@ -147,7 +148,7 @@ Routine Program::verify_run(bool observed) {
 Routine Program::verify_exchange(bool integers) {
   Ops ops{sweep::TestExchange{integers}, sweep::Settle{}};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   verification().checks.push_back(agreement(
       integers ? "exchange: <L x, y> = <x, L^T y> on integers" : "exchange: <L x, y> = <x, L^T y>",
       totals.sums[0].value(), totals.sums[1].value(), integers ? 0 : promised));
@@ -156,8 +157,8 @@ Routine Program::verify_exchange(bool integers) {
 /// By the name of their check. A fibre's components count as one array.
 std::map<std::string, Program::Compared> Program::compared_outputs(bool observed) const {
   std::map<std::string, Compared> outputs{
-      {"activation times", {readout_names(problem_.beats.size()), false}}};
-  for (const std::string& name : observed ? variables() : sweep::Names()) {
+      {"activation times", {outputs_of_beats(problem_), false}}};
+  for (const std::string& name : observed ? variables(problem_) : sweep::Names()) {
     outputs["gradient by " + model::array_of(name)].names.push_back(model::gradient_name(name));
   }
   return outputs;
@@ -173,7 +174,7 @@ Routine Program::keep_dense_run(bool observed) {
       ops.emplace_back(sweep::Copy{name, dense_name(name)});
   }
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
 }
 
 Routine Program::verify_band(bool observed) {
@@ -186,7 +187,7 @@ Routine Program::verify_band(bool observed) {
       ops.emplace_back(fit::Drop{{dense_name(name)}});
     }
     sweep::Totals totals;
-    co_await stage(std::move(ops), totals);
+    co_await stages_.run(std::move(ops), totals);
     verification().checks.push_back(closeness("band = dense run: " + check, totals,
                                               compared.is_gradient ? tolerance : promised));
   }
@@ -206,11 +207,11 @@ Routine Program::direct_sources(bool observed) {
   Ops ops{fit::Write{model::sources_name, numbers},
           fit::Write{sweep::direction_name(model::sources_name), direction}};
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
 }
 
 void Program::append_dots_with_direction(Ops& ops) const {
-  for (const std::string& name : variables()) {
+  for (const std::string& name : variables(problem_)) {
     ops.emplace_back(sweep::Dot{model::gradient_name(name), sweep::direction_name(name)});
   }
 }
@@ -225,7 +226,7 @@ Routine Program::verify_tangent(bool observed) {
   }
   ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   if (!observed) co_return;
   verification().checks.push_back(
       of_derivatives(agreement("gradient times direction = tangent run", verification().slope,
@@ -247,7 +248,7 @@ Routine Program::verify_transpose() {
   append_dots_with_direction(ops);
   ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
-  co_await stage(std::move(ops), totals);
+  co_await stages_.run(std::move(ops), totals);
   const std::span<const ExactSum> sums = totals.sums;
   verification().checks.push_back(
       of_derivatives(agreement("whole run: <L x, y> = <x, L^T y>", total(sums.first(beats)),
@@ -295,7 +296,7 @@ Routine Program::verify_taylor(double loss) {
   std::map<std::string, std::pair<sweep::Names, double>> arrays;
   double all = 0;
   auto slope = verification().slopes.begin();
-  for (const std::string& name : variables()) {
+  for (const std::string& name : variables(problem_)) {
     auto& [names, sum] = arrays[model::array_of(name)];
     names.push_back(name);
     sum += *slope;
@@ -326,8 +327,8 @@ Routine Program::compare_wide_difference(model::Jump jump, std::size_t& runs, Ch
   constexpr double tolerance = 0.01;
   double above = 0;
   double below = 0;
-  co_await shifted_misfit(variables(), step, runs, above);
-  co_await shifted_misfit(variables(), -step, runs, below);
+  co_await shifted_misfit(variables(problem_), step, runs, above);
+  co_await shifted_misfit(variables(problem_), -step, runs, below);
   check = agreement(
       fmt::format(
           "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",

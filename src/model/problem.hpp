@@ -179,9 +179,6 @@ struct Beat {
   Observation of_traces() const {
     return traced() ? trace_observation.value_or(observation) : Observation::none;
   }
-  bool observed() const {
-    return of_times() != Observation::none || of_traces() != Observation::none;
-  }
 };
 
 /// A block that has simulated cells.
@@ -256,7 +253,7 @@ struct Problem {
 };
 
 // Every input but the mask and the electrodes is an owned vector of doubles for each block, and so
-// is every output; for traces see traced_beat(). Without the input "mask" (see Cells), all is
+// is every output; for tables see table_of(). Without the input "mask" (see Cells), all is
 // tissue.
 inline const char* const mask_name = "mask";
 inline std::string observed_name(int beat) { return "observed_" + std::to_string(beat); }

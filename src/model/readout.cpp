@@ -1,104 +1,62 @@
 #include "model/readout.hpp"
 
 #include <algorithm>
-#include <limits>
 
+#include <charconv>
 #include "base/error.hpp"
-#include "model/receivers.hpp"
 
 namespace adhex::model {
 
-Readout::Readout(const Problem& problem, int beat, const Cells& cells)
-    : problem_(problem),
-      beat_(beat),
-      cells_(cells),
-      first_receiver_(first_receiver_sample(problem.beats[beat], cells)),
-      time_count_(problem.beats[beat].timed() ? cells.owned_count() : 0),
-      size_(time_count_ + receivers_in(problem.beats[beat], cells.owned()).size() * problem.steps) {
-  if (!problem.beats[beat].timed()) return;
-  threshold_ = &*std::ranges::find(problem.parameters, "threshold", &Parameter::name)->uniform;
-}
-
-std::size_t Readout::place_of(const Sample& sample) const {
-  if (is_crossing(sample)) return cells_.owned_index(cells_.owned().cell(sample.cell));
-  return time_count_ + std::size_t{sample.cell - first_receiver_} * problem_.steps + sample.step;
-}
-
-double Readout::value_of(const Sample& sample) const {
-  if (!is_crossing(sample)) return sample.before;
-  const double fraction = (*threshold_ - sample.before) / (sample.after - sample.before);
-  return problem_.dt * (sample.step + fraction);
-}
-
-/// The derivatives of value_of() with respect to the sample's two values.
-Sample Readout::slopes_of(const Sample& sample) const {
-  if (!is_crossing(sample)) return {sample.cell, sample.step, 1, 0};
-  const double rise = sample.after - sample.before;
-  const double scale = problem_.dt / (rise * rise);
-  return {sample.cell, sample.step, scale * (*threshold_ - sample.after),
-          scale * (sample.before - *threshold_)};
-}
-
-Fields Readout::values(std::span<const Sample> samples) const {
-  Values times(time_count_, std::numeric_limits<double>::quiet_NaN());
-  Values traces(size_ - time_count_);
-  for (const Sample& sample : samples) {
-    const std::size_t place = place_of(sample);
-    ADHEX_CHECK(is_crossing(sample) ? place < time_count_ : place - time_count_ < traces.size());
-    (is_crossing(sample) ? times[place] : traces[place - time_count_]) = value_of(sample);
+Readout::Readout(const Problem& problem, int beat, const Cells& cells) {
+  for (const Observable& output : observables_of(problem.beats[beat])) {
+    samplers_[output.kind()] = output.sampler(problem, beat, cells);
+    starts_[output.kind()] = size_;
+    size_ += sampler(output.kind()).size();
   }
-  Fields values;
-  if (problem_.beats[beat_].timed()) values[activation_name(beat_)] = std::move(times);
-  if (problem_.beats[beat_].traced()) values[traces_name(beat_)] = std::move(traces);
-  return values;
 }
 
 Values Readout::tangent(std::span<const Sample> samples, std::span<const Sample> tangents) const {
   Values change(size_);
-  for (std::size_t i = 0; i < samples.size(); ++i) {
-    const Sample slope = slopes_of(samples[i]);
-    change[place_of(slope)] = slope.before * tangents[i].before + slope.after * tangents[i].after;
+  for (const Output kind : all_outputs) {
+    if (!samplers_[kind]) continue;
+    sampler(kind).tangent(samples, tangents, std::span(change).subspan(starts_[kind]));
   }
   return change;
 }
 
 std::vector<Sample> Readout::seeds(std::span<const Sample> samples, const Values& pull) const {
   ADHEX_CHECK(pull.size() == size_);
-  std::vector<Sample> seeds;
-  seeds.reserve(samples.size());
-  for (const Sample& sample : samples) {
-    const double factor = pull[place_of(sample)];
-    const Sample slope = slopes_of(sample);
-    seeds.push_back({sample.cell, sample.step, factor * slope.before, factor * slope.after});
+  std::vector<Sample> seeds(samples.size());
+  for (const Output kind : all_outputs) {
+    if (samplers_[kind]) sampler(kind).seed(samples, std::span(pull).subspan(starts_[kind]), seeds);
   }
   return seeds;
 }
 
-Stragglers Readout::stragglers(std::span<const Sample> samples) const {
-  const int late_from = problem_.steps - (problem_.steps + 19) / 20;
-  Stragglers found{.never = time_count_};
-  for (const Sample& sample : samples) {
-    if (!is_crossing(sample)) continue;
-    --found.never;
-    if (sample.step >= late_from) ++found.late;
-  }
-  return found;
-}
-
 std::vector<std::string> readout_names(const Problem& problem, int beat) {
   std::vector<std::string> names;
-  if (problem.beats[beat].timed()) names.push_back(activation_name(beat));
-  if (problem.beats[beat].traced()) names.push_back(traces_name(beat));
+  for (const Observable& output : observables_of(problem.beats[beat]))
+    names.push_back(output.output_name(beat));
   return names;
 }
 
-const Beat* traced_beat(const Problem& problem, std::string_view array) {
-  for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    if (!problem.beats[beat].traced()) continue;
-    if (array == traces_name(beat) || array == observed_traces_name(problem.beats[beat], beat))
-      return &problem.beats[beat];
+// All such names end in their beat's number.
+std::optional<BeatArray> beat_array(const Problem& problem, std::string_view array) {
+  const std::string_view digits = array.substr(array.find_last_not_of("0123456789") + 1);
+  int number = -1;
+  std::from_chars(digits.begin(), digits.end(), number);
+  if (number < 0 || number >= std::ssize(problem.beats)) return std::nullopt;
+  const Beat& beat = problem.beats[number];
+  for (const Observable& output : observables_of(beat)) {
+    if (array == output.output_name(number) || array == output.input_names(beat, number).front())
+      return BeatArray{&output, &beat};
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+std::optional<Table> table_of(const Problem& problem, std::string_view array) {
+  const std::optional<BeatArray> found = beat_array(problem, array);
+  return found ? found->of->table(problem, *found->beat) : std::nullopt;
 }
 
 std::vector<int> receivers_in(const Beat& beat, const Box& owned) {
@@ -110,17 +68,17 @@ std::vector<int> receivers_in(const Beat& beat, const Box& owned) {
 }
 
 std::vector<int> array_shape(const Problem& problem, std::string_view array) {
-  const Beat* beat = traced_beat(problem, array);
-  if (beat == nullptr) return {problem.grid.shape.begin(), problem.grid.shape.end()};
-  return {static_cast<int>(beat->receivers.size()), problem.steps};
+  const std::optional<Table> table = table_of(problem, array);
+  if (!table) return {problem.grid.shape.begin(), problem.grid.shape.end()};
+  return {table->rows, table->columns};
 }
 
 void for_each_run(const Problem& problem, std::string_view array, const Cells& cells,
                   const std::function<void(std::uint64_t, int)>& visit) {
-  if (const Beat* beat = traced_beat(problem, array)) {
-    for (const std::uint64_t row : receivers_in(*beat, cells.owned())) {
-      visit(row * problem.steps, problem.steps);
-    }
+  if (const std::optional<Table> table = table_of(problem, array)) {
+    const auto [of, beat] = beat_array(problem, array).value();
+    for (const std::uint64_t row : of->rows_in(problem, *beat, cells.owned()))
+      visit(row * table->columns, table->columns);
     return;
   }
   cells.for_each_run(cells.owned(), [&](const CellRun& run) {
@@ -129,9 +87,10 @@ void for_each_run(const Problem& problem, std::string_view array, const Cells& c
 }
 
 std::size_t piece_size(const Problem& problem, std::string_view array, const Cells& cells) {
-  const Beat* beat = traced_beat(problem, array);
-  return beat == nullptr ? cells.owned_count()
-                         : receivers_in(*beat, cells.owned()).size() * problem.steps;
+  if (!table_of(problem, array)) return cells.owned_count();
+  std::size_t size = 0;
+  for_each_run(problem, array, cells, [&](std::uint64_t /*first*/, int count) { size += count; });
+  return size;
 }
 
 Digest digest_of(const Problem& problem, std::string_view array, const Cells& cells,

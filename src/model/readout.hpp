@@ -1,8 +1,5 @@
-// A beat's readout is what it yields and what its loss reads: an activation time for each cell, a
-// trace for each receiver, or both.
-//
-//   samples --values--> readout --loss.hpp--> sums
-//   seeds <--seeds-- pull <--loss.hpp--
+// A beat's readout is all that it yields and that its loss reads: the values of each of its
+// observables. See observables/observable.hpp.
 #pragma once
 
 #include <functional>
@@ -11,51 +8,46 @@
 #include <vector>
 
 #include "base/hash.hpp"
-#include "model/equation.hpp"
+#include "model/observables/observable.hpp"
 
 namespace adhex::model {
 
-/// Cells that never crossed the threshold, and those that did in the last 5% of the steps.
-struct Stragglers {
-  std::size_t never = 0;
-  std::size_t late = 0;
-};
-
-/// One block's part of one beat's readout. A change of it, or a pull on it, is one vector: the
-/// owned cells' times if the beat yields them, and then the rows of the block's receivers.
+/// One block's part of one beat's readout. A change of it, or a pull on it, is one vector with the
+/// values of each kind in turn.
 class Readout {
  public:
   /// `problem` and `cells` must outlive it.
   Readout(const Problem& problem, int beat, const Cells& cells);
 
-  /// Under readout_names(). A time is NaN where a cell never crossed the threshold.
-  Fields values(std::span<const Sample> samples) const;
+  /// Of a kind that the beat yields.
+  const Sampler& sampler(Output kind) const { return *samplers_[kind]; }
+  std::size_t size() const { return size_; }
+  /// Where a kind's values begin in that vector.
+  std::size_t start(Output kind) const { return starts_[kind]; }
+
   Values tangent(std::span<const Sample> samples, std::span<const Sample> tangents) const;
   /// The transpose of tangent(): one seed for each sample, from d loss / d readout.
   std::vector<Sample> seeds(std::span<const Sample> samples, const Values& pull) const;
-  Stragglers stragglers(std::span<const Sample> samples) const;
 
  private:
-  bool is_crossing(const Sample& sample) const { return sample.cell < first_receiver_; }
-  std::size_t place_of(const Sample& sample) const;
-  double value_of(const Sample& sample) const;
-  Sample slopes_of(const Sample& sample) const;
-
-  const Problem& problem_;
-  int beat_;
-  const Cells& cells_;
-  std::uint32_t first_receiver_;
-  std::size_t time_count_;
-  std::size_t size_;
-  const double* threshold_ = nullptr;  ///< In the problem, where a flipped bit is found.
+  ByOutput<std::unique_ptr<Sampler>> samplers_;
+  ByOutput<std::size_t> starts_;
+  std::size_t size_ = 0;
 };
 
-/// activation_name(), traces_name() or both.
+/// The names of the beat's outputs.
 std::vector<std::string> readout_names(const Problem& problem, int beat);
 
-/// The beat whose receivers are the rows of this input or output, or null if it lies on the grid.
-/// Such an array has a column for each step, and a block's piece holds the rows of receivers_in().
-const Beat* traced_beat(const Problem& problem, std::string_view array);
+/// An output of a beat, or the recording or the cotangent that goes with it.
+struct BeatArray {
+  const Observable* of;
+  const Beat* beat;
+};
+std::optional<BeatArray> beat_array(const Problem& problem, std::string_view array);
+
+/// Nothing if this input or output lies on the grid. A block's piece of a table holds the rows of
+/// Observable::rows_in().
+std::optional<Table> table_of(const Problem& problem, std::string_view array);
 
 /// The numbers of the receivers whose elements' lowest corners lie in `owned`, in order.
 std::vector<int> receivers_in(const Beat& beat, const Box& owned);

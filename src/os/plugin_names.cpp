@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "driver/program.hpp"
+#include "driver/register_names.hpp"
 #include "fit/error_bars.hpp"
 #include "fit/registers.hpp"
 #include "fit/trust.hpp"

@@ -1,21 +1,22 @@
 #include "protocol/pause.hpp"
+#include "model/observables/observable.hpp"
 
 namespace adhex {
 
 bool can_pause(const Job& job) {
-  using model::Observation;
-  const auto is_linear = [](Observation loss) {
-    return loss == Observation::none || loss == Observation::cotangent;
-  };
-  const std::vector<model::Beat>& beats = job.problem.beats;
-  return job.kind == JobKind::gradient && beats.size() == 1 && is_linear(beats[0].of_times()) &&
-         is_linear(beats[0].of_traces());
+  if (job.kind != JobKind::gradient || job.problem.beats.size() != 1) return false;
+  const model::Beat& beat = job.problem.beats.front();
+  return std::ranges::all_of(observables_of(beat), [&](const model::Observable& output) {
+    const model::Observation loss = output.term(beat).observation;
+    return loss == model::Observation::none || loss == model::Observation::cotangent;
+  });
 }
 
 Inputs cotangents_of(const Job& job) {
   Inputs found;
-  for (const std::string& name :
-       {model::observed_name(0), model::observed_traces_name(job.problem.beats.front(), 0)}) {
+  const model::Beat& beat = job.problem.beats.front();
+  for (const model::Observable& output : observables_of(beat)) {
+    const std::string name = output.input_names(beat, 0).front();
     if (job.inputs.contains(name)) found[name] = job.inputs.at(name);
   }
   return found;

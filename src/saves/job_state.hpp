@@ -2,13 +2,12 @@
 #pragma once
 
 #include <set>
-#include <span>
 #include <vector>
 
-#include "base/exact_sum.hpp"
 #include "fit/error_bars.hpp"
 #include "fit/starts.hpp"
 #include "model/band/arrivals.hpp"
+#include "model/observables/sums.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
 #include "schedule/segments.hpp"
@@ -30,8 +29,9 @@ struct BeatState {
   std::uint32_t unwritten_fields() const { return sites.empty() ? 1 : 0; }
 };
 
-/// From the sums of a Measure with this offset.
-BeatState beat_state(const model::Beat& beat, std::span<const ExactSum> sums, double offset);
+/// From the sums of a Measure with this alignment.
+BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
+                     const model::Alignment& alignment);
 
 /// Of the evaluation that is under way.
 struct EvaluationState {

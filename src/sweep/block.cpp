@@ -14,10 +14,6 @@
 namespace adhex::sweep {
 namespace {
 
-const Values no_values;
-/// The register of the last beat's activation times with their ghosts, if its loss reads those.
-const std::string padded_times_name = "padded_times";
-
 const model::Equation& exact_equation(const model::Problem& problem) {
   const model::Equation* equation = model::find_equation(problem.model);
   if (equation == nullptr || equation->info().version != problem.model_version) {
@@ -98,8 +94,7 @@ void Block::reset() {
   context_.spent = {};
   team_chain_.reset();
   guest_.reset();
-  time_loss_.reset();
-  trace_loss_.reset();
+  if (outputs_) outputs_->reset();
   restore_inputs();
   if (own_problem_) change_problem([&](model::Problem& own) { own.beats = given_problem_->beats; });
   registers_.keep_only(inputs_);
@@ -142,13 +137,6 @@ void Block::check_registers() const {
   if (guest_) guest_->check_registers();
 }
 
-const Fields& Block::recordings(int beat) const {
-  const model::Beat& given = problem_->beats[beat];
-  return registers_.read_only(std::array{model::recorded_name(given, beat),
-                                         model::weights_name(beat), model::pixels_name(beat),
-                                         model::observed_traces_name(given, beat)});
-}
-
 Parity Block::put(const std::string& name, Values values, bool adds) {
   const Parity given = parity_of_values(values);
   Parity parity = given;
@@ -186,6 +174,7 @@ void Block::build(const Bytes& mask, const Hosts& hosts) {
   ghosts_.emplace(*problem_, info_.id, *cells_, equation, stepper_->state(), *band_, context_,
                   hosts);
   passes_.emplace(*problem_, *cells_, *stepper_, *band_, *ghosts_, context_, registers_);
+  outputs_.emplace(*problem_, *cells_, *passes_, *ghosts_, registers_);
 }
 
 void Block::check_size(const std::string& input, const Values& values) const {
@@ -231,11 +220,6 @@ Routine Block::run(const Load& op) {
   }
 }
 
-void Block::make_losses(int beat) {
-  time_loss_.emplace(*problem_, beat, *cells_, recordings(beat));
-  trace_loss_.emplace(*problem_, beat, *cells_, recordings(beat));
-}
-
 Routine Block::run(const Replace& op) {
   const auto& blocks = problem_->blocks;
   const auto place =
@@ -249,7 +233,7 @@ Routine Block::run(const Replace& op) {
   for (std::size_t i = 0; i < fetch.names.size(); ++i) {
     check_size(fetch.names[i], registers_[fetch.names[i]] = fetch.pieces[i].to_vector<double>());
   }
-  if (time_loss_) make_losses(passes_->beat());
+  outputs_->reread_inputs();
 }
 
 Routine Block::run(const Recall& op) {
@@ -321,58 +305,23 @@ Routine Block::run(const Forward& op) {
                     totals_.bands.back());
     }
   }
-  readout_.emplace(*problem_, op.beat, *cells_);
-  for (auto& entry : readout_->values(passes_->samples())) {
-    put(entry.first, std::move(entry.second), false);
-  }
-  passes_->check_samples();
-  make_losses(op.beat);
-  registers_.erase(padded_times_name);
-  if (!time_loss_->reads_ghosts()) co_return;
-  Values times;
-  co_await times_for(*time_loss_, model::activation_name(op.beat), times);
-  registers_[padded_times_name] = std::move(times);
-}
-
-const Values& Block::loss_times() const {
-  const int beat = passes_->beat();
-  recordings(beat);  // The loss is about to read them, so they must be checked.
-  if (!problem_->beats[beat].timed()) return no_values;
-  return get(time_loss_->reads_ghosts() ? padded_times_name : model::activation_name(beat));
-}
-
-const Values& Block::loss_traces() const {
-  const int beat = passes_->beat();
-  return problem_->beats[beat].traced() ? get(model::traces_name(beat)) : no_values;
+  co_await outputs_->write();
 }
 
 Routine Block::run(const Measure& op) {
-  const model::Stragglers stragglers = readout_->stragglers(passes_->samples());
-  totals_.sums.pad_to(context_.team.number * Measure::sums);
-  add_sums(time_loss_->sums(loss_times(), op.offset));
-  add_sums(trace_loss_->sums(loss_traces(), op.gain));
-  add_count(stragglers.never);
-  add_count(stragglers.late);
+  totals_.sums.pad_to(context_.team.number * model::BeatSums::count);
+  add_sums(outputs_->sums(op.alignment).list());
   co_return;
 }
 
-Routine Block::run(const Pull& op) {
-  Values pull = time_loss_->pull(loss_times(), op.offset, op.total_weight);
-  if (time_loss_->reads_ghosts()) {
-    co_await ghosts_->scatter_add(op.into, pull);
-    pull = cells_->unpad(pull);
-  }
-  const Values by_trace = trace_loss_->pull(loss_traces(), op.gain, op.total_trace_weight);
-  pull.insert(pull.end(), by_trace.begin(), by_trace.end());
-  registers_[op.into] = std::move(pull);
-}
+Routine Block::run(const Pull& op) { return outputs_->pull(op); }
 
 Routine Block::run(const Reverse& op) {
   InTransit gradient;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.differentiate) gradient.padded[parameter.name].resize(info_.padded);
   }
-  auto seeds = readout_->seeds(passes_->samples(), get(op.pull));
+  auto seeds = outputs_->seeds(get(op.pull));
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
   co_await passes_->reverse(std::move(seeds), gradient, op.scale);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
@@ -404,7 +353,8 @@ Routine Block::run(const Seal& op) {
   for (const std::string& name : op.registers) {
     const Values& values = get(name);
     totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
-    if (Item::named(name).kind == Item::Kind::times) continue;
+    const auto output = model::beat_array(*problem_, name);
+    if (output && output->of->traits().has_gaps) continue;
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
   }
   add_count(broken);

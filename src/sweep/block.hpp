@@ -8,9 +8,8 @@
 #include <utility>
 
 #include "fit/transfer.hpp"
-#include "model/loss.hpp"
-#include "model/readout.hpp"
 #include "sweep/frames.hpp"
+#include "sweep/outputs.hpp"
 #include "sweep/passes.hpp"
 #include "sweep/team_chain.hpp"
 
@@ -64,9 +63,7 @@ class Block {
   Routine run(const CountReceivers& op);
   Routine run(const MeasureShared& op);
   Routine rerecord_times(const Rerecord& op);
-  void rerecord_traces(const Rerecord& op);
-  /// A register, as the loss reads times.
-  Routine times_for(const model::TimeLoss& loss, std::string name, Values& times);
+  void rerecord_waveforms(const Rerecord& op, const model::Observable& of);
   void restore_inputs();
   // In block_teams.cpp.
   Routine run(const HandOut& op);
@@ -112,11 +109,8 @@ class Block {
   void check_cells() const;
   /// A register, moved by `shift` times its direction.
   Values shifted(const std::string& name, double shift) const;
-  void make_losses(int beat);
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const { return registers_.read(name); }
-  /// The registers, for the beat's losses to read their recordings from.
-  const Fields& recordings(int beat) const;
   /// These cover the coarse block that it hosts too. See fit::Registers.
   void seal_registers();
   void check_registers() const;
@@ -134,9 +128,6 @@ class Block {
   void add_count(std::size_t count) {
     totals_.sums.push_back(ExactSum(static_cast<double>(count)));
   }
-  /// The last Forward's, as its losses read them. Each is empty if the beat yields none.
-  const Values& loss_times() const;
-  const Values& loss_traces() const;
 
   std::shared_ptr<const model::Problem> given_problem_;  ///< A coarse block has none.
   /// Set if the problem has sources, which each Prepare moves. It is then the same as problem_.
@@ -160,9 +151,7 @@ class Block {
   std::optional<Band> band_;
   std::optional<Ghosts> ghosts_;
   std::optional<Passes> passes_;
-  std::optional<model::Readout> readout_;
-  std::optional<model::TimeLoss> time_loss_;
-  std::optional<model::TraceLoss> trace_loss_;
+  std::optional<Outputs> outputs_;
 
   std::optional<fit::Transfer> transfer_;
   std::optional<Frames> frames_;

@@ -116,7 +116,7 @@ Routine Block::run(const Gauge& op) {
 
 Routine Block::run(const SortArrivals& op) {
   model::Arrivals arrivals(*problem_, *cells_, get(model::activation_name(passes_->beat())));
-  time_loss_->add_points(loss_times(), op.offset, arrivals);
+  outputs_->time_loss().add_points(outputs_->times(), op.offset, arrivals);
   totals_.sums.pad_to(op.first_sum);
   add_sums(arrivals.sums());
   co_return;

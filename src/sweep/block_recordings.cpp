@@ -16,58 +16,55 @@ std::string replaced_name(const std::string& input) { return "replaced." + input
 
 }  // namespace
 
-Routine Block::times_for(const model::TimeLoss& loss, std::string name, Values& times) {
-  times = get(name);
-  if (!loss.reads_ghosts()) co_return;
-  times = cells_->pad(times);
-  co_await ghosts_->fill(name, times);
-}
-
 Routine Block::rerecord_times(const Rerecord& op) {
-  const model::TimeLoss loss(*problem_, op.beat, *cells_, recordings(op.beat));
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat));
   const std::string name = model::activation_name(op.beat);
   Values times;
   Values errors;
   if (!op.sizes) {
-    co_await times_for(loss, fitted_name(name), times);
+    co_await outputs_->read_for(loss, fitted_name(name), times);
     loss.rerecorded(times, [&](const Recorded& at) {
       constexpr double most_by_noise = 4;  // A wrong annotation stays one, and so does a misfit.
-      const double residual = at.simulated + op.offset - at.observed;
+      const double residual = at.simulated + op.alignment.offset - at.observed;
       const double noise = at.weight > 0 ? op.noise / std::sqrt(at.weight) : 0;
       const double size = std::abs(residual) > most_by_noise * noise ? residual : noise;
       return errors.emplace_back(fit::seeded_sign(op.seed, at.point) * size);
     });
   }
-  co_await times_for(loss, name, times);
+  co_await outputs_->read_for(loss, name, times);
   auto error = errors.begin();
-  registers_[op.into[0]] = loss.rerecorded(times, [&](const Recorded& at) {
-    if (!op.sizes) return at.simulated + op.offset + *error++;
-    const double size = at.weight > 0 ? op.sizes->front() / std::sqrt(at.weight) : 0;
-    return at.simulated + op.offset + fit::seeded_sign(op.seed, at.place) * size;
+  registers_[op.into.times] = loss.rerecorded(times, [&](const Recorded& at) {
+    if (!op.sizes) return at.simulated + op.alignment.offset + *error++;
+    const double size = at.weight > 0 ? op.sizes->times / std::sqrt(at.weight) : 0;
+    return at.simulated + op.alignment.offset + fit::seeded_sign(op.seed, at.place) * size;
   });
 }
 
-void Block::rerecord_traces(const Rerecord& op) {
-  const model::Beat& beat = problem_->beats[op.beat];
-  const std::string name = model::traces_name(op.beat);
-  const Values& traces = get(name);
+void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) {
+  const std::string name = of.output_name(op.beat);
+  const Values& values = get(name);
   const Values& fitted = get(fitted_name(name));
-  Values recorded = get(model::observed_traces_name(beat, op.beat));
+  const double gain = op.alignment.gains[of.kind()];
+  const std::uint64_t seed = 0 - op.seed - static_cast<std::uint64_t>(of.kind());
+  Values recorded = get(of.input_names(problem_->beats[op.beat], op.beat).front());
   std::size_t i = 0;
   model::for_each_run(*problem_, name, *cells_, [&](std::uint64_t first, int count) {
     for (std::uint64_t place = first; place < first + count; ++place, ++i) {
       if (std::isnan(recorded[i])) continue;
-      const double size = op.sizes ? op.sizes->back() : op.gain * fitted[i] - recorded[i];
-      recorded[i] = op.gain * traces[i] + fit::seeded_sign(~op.seed, place) * size;
+      const double size = op.sizes ? (*op.sizes)[of.kind()] : gain * fitted[i] - recorded[i];
+      recorded[i] = gain * values[i] + fit::seeded_sign(seed, place) * size;
     }
   });
-  registers_[op.into[1]] = std::move(recorded);
+  registers_[op.into[of.kind()]] = std::move(recorded);
 }
 
 Routine Block::run(const Rerecord& op) {
   ghosts_->set_beat(op.beat);
-  if (!op.into[0].empty()) co_await rerecord_times(op);
-  if (!op.into[1].empty()) rerecord_traces(op);
+  if (!op.into.times.empty()) co_await rerecord_times(op);
+  const model::Beat& beat = problem_->beats[op.beat];
+  for (const model::Observable& of : observables_of(beat)) {
+    if (of.table(*problem_, beat) && !op.into[of.kind()].empty()) rerecord_waveforms(op, of);
+  }
 }
 
 void Block::restore_inputs() {
@@ -95,18 +92,18 @@ Routine Block::run(const MeasureShared& op) {
   if (!inside.empty() && registers_.contains(pixels)) inside[pixels] = get(pixels);
   const auto loss_of = [&](bool is_inside) {
     return model::TimeLoss(*problem_, op.beat, *cells_,
-                           is_inside && !inside.empty() ? inside : recordings(op.beat));
+                           is_inside && !inside.empty() ? inside : outputs_->inputs(op.beat));
   };
   model::TimeLoss loss = loss_of(op.inside);
   ghosts_->set_beat(op.beat);
   Values times;
-  co_await times_for(loss, op.times, times);
+  co_await outputs_->read_for(loss, op.times, times);
   std::vector<std::uint64_t> unshared = op.set_aside;
   std::ranges::set_difference(loss.weighed_points(times), loss_of(!op.inside).weighed_points(times),
                               std::back_inserter(unshared));
   std::ranges::sort(unshared);
   loss.set_aside(std::move(unshared));
-  add_sums(loss.sums(times, op.offset));
+  add_sums(model::BeatSums{{.times = loss.sums(times, {op.offset})}}.list());
 }
 
 // The pull is the weight times the residual, so one millisecond more adds the weight to it.

@@ -52,7 +52,7 @@ bool are_enough(const std::vector<model::Residual>& points) {
 }  // namespace
 
 Routine Block::run(const SetAside& op) {
-  time_loss_->set_aside(op.points);
+  outputs_->time_loss().set_aside(op.points);
   co_return;
 }
 
@@ -89,14 +89,14 @@ fit::Screening Block::screen(const Screen& op) const {
   const model::Beat& beat = problem_->beats[passes_->beat()];
   fit::Screening screening(fit::most_set_aside(*problem_));
   std::optional<Point> spacing;
-  if (!time_loss_->reads_ghosts() && !(beat.recording && beat.recording->pixelated))
+  if (!outputs_->time_loss().reads_ghosts() && !(beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
   const bool gathers = fit::gathers(*problem_, beat);
   std::vector<model::Residual> pool;  // Of the tiles that are not screened alone.
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
-    auto points = time_loss_->residuals(loss_times(), op.offset, tile);
+    auto points = outputs_->time_loss().residuals(outputs_->times(), op.alignment.offset, tile);
     std::erase_if(points, fit::takes_no_part);
     note_conductivity(*problem_, *cells_, registers_, points);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
@@ -107,9 +107,9 @@ fit::Screening Block::screen(const Screen& op) const {
   });
   !gathers&& are_enough(pool) ? screening.screen(std::move(pool), fit::sets_aside(beat))
                               : screening.gather(std::move(pool));
-  trace_loss_->for_each_value(loss_traces(), op.gain, [&](const model::TraceValue& value) {
-    screening.add_trace_value(value);
-  });
+  outputs_->for_each_value(
+      model::Output::traces, op.alignment,
+      [&](const model::TraceValue& value) { screening.add_trace_value(value); });
   return screening;
 }
 

@@ -14,7 +14,7 @@
 #include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
 #include "fit/screen.hpp"
-#include "model/loss.hpp"
+#include "model/observables/sums.hpp"
 #include "schedule/cursor.hpp"
 #include "sweep/receipt.hpp"
 #include "sweep/team.hpp"
@@ -83,13 +83,10 @@ struct Forward {
                shown)
 };
 
-/// Sums: model::LossSum's for the times and for the traces, then the cells that never crossed, and
-/// those that crossed late.
+/// Sums: each team's model::BeatSums, in turn.
 struct Measure {
-  static constexpr std::size_t sums = 2 * model::loss_sums + 2;  ///< Of each team, in turn.
-  double offset = 0;
-  double gain = 1;
-  ADHEX_FIELDS(offset, gain)
+  model::Alignment alignment;
+  ADHEX_FIELDS(alignment)
 };
 
 /// Leaves these recorded points out of the last Forward's loss.
@@ -100,19 +97,16 @@ struct SetAside {
 
 /// Hands over the screening of the last Forward's residuals.
 struct Screen {
-  double offset = 0;
-  double gain = 1;
-  ADHEX_FIELDS(offset, gain)
+  model::Alignment alignment;
+  ADHEX_FIELDS(alignment)
 };
 
 /// Writes d loss / d readout into a register.
 struct Pull {
-  double offset = 0;
-  double total_weight = 0;
+  model::Alignment alignment;
   std::string into;
-  double total_trace_weight = 0;
-  double gain = 1;
-  ADHEX_FIELDS(offset, total_weight, into, total_trace_weight, gain)
+  model::ByOutput<double> total_weights{1, 1};
+  ADHEX_FIELDS(alignment, into, total_weights)
 };
 
 /// The last Forward's reverse pass, seeded by the register `pull`. Writes the gradient's
@@ -184,8 +178,8 @@ struct Settle {
   ADHEX_FIELDS(counts)
 };
 
-/// Hands over the digest of these registers. Sum: how many of their values are not finite, the
-/// activation times aside.
+/// Hands over the digest of these registers. Sum: how many of their values are not finite, in
+/// outputs that have no gaps.
 struct Seal {
   Names registers;
   ADHEX_FIELDS(registers)
@@ -263,17 +257,16 @@ struct Look {
 inline std::string fitted_name(const std::string& name) { return "fitted." + name; }
 
 /// Writes a recording of a beat's readout, with errors of random signs. They are the residuals of
-/// its fitted_name() readout, unless `sizes` has one for times of weight 1 and one for traces.
+/// its fitted_name() readout, unless there are `sizes`. That of times is for a weight of 1.
 struct Rerecord {
   int beat = 0;
   std::uint64_t seed = 0;
-  double offset = 0;
-  double gain = 1;
-  std::array<std::string, 2> into;  ///< For the times and the traces. Empty for none.
-  std::optional<std::array<double, 2>> sizes;
+  model::Alignment alignment;
+  model::ByOutput<std::string> into;  ///< Empty for none.
+  std::optional<model::ByOutput<double>> sizes;
   /// Without `sizes`: the error of a time of weight 1, unless its residual is far greater.
   double noise = 0;
-  ADHEX_FIELDS(beat, seed, offset, gain, into, sizes, noise)
+  ADHEX_FIELDS(beat, seed, alignment, into, sizes, noise)
 };
 
 /// Has copies of registers stand in for inputs, until the next Substitute or the epoch's end.
@@ -305,8 +298,8 @@ struct Gauge {
   ADHEX_FIELDS(name, by)
 };
 
-/// Adds the model::LossSum of a search's `times` in one beat, over only the points that both of the
-/// beat's starts fit: see fit/starts.hpp. No Substitute may be in force.
+/// Adds the model::BeatSums of a search's `times` in one beat, over only the points that both of
+/// the beat's starts fit: see fit/starts.hpp. No Substitute may be in force.
 struct MeasureShared {
   int beat = 0;
   std::string times;

@@ -43,7 +43,7 @@ Values values_of(const Bytes& piece, std::size_t count, const std::string& name)
 }
 
 Frame frame_of_output(const model::Problem& problem, const std::string& output) {
-  if (model::traced_beat(problem, output) == nullptr) return {problem.grid};
+  if (!model::table_of(problem, output)) return {problem.grid};
   const std::vector<int> shape = model::array_shape(problem, output);
   return {{.shape = {shape[0], shape[1], 1}, .spacing = {1, problem.dt, 1}}, 2};
 }
@@ -100,7 +100,7 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   const auto info = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const bool empty = info == problem.blocks.end() || info->id != id;
   for (const auto& [name, canvas] : canvases) {
-    if (model::traced_beat(problem, name) != nullptr) continue;
+    if (model::table_of(problem, name)) continue;
     if (empty || info->cells != box.size()) fill(canvas, box, value_outside_tissue(result, name));
   }
   if (empty || canvases.empty()) return {};

@@ -9,7 +9,7 @@
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 #include "formats/result/sources.hpp"
-#include "model/loss.hpp"
+#include "model/observables/time_loss.hpp"
 
 namespace adhex::formats {
 namespace {

@@ -1,4 +1,4 @@
-#include "model/loss.hpp"
+#include "model/observables/time_loss.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -8,12 +8,6 @@
 
 namespace adhex::model {
 namespace {
-
-const Values& input(const Fields& inputs, const std::string& name) {
-  const auto found = inputs.find(name);
-  if (found == inputs.end()) bad_input("the job lacks the input {}", name);
-  return found->second;
-}
 
 /// Those that lie in `piece`, which is not copied for that.
 template <class Listed>
@@ -64,7 +58,7 @@ void leave_out_unreached_blanks(const Centre& centre, const std::array<std::size
 }  // namespace
 
 /// One observation: a weighted mean of the times at one place, or at eight.
-struct TimeLoss::Term {
+struct TimeLoss::Reading {
   std::span<const std::size_t> places;
   std::span<const double> shares;
   double observed;
@@ -80,15 +74,16 @@ struct TimeLoss::Term {
 TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
     : beat_(problem.beats[beat]), cells_(cells), problem_(problem) {
   if (beat_.of_times() == Observation::none) return;
-  const Values& observed = input(inputs, recorded_name(beat_, beat));
+  const Values& observed = input_named(inputs, recorded_name(beat_, beat));
   if (beat_.listed()) {
     listed_ =
         beat_.centred() ? checked_centres(observed, cells) : checked_electrodes(observed, cells);
     return;
   }
   observed_ = &observed;
-  if (beat_.weighted) weights_ = &input(inputs, weights_name(beat));
-  if (beat_.recording && beat_.recording->pixelated) pixels_ = &input(inputs, pixels_name(beat));
+  if (beat_.weighted) weights_ = &input_named(inputs, weights_name(beat));
+  if (beat_.recording && beat_.recording->pixelated)
+    pixels_ = &input_named(inputs, pixels_name(beat));
   const auto outside = [&](double pixel) {
     return !(pixel >= 0 && pixel < static_cast<double>(cells.grid().box().size()));
   };
@@ -102,13 +97,13 @@ std::uint64_t TimeLoss::pixel_at(const Index& cell, std::size_t place) const {
                             : static_cast<std::uint64_t>((*pixels_)[place]);
 }
 
-bool TimeLoss::is_set_aside(const Term& term) const {
+bool TimeLoss::is_set_aside(const Reading& term) const {
   return !term.held_out && std::ranges::binary_search(set_aside_, term.point);
 }
 
 template <class Visit>
 void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) const {
-  const auto interpolate = [&](Term term) {
+  const auto interpolate = [&](Reading term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
       term.time += term.shares[i] * (std::isnan(time) ? problem_.dt * problem_.steps : time);
@@ -158,7 +153,7 @@ std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
   std::vector<Residual> found;
   if (beat_.observation == Observation::cotangent) return found;
   const Grid& grid = cells_.grid();
-  for_each_term(times, box, [&](const Term& term) {
+  for_each_term(times, box, [&](const Reading& term) {
     if (term.listed == nullptr && term.weight == 0) return;
     const Point position = term.listed == nullptr ? grid.position(grid.box().cell(term.point))
                                                   : position_of(grid, term.listed->electrode);
@@ -170,7 +165,7 @@ std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
 
 std::vector<std::uint64_t> TimeLoss::weighed_points(const Values& times) const {
   std::vector<std::uint64_t> points;
-  for_each_term(times, cells_.owned(), [&](const Term& term) {
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (term.weight > 0) points.push_back(term.point);
   });
   std::ranges::sort(points);
@@ -178,26 +173,27 @@ std::vector<std::uint64_t> TimeLoss::weighed_points(const Values& times) const {
   return points;
 }
 
-std::vector<ExactSum> TimeLoss::sums(const Values& times, double offset) const {
-  std::vector<ExactSum> sums(loss_sums);
-  for_each_term(times, cells_.owned(), [&](const Term& term) {
+LossSums TimeLoss::sums(const Values& times, const Alignment& alignment) const {
+  const double offset = alignment.offset;
+  LossSums sums;
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (is_set_aside(term)) return;
     const double residual = term.time + offset - term.observed;
-    sums[term.held_out ? sum_held_out_weight : sum_weight].add(term.weight);
-    sums[term.held_out ? sum_held_out_square : sum_square].add(term.weight * residual * residual);
+    (term.held_out ? sums.held_out_weight : sums.weight).add(term.weight);
+    (term.held_out ? sums.held_out_square : sums.square).add(term.weight * residual * residual);
     if (term.held_out) return;
-    sums[sum_residual].add(term.weight * residual);
-    if (!term.reached) return sums[sum_unreached_weight].add(term.weight);
+    sums.residual.add(term.weight * residual);
+    if (!term.reached) return sums.unreached_weight.add(term.weight);
     const double pull = term.weight * residual;
-    sums[sum_pull_weight].add(term.weight * term.weight);
-    sums[sum_pull_residual].add(term.weight * pull);
-    sums[sum_pull_square].add(pull * pull);
+    sums.pull_weight.add(term.weight * term.weight);
+    sums.pull_residual.add(term.weight * pull);
+    sums.pull_square.add(pull * pull);
   });
   return sums;
 }
 
 void TimeLoss::add_points(const Values& times, double offset, Arrivals& arrivals) const {
-  for_each_term(times, cells_.owned(), [&](const Term& term) {
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (term.held_out || is_set_aside(term)) return;
     arrivals.add_point(
         term.time, term.weight, term.time + offset - term.observed,
@@ -205,9 +201,10 @@ void TimeLoss::add_points(const Values& times, double offset, Arrivals& arrivals
   });
 }
 
-Values TimeLoss::pull(const Values& times, double offset, double total_weight) const {
+Values TimeLoss::pull(const Values& times, const Alignment& alignment, double total_weight) const {
+  const double offset = alignment.offset;
   Values pull(times.size());
-  for_each_term(times, cells_.owned(), [&](const Term& term) {
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (term.held_out || is_set_aside(term)) return;
     const double slope = beat_.observation == Observation::cotangent
                              ? term.weight
@@ -223,7 +220,7 @@ Values TimeLoss::rerecorded(const Values& times,
                             const std::function<double(const Recorded&)>& record) const {
   Values map = observed_ == nullptr ? Values() : *observed_;
   std::vector<Centre> centres = listed_;
-  for_each_term(times, cells_.owned(), [&](const Term& term) {
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
     const bool listed = term.listed != nullptr;
     (listed ? centres[term.listed - listed_.data()].electrode.observed : map[term.places[0]]) =
         beat_.clock + record({term.point, listed ? term.point : term.cell, term.weight,
@@ -234,79 +231,6 @@ Values TimeLoss::rerecorded(const Values& times,
   std::vector<Electrode> electrodes(centres.size());
   std::ranges::transform(centres, electrodes.begin(), &Centre::electrode);
   return Bytes::adopt(std::move(electrodes)).to_vector<double>();
-}
-
-TraceLoss::TraceLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
-    : beat_(problem.beats[beat]), cells_(cells), steps_(problem.steps) {
-  if (beat_.of_traces() == Observation::none) return;
-  observed_ = &input(inputs, observed_traces_name(beat_, beat));
-}
-
-/// Calls visit(place, observed, held_out).
-template <class Visit>
-void TraceLoss::for_each_observed(Visit visit) const {
-  if (observed_ == nullptr) return;
-  std::size_t i = 0;
-  for (const int receiver : receivers_in(beat_, cells_.owned())) {
-    const bool held_out = is_held_out(beat_, receiver);
-    for (const std::size_t end = i + steps_; i < end; ++i) {
-      if (!std::isnan((*observed_)[i])) visit(i, (*observed_)[i], held_out);
-    }
-  }
-}
-
-std::vector<ExactSum> TraceLoss::sums(const Values& traces, double gain) const {
-  std::vector<ExactSum> sums(loss_sums);
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (beat_.of_traces() == Observation::cotangent) {
-      return sums[sum_residual].add(observed * traces[i]);
-    }
-    const double residual = gain * traces[i] - observed;
-    sums[held_out ? sum_held_out_weight : sum_weight].add(observed * observed);
-    sums[held_out ? sum_held_out_square : sum_square].add(residual * residual);
-    if (held_out || !beat_.fit_gain) return;
-    sums[sum_product].add(traces[i] * observed);
-    sums[sum_simulated_square].add(traces[i] * traces[i]);
-  });
-  return sums;
-}
-
-// A fitted gain is at its minimum, so its own change adds nothing to the derivative.
-Values TraceLoss::pull(const Values& traces, double gain, double total_weight) const {
-  const bool linear = beat_.of_traces() == Observation::cotangent;
-  Values pull(traces.size());
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (held_out && !linear) return;
-    const double slope = linear ? observed : gain * (gain * traces[i] - observed) / total_weight;
-    pull[i] += beat_.trace_weight * slope;
-  });
-  return pull;
-}
-
-void TraceLoss::for_each_value(const Values& traces, double gain,
-                               const std::function<void(const TraceValue&)>& visit) const {
-  if (beat_.of_traces() != Observation::traces) return;
-  std::vector<int> since_stimulus(steps_, 1);
-  for (const Stimulus& stimulus : beat_.stimuli) {
-    if (stimulus.first_step < steps_) since_stimulus[std::max(stimulus.first_step, 0)] = 0;
-  }
-  for (int step = 1; step < steps_; ++step) since_stimulus[step] *= since_stimulus[step - 1] + 1;
-  std::optional<std::size_t> last;  // Recorded values may be several steps apart.
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (held_out) return;
-    TraceValue value{gain * traces[i] - observed};
-    const std::size_t step = i % steps_;
-    if (step > 0) value.stretch = gain * (traces[i] - traces[i - 1]) * since_stimulus[step];
-    if (last && *last >= i - step)
-      value.residual_before = gain * traces[*last] - (*observed_)[*last];
-    last = i;
-    visit(value);
-  });
-}
-
-double gain_of(const Beat& beat, std::span<const ExactSum> sums) {
-  const double square = sums[sum_simulated_square].value();
-  return beat.fit_gain && std::isnormal(square) ? sums[sum_product].value() / square : beat.gain;
 }
 
 }  // namespace adhex::model

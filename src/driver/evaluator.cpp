@@ -1,0 +1,312 @@
+#include "driver/evaluator.hpp"
+
+#include <algorithm>
+
+#include "driver/measures.hpp"
+#include "driver/register_names.hpp"
+#include "model/band/bound.hpp"
+#include "model/grain.hpp"
+#include "model/readout.hpp"
+#include "model/sources.hpp"
+
+namespace adhex::driver {
+namespace {
+
+void append(sweep::Ops& ops, const sweep::Ops& more) {
+  ops.insert(ops.end(), more.begin(), more.end());
+}
+
+/// A term with no weight has no pull, whatever that is divided by.
+model::ByOutput<double> total_weights(const BeatSums& sums) {
+  model::ByOutput<double> weights;
+  for (const model::Output kind : model::all_outputs) {
+    const double weight = sums[kind].weight.value();
+    weights[kind] = weight > 0 ? weight : 1;
+  }
+  return weights;
+}
+
+/// The RMS of the pull over all cells, or 0 if the adjoint is not to be rounded.
+///
+/// The grain supposes that a voltage depends on a parameter in proportion to its own size. Beyond a
+/// scar it depends more, by up to the conductivities' contrast. So it does at a source's onset,
+/// with no such limit, which only a fit can bear, since that returns no gradient.
+double adjoint_scale(const Job& job, const model::Problem& problem, int number,
+                     const BeatSums& sums, const sweep::BandTotals& band) {
+  constexpr double usual_contrast = 16;
+  const model::Beat& beat = problem.beats[number];
+  if (!model::may_round_adjoint(problem, beat)) return 0;
+  if (job.kind != JobKind::fit && has_sources(problem)) return 0;
+  std::uint64_t cells = 0;
+  for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
+  const double contrast = std::max(band.conductivity * band.resistivity / usual_contrast, 1.0);
+  return final_pull(beat, sums) / std::sqrt(static_cast<double>(cells)) / contrast;
+}
+
+}  // namespace
+
+Evaluator::Evaluator(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves,
+                     JobState& state, Stages& stages, std::function<Progress()> point)
+    : assignment_(assignment),
+      problem_(assignment.job.problem),
+      plan_(plan),
+      saves_(saves),
+      state_(state),
+      stages_(stages),
+      point_(std::move(point)) {}
+
+Batch Evaluator::batch() const {
+  const auto first = static_cast<int>(state_.evaluation.beats.size());
+  return Batch::from(first, problem_, plan_.teams(), saves_.rest());
+}
+
+/// What the finished beats of this evaluation have left for later.
+sweep::Names Evaluator::carried(bool reverse) const {
+  const std::size_t finished = state_.evaluation.beats.size();
+  sweep::Names names = outputs_of_beats(problem_, wants_maps(reverse) ? finished : 0);
+  for (const std::string& name : variables(problem_)) {
+    if (reverse && finished > 0) names.push_back(model::gradient_name(name));
+  }
+  return names;
+}
+
+void Evaluator::plan_ahead(bool reverse) {
+  if (planned_before_) return;
+  planned_before_ = planned_;
+  plan_evaluation(reverse);
+}
+
+void Evaluator::plan_evaluation(bool reverse) {
+  const std::uint64_t whole_batch = plan_.cell_steps(plan_.whole(), reverse);
+  whole_evaluation_ = whole_batch * ((problem_.beats.size() + plan_.teams() - 1) / plan_.teams());
+  planned_ += plan_.cell_steps(saves_.schedule(), reverse);
+  for (int beat = batch().end(); beat < std::ssize(problem_.beats);) {
+    const CheckpointPlan::Rest* rest = saves_.rest_of(beat);
+    planned_ += rest != nullptr ? plan_.cell_steps(rest->schedule, reverse) : whole_batch;
+    beat = Batch::from(beat, problem_, plan_.teams(), rest).end();
+  }
+}
+
+Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
+  const bool reverse = request.reverse;
+  planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
+  plan_evaluation(reverse);
+  stages_.position = {state_.evaluations, batch().first, Phase::forward};
+  sweep::Prepare op{state_.evaluations, request.shift, std::move(request.shifted)};
+  co_await prepare(std::move(request.first), reverse, std::move(op));
+  while (state_.evaluation.beats.size() < problem_.beats.size())
+    co_await run_batch(reverse, request.screens);
+  state_.receipt.add(state_.evaluation.receipt);
+  state_.dense_reruns += state_.evaluation.dense_reruns;
+  beats = std::exchange(state_.evaluation, {}).beats;
+  ++state_.evaluations;
+}
+
+Routine Evaluator::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
+  first_ops.emplace_back(sweep::Recall{carried(reverse)});
+  TeamOps ops = stages_.for_first_team(std::move(first_ops));
+  const bool hands_out = assignment_.job.kind == JobKind::fit && plan_.teams() > 1;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    for (const std::string& name : variables(problem_)) {
+      if (hands_out) ops[team].emplace_back(sweep::HandOut{name});
+    }
+    ops[team].emplace_back(op);
+    ops[team].emplace_back(sweep::Settle{team == 0});
+  }
+  sweep::Totals totals;
+  co_await stages_.run(std::move(ops), totals, saves_.first_tick());
+  if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
+}
+
+Routine Evaluator::run_batch(bool reverse, bool screens) {
+  const Batch now = batch();
+  const int tick = saves_.first_tick();
+  stages_.position = {state_.evaluations, now.first, Phase::forward};
+  beats_at_once_ = state_.evaluation.batch_beats = now.beats;
+  sweep::Totals measured;
+  co_await stages_.run(forward_ops(now, reverse), measured, tick);
+  const std::vector<model::Passage> passages = passages_of(now, measured, reverse);
+  if (needs_dense_rerun(now, measured, passages)) {
+    TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
+    co_await stages_.run(std::move(discard), measured, problem_.rounds());
+    planned_ += plan_.cell_steps(plan_.whole(), false);
+    stages_.position = plan_.at_tick(stages_.position, problem_.rounds());
+    co_await stages_.port.ask(AwaitSaved());
+    saves_.repeat_beat();
+    co_return;
+  }
+  const std::vector<sweep::BandTotals> bands = measured.bands;
+  for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
+  awake_ = awake_in_bands();
+  if (assignment_.pause == Pause::wanted && !state_.repeats_densely) co_await pause(measured);
+  measured.bands = bands;  // A pause measures again, with no forward pass.
+  std::vector<Screened> screened(now.beats);
+  if (screens) {
+    state_.set_aside.resize(problem_.beats.size());
+    const Screener screener{problem_, stages_, now, std::max(tick, problem_.rounds()),
+                            state_.set_aside};
+    co_await screener.run(measured, screened);
+  }
+
+  TeamOps ops;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    append(ops.emplace_back(closing_ops(now, team, measured, reverse)), hand_in(now, reverse));
+  }
+  if (keeps_maps_early(now, tick))
+    ops[0].emplace(ops[0].begin(), saves_.show(outputs_of_beats(problem_)));
+  sweep::Totals totals;
+  co_await stages_.run(std::move(ops), totals, std::max(tick, problem_.rounds()));
+  stages_.position = plan_.at_tick(stages_.position, (reverse ? 2 : 1) * problem_.rounds());
+  co_await stages_.port.ask(AwaitSaved());
+  saves_.end_beat(now.end() == std::ssize(problem_.beats));
+  state_.evaluation.receipt.add(totals.receipt);
+  for (int team = 0; team < now.beats; ++team) {
+    const model::Beat& beat = problem_.beats[now.first + team];
+    const auto sums = sums_of(fits_alignment(beat) ? totals : measured, team);
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team));
+    BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, best));
+    state.outcome.findings = std::move(screened[team].findings);
+    state.outcome.computed_share =
+        static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
+    state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
+    state.passage = passages[team];
+    state.misfit_as_before = screened[team].misfit_as_before;
+    state.sites = std::move(screened[team].sites);
+  }
+}
+
+/// They are then written during the last reverse pass, and not after it. A recovery in that pass
+/// has better uses for the disks.
+bool Evaluator::keeps_maps_early(const Batch& batch, int first_tick) const {
+  return assignment_.job.kind == JobKind::gradient && assignment_.pause != Pause::wanted &&
+         plan_.teams() == 1 && batch.end() == std::ssize(problem_.beats) &&
+         first_tick <= problem_.rounds();
+}
+
+Awake Evaluator::awake_in_bands() const {
+  if (phases_of(problem_) == 0 || bands_.size() < problem_.beats.size()) return {};
+  Awake awake{phases_of(problem_)};
+  for (const model::BlockInfo& block : problem_.blocks) {
+    for (const auto& [beat, band] : bands_) {
+      std::ranges::copy(band.shares.at(block.id), std::back_inserter(awake.shares));
+    }
+  }
+  return awake;
+}
+
+/// Notes the beats in which a premise of the band's rule has failed, or that are too near a fit.
+bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
+                                  std::span<const model::Passage> passages) {
+  saves::EvaluationState& evaluation = state_.evaluation;
+  const std::uint32_t before = evaluation.dense_reruns;
+  for (int team = 0; team < batch.beats; ++team) {
+    const model::Beat& beat = problem_.beats[batch.first + team];
+    const double residual = final_residual(beat, sums_of(measured, team));
+    const bool fails = measured.bands.at(team).failures > 0 ||
+                       model::is_too_near_a_fit(problem_, passages[team], residual);
+    if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
+  }
+  return evaluation.dense_reruns > before;
+}
+
+/// Also opens the batch's saves.
+TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
+  sweep::Forward forward = saves_.begin_beat(point_(), batch.end(), carried(reverse), reverse);
+  forward.phases = phases_of(problem_);
+  forward.shown = assignment_.pause == Pause::wanted;
+  TeamOps ops;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    forward.saved_by = batch.follows(team);
+    forward.beat = batch.first + forward.saved_by;
+    forward.dense = state_.evaluation.dense.contains(forward.beat);
+    const model::Beat& beat = problem_.beats[forward.beat];
+    ops.push_back({forward, sweep::Measure{given_alignment(beat)}});
+    if (sorts_arrivals(forward.beat, reverse))
+      ops.back().emplace_back(sweep::SortArrivals{given_offset(beat), first_arrival_sum(team)});
+    forward.carried.clear();
+  }
+  return ops;
+}
+
+/// Hands out what a forward job would give, and measures the beat again with the true cotangent.
+/// See protocol/pause.hpp.
+Routine Evaluator::pause(sweep::Totals& measured) {
+  const model::Beat& beat = problem_.beats.front();
+  const sweep::Names outputs = outputs_of_beats(problem_, 1);
+  Ops showing{saves_.show(outputs), sweep::Seal{outputs}};
+  sweep::Totals sealed;
+  co_await stages_.run(std::move(showing), sealed, problem_.rounds());
+
+  AwaitCotangents need;
+  Outcome& shown = need.shown;
+  shown.beats.push_back(saves::beat_state(beat, sums_of(measured, 0), {}).outcome);
+  shown.loss = shown.misfit = shown.beats.front().misfit;
+  shown.digest = sealed_digest(sealed, shown);
+  for (const std::string& name : outputs) shown.outputs.push_back({name, name});
+  co_await stages_.port.ask(&need);
+
+  Ops seeding{sweep::Replace{std::move(need.cotangents)}, sweep::Measure{given_alignment(beat)}};
+  co_await stages_.run(std::move(seeding), measured, problem_.rounds());
+}
+
+/// What a team has left to do of its beat, once the forward pass has been `measured`.
+Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& measured,
+                           bool reverse) const {
+  const int number = batch.first + batch.follows(team);
+  const auto sums = sums_of(measured, team);
+  const model::Alignment best = final_alignment(problem_.beats[number], sums);
+  const std::string pull = pull_name(number);
+  Ops ops;
+  if (fits_alignment(problem_.beats[number])) ops.emplace_back(sweep::Measure{best});
+  if (reverse) {
+    ops.emplace_back(sweep::Pull{best, pull, total_weights(sums)});
+    ops.emplace_back(sweep::Reverse{
+        pull, adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team))});
+  }
+  if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
+  ops.emplace_back(sweep::Settle{team < batch.beats});
+  return ops;
+}
+
+/// Brings the other teams' beats to the first, which adds their gradients in the beats' order.
+Ops Evaluator::hand_in(const Batch& batch, bool reverse) const {
+  const std::size_t givers = batch.beats - 1;
+  std::vector<sweep::HandIn> lists;
+  for (std::size_t giver = 0; giver < givers && wants_maps(reverse); ++giver) {
+    const auto names = model::readout_names(problem_, batch.first + 1 + static_cast<int>(giver));
+    if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
+    for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
+  }
+  for (const std::string& name : variables(problem_)) {
+    if (reverse) lists.push_back({sweep::Names(givers, model::gradient_name(name)), true});
+  }
+  return {lists.begin(), lists.end()};
+}
+
+/// A fit returns no gradient, so the last bits of its own do not count.
+bool Evaluator::sorts_arrivals(int beat, bool reverse) const {
+  return reverse && assignment_.job.kind != JobKind::fit && problem_.sleeps &&
+         model::has_passage(problem_.beats[beat]) && !state_.evaluation.dense.contains(beat);
+}
+
+/// They follow all teams' sums of a Measure.
+std::size_t Evaluator::first_arrival_sum(int team) const {
+  return plan_.teams() * BeatSums::count + team * model::Arrivals::sum_count;
+}
+
+std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
+                                                   const sweep::Totals& measured,
+                                                   bool reverse) const {
+  std::vector<model::Passage> passages(batch.beats);
+  for (int team = 0; team < batch.beats; ++team) {
+    if (!sorts_arrivals(batch.first + team, reverse)) continue;
+    const model::Beat& beat = problem_.beats[batch.first + team];
+    const auto sums =
+        std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
+    const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
+    passages[team] = model::passage_of(problem_, sums, shift);
+  }
+  return passages;
+}
+
+}  // namespace adhex::driver

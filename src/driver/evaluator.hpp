@@ -1,0 +1,85 @@
+// One evaluation after another: the forward or gradient passes of a job's beats, a batch at a time.
+// See batch.hpp. It also counts the work that they are planned to take.
+#pragma once
+
+#include "driver/batch.hpp"
+#include "driver/screen.hpp"
+#include "driver/stages.hpp"
+#include "protocol/awake.hpp"
+#include "saves/job_state.hpp"
+#include "saves/save_tracker.hpp"
+
+namespace adhex::driver {
+
+using saves::BeatState;
+using saves::CheckpointPlan;
+using saves::JobState;
+using saves::SaveTracker;
+
+class Evaluator {
+ public:
+  struct Request {
+    Ops first;  ///< The first team runs these before it.
+    bool reverse = false;
+    bool screens = false;  ///< Whether wrong annotations are set aside.
+    double shift = 0;      ///< This and the next are as in a Prepare.
+    sweep::Names shifted;
+  };
+
+  /// `point` describes the job as it stands, for a save. All others must outlive it.
+  Evaluator(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves,
+            JobState& state, Stages& stages, std::function<Progress()> point);
+
+  /// Runs one, or what a save has left of it.
+  Routine run(Request request, std::vector<BeatState>& beats);
+  /// Counts the next one before it has begun.
+  void plan_ahead(bool reverse);
+
+  int beats_at_once() const { return beats_at_once_; }
+  /// What this epoch will have computed by the end of the present evaluation, and that one's share.
+  std::uint64_t planned_cell_steps() const { return planned_; }
+  std::uint64_t evaluation_cell_steps() const { return whole_evaluation_; }
+  /// As each beat last ran. Empty until all have in this epoch.
+  const Awake& awake() const { return awake_; }
+
+ private:
+  /// The one that is under way, or is next.
+  Batch batch() const;
+  void plan_evaluation(bool reverse);
+  sweep::Names carried(bool reverse) const;
+  bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
+  bool keeps_maps_early(const Batch& batch, int first_tick) const;
+  Awake awake_in_bands() const;
+
+  Routine prepare(Ops first_ops, bool reverse, sweep::Prepare op);
+  Routine run_batch(bool reverse, bool screens);
+  TeamOps forward_ops(const Batch& batch, bool reverse);
+  Routine pause(sweep::Totals& measured);
+  Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
+  Ops hand_in(const Batch& batch, bool reverse) const;
+
+  bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
+                         std::span<const model::Passage> passages);
+  /// Whether the beat's forward pass is followed by a SortArrivals.
+  bool sorts_arrivals(int beat, bool reverse) const;
+  std::size_t first_arrival_sum(int team) const;
+  /// For each of the batch's beats. One that sorts no arrivals has an empty one.
+  std::vector<model::Passage> passages_of(const Batch& batch, const sweep::Totals& measured,
+                                          bool reverse) const;
+
+  const Assignment& assignment_;
+  const model::Problem& problem_;
+  const CheckpointPlan& plan_;
+  SaveTracker& saves_;
+  JobState& state_;
+  Stages& stages_;
+  std::function<Progress()> point_;
+  std::map<int, sweep::BandTotals> bands_;  ///< By beat.
+  Awake awake_;
+  int beats_at_once_ = 1;
+  std::uint64_t planned_ = 0;
+  std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
+  std::uint64_t whole_evaluation_ = 0;
+};
+
+}  // namespace adhex::driver

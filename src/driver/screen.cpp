@@ -1,0 +1,73 @@
+#include "driver/screen.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "driver/measures.hpp"
+#include "fit/site_fronts.hpp"
+#include "saves/job_state.hpp"
+
+namespace adhex::driver {
+namespace {
+
+/// ms. Residuals that were all further off than this have lost the digits of their spread.
+constexpr double far_shift = 1000;
+
+/// `sums` were taken with an offset that may not be the best one for the points that they count.
+double least_misfit(const model::Beat& beat, const BeatSums& sums) {
+  const saves::BeatState state = saves::beat_state(beat, sums, {});
+  if (!beat.fit_offset || state.weight == 0) return state.outcome.misfit;
+  const double mean = sums.times.residual.value() / state.weight;
+  return state.outcome.misfit - mean * mean / 2;
+}
+
+}  // namespace
+
+// A wildly wrong annotation drags the offset along until it is set aside.
+Routine Screener::run(sweep::Totals& measured, std::vector<Screened>& screened) const {
+  double largest_shift = 0;
+  co_await run_once(measured, screened, largest_shift);
+  if (largest_shift > far_shift) co_await run_once(measured, screened, largest_shift);
+}
+
+Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& screened,
+                           double& largest_shift) const {
+  const auto beat_of = [&](int team) { return batch.first + batch.follows(team); };
+  Values offsets;
+  TeamOps ops;
+  for (int team = 0; team < stages.teams(); ++team) {
+    const model::Beat& beat = problem.beats[beat_of(team)];
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team));
+    offsets.push_back(best.offset);
+    ops.push_back(
+        {sweep::SetAside{set_aside[beat_of(team)]}, sweep::Measure{best}, sweep::Screen{best}});
+  }
+  sweep::Totals before;
+  co_await stages.run(std::move(ops), before, tick);
+
+  before.screenings.resize(stages.teams());
+  ops.clear();
+  for (int team = 0; team < stages.teams(); ++team) {
+    const model::Beat& beat = problem.beats[beat_of(team)];
+    fit::Screening& screening = before.screenings[team];
+    screening.screen_gathered(fit::sets_aside(beat));
+    ops.push_back({sweep::SetAside{screening.set_aside()}, sweep::Measure{given_alignment(beat)}});
+  }
+  sweep::Totals after;
+  co_await stages.run(std::move(ops), after, tick);
+  measured.sums = std::move(after.sums);
+
+  for (int team = 0; team < batch.beats; ++team) {
+    const model::Beat& beat = problem.beats[beat_of(team)];
+    const double shift = final_offset(beat, sums_of(measured, team)) - offsets[team];
+    largest_shift = std::max(largest_shift, std::abs(shift));
+    screened[team].misfit_as_before.reset();
+    screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);
+    const fit::Findings& found =
+        screened[team].findings.emplace(before.screenings[team].findings(shift));
+    if (found.set_aside == set_aside[beat_of(team)]) continue;
+    screened[team].misfit_as_before = least_misfit(beat, sums_of(before, team));
+  }
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,36 @@
+// Between a fit's forward and reverse passes: which recorded points count. See fit/screen.hpp.
+//
+// The points that an evaluation sets aside depend on its own residuals alone, so a block that
+// repeats it finds the same. A trial is also measured without those of the last accepted iteration,
+// since only then can their misfits be compared.
+#pragma once
+
+#include "driver/batch.hpp"
+#include "driver/stages.hpp"
+
+namespace adhex::driver {
+
+struct Screened {
+  std::optional<fit::Findings> findings;
+  std::optional<double> misfit_as_before;
+  std::vector<fit::Front> sites;
+};
+
+/// Of one batch.
+struct Screener {
+  const model::Problem& problem;
+  Stages& stages;
+  Batch batch;
+  int tick;
+  const std::vector<std::vector<std::uint64_t>>& set_aside;  ///< As in a JobState.
+
+  /// Sets the wrong annotations aside, and measures the beats again without them.
+  Routine run(sweep::Totals& measured, std::vector<Screened>& screened) const;
+
+ private:
+  /// Raises `largest_shift` to the most by which setting points aside has moved an offset.
+  Routine run_once(sweep::Totals& measured, std::vector<Screened>& screened,
+                   double& largest_shift) const;
+};
+
+}  // namespace adhex::driver

@@ -1,0 +1,68 @@
+#include "driver/stages.hpp"
+
+#include <cmath>
+
+#include "halo/exchange.hpp"
+
+namespace adhex::driver {
+
+/// The others hand over empty saves, since one is complete only when every team has.
+TeamOps Stages::for_first_team(Ops ops) const {
+  Ops others;
+  for (const sweep::Op& op : ops) {
+    if (const auto* keep = std::get_if<sweep::Keep>(&op))
+      others.emplace_back(sweep::Keep{keep->save});
+  }
+  TeamOps all(teams_, others);
+  all.front() = std::move(ops);
+  return all;
+}
+
+Routine Stages::run(Ops ops, sweep::Totals& totals, int first_tick) {
+  return run(for_first_team(std::move(ops)), totals, first_tick);
+}
+
+Routine Stages::run(TeamOps ops, sweep::Totals& totals, int first_tick) {
+  sweep::PackedTotals packed;
+  co_await run_packed(std::move(ops), packed, first_tick);
+  totals = {packed.sums.unpacked(),       packed.receipt,          packed.digest,
+            std::move(packed.screenings), std::move(packed.bands), std::move(packed.maxima),
+            packed.coarse_sums.unpacked()};
+}
+
+/// The sums begin with the coarse grid's.
+Routine Stages::run_packed(TeamOps ops, sweep::PackedTotals& totals, int first_tick) {
+  Dispatch dispatch;
+  dispatch.stage = {++count_, std::move(ops), first_tick, position};
+  co_await port.ask(&dispatch);
+  check_();
+  totals = std::move(dispatch.totals);
+  PackedSums sums = totals.coarse_sums;
+  sums.append(totals.sums);
+  totals.sums = std::move(sums);
+  if (std::ranges::any_of(totals.bands, &sweep::BandTotals::blown_up)) {
+    refuse(
+        "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
+        "weaker stimuli");
+  }
+  if (!totals.receipt.balanced()) {
+    throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",
+                                    totals.receipt.expected, totals.receipt.sent,
+                                    totals.receipt.applied));
+  }
+}
+
+Digest sealed_digest(const sweep::Totals& sealed, const Outcome& outcome) {
+  const auto is_broken = [](double value) { return !std::isfinite(value); };
+  const double broken = sealed.sums[0].value() + static_cast<double>(std::ranges::count_if(
+                                                     outcome.source_gradient, is_broken));
+  if (broken > 0 || is_broken(outcome.loss)) {
+    refuse("the computation overflowed: the loss is {}, and {} values of the result are not finite",
+           outcome.loss, broken);
+  }
+  Digest digest = sealed.digest;
+  digest.add(outcome.digest_of_numbers());
+  return digest;
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,67 @@
+// The sums over a beat's observations, from which its loss follows. They are exact, so the blocks'
+// can be added in any order.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/exact_sum.hpp"
+
+namespace adhex::model {
+
+/// The kinds of output that a beat may yield. Each has an Observable.
+enum class Output : std::uint8_t { times, traces };
+inline constexpr std::array all_outputs{Output::times, Output::traces};
+
+template <class T>
+struct ByOutput {
+  T times{};
+  T traces{};
+  ADHEX_FIELDS(times, traces)
+
+  T& operator[](Output kind) { return *std::array{&times, &traces}[static_cast<int>(kind)]; }
+  const T& operator[](Output kind) const { return const_cast<ByOutput&>(*this)[kind]; }
+};
+
+/// Of one kind of output. An observation has the weight w and the residual r, which is the aligned
+/// value less the recorded one. A cotangent counts as the weight of a residual that is the value
+/// itself. A kind leaves those at 0 that mean nothing to it.
+struct LossSums {
+  ExactSum weight;
+  ExactSum residual;  ///< w r
+  ExactSum square;    ///< w r^2
+  ExactSum held_out_weight;
+  ExactSum held_out_square;
+  ExactSum unreached_weight;
+  ExactSum product;           ///< Of the simulated and the recorded values.
+  ExactSum simulated_square;  ///< With `product`, it gives the best gain.
+  /// w^2, w^2 r and w^2 r^2 of the times that a front has reached, which have a derivative.
+  ExactSum pull_weight;
+  ExactSum pull_residual;
+  ExactSum pull_square;
+  ExactSum never;  ///< The cells that have no value.
+  ExactSum late;   ///< Those that got one in the last 5% of the steps.
+  ADHEX_FIELDS(weight, residual, square, held_out_weight, held_out_square, unreached_weight,
+               product, simulated_square, pull_weight, pull_residual, pull_square, never, late)
+};
+
+struct BeatSums : ByOutput<LossSums> {
+  /// How many they are as a list, which is the form in which they travel.
+  static constexpr std::size_t count = all_outputs.size() * sizeof(LossSums) / sizeof(ExactSum);
+
+  std::vector<ExactSum> list() const;
+  /// From the beginning of `list`.
+  static BeatSums from(std::span<const ExactSum> list);
+};
+
+/// How simulated values are brought onto a recording: times by an offset, which counts from
+/// Beat::clock, and waveforms by a gain.
+struct Alignment {
+  double offset = 0;
+  ByOutput<double> gains{1, 1};
+  ADHEX_FIELDS(offset, gains)
+};
+
+}  // namespace adhex::model

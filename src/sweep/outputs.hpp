@@ -1,0 +1,52 @@
+// One block's outputs of its last forward pass, and their losses. The outputs rest in registers.
+#pragma once
+
+#include "model/observables/time_loss.hpp"
+#include "model/readout.hpp"
+#include "sweep/passes.hpp"
+
+namespace adhex::sweep {
+
+class Outputs {
+ public:
+  /// All must outlive it.
+  Outputs(const model::Problem& problem, const Cells& cells, const Passes& passes, Ghosts& ghosts,
+          fit::Registers& registers)
+      : problem_(problem), cells_(cells), passes_(passes), ghosts_(ghosts), registers_(registers) {}
+
+  /// Once a forward pass has ended.
+  Routine write();
+  /// Has the losses, if there are any, take inputs that have been replaced.
+  void reread_inputs();
+  void reset();
+
+  model::BeatSums sums(const model::Alignment& alignment) const;
+  Routine pull(Pull op);
+  std::vector<model::Sample> seeds(const Values& pull) const;
+  void for_each_value(model::Output kind, const model::Alignment& alignment,
+                      const std::function<void(const model::TraceValue&)>& visit) const;
+
+  /// The loss on the activation times, which a fit screens, and the times as it reads them.
+  model::TimeLoss& time_loss() const { return static_cast<model::TimeLoss&>(*losses_.times); }
+  const Values& times() const { return values_for_loss(model::Output::times); }
+
+  /// The registers, for a beat's losses to read their inputs from.
+  const Fields& inputs(int beat) const;
+  /// A register, with its ghosts if the loss reads those.
+  Routine read_for(const model::Loss& loss, std::string name, Values& values);
+
+ private:
+  const model::Beat& beat() const { return problem_.beats[passes_.beat()]; }
+  /// Empty if the beat yields none.
+  const Values& values_for_loss(model::Output kind) const;
+
+  const model::Problem& problem_;
+  const Cells& cells_;
+  const Passes& passes_;
+  Ghosts& ghosts_;
+  fit::Registers& registers_;
+  std::optional<model::Readout> readout_;
+  model::ByOutput<std::unique_ptr<model::Loss>> losses_;
+};
+
+}  // namespace adhex::sweep
