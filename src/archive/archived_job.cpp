@@ -123,15 +123,15 @@ void ArchivedJob::write_mark() {
 void ArchivedJob::go_on(LiveJob& live) {
   // A fit that was told to stop ends early, so what it saves from then on is not the job's.
   const bool is_stopped = around_.job_table.kept().at(id_).stop;
-  is_ending_ = parks_ || live.outcome.has_value();
+  is_ending_ = parks_ || live.outcome().has_value();
   const bool writes = !is_stopped && !has_result_ && (!is_ending_ || is_worth_trying());
-  if (!writes && live.outcome) {
+  if (!writes && live.outcome()) {
     live.archiving.holds_result = false;
     return around_.epochs.show_if_copied(id_);
   }
   if (writes && (is_ending_ || !pace_.rests(around_.host.now()))) {
     if (!writer_) return start_writer();
-    if (live.outcome && (has_inputs_ || error_)) return write(live, *live.outcome);
+    if (live.outcome() && (has_inputs_ || error_)) return write(live, *live.outcome());
     // Inputs that fail must not keep a save from being tried: they may be what has no room.
     std::optional<Progress> save = due_save(live);
     if (save && (has_inputs_ || pace_.failures() % 2 == 1)) return write(live, std::move(*save));
@@ -162,7 +162,7 @@ void ArchivedJob::park() {
 /// All that is saved so far is in the archive, or can't be put there. A job that is refused keeps
 /// a fit's last iteration for its user.
 void ArchivedJob::go_on_parking(LiveJob& live) {
-  if (live.run.active && live.yield && is_worth_trying()) return;
+  if (live.run.active && live.move.is_ordered() && is_worth_trying()) return;
   if (is_marking_) return;
   const std::string has = reached_text_.empty() ? "nothing that it has computed" : reached_text_;
   if (!live.progress || !is_new(*live.progress)) {

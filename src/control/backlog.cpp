@@ -26,6 +26,7 @@ void Backlog::run() {
 }
 
 Callback Backlog::take() {
+  ADHEX_CHECK(!lanes_.empty());
   auto lane = lanes_.upper_bound(last_lane_);
   if (lane == lanes_.end()) lane = lanes_.begin();
   last_lane_ = lane->first;

@@ -14,6 +14,7 @@ Publisher::Publisher(Host& host, Recorder& recorder, StateUpdate head,
 
 void Publisher::open() {
   recorder_.then([this] {
+    ADHEX_CHECK(!is_open_ && head_.version == 0);  // The first update must have all members.
     is_open_ = true;
     flush_soon();
   });

@@ -102,6 +102,7 @@ void Recorder::begin() {
     for (const Record& put : change.puts) latest[put.key] = put.value;
     for (const std::string& key : change.erases) latest[key].reset();
   }
+  ADHEX_CHECK(!latest.contains(keys::leader));  // Only the recorder writes the claim.
   ++claim_.serial;
   in_flight_ = {{{keys::leader, revision_}}, {to_record(keys::leader, claim_)}};
   for (const auto& [key, value] : latest) {
@@ -117,6 +118,7 @@ void Recorder::resign() {
 }
 
 void Recorder::commit() {
+  ADHEX_CHECK(in_flight_.has_value());
   if (has_resigned_ || !records_.is_keeper() || host_.now() - begun_ > longest_outage) {
     deposed_();
     return;
@@ -151,6 +153,7 @@ void Recorder::succeed(std::int64_t revision) {
     spdlog::warn("renewing the lead took {:.1f} s, in a write of {} records", seconds(took),
                  in_flight_->puts.size() + in_flight_->erases.size());
   }
+  ADHEX_CHECK(in_flight_ && entries_in_flight_ <= entries_.size());
   revision_ = revision;
   for (; entries_in_flight_ > 0; --entries_in_flight_) {
     const Callback confirmed = std::move(entries_.front().confirmed);

@@ -61,6 +61,7 @@ Progress RecordedSaves::load_difference(const Record& record) {
 }
 
 void RecordedSaves::record(const Record& whole, Change& change) {
+  ADHEX_CHECK(whole.key.starts_with(keys::progress));
   const JobId id = keys::id_in(whole.key);
   const Bytes before = std::exchange(last_, whole.value);
   if (before.size() >= smallest_worth_it && differences_ < most_differences) {

@@ -58,7 +58,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
 
 template <class Action>
 void Driver::guarded(Action&& action) {
-  if (ended_) return;
+  if (has_ended()) return;
   try {
     const FlushSubnormals flush;
     action();
@@ -68,7 +68,7 @@ void Driver::guarded(Action&& action) {
     end_epoch({.cause = error.what(), .unsound = true});
   } catch (const Failure& failure) {
     if (!check_job()) return;
-    ended_ = true;
+    state_ = State::ended;
     dismiss();
     leadership_.give_up(assignment_.id, epoch(), failure.what());
   }
@@ -101,6 +101,7 @@ void Driver::plan() {
 }
 
 void Driver::begin(saves::CheckpointPlan planned) {
+  ADHEX_CHECK(!work_ && assignment_.shares.size() == assignment_.placement.nodes.size());
   const Job& job = assignment_.job;
   work_.emplace(assignment_, std::move(planned), started_);
   if (stops_fit_) work_->program.stop_fit();
@@ -130,10 +131,10 @@ void Driver::tick() {
   send_order();
   time_recoveries();
   watch();
-  if (!ended_ && chronicle_.is_copy_due()) leadership_.keep(chronicle_.copy());
-  if (!ended_ && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
+  if (!has_ended() && chronicle_.is_copy_due()) leadership_.keep(chronicle_.copy());
+  if (!has_ended() && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
   const bool is_late = yield_by_ && host_.now() > *yield_by_;
-  if (!ended_ && !recording_ && is_late) end_epoch({yielding_.value()});
+  if (!has_ended() && !recording_ && is_late) end_epoch({yielding_.value()});
 }
 
 void Driver::send_order() {
@@ -149,20 +150,21 @@ void Driver::hear(const NodeName& from, Report report) {
     report_ = root_.only_report();
     work_->saves.hear(report_);
     watch();
-    if (!ended_) advance();
+    if (!has_ended()) advance();
     follow_in_timeline();
   });
 }
 
 void Driver::advance() {
-  if (paused_ || ending_) return;
+  if (state_ != State::running) return;
+  ADHEX_CHECK(work_ && need_ != nullptr);
   if (!recording_) {
     if (auto progress = work_->saves.next_record()) {
       record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
     }
   }
   make_room();
-  if (ended_) return;
+  if (has_ended()) return;
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
     if (work_->saves.shown() && !recording_) pause(**cotangents);
@@ -195,18 +197,21 @@ void Driver::make_room() {
 }
 
 void Driver::pause(AwaitCotangents& need) {
-  paused_ = true;
+  ADHEX_CHECK(state_ == State::running && !recording_);
+  state_ = State::paused;
   if (!check_job()) return;
   need.shown.manifest = work_->saves.shown_manifest();  // Only written pieces have their sums.
   leadership_.show(assignment_.id, epoch(), need.shown,
                    lifetime_.bind([this, &need](Inputs cotangents) {
-                     paused_ = false;
+                     if (state_ != State::paused) return;
+                     state_ = State::running;
                      need.cotangents = std::move(cotangents);
-                     if (!ending_) guarded([this] { run_program(); });
+                     guarded([this] { run_program(); });
                    }));
 }
 
 void Driver::run_program() {
+  ADHEX_CHECK(state_ == State::running);
   need_ = nullptr;  // If the program throws, the frame that the last need pointed into is gone.
   if (rewrites_maps_) work_->saves.doubt_shown();
   need_ = work_->program.resume();
@@ -222,6 +227,7 @@ void Driver::run_program() {
     return advance();
   }
   fix_saves();
+  ADHEX_CHECK((*dispatch)->stage.number == order_.stage_number + 1);
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
   send_order();
@@ -229,6 +235,7 @@ void Driver::run_program() {
 }
 
 void Driver::record(Progress progress, const Callback& then) {
+  ADHEX_CHECK(!recording_ && !has_ended());
   recording_ = true;
   if (!check_job()) return;
   progress.epoch = epoch();
@@ -242,6 +249,7 @@ void Driver::record(Progress progress, const Callback& then) {
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
   const Duration asked = host_.now();
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then, asked] {
+    ADHEX_CHECK(recording_);
     recording_ = false;
     work_->saves.recorded(progress);
     order_.recorded = progress.save;
@@ -326,7 +334,7 @@ void Driver::watch() {
     lack_ = Lack::none;
   }
   if (report_.silences.empty()) silent_since_.reset();
-  if (ended_ || report_.silences.empty()) return;
+  if (has_ended() || report_.silences.empty()) return;
   if (!silent_since_) silent_since_ = host_.now();
   // Waiting out a stall costs less than going back to the save, so the leader's verdict comes
   // first.
@@ -415,7 +423,8 @@ void Driver::wait_for_piece(const Fault& fault) {
 }
 
 void Driver::end_with(Progress progress, const std::string& cause) {
-  ending_ = true;
+  ADHEX_CHECK(state_ == State::running || state_ == State::paused);
+  state_ = State::ending;
   record(std::move(progress), [this, cause] { end_epoch({cause}); });
 }
 
@@ -429,13 +438,15 @@ void Driver::plan_for_large_checkpoints(const std::string& cause) {
 }
 
 void Driver::end_epoch(Trouble trouble) {
-  ended_ = true;
+  ADHEX_CHECK(!has_ended());
+  state_ = State::ended;
   if (work_) trouble.last_beat = work_->program.last_running_beat();
   leadership_.keep(close_timeline());
   leadership_.report(assignment_.id, epoch(), trouble);
 }
 
 void Driver::finish() {
+  ADHEX_CHECK(loaded_ && !has_ended());
   if (!check_job()) return;
   time_recoveries();
   Outcome outcome = std::move(work_->program.outcome());
@@ -447,7 +458,7 @@ void Driver::finish() {
   outcome.timeline = chronicle_.copy().packed;
   outcome.nodes = static_cast<std::uint32_t>(assignment_.shares.size());
   for (const Share& share : assignment_.shares) outcome.threads += share.threads;
-  ended_ = true;
+  state_ = State::ended;
   dismiss();
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
   leadership_.finish(assignment_.id, epoch(), outcome);
@@ -459,7 +470,7 @@ void Driver::dismiss() {
 }
 
 void Driver::leave() {
-  if (!ended_) leadership_.keep(close_timeline());
+  if (!has_ended()) leadership_.keep(close_timeline());
   order_.dismiss = true;
   send_order();
 }

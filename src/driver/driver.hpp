@@ -29,6 +29,13 @@ class Driver {
   std::optional<double> job_seconds() const { return chronicle_.job_seconds(); }
 
  private:
+  /// It goes back and forth between the first two, and else only on to a later one.
+  enum class State : std::uint8_t {
+    running,
+    paused,  ///< Until the caller's cotangents have come.
+    ending,  ///< The epoch ends with the record that has been asked for.
+    ended,   ///< The leader has been told, and hears nothing more.
+  };
   struct Work {
     Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now);
     saves::CheckpointPlan plan;
@@ -38,6 +45,7 @@ class Driver {
     recovery::Recoveries recoveries;
   };
 
+  bool has_ended() const { return state_ == State::ended; }
   template <class Action>
   void guarded(Action&& action);
   /// Ends the epoch, and returns false, if a bit has flipped in its copy of the job.
@@ -93,10 +101,8 @@ class Driver {
   std::uint32_t opening_save_ = 0;  ///< The last that was ordered, and when.
   std::optional<Duration> opened_;
 
-  bool recording_ = false;
-  bool paused_ = false;
-  bool ending_ = false;  ///< With the record that has been asked for.
-  bool ended_ = false;
+  State state_ = State::running;
+  bool recording_ = false;  ///< The leader has yet to confirm a record.
   bool stops_fit_ = false;
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;

@@ -148,7 +148,7 @@ const JobRecord& CallHandler::readable(const User& user, JobId id, JobSeal seal)
 
 const placement::LiveJob* CallHandler::paused(JobId id) const {
   const auto live = context_.job_table.live().find(id);
-  return live != context_.job_table.live().end() && live->second.paused ? &live->second : nullptr;
+  return live != context_.job_table.live().end() && live->second.paused() ? &live->second : nullptr;
 }
 
 CallHandler::Served CallHandler::load_result(
@@ -348,7 +348,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) 
   const JobSummary summary = record.summary;
   const JobSeal seal = seal_of(record);
   if (const placement::LiveJob* live = call.paused ? paused(call.id) : nullptr) {
-    return jobs::Result{summary, live->job, *live->paused, false, seal};
+    return jobs::Result{summary, live->job, *live->paused(), false, seal};
   }
   const bool released = context_.job_table.released(summary);
   if (!released && !(call.preview && summary.kind == JobKind::fit)) {

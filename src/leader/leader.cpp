@@ -90,7 +90,7 @@ class Leader::Parts {
     // Jobs' times went on while nobody led. Drivers that are left will give them exactly.
     for (placement::LiveJob& live : job_table_.started()) {
       live.aged -= std::min(silent, detector_.silence());
-      live.driver_heard = host_.now();
+      live.contact.heard = host_.now();
     }
     for (const auto& [id, live] : job_table_.live()) archiver_.adopt(id);
     lost_results_.look_at_all_soon();
@@ -283,6 +283,7 @@ void Leader::open_by(Callback step) {
 }
 
 void Leader::start_serving() {
+  ADHEX_CHECK(!parts_);
   recorder_.finish_loading();
   job_table_.finish_loading();
   parts_ = std::make_unique<Parts>(context_, self_, recorder_, publisher_, job_table_);

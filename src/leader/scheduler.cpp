@@ -20,6 +20,7 @@ using placement::Plan;
 namespace {
 
 using Scope = Occupancy::Scope;
+using Want = placement::Waiting::Want;
 
 /// Small jobs that a user may run whatever else they hold: so many, of so much work in all.
 constexpr int free_small_jobs = 8;
@@ -41,6 +42,8 @@ constexpr double worth_waiting_seconds = 20;
 
 /// How long a job of so many seconds can be expected to wait for memory.
 double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
+
+bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes; }
 
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
   int jobs = 1;
@@ -145,14 +148,17 @@ bool Scheduler::admit_all(Pass& pass, const Slice& slice) {
 }
 
 void Scheduler::forget_wants(LiveJob& live) {
-  live.wants_memory = false;
-  if (!std::exchange(live.wants_nodes, false)) live.wants_nodes_since = host_.now();
+  ADHEX_CHECK(!live.run.active);
+  if (std::exchange(live.waiting.want, Want::nothing) != Want::nodes)
+    live.waiting.wants_nodes_since = host_.now();
 }
 
 /// A job waits for the verdict on its nodes, or it might be given to a second one that has died.
 void Scheduler::resume(LiveJob& live, Pass& pass) {
+  ADHEX_CHECK(live.state() == LiveJob::State::between_epochs);
   const auto doubted = [this](const NodeName& node) { return detector_.suspects(node); };
-  if (host_.now() < live.not_before || std::ranges::any_of(live.run.placement.nodes, doubted)) {
+  if (host_.now() < live.troubles.not_before ||
+      std::ranges::any_of(live.run.placement.nodes, doubted)) {
     return;
   }
   if (holds_nodes(live)) pass.occupancy.subtract(live);
@@ -181,8 +187,9 @@ bool Scheduler::awaits_lost_node(LiveJob& live, const Plan& plan, Pass& pass) {
     if (holds_nodes(live)) pass.occupancy.add(live);
     return true;
   }
-  live.cramped =
-      live.yield ? live.cramped && factor * cost::worth_waiting < 1 : live.cramped || cramps;
+  live.waiting.cramped = live.move.is_ordered()
+                             ? live.waiting.cramped && factor * cost::worth_waiting < 1
+                             : live.waiting.cramped || cramps;
   return false;
 }
 
@@ -191,7 +198,7 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
   if (live.run.avoided.empty()) return;
   const Occupancy idle(members_, host_.name());
   const auto fits_with = [&](std::size_t taken_back) {
-    live.needs_avoided = taken_back;
+    live.waiting.needs_avoided = taken_back;
     return placer_.plan(live, idle, Scope::up).has_value();
   };
   if (!fits_with(live.run.avoided.size())) return;
@@ -203,42 +210,43 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
 /// more nodes. Thousands may do that for days, so a pass gives those behind the first only a
 /// slice, and they are planned again in a tenth of the leader's time.
 void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
+  ADHEX_CHECK(live.state() == LiveJob::State::queued);
   if (live.archiving.holds_job) {
-    live.waits_for = "its archive to be read";
+    live.waiting.reason = "its archive to be read";
     return;
   }
   const Lane lane(live.user, is_small(live));
   const auto stop_at = [&](JobId id) { pass.stopped[lane] = fmt::format("job {} to start", id); };
   const bool is_behind = pass.passed_over.contains(lane);
-  if (is_behind && live.wants_nodes && host_.now() < live.wants_nodes_until) return;
+  if (is_behind && wants_nodes(live) && host_.now() < live.waiting.wants_nodes_until) return;
   if (is_behind && pass.work_behind_those >= Slice::length && !pass.stopped.contains(lane)) {
     wanted_again_ = true;
-    if (live.wants_nodes) return;
+    if (wants_nodes(live)) return;
     stop_at(pass.passed_over.at(lane));
   }
   forget_wants(live);
   if (const auto stopped = pass.stopped.find(lane); stopped != pass.stopped.end()) {
-    live.waits_for = stopped->second;
+    live.waiting.reason = stopped->second;
     return;
   }
   if (awaits_disks(live, pass)) return;
   const Slice planning;
   admit(live, pass);
   if (live.run.active || refusals_.contains(live.id)) return;
-  if (!live.wants_nodes) return stop_at(live.id);
+  if (!wants_nodes(live)) return stop_at(live.id);
   pass.passed_over.emplace(lane, live.id);
   if (!is_behind) return;
   pass.work_behind_those += planning.work();
   last_recheck_ = std::max(last_recheck_, host_.now() + 1s) + 10 * planning.work();
-  live.wants_nodes_until = last_recheck_;
+  live.waiting.wants_nodes_until = last_recheck_;
 }
 
 void Scheduler::admit(LiveJob& live, Pass& pass) {
   if (!is_due(live, pass)) {
     if (fill_gaps(live, pass)) return;
-    live.waits_for = fmt::format("its turn: {} holds a fair share of the threads", live.user);
+    live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
   } else if (!may_pass(live, pass)) {
-    live.waits_for = fmt::format("job {}, which waits for memory", pass.blocked->first);
+    live.waiting.reason = fmt::format("job {}, which waits for memory", pass.blocked->first);
   } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
     hold(live, pass);
   } else if (!holds_out(live, *plan, pass)) {
@@ -252,7 +260,7 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   const std::string& queue = job_table_.kept().at(live.id).summary.queue;
   if (const auto first = pass.short_of_disks.find(queue);
       first != pass.short_of_disks.end() && first->second < live.id) {
-    live.waits_for = fmt::format("job {}, which waits for room on the disks", first->second);
+    live.waiting.reason = fmt::format("job {}, which waits for room on the disks", first->second);
     return true;
   }
   const std::optional<std::string> lack = queues::start_waits_for(job_table_, live, pass.occupancy);
@@ -263,7 +271,7 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
     return true;
   }
   if (!settings_.computes && !queues::is_behind_others(job_table_, live)) return false;
-  live.waits_for = lack;
+  live.waiting.reason = lack;
   pass.short_of_disks[queue] = live.id;
   return true;
 }
@@ -307,25 +315,25 @@ bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
 
 void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
                       Pass& pass) {
+  ADHEX_CHECK(!pass.occupancy.jobs().contains(live.id));  // Or it would be counted twice.
   plan = refined(live.demand, std::move(plan), live.run.placement);
   std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);
-  live.lacks_model_since.reset();
   count_work(job_table_.kept().at(live.id).bytes * 10ns);  // For its assignment.
 }
 
 /// Those that stall, or on which it was stuck: from the next pass on, if it fits only with them.
 bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
   const auto stalls = [this](const auto& node) { return detector_.stalls(node.first); };
-  const bool any = !live.stuck_on.empty() || std::ranges::any_of(members_.nodes(), stalls);
-  if (live.needs_doubtful || !any) return false;
+  const bool any = !live.troubles.stuck_on.empty() || std::ranges::any_of(members_.nodes(), stalls);
+  if (live.waiting.needs_doubtful || !any) return false;
   const Occupancy idle(members_, host_.name());
   if (placer_.plan(live, idle, Scope::up)) return false;
-  live.needs_doubtful = true;
-  live.needs_doubtful = placer_.plan(live, idle, Scope::up).has_value();
-  if (live.needs_doubtful) live.waits_for = "nodes";
-  return live.needs_doubtful;
+  live.waiting.needs_doubtful = true;
+  live.waiting.needs_doubtful = placer_.plan(live, idle, Scope::up).has_value();
+  if (live.waiting.needs_doubtful) live.waiting.reason = "nodes";
+  return live.waiting.needs_doubtful;
 }
 
 /// Finds out why a job does not fit, and what would help.
@@ -337,23 +345,24 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   const bool hopeless = has_never_fitted(live) || has_lost_its_model(live, pass);
   if (never && all_known && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
-    live.waits_for = never ? "more nodes, since " + *never
-                           : "nodes: too few are up and can reach each other to hold its blocks";
+    live.waiting.reason = never
+                              ? "more nodes, since " + *never
+                              : "nodes: too few are up and can reach each other to hold its blocks";
     const auto is_barred = [](const auto& node) {
       return node.second.record.barred && node.second.answers();
     };
     if (!never && std::ranges::any_of(members_.nodes(), is_barred))
-      *live.waits_for += ", without those that `adhex status` shows as barred";
-    live.wants_nodes = true;
+      *live.waiting.reason += ", without those that `adhex status` shows as barred";
+    live.waiting.want = Want::nodes;
     if (settings_.computes) return;
-    if (some_node_may_return()) live.wants_nodes_since = host_.now();
-    if (host_.now() - live.wants_nodes_since > passing_absence) {
-      refusals_[live.id] = "it waited in vain for " + *live.waits_for;
+    if (some_node_may_return()) live.waiting.wants_nodes_since = host_.now();
+    if (host_.now() - live.waiting.wants_nodes_since > passing_absence) {
+      refusals_[live.id] = "it waited in vain for " + *live.waiting.reason;
     }
     return;
   }
-  live.waits_for = "memory that other jobs hold";
-  live.wants_memory = true;
+  live.waiting.reason = "memory that other jobs hold";
+  live.waiting.want = Want::memory;
   if (pass.blocked) return;
   double longest = 0;
   for (const LiveJob& other : job_table_.started()) {
@@ -368,18 +377,19 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
 /// As it is now. After an upgrade the nodes get the time to come back with more memory.
 bool Scheduler::has_never_fitted(const LiveJob& live) const {
   return live.run.epoch == live.run.upgraded_after &&
-         (!live.job.problem.upgraded || host_.now() - live.wants_nodes_since > time_to_return);
+         (!live.job.problem.upgraded ||
+          host_.now() - live.waiting.wants_nodes_since > time_to_return);
 }
 
 /// A started job that lacks memory waits, since a machine may be added. But a model's version that
 /// no member has, up or down, has been replaced.
 bool Scheduler::has_lost_its_model(LiveJob& live, const Pass& pass) {
   if (!pass.occupancy.candidates(live.job, Scope::empty).empty()) {
-    live.lacks_model_since.reset();
+    live.waiting.lacks_model_since.reset();
     return false;
   }
-  if (!live.lacks_model_since) live.lacks_model_since = host_.now();
-  return host_.now() - *live.lacks_model_since > time_to_bring_a_model;
+  if (!live.waiting.lacks_model_since) live.waiting.lacks_model_since = host_.now();
+  return host_.now() - *live.waiting.lacks_model_since > time_to_bring_a_model;
 }
 
 /// Only a machine that is being called shows whether the process has ended.
@@ -428,8 +438,8 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
   }
   if (!squeezes && shortage.wait == 0) return false;
   blocks_held_ += live.demand.blocks.size();
-  live.waits_for = "more memory, with which it will end sooner";
-  live.wants_memory = true;
+  live.waiting.reason = "more memory, with which it will end sooner";
+  live.waiting.want = Want::memory;
   if (!pass.blocked) pass.blocked = {live.id, shortage.wait};
   return true;
 }
@@ -442,7 +452,7 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
   bool any = false;
   for (LiveJob& other : job_table_.started()) {
     const control::RunRecord& run = other.run;
-    if (!holds_nodes(other) || (!other.can_yield() && !other.yield)) continue;
+    if (!holds_nodes(other) || (!other.can_yield() && !other.move.is_ordered())) continue;
     if (other.seconds_left() < worth_waiting_seconds || other.seconds_left() > longest) continue;
     const std::vector<control::Weight> weights = placement::weights_of(other.demand, run.placement);
     for (std::size_t node = 0; node < weights.size(); ++node) {
@@ -450,7 +460,8 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
       if (spare == kept.end() || run.shares[node].memory <= weights[node].least() + spare->second)
         continue;
       any = true;
-      if (!other.yield) epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
+      if (!other.move.is_ordered())
+        epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
     }
   }
   wanted_.clear();

@@ -126,8 +126,8 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
   status.epoch = run.epoch;
   status.standing = live.standing;
   status.standing.saved.reset();
-  status.paused = live.paused.has_value();
-  status.waits_for = live.waits_for.value_or(status.paused ? "its cotangent" : "");
+  status.paused = live.paused().has_value();
+  status.waits_for = live.waiting.reason.value_or(status.paused ? "its cotangent" : "");
   if (holds_nodes(live)) status.nodes = run.placement.nodes;
   if (run.seconds) status.seconds = *run.seconds + seconds(host_.now() - live.aged);
   if (live.progress) {
@@ -140,12 +140,12 @@ void StatusBuilder::describe(const placement::LiveJob& live, const Common& commo
                                  live.progress ? live.progress->position : Position{}});
   }
   if (!live.standing.note.empty()) status.warnings.push_back(live.standing.note);
-  if (live.outcome && live.awaits_input) {
+  if (live.outcome() && live.troubles.awaits_input) {
     status.warnings.emplace_back(
         "no sound disk that answers has one of its inputs, so its result waits until the nodes "
         "that are down or defective are back, or are forgotten");
   }
-  if (live.lacks_copies) {
+  if (live.troubles.lacks_copies) {
     status.warnings.emplace_back(
         "a piece that it needs is not on two machines, so nothing later is shown as saved");
   }

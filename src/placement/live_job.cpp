@@ -5,10 +5,70 @@
 #include <span>
 #include <utility>
 
+#include "base/planted.hpp"
 #include "placement/planner.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
+
+LiveJob::State LiveJob::state() const {
+  if (!run.active) return run.epoch == 0 ? State::queued : State::between_epochs;
+  if (outcome_) return State::finishing;
+  return paused_ ? State::paused : State::running;
+}
+
+void LiveJob::check() const {
+  ADHEX_CHECK(!paused_ || state() == State::paused);
+  ADHEX_CHECK(!outcome_ || state() == State::finishing);
+  ADHEX_CHECK(!run.active || (!waiting.reason && waiting.want == Waiting::Want::nothing));
+  ADHEX_CHECK(!move.is_asked() || state() != State::queued);
+  ADHEX_CHECK(move.is_asked() || !move.destination);
+  ADHEX_CHECK(waiting.needs_avoided <= run.avoided.size());
+}
+
+void LiveJob::begin_epoch(Placement placement, std::vector<Share> shares, Duration now) {
+  ADHEX_CHECK(state() == State::queued || state() == State::between_epochs);
+  ADHEX_CHECK(!placement.nodes.empty() && shares.size() == placement.nodes.size());
+  ADHEX_CHECK(placement.node_of_block.size() % demand.blocks.size() == 0);
+  ADHEX_CHECK(!archiving.holds_job);
+  run.epoch = run.last_used() + 1;
+  run.active = true;
+  run.placement = std::move(placement);
+  run.shares = std::move(shares);
+  standing.busy.clear();
+  saved_at = now;
+  contact = Contact(now);
+  move = {};
+  waiting = {.needs_avoided = waiting.needs_avoided, .cramped = waiting.cramped};
+  check();
+}
+
+void LiveJob::pause(const Outcome& shown) {
+  ADHEX_CHECK(state() == State::running || state() == State::paused);
+  paused_ = shown;
+}
+
+void LiveJob::resume() {
+  ADHEX_CHECK(state() == State::paused);
+  paused_.reset();
+}
+
+void LiveJob::conclude(Outcome outcome) {
+  ADHEX_CHECK(state() == State::running || planted("missing-epoch-check"));
+  outcome_ = std::move(outcome);
+}
+
+void LiveJob::end_epoch(Interruption interruption) {
+  constexpr std::size_t most_interruptions = 100;
+  ADHEX_CHECK(run.active || planted("missing-epoch-check"));
+  run.active = false;
+  paused_.reset();
+  outcome_.reset();
+  if (run.interruptions.size() == most_interruptions) run.interruptions.pop_back();
+  interruption.epoch = run.epoch;
+  run.interruptions.push_back(std::move(interruption));
+  check();
+}
 
 void LiveJob::age(Duration now) {
   const double passed = adhex::seconds(now - std::exchange(aged, now));
@@ -28,7 +88,7 @@ double LiveJob::seconds_left() const {
 }
 
 bool LiveJob::avoids(const NodeName& node) const {
-  return std::ranges::count(std::span(run.avoided).subspan(needs_avoided), node) > 0;
+  return std::ranges::count(std::span(run.avoided).subspan(waiting.needs_avoided), node) > 0;
 }
 
 std::vector<ItemId> LiveJob::saved_items() const {

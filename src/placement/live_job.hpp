@@ -1,4 +1,17 @@
 // What the leader knows of each job that has not ended.
+//
+// The JobTable owns each LiveJob, and it alone changes the job's state:
+//
+//   from                          to               when
+//   queued, between_epochs        running          an epoch begins
+//   running                       paused           its driver asks for cotangents
+//   paused                        running          its caller has sent them
+//   running                       finishing        its driver has sent the outcome
+//   running, paused, finishing    between_epochs   the epoch ends
+//
+// A job may end in any state, which destroys its LiveJob. Other parts of the leader keep notes on
+// the job, each in a struct below that names its writer. No note is recorded, so a new leader
+// begins without them, and nothing that must be right may depend on one.
 #pragma once
 
 #include <map>
@@ -9,18 +22,92 @@
 #include "control/saves.hpp"
 #include "placement/job_demand.hpp"
 
+namespace adhex::queues {
+class JobTable;
+}
+
 namespace adhex::placement {
 
-/// What a job's archive asks of the rest of the leader: see archive/archived_job.hpp.
+/// How the leader stands with the driver of the job's last epoch. Epochs writes it.
+struct Contact {
+  explicit Contact(Duration now = {}) : placed_at(now), heard(now) { assigning.restart(now); }
+
+  Duration placed_at;
+  Duration heard;
+  control::Backoff assigning{500ms, 4s};
+  Duration assignment_arrived{};  ///< By when the last copy will have, even over a slow link.
+  /// Since when a long message to or from the driver has been on its way, beyond the time that a
+  /// slow link needs. It may lie ahead.
+  std::optional<Duration> overdue_since;
+};
+
+/// What has gone wrong with the job lately. Epochs writes it.
+struct Troubles {
+  int in_a_row = 0;                 ///< Since its last save, as are the next two.
+  std::vector<NodeName> stuck_on;   ///< The nodes on which it got nowhere.
+  std::optional<NodeName> hung_on;  ///< The node on which a computation never ended.
+  NodeName lost_node;               ///< The last that it lost.
+  Duration not_before{};            ///< For its next epoch.
+  bool lacks_copies = false;  ///< Its outcome, or its furthest save, has waited for second copies.
+  bool awaits_input = false;  ///< Its outcome waits for an input that no sound disk gives.
+};
+
+/// An end of the job's epoch that the leader has asked for. Epochs writes it, and it lasts until
+/// the next epoch begins.
+struct Move {
+  /// A move only goes on to a later step.
+  enum class Step : std::uint8_t {
+    none,
+    to_save,  ///< A second machine has joined, so the job is to save and go on with both.
+    ordered,  ///< The driver is to end the epoch at its next save.
+  };
+  Step step = Step::none;
+  std::string cause;                     ///< Once it is ordered.
+  std::optional<Placement> destination;  ///< Where the job is to go, if that is settled.
+
+  bool is_asked() const { return step != Step::none; }
+  bool is_ordered() const { return step == Step::ordered; }
+};
+
+/// Why the job has no epoch, and what it has settled for. The Scheduler writes it.
+struct Waiting {
+  enum class Want : std::uint8_t {
+    nothing,
+    memory,  ///< That other jobs hold.
+    nodes,   ///< Too few are up to hold it.
+  };
+  std::optional<std::string> reason;  ///< What it waits for, in words that follow "waits for".
+  Want want = Want::nothing;
+  Duration wants_nodes_since{};
+  Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
+  std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
+  /// It needs the first so many of the nodes that it avoids. A change of that list resets this.
+  std::size_t needs_avoided = 0;
+  bool needs_doubtful = false;  ///< It does not fit without the nodes that stall or were stuck.
+  bool cramped = false;         ///< A fault has left it with far less memory than it had.
+};
+
+/// What a job's archive asks of the rest of the leader. Its ArchivedJob writes it.
 struct Archiving {
   bool holds_job = false;     ///< It gets no new epoch: its archive is being read, or it is parked.
   bool holds_result = false;  ///< Its outcome is not recorded yet.
   std::vector<ItemId> items;  ///< They are being archived, so they are not freed.
 };
 
-struct LiveJob {
+class LiveJob {
+ public:
+  enum class State : std::uint8_t {
+    queued,          ///< It has never had nodes.
+    running,         ///< In this state and the next two, it has an active epoch.
+    paused,          ///< It waits for its caller's cotangents.
+    finishing,       ///< It has an outcome, which is not yet known to be on two machines.
+    between_epochs,  ///< After a fault, or in a move.
+  };
+
   JobId id = 0;
   std::string user;
+
+  // These are recorded.
   Job job;
   control::Demand demand;
   control::RunRecord run;
@@ -29,44 +116,24 @@ struct LiveJob {
   /// A later save than `progress`, of which a piece was missing. Nothing of it is freed.
   std::optional<Progress> held;
 
-  // Not recorded.
   std::uint64_t job_fingerprint = 0;  ///< See base/fingerprint.hpp.
   Duration aged{};                    ///< The moment at which the times in `run` hold.
-  Standing standing;
-  Duration driver_heard{};
-  /// Since when a long message to or from its driver has been on its way, beyond the time that a
-  /// slow link needs. It may lie ahead.
-  std::optional<Duration> overdue_since;
-  control::Backoff assigning{500ms, 4s};
-  Duration assignment_arrived{};  ///< By when the last copy will have, even over a slow link.
-  Duration placed_at{};
-  Duration saved_at{};    ///< Or placed, if that was later.
-  Duration not_before{};  ///< For its next epoch.
-  int troubles_in_a_row = 0;
-  std::size_t needs_avoided = 0;    ///< It has turned out to need the first so many of those nodes.
-  bool needs_doubtful = false;      ///< It does not fit without those that stall or were stuck.
-  std::vector<NodeName> stuck_on;   ///< Since its last save.
-  std::optional<NodeName> hung_on;  ///< Since its last save.
-  NodeName lost_node;               ///< The last that it lost.
-  std::optional<std::string> yield;      ///< Why it has been asked to give way, if it has.
-  bool starts_saving = false;            ///< A second machine has joined in this epoch.
-  std::optional<Placement> destination;  ///< Where it is to go then, if that is settled.
-  std::optional<std::string> waits_for;  ///< What for, if it has to wait for nodes.
-  std::optional<Outcome> paused;         ///< What it shows, while it waits for its cotangents.
-  std::optional<Outcome> outcome;        ///< While that is not known to be on two machines.
-  bool lacks_copies = false;             ///< That, or its furthest save, has waited for them.
-  bool awaits_input = false;  ///< Its result waits for an input that no sound disk gives.
-  bool cramped = false;       ///< A fault has left it with far less memory than it had.
-  bool wants_memory = false;  ///< Whether it waits for that.
-  bool wants_nodes = false;   ///< Whether too few are up to hold it.
-  Duration wants_nodes_since{};
-  Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
-  std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
+  Duration saved_at{};                ///< Or placed, if that was later.
+  Standing standing;                  ///< As its driver last told.
 
+  Contact contact;
+  Troubles troubles;
+  Move move;
+  Waiting waiting;
   Archiving archiving;
 
-  /// Its result's parts, which also serve the outcome of a later epoch.
-  std::shared_ptr<const control::Ahead> result_ahead;
+  State state() const;
+  /// What it shows while it is paused.
+  const std::optional<Outcome>& paused() const { return paused_; }
+  /// It has one while it is finishing.
+  const std::optional<Outcome>& outcome() const { return outcome_; }
+  /// Stops the node if the state and the notes contradict each other.
+  void check() const;
 
   /// Brings the times in `run` up to `now`.
   void age(Duration now);
@@ -82,10 +149,24 @@ struct LiveJob {
   std::optional<Outcome> preview() const;
   /// A job that saves nothing would start again from its inputs.
   bool can_yield() const {
-    return run.active && !yield && !outcome && job.resources.save_every != 0;
+    return run.active && !move.is_ordered() && !outcome_ && job.resources.save_every != 0;
   }
   /// Its workers have freed all that they had, and the wait may be long.
-  bool result_waits() const { return outcome && lacks_copies; }
+  bool result_waits() const { return outcome_ && troubles.lacks_copies; }
+
+ private:
+  friend class queues::JobTable;
+
+  void begin_epoch(Placement placement, std::vector<Share> shares, Duration now);
+  void pause(const Outcome& shown);
+  void resume();
+  void conclude(Outcome outcome);
+  void end_epoch(Interruption interruption);
+
+  std::optional<Outcome> paused_;
+  std::optional<Outcome> outcome_;
+  /// Its result's parts, which also serve the outcome of a later epoch.
+  std::shared_ptr<const control::Ahead> result_ahead_;
 };
 
 using LiveJobs = std::map<JobId, LiveJob>;

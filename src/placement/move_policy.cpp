@@ -117,6 +117,8 @@ bool MovePolicy::advises_between_evaluations(const MoveEstimate& estimate) {
 }
 
 void MovePolicy::note_move(int wariness, double rate) {
+  ADHEX_CHECK(wariness >= 1 && wariness <= most_wariness);
+  ADHEX_CHECK(!last_move_ || !last_move_->under_way);
   wariness_ = wariness;
   last_move_ = {now_, rate, position_.phase, epoch_};
   costs_.erase(position_.phase);

@@ -25,7 +25,7 @@ std::vector<membership::JobLoad> loads_of(const LiveJobs& live_jobs,
   for (const auto& [id, live] : live_jobs) {
     if (!holds_nodes(live)) continue;
     membership::JobLoad& load = loads.emplace_back(membership::JobLoad{live.run.placement.nodes});
-    if (live.run.active) load.running_since = live.placed_at;
+    if (live.run.active) load.running_since = live.contact.placed_at;
     for (const NodeName& node : load.nodes) {
       const Occupancy::Use& use = occupancy.of(node);
       load.busiest = std::max(load.busiest, use.used / std::min(use.busy, use.capacity().threads));

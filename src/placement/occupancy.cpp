@@ -37,7 +37,7 @@ bool is_small(const LiveJob& live) {
 }
 
 bool holds_nodes(const LiveJob& live) {
-  return live.run.epoch > 0 && !live.waits_for && !live.result_waits();
+  return live.run.epoch > 0 && !live.waiting.reason && !live.result_waits();
 }
 
 double Occupancy::Use::slack() const {
@@ -84,6 +84,7 @@ void Occupancy::level_speeds() {
 }
 
 void Occupancy::count(const LiveJob& live, int sign) {
+  ADHEX_CHECK(jobs_.contains(live.id) == (sign < 0));
   jobs_[live.id] = &live;
   if (sign < 0) jobs_.erase(live.id);
   const Placement& placement = live.run.placement;
@@ -101,6 +102,7 @@ void Occupancy::count(const LiveJob& live, int sign) {
     use.used += measured ? sign * 1.0 * shares[node] * use.capacity().threads : busy;
     use.reserved += sign * live.run.shares[node].memory;
     use.needed += sign * weights[node].least();
+    ADHEX_CHECK(use.busy >= 0 && (!use.jobs.empty() || use.reserved == 0));
   }
 }
 
@@ -179,6 +181,7 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
 
 std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
                                      const std::map<NodeName, std::uint64_t>& wanted) const {
+  ADHEX_CHECK(!plan.weights.empty() && plan.weights.size() == plan.placement.nodes.size());
   std::vector<Share> shares;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];

@@ -47,8 +47,8 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   }
   std::erase_if(candidates, [&](const Candidate& node) {
     const bool doubtful =
-        detector_.stalls(node.name) || std::ranges::count(live.stuck_on, node.name) > 0;
-    return live.avoids(node.name) || (doubtful && !live.needs_doubtful);
+        detector_.stalls(node.name) || std::ranges::count(live.troubles.stuck_on, node.name) > 0;
+    return live.avoids(node.name) || (doubtful && !live.waiting.needs_doubtful);
   });
   const Placement& previous = live.run.placement;
   const control::Demand& demand = live.demand;
@@ -118,13 +118,14 @@ std::optional<Plan> Placer::without(const NodeName& lost, const LiveJob& live,
 }
 
 std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double fair) const {
+  ADHEX_CHECK(live.state() == LiveJob::State::between_epochs);
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
-  if (live.destination && !most_cut(*live.destination, detector_.cuts())) {
-    plan =
-        plan_as(live.demand, others.candidates(live.job, Occupancy::Scope::up), *live.destination);
-  } else if ((live.yield || live.starts_saving) && std::ranges::all_of(nodes, is_up)) {
+  if (live.move.destination && !most_cut(*live.move.destination, detector_.cuts())) {
+    plan = plan_as(live.demand, others.candidates(live.job, Occupancy::Scope::up),
+                   *live.move.destination);
+  } else if (live.move.is_asked() && std::ranges::all_of(nodes, is_up)) {
     plan = better(live, others, fair);
   }
   if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);

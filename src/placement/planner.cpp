@@ -49,6 +49,7 @@ class Deal {
         longest_(nodes.size()) {}
 
   void put(std::uint32_t block, std::uint32_t node) {
+    ADHEX_CHECK(node_of_[block] == nowhere && node < nodes_.size());
     node_of_[block] = node;
     weights_[node] += demand_->blocks[block];
     longest_[node] = std::max(longest_[node], demand_->blocks[block].seconds);
@@ -161,7 +162,10 @@ Plan Deal::plan() const {
     plan.weights.push_back(weights_[node]);
     plan.nodes.push_back(nodes_[node]);
   }
-  for (const std::uint32_t node : node_of_) plan.placement.node_of_block.push_back(place[node]);
+  for (const std::uint32_t node : node_of_) {
+    ADHEX_CHECK(node != nowhere);
+    plan.placement.node_of_block.push_back(place[node]);
+  }
   plan.seconds = Loads(*demand_, plan.nodes, plan.placement.node_of_block).seconds();
   return plan;
 }

@@ -75,8 +75,8 @@ int Rebalancer::look_around() {
   memory_is_wanted_ = false;
   count_walk(live_jobs_, 3);
   for (auto& [id, live] : live_jobs_) {
-    if (live.can_yield() && !live.starts_saving && !is_small(live)) movable.push_back(&live);
-    memory_is_wanted_ |= live.wants_memory;
+    if (live.can_yield() && !live.move.is_asked() && !is_small(live)) movable.push_back(&live);
+    memory_is_wanted_ |= live.waiting.want == Waiting::Want::memory;
   }
   if (movable.empty()) return 0;
   Occupancy occupancy(members_, host_.name());
@@ -96,7 +96,7 @@ int Rebalancer::look_around() {
     occupancy.add(*live);
     last_looked_at_ = live->id;
     // Two jobs that moved at once would both go for the same nodes.
-    if (live->yield || slice.is_over()) break;
+    if (live->move.is_asked() || slice.is_over()) break;
   }
   return blocks;
 }
@@ -119,19 +119,20 @@ bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
   Plan plan = rearranged(live.demand, *present);
   const double gain = 1 - plan.seconds / present->seconds;
   if (!policy.advises_between_evaluations({gain, true, loading_seconds(plan)})) return false;
-  live.destination = std::move(plan.placement);
-  moves_.after_save(live, "it runs faster with its blocks placed by the last evaluation");
+  moves_.after_save(live, "it runs faster with its blocks placed by the last evaluation",
+                    std::move(plan.placement));
   return true;
 }
 
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
+  ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
   for (const NodeName& node : live.run.placement.nodes) {
     const membership::MemberEntry& member = *members_.find(node);
     const bool stalls = member.health.stalls(host_.now());
     if (!member.record.draining && !stalls) continue;
     if (placer_.plan(live, occupancy, Occupancy::Scope::up)) {
       const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
-      return moves_.after_save(live, fmt::format("{} {}", node, why));
+      return moves_.after_save(live, fmt::format("{} {}", node, why), {});
     }
   }
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
@@ -144,18 +145,19 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
   const double roomier = gain_by_memory(live, *plan, occupancy);
   // It may get nowhere as it is, so the policy would never see it make progress.
-  if (live.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
-    return moves_.after_save(live, "it gets more memory");
+  if (live.waiting.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
+    return moves_.after_save(live, "it gets more memory", {});
   }
   double gain = 1 - 1 / (quicker * roomier);
   const std::optional<NodeName> slow = relieved_by(*plan, live, occupancy);
   if (slow) gain = std::min(gain, idle_share(live));
   if (!policies_.at(live.id).advises({gain, slow.has_value(), loading_seconds(*plan)})) return;
   if (!slow) {
-    moves_.after_save(live, roomier > quicker
-                                ? "it gets more memory"
-                                : fmt::format("it runs faster on {} nodes as they are now",
-                                              plan->placement.nodes.size()));
+    moves_.after_save(live,
+                      roomier > quicker ? "it gets more memory"
+                                        : fmt::format("it runs faster on {} nodes as they are now",
+                                                      plan->placement.nodes.size()),
+                      {});
     return;
   }
   const membership::MemberEntry& node = *members_.find(*slow);
@@ -165,7 +167,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   // how many, since its rate may still be falling.
   const bool leaves = std::ranges::count(plan->placement.nodes, *slow) == 0;
   const bool at_once = node.slow_link || (leaves && redoing < cost::per_save);
-  at_once ? moves_.now(live, cause) : moves_.after_save(live, cause);
+  at_once ? moves_.now(live, cause) : moves_.after_save(live, cause, {});
 }
 
 }  // namespace adhex::placement

@@ -16,7 +16,7 @@ class Rebalancer {
  public:
   /// The ways to end a job's epoch for a move.
   struct Moves {
-    std::function<void(LiveJob&, const std::string& cause)> after_save;
+    std::function<void(LiveJob&, const std::string& cause, std::optional<Placement>)> after_save;
     std::function<void(LiveJob&, const std::string& cause)> now;
   };
   Rebalancer(Host& host, const membership::MemberTable& members, LiveJobs& live_jobs, Moves moves,

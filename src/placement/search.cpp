@@ -189,6 +189,7 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, doubl
   plan.seconds = loads.seconds();
   plan.placement.node_of_block = loads.node_of();
   plan.weights = weights_of(one_team, plan.placement);
+  for (const Weight& weight : plan.weights) ADHEX_CHECK(weight.least() > 0);  // Each has a block.
   return plan;
 }
 

@@ -16,7 +16,7 @@ constexpr double share_of_run = 0.25;
 
 double grace(const placement::LiveJob& live, Duration absent, bool others_wait) {
   const double attended = live.run.seconds.value_or(0) - seconds(absent);
-  const double least = live.paused && others_wait ? least_grace_in_the_way : least_grace;
+  const double least = live.paused() && others_wait ? least_grace_in_the_way : least_grace;
   return std::clamp(share_of_run * attended, least, most_grace);
 }
 

@@ -56,7 +56,7 @@ std::uint64_t claims_of_started(JobTable& job_table, Claim claim) {
   std::uint64_t sum = 0;
   for (const LiveJob& other : job_table.started()) {
     count_work(200ns);
-    if (!other.paused) sum += claim(other);
+    if (!other.paused()) sum += claim(other);
   }
   return sum;
 }
@@ -86,7 +86,7 @@ bool locks_out(const JobTable& job_table, const JobTable::Queue& queue, const Jo
 bool is_behind_others(const JobTable& job_table, const LiveJob& live) {
   const control::JobRecord& record = job_table.kept().at(live.id);
   const auto holds_it = [&](JobId id) {
-    return !record.attended || !job_table.live().at(id).paused;
+    return !record.attended || !job_table.live().at(id).paused();
   };
   const std::set<JobId>& queue = job_table.queues().at(record.summary.queue).live;
   return std::any_of(queue.begin(), queue.find(live.id), holds_it);
@@ -109,7 +109,9 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& l
     if (own + left <= at_most(*room)) return std::nullopt;
     return lack(" beside those of the running jobs; remove some results");
   }
-  const auto is_to_come = [](const LiveJob& other) { return other.run.epoch == 0 || other.paused; };
+  const auto is_to_come = [](const LiveJob& other) {
+    return other.run.epoch == 0 || other.paused();
+  };
   const JobTable::Queue& queue = job_table.queues().at(job_table.kept().at(live.id).summary.queue);
   const std::uint64_t left =
       job_table.fresh_bytes().sum() + largest_before(job_table, queue, live.id, is_to_come) +

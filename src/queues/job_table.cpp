@@ -127,9 +127,11 @@ void JobTable::index(const JobRecord& record) {
   room_.add(record);
   if (has_ended(summary.state)) return;
   queues_[summary.queue].live.insert(summary.id);
-  LiveJob& live = live_[summary.id] = {summary.id, summary.user};
-  live.aged = live.driver_heard = live.placed_at = host_.now();
-  live.assigning.restart(host_.now());
+  LiveJob& live = live_[summary.id];
+  live.id = summary.id;
+  live.user = summary.user;
+  live.aged = host_.now();
+  live.contact = placement::Contact(host_.now());
 }
 
 void JobTable::specify(LiveJob& live, SpecRecord spec) {
@@ -178,9 +180,9 @@ std::shared_ptr<const control::Ahead> JobTable::write_ahead(const std::string& u
 }
 
 bool JobTable::write_ahead(LiveJob& live, const Outcome& outcome, Callback ready) {
-  if (!live.result_ahead && kept_.at(live.id).bytes > control::part_bytes)
-    live.result_ahead = recorder_.write_ahead(result_record(live, outcome), std::move(ready));
-  return !live.result_ahead || live.result_ahead->is_ready;
+  if (!live.result_ahead_ && kept_.at(live.id).bytes > control::part_bytes)
+    live.result_ahead_ = recorder_.write_ahead(result_record(live, outcome), std::move(ready));
+  return !live.result_ahead_ || live.result_ahead_->is_ready;
 }
 
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
@@ -210,17 +212,21 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
 }
 
 void JobTable::pause(LiveJob& live, const Outcome& shown) {
-  if (!std::exchange(live.paused, shown)) changed_();
+  const bool is_news = !live.paused();
+  live.pause(shown);
+  if (is_news) changed_();
 }
 
+void JobTable::conclude(LiveJob& live, Outcome outcome) { live.conclude(std::move(outcome)); }
+
 bool JobTable::resume(LiveJob& live, const Job& job) {
-  if (!live.paused || !can_pause(job) || job.owner != live.job.owner) return false;
+  if (!live.paused() || !can_pause(job) || job.owner != live.job.owner) return false;
   Job expected = live.job;
   for (auto& [name, contents] : cotangents_of(job)) {
     if (expected.inputs.contains(name)) expected.inputs[name] = std::move(contents);
   }
   if (checksum_of(expected) != checksum_of(job)) return false;
-  live.paused.reset();
+  live.resume();
   live.job = job;
   live.job_fingerprint = fingerprint(job);
   JobRecord& record = kept_.at(live.id);
@@ -238,28 +244,17 @@ Record JobTable::run_record(LiveJob& live) {
 }
 
 void JobTable::begin_epoch(LiveJob& live, Placement placement, std::vector<Share> shares) {
-  live.run.epoch = live.run.last_used() + 1;
-  live.run.active = true;
+  placement.nonce = host_.random();
+  live.begin_epoch(std::move(placement), std::move(shares), host_.now());
   started_.insert(live.id);
-  live.run.placement = std::move(placement);
-  live.run.placement.nonce = host_.random();
-  live.run.shares = std::move(shares);
-  live.standing.busy.clear();
   JobRecord& record = kept_.at(live.id);
   record.summary.state = JobState::running;
   recorder_.change({{run_record(live), to_record(keys::of(keys::job, live.id), record)}});
 }
 
 void JobTable::end_epoch(LiveJob& live, Interruption interruption, bool keeps_pass) {
-  constexpr std::size_t most_interruptions = 100;
   live.age(host_.now());
-  live.run.active = false;
-  live.paused.reset();
-  live.outcome.reset();
-  auto& interruptions = live.run.interruptions;
-  if (interruptions.size() == most_interruptions) interruptions.pop_back();
-  interruption.epoch = live.run.epoch;
-  interruptions.push_back(std::move(interruption));
+  live.end_epoch(std::move(interruption));
   Change change;
   if (!keeps_pass) give_up_pass(live, change);
   change.puts.push_back(run_record(live));
@@ -297,7 +292,7 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
 
 void JobTable::show_last_save(LiveJob& live) {
   live.run.shown.reset();
-  live.lacks_copies = false;
+  live.troubles.lacks_copies = false;
   recorder_.change({{run_record(live)}});
   publisher_.tell(notice(live.id));
 }

@@ -50,6 +50,8 @@ class JobTable {
   void pause(placement::LiveJob& live, const Outcome& shown);
   /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
   bool resume(placement::LiveJob& live, const Job& job);
+  /// Keeps the outcome until it is known to be on two machines, and finish() can record it.
+  static void conclude(placement::LiveJob& live, Outcome outcome);
   void begin_epoch(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Unless it `keeps_pass`, the job also gives up all that its unfinished beats have saved.
   void end_epoch(placement::LiveJob& live, Interruption interruption, bool keeps_pass = true);

@@ -13,6 +13,7 @@
 namespace adhex::recovery {
 
 using placement::LiveJob;
+using placement::Move;
 
 namespace {
 
@@ -51,21 +52,11 @@ Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publ
 }
 
 void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares) {
-  ADHEX_CHECK(!live.run.active && shares.size() == placement.nodes.size());
   for (const NodeName& node : placement.nodes) ADHEX_CHECK(members_.answers(node));
   forget_suspects_in(placement, members_, live.run.failed_checks);
   job_table_.begin_epoch(live, std::move(placement), std::move(shares));
   spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
-  live.driver_heard = live.placed_at = live.saved_at = host_.now();
-  live.assigning.restart(host_.now());
-  live.assignment_arrived = {};
-  live.overdue_since.reset();
-  live.yield.reset();
-  live.starts_saving = false;
-  live.destination.reset();
-  live.waits_for.reset();
-  live.needs_doubtful = false;
   second_copies_.begin_epoch(live);
   assign(live.id, live.run.epoch);
 }
@@ -77,7 +68,8 @@ void Epochs::assign(JobId id, Epoch epoch) {
     const auto found = job_table_.live().find(id);
     if (found == job_table_.live().end()) return;
     LiveJob& live = found->second;
-    if (!live.run.active || live.run.epoch != epoch || host_.now() < live.assignment_arrived)
+    if (!live.run.active || live.run.epoch != epoch ||
+        host_.now() < live.contact.assignment_arrived)
       return;
     if (!job_table_.check_job(live)) return;
     live.age(host_.now());
@@ -95,25 +87,28 @@ void Epochs::assign(JobId id, Epoch epoch) {
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
              set_back, job_table_.forgotten().was_removed(id),
              archive ? std::optional(archive->period) : std::nullopt, timelines_.of(id)}});
-    live.assignment_arrived = host_.now() + transfer;
-    if (!live.overdue_since) live.overdue_since = host_.now() + 4 * transfer;
+    live.contact.assignment_arrived = host_.now() + transfer;
+    if (!live.contact.overdue_since) live.contact.overdue_since = host_.now() + 4 * transfer;
     send_order(live);
   });
 }
 
-void Epochs::yield(LiveJob& live, const std::string& cause) {
+void Epochs::yield(LiveJob& live, const std::string& cause, std::optional<Placement> destination) {
+  ADHEX_CHECK(live.can_yield());
   spdlog::info("job {} is to give way after its next save: {}", live.id, cause);
-  live.yield = cause;
+  live.move = {Move::Step::ordered, cause, std::move(destination)};
   send_order(live);
 }
 
 void Epochs::start_saving(LiveJob& live) {
-  live.starts_saving = true;
+  ADHEX_CHECK(live.can_yield());
+  live.move.step = Move::Step::to_save;
   send_order(live);
 }
 
 void Epochs::move_now(LiveJob& live, const std::string& cause) {
-  live.yield = cause;
+  ADHEX_CHECK(live.can_yield());
+  live.move = {Move::Step::ordered, cause};
   interrupt(live, cause, {});
 }
 
@@ -126,9 +121,9 @@ void Epochs::send_order(const LiveJob& live) {
   const control::Order order{live.id,
                              live.run.epoch,
                              job_table_.kept().at(live.id).stop,
-                             live.yield,
+                             live.move.is_ordered() ? std::optional(live.move.cause) : std::nullopt,
                              second_copies_.is_disturbed(live),
-                             live.starts_saving};
+                             live.move.step == Move::Step::to_save};
   if (!live.run.active) return;
   const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
     send(host_, driver, order);
@@ -153,14 +148,15 @@ void Epochs::tick() {
   second_copies_.keep_only(job_table_.live());
   for (const LiveJob& live : job_table_.started()) show_if_copied(live.id);
   for (LiveJob& live : job_table_.started()) {
-    if (live.run.active && live.overdue_since &&
-        host_.now() - *live.overdue_since > limits_until_lost * detector_.silence()) {
+    if (!planted("missing-epoch-check")) live.check();
+    if (live.run.active && live.contact.overdue_since &&
+        host_.now() - *live.contact.overdue_since > limits_until_lost * detector_.silence()) {
       leave(live, live.run.placement.nodes.front(), "and the leader lose their long messages");
     }
-    const Duration silent = host_.now() - live.driver_heard;
+    const Duration silent = host_.now() - live.contact.heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
-    if (live.assigning.due(host_.now())) assign(live.id, live.run.epoch);
+    if (live.contact.assigning.due(host_.now())) assign(live.id, live.run.epoch);
   }
 }
 
@@ -172,7 +168,7 @@ void Epochs::lose(const NodeName& node, const std::string& cause, Duration ago) 
     for (const NodeName& other : nodes) {
       if (other != node) detector_.suspect(other, {});
     }
-    live.lost_node = node;
+    live.troubles.lost_node = node;
     interrupt(live, cause, ago);
   }
 }
@@ -193,7 +189,7 @@ void Epochs::welcome_back(const NodeName& node, Duration marked_down_ago) {
   const bool starves = std::ranges::any_of(job_table_.started(), [&](const LiveJob& live) {
     // Nodes that were lost together are one fault.
     const auto& faults = live.run.interruptions;
-    return live.lost_node == node && faults.size() > 1 &&
+    return live.troubles.lost_node == node && faults.size() > 1 &&
            faults.front().seconds_ago - faults.back().seconds_ago >
                1.5 * seconds(detector_.least_silence());
   });
@@ -246,9 +242,9 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
   LiveJob& live = found->second;
   hear(live, report.standing);
   if (!report.call_takes) {
-    live.overdue_since.reset();
-  } else if (!live.overdue_since) {
-    live.overdue_since = host_.now() + 4 * Duration(*report.call_takes);
+    live.contact.overdue_since.reset();
+  } else if (!live.contact.overdue_since) {
+    live.contact.overdue_since = host_.now() + 4 * Duration(*report.call_takes);
   }
   if (report.seconds) live.run.seconds = report.seconds;
   job_table_.learn(live, report.awake);
@@ -269,14 +265,14 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
 }
 
 void Epochs::hear(LiveJob& live, const Standing& standing) {
-  live.driver_heard = host_.now();
-  live.assigning.restart(host_.now());
+  live.contact.heard = host_.now();
+  live.contact.assigning.restart(host_.now());
   live.standing = standing;
   live.age(host_.now());
   if (standing.lack != Lack::none) job_table_.wait_for_holders(live);
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;
   // At first, rates are low from page faults.
-  if (host_.now() - live.placed_at >= 2s) detector_.measure(rates_of(live, members_));
+  if (host_.now() - live.contact.placed_at >= 2s) detector_.measure(rates_of(live, members_));
 }
 
 /// A repeat of an earlier save must not replace a later one, whose notice may have freed its
@@ -286,8 +282,8 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
                       live.progress->save >= progress.save;
   if (!repeat) {
     if (names_garbage(live, progress.manifest)) return;
-    live.troubles_in_a_row = 0;
-    live.stuck_on.clear();
+    live.troubles.in_a_row = 0;
+    live.troubles.stuck_on.clear();
     if (live.progress && saves::comes_before(live.progress->position, progress.position)) {
       blame_hang(live);
       if (!live.held) live.run.crashed_on.clear();
@@ -307,12 +303,13 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
 }
 
 void Epochs::take(LiveJob& live, const Outcome& outcome) {
-  if (live.outcome || names_garbage(live, outcome.manifest)) return;
+  if (live.outcome() || names_garbage(live, outcome.manifest)) return;
   blame_hang(live);
   bar_suspects(live);
-  live.outcome = outcome;
+  Outcome concluded = outcome;
   // The epoch may have begun before a second machine joined.
-  if (live.job.kind != JobKind::verify && !members_.single_machine()) live.outcome->saved = true;
+  if (live.job.kind != JobKind::verify && !members_.single_machine()) concluded.saved = true;
+  queues::JobTable::conclude(live, std::move(concluded));
   second_copies_.look_anew(live.id);
   show_if_copied(live.id);
 }
@@ -321,9 +318,9 @@ void Epochs::show_if_copied(JobId id) {
   const auto found = job_table_.live().find(id);
   if (found == job_table_.live().end()) return;
   LiveJob& live = found->second;
-  live.lacks_copies = (live.outcome || live.run.shown) && second_copies_.lack(id);
-  live.awaits_input = false;
-  if (live.outcome) return finish_if_copied(live);
+  live.troubles.lacks_copies = (live.outcome() || live.run.shown) && second_copies_.lack(id);
+  live.troubles.awaits_input = false;
+  if (live.outcome()) return finish_if_copied(live);
   const Progress* save = live.furthest_save();
   if (live.run.shown && save != nullptr && second_copies_.are_known(live, items_of(*save)))
     job_table_.show_last_save(live);
@@ -332,21 +329,21 @@ void Epochs::show_if_copied(JobId id) {
 /// Repair can copy a piece that one disk has. If none has it, only another epoch can make an array
 /// again. Nothing can make an input, so that is waited for as long as any member may have it.
 void Epochs::finish_if_copied(LiveJob& live) {
-  const bool is_ready = !live.outcome.value().saved ||
-                        second_copies_.are_known(live, items_of(live.outcome->manifest));
+  const bool is_ready = !live.outcome().value().saved ||
+                        second_copies_.are_known(live, items_of(live.outcome()->manifest));
   if (!is_ready) {
     const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
     if (!lack || !lack->none_since) return;
-    live.awaits_input = lack->of_input && !lack->lost_since;
+    live.troubles.awaits_input = lack->of_input && !lack->lost_since;
     const Duration until = lack->lost_since ? *lack->lost_since + wait_for_lost_piece
                                             : *lack->none_since + wait_for_unsure_members;
-    if (live.awaits_input || host_.now() < until) return;
+    if (live.troubles.awaits_input || host_.now() < until) return;
     if (!lack->of_input) return interrupt(live, "no machine has a piece of its result", {});
   }
   if (live.archiving.holds_result) return;
   const auto again = lifetime_.bind([this, id = live.id] { show_if_copied(id); });
-  if (!job_table_.write_ahead(live, live.outcome.value(), again)) return;
-  Outcome outcome = std::exchange(live.outcome, std::nullopt).value();
+  if (!job_table_.write_ahead(live, live.outcome().value(), again)) return;
+  Outcome outcome = live.outcome().value();
   outcome.saved = outcome.saved && is_ready;
   job_table_.finish(live.id, outcome);
 }
@@ -363,7 +360,7 @@ bool Epochs::names_garbage(LiveJob& live, const Manifest& manifest) {
 
 /// Only once the job has got further elsewhere, or a model that loops would mark every node.
 void Epochs::blame_hang(LiveJob& live) {
-  const std::optional<NodeName> node = std::exchange(live.hung_on, std::nullopt);
+  const std::optional<NodeName> node = std::exchange(live.troubles.hung_on, std::nullopt);
   if (node && std::ranges::count(live.run.placement.nodes, *node) == 0)
     detector_.blame_for_hang(*node);
 }
@@ -383,8 +380,8 @@ void Epochs::leave_stuck_node(LiveJob& live) {
 }
 
 void Epochs::leave(LiveJob& live, const NodeName& stuck, std::string_view why) {
-  if (live.stuck_on.size() >= most_moves_when_stuck) return;
-  live.stuck_on.push_back(stuck);
+  if (live.troubles.stuck_on.size() >= most_moves_when_stuck) return;
+  live.troubles.stuck_on.push_back(stuck);
   interrupt(live, fmt::format("{} {}", stuck, why), {});
 }
 
@@ -402,7 +399,7 @@ bool Epochs::avoid(LiveJob& live, const NodeName& node) {
   }
   avoided.push_back(node);
   while (avoided.size() > most_nodes_avoided) avoided.erase(avoided.begin());
-  live.needs_avoided = 0;
+  live.waiting.needs_avoided = 0;
   return is_new;
 }
 
@@ -414,9 +411,9 @@ bool Epochs::is_refused_for(LiveJob& live, const Trouble& trouble) {
     if (member != nullptr && member->has(Defect::Kind::memory)) return false;
     if (avoid(live, *trouble.out_of_memory) && live.run.avoided.size() <= most_nodes_excused)
       return false;
-    live.not_before += 1s;  // For the node's self-check.
+    live.troubles.not_before += 1s;  // For the node's self-check.
   }
-  if (trouble.hung) live.hung_on = trouble.failed_on;
+  if (trouble.hung) live.troubles.hung_on = trouble.failed_on;
   if (!trouble.failed_on || !avoid(live, *trouble.failed_on)) ++live.run.unsound;
   return ++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound;
 }
@@ -446,7 +443,7 @@ void Epochs::bar_suspects(LiveJob& live) {
   for (const NodeName& suspect : std::exchange(live.run.failed_checks, {}).suspects) {
     for (const NodeName& node : nodes_to_bar(suspect, members_)) {
       for (LiveJob& other : job_table_.started()) {
-        if (other.id == live.id || !other.run.active || other.outcome) continue;
+        if (other.id == live.id || !other.run.active || other.outcome()) continue;
         if (std::ranges::count(other.run.placement.nodes, node) > 0)
           interrupt(other, fmt::format("{} was barred after a failed check", node), {});
       }
@@ -457,8 +454,8 @@ void Epochs::bar_suspects(LiveJob& live) {
 
 void Epochs::take(LiveJob& live, const Trouble& trouble) {
   // A trouble that no new epoch cures must not keep the cluster busy with new epochs.
-  const int excess = std::clamp(++live.troubles_in_a_row - 2, 0, 10);
-  live.not_before = host_.now() + excess * 300ms;
+  const int excess = std::clamp(++live.troubles.in_a_row - 2, 0, 10);
+  live.troubles.not_before = host_.now() + excess * 300ms;
   if (trouble.is_failed_check()) return repeat_pass(live, trouble);
   if (trouble.unsound && is_refused_for(live, trouble)) {
     const int times = std::max(live.run.unsound, live.run.unsound_in_a_row);

@@ -18,7 +18,8 @@ class Epochs {
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
   /// Asks the driver to end its epoch after its next save.
-  void yield(placement::LiveJob& live, const std::string& cause);
+  void yield(placement::LiveJob& live, const std::string& cause,
+             std::optional<Placement> destination = {});
   /// The same, but no other job waits for it, so it throws no work away.
   void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.

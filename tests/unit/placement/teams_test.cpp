@@ -10,7 +10,8 @@ namespace {
 constexpr std::size_t blocks = 4;
 
 LiveJob with_beats(int beats, JobKind kind = JobKind::gradient) {
-  LiveJob live{.job = job_of({2, 2, 1})};
+  LiveJob live;
+  live.job = job_of({2, 2, 1});
   live.job.kind = kind;
   live.job.problem.beats.resize(beats);
   live.demand = demand_of(live.job);
