@@ -18,6 +18,9 @@ namespace {
 constexpr Duration between_preloads = 1s;
 constexpr Duration least_pause = 1s;
 
+/// The workers of a job that is finishing have freed theirs.
+bool has_blocks(const LiveJob& live) { return live.run.active && !live.outcome(); }
+
 bool places_on(const Placement& placement, const NodeName& node) {
   return std::ranges::count(placement.nodes, node) > 0;
 }
@@ -58,7 +61,7 @@ std::size_t Standbys::warm_spares() {
   NodeName fullest;
   std::uint64_t most = 0;
   for (const LiveJob& live : job_table_.started()) {
-    if (!live.run.active || is_small(live)) continue;
+    if (!has_blocks(live) || is_small(live)) continue;
     const std::vector<control::Weight> weights =
         placement::weights_of(live.demand, live.run.placement);
     for (std::size_t node = 0; node < weights.size(); ++node) {
@@ -83,7 +86,7 @@ std::size_t Standbys::warm_spares() {
 
 void Standbys::expect_loss(const NodeName& node) {
   for (const LiveJob& live : job_table_.started()) {
-    if (!live.run.active || !places_on(live.run.placement, node)) continue;
+    if (!has_blocks(live) || !places_on(live.run.placement, node)) continue;
     if (preloaded_at_.try_emplace(live.id, host_.now()).second) to_preload_[live.id] = node;
   }
   if (!resting_) preload_some();
@@ -98,7 +101,7 @@ void Standbys::preload_some() {
   while (!to_preload_.empty() && !slice.is_over()) {
     const auto next = to_preload_.extract(to_preload_.begin());
     const auto found = live_jobs.find(next.key());
-    if (found == live_jobs.end() || !found->second.run.active) continue;
+    if (found == live_jobs.end() || !has_blocks(found->second)) continue;
     const LiveJob& live = found->second;
     if (auto plan = plan_without(next.mapped(), live, occupancy))
       preload(live, refined(live.demand, std::move(*plan), live.run.placement).placement);
