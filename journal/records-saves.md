@@ -74,8 +74,13 @@ A model that had written none of this checked the changed tests, and tried to br
 - **A restart could be tried for ever,** in 2 of 1,300 seeds of `swap_faults_test.cpp`. A keeper refused it, since its copy had a save that the restart lacked, but its `known` did not show that, so nobody saw a rival. It now follows its copy as it refuses.
 - **On real nodes,** 38 power cuts just after submissions, each with an old or empty disk, lost none of 82 jobs. Clusters of 0.3.0 with a `restore` in their past were upgraded, taken back without one node, and upgraded again.
 
+## A test that copied a running node
+
+`Keeper.NorIfTheOtherDiskHasOnlyWhatItHadSynced` failed once under the thread sanitizer: every copy was "older than what was once served". It copies a running node's folder as the image of a power cut. Since keepers write `known` just after each save,
+a slow copy could take the log first and a later `known` after it. No power cut leaves that, and the keepers were right to refuse it. A pause of 1.5 s between the two gave the same failure. The test now takes `known` first.
+
 ## Left
 
-- [orders-13](bugs/orders-13.md), [orders-14](bugs/orders-14.md) and [keepers-11](bugs/keepers-11.md).
+- [orders-14](bugs/orders-14.md). [orders-13](bugs/orders-13.md) and [keepers-11](bugs/keepers-11.md) have since been fixed.
 - `src/etcd` has grown by about 50 lines of 5,990. The notes of orders are no longer needed against a loss, but stay, since they prevent forks.
 - After a real setback, as by `restore`, a recovery still says that nodes "were restarted".

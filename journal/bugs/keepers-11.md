@@ -1,11 +1,15 @@
 # keepers-11: the last save before a power cut can be taken for an unconfirmed write
 
-**Open.** `swap_faults_test.cpp` gave up a save in 11 of 1,000 seeds. Seven were read, and all had this cause. That model swaps any number of disks, and reads only the writes on them.
+**Seen.** `swap_faults_test.cpp` gave up a save in 11 of 1,000 seeds. Seven were read, and all had this cause. That model swaps any number of disks, and reads only the writes on them.
 
 **Cause.** A keeper notes a save in `known` up to a second after it. What a copy has beyond `known` is taken to be unconfirmed, if the records have restarted from the same voters (`is_ahead`). That is true while they bear their bad disks, and false if all disks with the save were away.
 
-**Fix.** None was built. One disk can't tell whether its last write was confirmed. To count every such write as saved would let a single disk that comes and goes fork or stop the records, which the keepers must bear.
+**Fix.** One disk could not tell whether its last write was confirmed. To count every such write as saved would let a single disk that comes and goes fork or stop the records, which the keepers must bear.
+So a save now gets a *receipt*: a second write, sent only once the save is committed, which holds its revision. The confirming write follows, and only then the answer. A disk with a receipt proves that most keepers had the save as committed,
+so a restart that lacks it had more bad disks than it bears, and the two are rivals. That costs a change of a job three writes for two, and one local read; it was not timed. To wait for `known` on two keepers would have needed a new message.
 
-**Test.** `keepers/model_gives_up_a_last_save`, which is expected to fail.
+**Left.** A lagging keeper may have the save and not its receipt, and still sets it aside. Two other disks then have both. If an election falls between a save and its receipt, and the power is cut before the answer, a fork may be named needlessly.
+
+**Test.** `keepers/model_gives_up_a_last_save`, and `Keeper.ASaveHasItsReceiptWhenItIsConfirmed` on real etcd. The model writes a confirmed save and its receipt as one step.
 
 **A wrong check.** That model first forbade a node to drop any saved write. Ten more seeds failed, in each of which the records that the node had joined held that write.

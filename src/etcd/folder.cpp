@@ -143,7 +143,14 @@ Holding Folder::read_line() const {
   holding.disk = identity(file("identity"));
   holding.damaged = holding.disk == 0;
   holding.known = read_own("known", holding).value_or(Copy{}).roster;
+  holding.came_after(takeovers());
   return holding;
+}
+
+/// Without them, a return to an older release can only show as a fork.
+Marks Folder::takeovers() const {
+  Holding damage;
+  return read_own("takeovers", damage).value_or(Copy{}).roster.past.takeovers;
 }
 
 Holding Folder::read() const {

@@ -49,6 +49,8 @@ class Folder {
   Holding read() const;
   /// Only `known` and `disk`.
   Holding read_line() const;
+  /// See Holding::came_after.
+  Marks takeovers() const;
   /// Where this release has its `copy`, `entered` or `known`.
   std::filesystem::path own_file(const std::string& name) const;
   /// Makes `copy` the node's copy unless that would be a step back, and updates `holding`.

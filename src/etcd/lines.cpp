@@ -47,17 +47,16 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
 
 /// Whether the operator has gone back to an older release since `line`, and restored a backup
 /// there. Such a release counts no saves, so its order shows only as a leap in the generations.
-/// A restore from before the upgrade leaps too. Only a release without marks hides which it was.
+/// A restore from before the upgrade leaps too, so the rival must show that it knew of the upgrade.
 bool has_leapt(const Roster& rival, const Roster& line) {
   const auto knows = [&](Life founder) {
     return has_mark(rival, founder) || std::ranges::count(rival.past.takeovers, founder) > 0;
   };
-  const bool hides = rival.marks.empty() || rival.past.saved_in.contains(rival.cluster_life.id);
   const std::int64_t old =
       rival.past.founder == 0 ? rival.position.generation : rival.past.taken_over;
   return old - line.position.generation > setback_leap &&
          may_be_one_life(rival.cluster_life, line.cluster_life) &&
-         (hides || std::ranges::all_of(line.past.takeovers, knows));
+         std::ranges::all_of(line.past.takeovers, knows);
 }
 
 /// Half of its voters have made that leap with the very disks of their seats, so it came later.
@@ -178,13 +177,15 @@ Kin kin_of(const Roster& one, const Roster& other) {
   return includes(newer.past.saves, older.past.saves) ? kin : Kin::rival;
 }
 
-/// A disk may hold a last write that was never confirmed. That is no save, if the records have
-/// since restarted from the best copy of those very voters.
+/// A disk may hold a last write with no receipt, which may never have been confirmed. That is no
+/// save, if the records have since restarted from the best copy of those very voters.
 bool is_ahead(const Roster& copy, const Roster& line) {
   if (!are_rivals(copy, line) || has_leapt(line, copy) || planted("forget-what-was-saved"))
     return false;
   return std::ranges::any_of(copy.past.saves, [&](const auto& own) {
     const LastSave theirs = last_save(line.past.saves, own.first);
+    const auto receipt = copy.past.receipts.find(own.first);
+    if (receipt != copy.past.receipts.end() && theirs.revision < receipt->second) return true;
     return theirs.revision < own.second.revision && theirs.voters != own.second.voters;
   });
 }

@@ -75,8 +75,11 @@ struct Past {
   Life founder = 0;  ///< Of this generation. It is 0 if an older release runs it.
   Saves saves;
   bool has_unsaved = false;  ///< A lone voter has changed jobs. That is saved once there are two.
+  /// By founder, the last save that has a *receipt*: a later write which says that most keepers had
+  /// that save. No save is confirmed to a user before its receipt is on most keepers' disks too.
+  std::map<Life, std::int64_t> receipts;
   ADHEX_FIELDS(saved_in, order, takeovers, taken_over, ordered_at, noted_by, unused_mark, founder,
-               saves, has_unsaved)
+               saves, has_unsaved, receipts)
 
   /// `life` founds the generation that follows `last`.
   void hand_to(Life life, Position last) {
@@ -151,6 +154,11 @@ struct Roster {
     if (last != past.saves.end()) last->second.revision = revision;
   }
 
+  /// The change at this revision has got its receipt.
+  void note_receipt(std::int64_t revision) {
+    if (past.saves.contains(past.founder)) past.receipts[past.founder] = revision;
+  }
+
   /// Whether a write is on two disks, and counts as saved. The note of an order is never for
   /// saving, whatever its seats.
   bool is_for_saving() const { return voters() > 1 && past.saves.contains(past.founder); }
@@ -172,6 +180,15 @@ struct Holding {
   /// Equal for copies that differ only in the leader's claim, which needs no keeping.
   std::uint64_t content = 0;
   ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk, content)
+
+  /// The disk keeps these takeovers in a file that older releases leave alone. What such a release
+  /// has since written on it came after them, though releases up to 0.2.0 can't say so themselves.
+  void came_after(const Marks& takeovers) {
+    for (Roster* roster : {&known, &entered, copy ? &*copy : &known}) {
+      if (!roster->seats.empty() && roster->past.founder == 0 && roster->past.takeovers.empty())
+        roster->past.takeovers = takeovers;
+    }
+  }
 
   void forget_copy() {
     copy.reset();

@@ -14,9 +14,10 @@ using namespace std::chrono_literals;
 
 const std::string records_prefix = "record/";
 const std::string roster_key = "roster";
-/// These two begin with `roster_key`, so one read gives all three. Each change of a job writes the
-/// first, whose revision is thus that of the last save.
+/// These three begin with `roster_key`, so one read gives all four. Each change of a job writes the
+/// first, whose revision is thus that of the last save. Its receipt holds that revision.
 const std::string change_key = "roster-change";
+const std::string receipt_key = change_key + "-receipt";
 const std::string marks_key = "roster-marks";
 const std::string life_key = "life";
 const std::string seals_prefix = "seal/";
@@ -117,6 +118,13 @@ Json compare(const std::string& key, const char* relation, std::int64_t revision
           {"mod_revision", std::to_string(revision)}};
 }
 
+void note_last_change(Roster& roster, const std::vector<Record>& records) {
+  for (const Record& record : records) {
+    if (record.key == change_key) roster.note_change(record.revision);
+    if (record.key == receipt_key) roster.note_receipt(decode<std::int64_t>(record.value));
+  }
+}
+
 bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 
 }  // namespace
@@ -124,6 +132,7 @@ bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 std::vector<Record> Table::load(const std::string& prefix) {
   catch_up();
   Range range = read(records_prefix + prefix, as_held, call_timeout);
+  if (prefix != control::keys::leader) write_receipt();
   confirm(range.header, call_timeout);
   if (!list_checked_) check_list(range.revision);
   check_against_list(records_prefix + prefix, range);
@@ -158,6 +167,7 @@ Committed Table::commit(const Transaction& transaction, Duration timeout) {
       add_put(operations, digest_key, encode(digest.sum).view());
     }
     const Json reply = transact(std::move(conditions), std::move(operations), timeout);
+    if (changes_a_job(keys)) write_receipt();
     confirm(reply.at("header"), call_timeout);
     if (succeeded(reply))
       return {Committed::Status::done, widen(number_at(reply.at("header"), "revision"))};
@@ -253,8 +263,7 @@ VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
   confirm(reply.at("header"), call_timeout);
   const std::int64_t revision = number_at(reply.at("header"), "revision");
   roster.position = {generation_, revision};
-  for (const Record& change : read(change_key, revision, call_timeout).records)
-    roster.note_change(change.revision);
+  note_last_change(roster, read(change_key, revision, call_timeout).records);
   return {std::move(roster), revision};
 }
 
@@ -390,8 +399,7 @@ std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
     std::tie(roster.marks, roster.past) = decode<std::pair<Marks, Past>>(last.value);
     roster.unfold();
   }
-  const auto change = std::ranges::find(range.records, change_key, &Record::key);
-  if (change != range.records.end()) roster.note_change(change->revision);
+  note_last_change(roster, range.records);
   return VersionedRoster{std::move(roster), record.revision};
 }
 
@@ -405,6 +413,24 @@ Json Table::transact(Json conditions, Json operations, Duration timeout) {
 void Table::catch_up() {
   transact(Json::array({compare(confirmation_key, "EQUAL", -1)}), put(confirmation_key, ""),
            call_timeout);
+}
+
+/// For the last change that this member has applied, which most keepers therefore have. If another
+/// change comes first, that gets the receipt, so a receipt never goes back.
+void Table::write_receipt() {
+  if (planted("answer-unconfirmed")) return;
+  while (true) {
+    const std::vector<Record> held = read(change_key, as_held, call_timeout).records;
+    if (held.empty()) return;
+    const std::int64_t change = held.front().revision;
+    if (held.size() > 1 && decode<std::int64_t>(held.back().value) == change) return;
+    Json operations = Json::array();
+    add_listed(operations, {receipt_key, encode(change)});
+    const Json reply = transact(Json::array({compare(change_key, "EQUAL", change)}),
+                                std::move(operations), call_timeout);
+    if (succeeded(reply)) return;
+    confirm(reply.at("header"), call_timeout);  // It fails if the generation is over.
+  }
 }
 
 /// A new leader may take a write before it learns what its predecessor committed. Hence the terms.

@@ -92,6 +92,7 @@ class Table {
   Json transact(Json conditions, Json operations, Duration timeout);
   void confirm(Json header, Duration timeout);
   void catch_up();
+  void write_receipt();
   std::int64_t widen(std::int64_t revision) const;
   std::int64_t narrow(std::int64_t revision) const;
 

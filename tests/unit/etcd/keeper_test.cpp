@@ -95,7 +95,13 @@ bool last_write_is_in_a_log_as_committed(std::int64_t most_entries) {
       const Json before = call_etcd(cluster, 1, "maintenance/status");
       if (cluster.commit(0, {.puts = {{key}}}).status != Status::done) return false;
       fs::remove_all(image);
+      // The node runs on while its files are copied. No power cut leaves a `known` that is later
+      // than the log, so that file is taken first.
+      const fs::path known = Folder(cluster.data(1)).file("known");
+      const fs::path known_at_answer = cluster.folder.path() / "known";
+      fs::copy_file(known, known_at_answer, fs::copy_options::overwrite_existing);
       fs::copy(cluster.data(1), image, fs::copy_options::recursive);
+      fs::rename(known_at_answer, image / known.lexically_relative(cluster.data(1)));
       // All that the image may have is committed before this write.
       if (cluster.commit(1, {.puts = {{"later"}}}).status != Status::done) return false;
       const Json after = call_etcd(cluster, 1, "maintenance/status");
@@ -228,6 +234,25 @@ TEST(Keeper, NorIfTheOtherDiskHasOnlyWhatItHadSynced) {
 TEST(Keeper, WithoutTheSecondWriteItWould) {
   const PlantBug plant("answer-unconfirmed");
   EXPECT_FALSE(last_write_is_in_a_log_as_committed(1));
+}
+
+TEST(Keeper, ASaveHasItsReceiptWhenItIsConfirmed) {
+  RealCluster cluster(2);
+  for (const int index : {0, 1}) cluster.put(index, "first", "1");
+  const std::int64_t saved = cluster.put(0, "last", "1");
+  const auto address = os::Address::parse(cluster.config.nodes[1].address);
+  Gateway gateway(address, make_tls(cluster.config.etcd_authority, address));
+  const std::int64_t generation = saved >> Position::revision_bits;
+  std::optional<Copy> copy;
+  ASSERT_TRUE(eventually([&] {
+    try {
+      return (copy = Table(gateway, generation).dump()).has_value();
+    } catch (const Failure&) {
+      return false;
+    }
+  }));
+  const Past& past = copy->roster.past;
+  EXPECT_EQ((Position{generation, past.receipts.at(past.founder)}.as_number()), saved);
 }
 
 TEST(Keeper, AsWouldTwoOldDisksBesideTheEmptiedOne) {

@@ -902,6 +902,31 @@ TEST_F(Lines, AKeeperThatMissedARestoreByAReleaseWithoutMarksJoins) {
   }
 }
 
+/// Their rosters are as in that story, but their disks never saw the upgrade.
+TEST_F(Lines, ButNotIfThatRestoreCameBeforeTheUpgrade) {
+  begin(3);
+  kill({0, 1, 2});
+  pass(10s);
+  const Contents first = cluster->contents();
+  const auto put_old_disk = [&](int index, std::int64_t leap) {
+    Contents unmarked = first;
+    Roster& roster = unmarked.roster;
+    roster = {{roster.position.generation + leap}, roster.seats, roster.cluster_life};
+    ModelDisk& disk = node(index).disk;
+    disk = {.member = unmarked, .entered = roster, .known = roster, .identity = disk.identity};
+  };
+  for (const int index : {0, 1, 2}) put_old_disk(index, 0);
+  start({0, 1, 2});
+  pass(10s);
+  const std::vector<int> writes = served_and_held_by(2);
+  kill({0, 1, 2});
+  for (const int index : {0, 1}) put_old_disk(index, 2 * setback_leap);
+  start({0, 1, 2});
+  pass(40s);
+  EXPECT_THAT(warning(2), HasSubstr("have forked"));
+  EXPECT_THAT(node(2).disk.copy.value_or(Contents{}).writes, Has(writes));
+}
+
 TEST_F(Lines, ASecondMachineThatMissedOneJoinsTheLoneKeeper) {
   begin(2, 1, 1);
   const auto upgrade = [this](std::int64_t leap) {

@@ -20,7 +20,9 @@ void ModelReplica::crash() {
 
 Holding ModelReplica::recall() {
   if (disk_.identity == 0) disk_.identity = world_.random.next() | 1;
-  return {.known = disk_.known, .disk = disk_.identity};
+  Holding holding{.known = disk_.known, .disk = disk_.identity};
+  holding.came_after(disk_.takeovers);
+  return holding;
 }
 
 void ModelReplica::keep_if_better(const Contents& left) {
@@ -55,6 +57,7 @@ void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)>
     recall();
     Holding holding{.entered = disk_.entered, .known = disk_.known, .disk = disk_.identity};
     if (disk_.copy) holding.copy = disk_.copy->roster;
+    holding.came_after(disk_.takeovers);
     holding.has_records = disk_.copy && !disk_.copy->writes.empty();
     holding.content = disk_.copy ? disk_.copy->writes.size() : 0;
     if (has_left_its_copy(holding)) {
@@ -114,7 +117,7 @@ std::vector<ModelReplica*> ModelReplica::quorum() const {
   return reached;
 }
 
-bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
+bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit, bool is_save) {
   std::vector<ModelReplica*> holders = quorum();
   if (holders.empty() || generation_->closed ||
       generation_->running.contains(generation_->stuck_leader))
@@ -123,7 +126,9 @@ bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit) {
   const std::size_t count =
       confirmed ? generation_->members.size() / 2 + 1 : world_.random.below(holders.size());
   edit(*generation_);
-  ++generation_->contents.roster.position.revision;
+  Roster& roster = generation_->contents.roster;
+  ++roster.position.revision;
+  if (is_save && confirmed) roster.note_receipt(roster.position.revision);
   while (holders.size() > count) {
     holders.erase(holders.begin() + static_cast<int>(world_.random.below(holders.size())));
   }
@@ -137,7 +142,7 @@ std::optional<Contents> ModelReplica::write(std::optional<int> value) {
     all.contents.writes.push_back(*value);
     all.contents.roster.note_change(all.contents.roster.position.revision + 1);
   };
-  if (!commit(append)) return {};
+  if (!commit(append, value.has_value())) return {};
   return generation_->contents;
 }
 
@@ -214,6 +219,7 @@ void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
 void ModelReplica::remember(const Roster& known) {
   later([this, known] {
     if (is_read_only_) return;
+    if (known.past.founder != 0) disk_.takeovers = known.past.takeovers;
     disk_.known = known;
     if (generation_ == nullptr) set_copy_aside_for(known);
   });

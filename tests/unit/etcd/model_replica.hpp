@@ -27,6 +27,7 @@ struct ModelDisk {
   Roster known;
   std::uint64_t identity = 0;
   std::vector<Contents> aside;
+  Marks takeovers;
 
   /// As if another release had written them.
   void edit_rosters(const std::function<void(Roster&)>& edit) {
@@ -107,7 +108,8 @@ class ModelReplica final : public Replica {
   bool is_linked_to(const ModelReplica& other) const;
   /// Copies the records from a voter that has a quorum. Returns their revision, or else 0.
   std::int64_t learn();
-  bool commit(const std::function<void(ModelGeneration&)>& edit);
+  /// A save that is confirmed has its receipt on the same disks.
+  bool commit(const std::function<void(ModelGeneration&)>& edit, bool is_save = false);
 
   sim::World& world_;
   sim::SimHost& host_;
