@@ -62,7 +62,11 @@ void Faults::start(Duration mean_gap, Harm worst, std::string_view frequent) {
 
 void Faults::strike_later() {
   const Duration gap = world_.random.up_to(world_.random.chance(0.2) ? 20ms : 2 * mean_gap_);
-  world_.after(gap, [this] { strike(); });
+  world_.after(gap, [this] {
+    if (healed_) return;
+    strike();
+    strike_later();
+  });
 }
 
 void Faults::strike_until_healed() {
@@ -84,7 +88,43 @@ void Faults::strike() {
   world_.after(lasts, [this, number] {
     if (const auto ending = endings_.extract(number)) ending.mapped()();
   });
-  strike_later();
+}
+
+void Faults::provoke_moves() {
+  if (healed_) return;
+  Random& random = world_.random;
+  SimNode& node = choose_victim();
+  const bool drains = random.chance(0.7);
+  if (drains) {
+    drain_for_a_while(node);
+  } else {
+    spdlog::info("MOVE: {} turns slow", node.name());
+    world_.after(12s, slow_down(node));
+  }
+  if (random.chance(0.6)) world_.after(random.up_to(drains ? 3s : 8s), [this] { strike(); });
+  world_.after(2s + random.up_to(8s), [this] { provoke_moves(); });
+}
+
+// Each change names the node's count of them, so that a late copy of the first has no effect.
+void Faults::drain_for_a_while(SimNode& node) {
+  using Action = jobs::ChangeNode::Action;
+  if (node.gone || std::exchange(node.retiring, true)) return;
+  ++draining_;
+  const auto end = [this, &node](jobs::Done) {
+    node.retiring = false;
+    --draining_;
+  };
+  operator_.ask(jobs::GetCluster{}, [=, this, name = node.name()](const ClusterStatus& status) {
+    const auto listed = std::ranges::find(
+        status.nodes, name, [](const NodeStatus& other) { return other.member.name; });
+    if (listed == status.nodes.end()) return end({});
+    spdlog::info("MOVE: {} is drained for a while", name);
+    const auto resume = [=, this, changes = listed->member.changes + 1] {
+      operator_.ask(jobs::ChangeNode{name, Action::resume, changes}, end);
+    };
+    operator_.ask(jobs::ChangeNode{name, Action::drain, listed->member.changes},
+                  [=, this](jobs::Done) { world_.after(world_.random.up_to(6s), resume); });
+  });
 }
 
 void Faults::heal() {

@@ -20,6 +20,8 @@ class Faults {
   };
   /// Half of the faults are of the kind that `frequent` names, if it is no worse than `worst`.
   void start(Duration mean_gap, Harm worst, std::string_view frequent = {});
+  /// Also keeps giving jobs cause to move, and aims faults at the seconds in which they do.
+  void provoke_moves();
   void strike_until_healed();
   /// Ends all faults, and starts no more.
   void heal();
@@ -37,6 +39,7 @@ class Faults {
   const Kind& any_kind(Harm worst);
   void strike_later();
   void strike();
+  void drain_for_a_while(SimNode& node);
   SimNode& choose_victim();
   bool is_replaceable(const SimNode& node) const;
 

@@ -18,13 +18,13 @@ bool run(const Scenario& scenario, const std::string& timeline) {
   const Verdict verdict = adhex::sim::simulate(scenario);
   fmt::print(
       "{} jobs={} faults={} saves={} recoveries={} in_reverse={} in_ending={} widest={} "
-      "team_epochs={} "
+      "moves={} team_epochs={} "
       "regroupings={} resumed={} short_of_room={} left_for_later={} timeline_bytes={} "
       "seconds={:.0f} events={} "
       "trace={:016x} {}\n",
       verdict.violation.empty() ? "ok" : "FAILED", verdict.jobs, verdict.faults, verdict.saves,
       verdict.recoveries, verdict.recoveries_in_reverse, verdict.recoveries_in_ending,
-      verdict.widest_job, verdict.team_epochs, verdict.regroupings, verdict.resumed,
+      verdict.widest_job, verdict.moves, verdict.team_epochs, verdict.regroupings, verdict.resumed,
       verdict.short_of_room, verdict.left_for_later, verdict.timeline.size(), verdict.seconds,
       verdict.events, verdict.trace, verdict.violation);
   if (!timeline.empty()) adhex::formats::write_timeline_file(timeline, verdict.timeline);
@@ -43,6 +43,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--count", count, "How many seeds to run");
   app.add_option("--machines", scenario.machines, "By default each seed picks 1 to 9")
       ->check(CLI::Range(1, 1000));
+  app.add_flag("--moves", scenario.moves, "Keep moving the jobs, with faults during the moves");
   app.add_option("--bug", scenario.bug, "A bug to plant");
   app.add_option("--timeline", timeline, "A new file for the largest timeline")
       ->excludes("--count");

@@ -67,6 +67,7 @@ struct Plan {
   Trial trial = Trial::storm;
   Duration work{};  ///< How long the jobs would take if they kept all machines busy.
   std::string frequent_fault;
+  bool moves = false;
 
   std::size_t machines_left() const { return shape.machines - (trial == Trial::storm ? 0 : 1); }
 };
@@ -104,6 +105,13 @@ Plan make_plan(const Scenario& scenario) {
   }
   plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
   plan.frequent_fault = scenario.frequent_fault;
+  if (scenario.moves) {
+    plan.moves = true;
+    plan.shape.machines = std::max(plan.shape.machines, 4);
+    plan.shape.outside_leader = false;
+    plan.trial = Trial::storm;
+    plan.work = 40s;
+  }
   size_machines(plan, random);
   return plan;
 }
@@ -128,7 +136,7 @@ class Story {
     operator_.follow("shared");
     watch_warnings();
     for (const KnownJob* job : plan_.jobs) add_errand(*job);
-    if (plan_.trial != Trial::loss) weather_storm();
+    if (plan_.trial != Trial::loss) plan_.moves ? weather_moves() : weather_storm();
     if (plan_.trial != Trial::storm) {
       wait_for_errands(world_.random.up_to(plan_.work + 3s));
       faults_.strike_until_healed();
@@ -153,6 +161,14 @@ class Story {
     if (random.chance(0.1)) {
       world_.after(random.up_to(15s), [&errand, change] { errand.change(change); });
     }
+  }
+
+  void weather_moves() {
+    faults_.start(20s, Faults::Harm::data, plan_.frequent_fault);
+    faults_.provoke_moves();
+    wait_for_errands(2min);
+    faults_.heal();
+    world_.run_for(2s);
   }
 
   void weather_storm() {
@@ -256,6 +272,9 @@ class Story {
       const std::vector<fit::Iteration>& history = errand.outcome().history;
       for (const Recovery& recovery : errand.outcome().recoveries) {
         ++verdict.recoveries;
+        if (recovery.cause.ends_with("is being drained") ||
+            recovery.cause.ends_with("of its speed"))
+          ++verdict.moves;
         if (recovery.saved.phase == Phase::reverse) ++verdict.recoveries_in_reverse;
         if (!history.empty() && recovery.saved.evaluation > history.back().evaluations)
           ++verdict.recoveries_in_ending;

@@ -15,6 +15,7 @@ struct Scenario {
   std::string bug;   ///< To plant, once the undisturbed results are known.
   /// A kind of fault, by its name in faults.cpp, that makes up half of any storm that may have it.
   std::string frequent_fault;
+  bool moves = false;  ///< Jobs run for long enough to be moved, and keep getting cause to.
 };
 
 struct Verdict {
@@ -36,6 +37,7 @@ struct Verdict {
   std::size_t short_of_room = 0;   ///< Those of them that lacked the memory for the saved schedule.
   std::size_t left_for_later = 0;  ///< Blocks whose saved beat began again, for lack of a team.
   Bytes timeline;                  ///< The largest of any job.
+  std::size_t moves = 0;  ///< The recoveries that were moves off a node that drained or was slow.
 };
 
 Verdict simulate(const Scenario& scenario);

@@ -31,6 +31,16 @@ TEST_F(Simulation, KeepsEveryPromiseUnderFaults) {
   EXPECT_GT(resumed_with_room, 100U);
 }
 
+TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
+  std::size_t moves = 0;
+  for (std::uint64_t seed = 0; seed < 15; ++seed) {
+    const Verdict verdict = simulate({.seed = seed, .moves = true});
+    EXPECT_EQ(verdict.violation, "") << "replay it: adhex_sim " << seed << " --moves --verbose";
+    moves += verdict.moves;
+  }
+  EXPECT_GT(moves, 30U);
+}
+
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
 
 TEST_F(Simulation, ASeedReplaysExactly) {
