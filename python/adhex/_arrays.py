@@ -16,7 +16,7 @@ from . import _core, _metadata, _tables
 from ._errors import BadInputError
 from ._metadata import Attributes, Axis, Mesh
 
-_UNFITTED = ("activation_", "traces_", "grad_")
+_UNFITTED = ("activation_", "traces_", "signals_", "grad_")
 _LOST = "lost"
 _CHANGED = "its values have changed since the job took them, as when a mapped file is saved again"
 

@@ -77,7 +77,7 @@ class FittedBeats:
                     stimuli[source["stimulus"]] = keys | {"first_center": source["first_center"]}
             beat["stimulus"] = list(stimuli.values())
             beat.pop("sites", None)
-            for key, default in ("offset", 0), ("gain", 1):
+            for key, default in ("offset", 0), ("gain", 1), ("signal_gain", 1):
                 if not self._is_fit and self._recordings[number][key] != default:
                     beat.setdefault(key, self._recordings[number][key])
         return job.replace(beat=beats)

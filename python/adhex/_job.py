@@ -20,10 +20,31 @@ _FIELD_KEY = re.compile(
     r"(tissue|model)\.\w+|grid\.mask|fit\.regions|beat.*\.(observed|weights|cotangent|region)"
 )
 _UNITS = {
-    "mm": ("spacing", "origin", "center", "radius", "lo", "hi", "receivers"),
-    "ms": ("dt", "duration", "start", "offset", "observed", "trace_interval", "wavelet_interval"),
+    "mm": (
+        "spacing",
+        "origin",
+        "center",
+        "radius",
+        "lo",
+        "hi",
+        "receivers",
+        "positions",
+        "electrode_radius",
+    ),
+    "ms": (
+        "dt",
+        "duration",
+        "start",
+        "offset",
+        "observed",
+        "trace_interval",
+        "wavelet_interval",
+        "signal_smoothing",
+    ),
     "1/ms": ("frequency",),
     "m/s": ("speed",),
+    "S/m": ("sigma_bath",),
+    "mV": ("voltage_scale",),
 }
 
 

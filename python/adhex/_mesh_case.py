@@ -305,7 +305,7 @@ def _fields(result: Path, grid: Grid) -> dict[str, Array]:
     files = [
         file
         for file in sorted(result.glob("*.npy"))
-        if not file.name.startswith(("grad_", "traces_", "held_out_"))
+        if not file.name.startswith(("grad_", "traces_", "signals_", "held_out_"))
     ]
     if not files:
         raise BadInputError(f"{result} has no maps or fields as .npy; fetch it with --format npy")

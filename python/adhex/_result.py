@@ -112,6 +112,10 @@ class Result:
         """Of a beat with receivers: a row for each receiver, and a column for each step."""
         return self[f"traces_{beat}"]
 
+    def signals(self, beat: int = 0) -> Array:
+        """In mV: a row for each of `info["leads"]`, and a column for each sample."""
+        return self[f"signals_{beat}"]
+
     def sources(self, beat: int = 0) -> list[dict[str, Any]]:
         """The beat's stimuli that are not pinned: where a fit left them, or with their gradient.
 

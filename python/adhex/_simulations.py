@@ -29,6 +29,7 @@ _FIELD_AXES = 4
 _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
+    *("observed_signals", "signal_cotangent", "signal_weight", "signal_gain", "signal_smoothing"),
 )
 _CURE_FOR_UNREACHED = (
     "Lengthen the run, or give activation_maps unreached=nan and leave those cells out of the loss"
@@ -101,6 +102,8 @@ class Simulation(Function, ABC):
         super().__init__(job, parameters, cluster)
         if self._fitted_beats:
             self._job = self._fitted_beats.put_into(self._job)
+        if "signals" in self._job.keys and not isinstance(self, Signals):
+            self._job = self._job.replace(signals=None)
         self._beats = self._simulated_beats()
         self._passes = _Passes(max(MOST_AT_ONCE // len(self._beats), 1))
         self._backoff = Backoff()
@@ -323,3 +326,22 @@ class Traces(Simulation):
     def _seeded(self, beat: int, cotangent: Array) -> Beat:
         key = "trace_cotangent" if self._size["activation_times"] else "cotangent"
         return self._beats[beat] | {key: cotangent[self._traced_rows[beat]]}
+
+
+class Signals(Simulation):
+    """The leads' signals, of shape (beats, leads, samples)."""
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self._size["beats"], len(self._size["leads"]), self._size["samples"])
+
+    def _simulated_beats(self) -> list[Beat]:
+        if not self._size["leads"]:
+            raise BadInputError("the job has no signals, since it lacks the table [signals]")
+        return self._beats_without(*_LOSS_KEYS, "receivers")
+
+    def _read(self, results: Sequence[Result]) -> Array:
+        return np.stack([r.signals(i) for r in results for i in range(len(r.info["beats"]))])
+
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        return self._beats[beat] | {"signal_cotangent": cotangent[beat]}

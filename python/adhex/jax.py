@@ -1,4 +1,4 @@
-"""Activation maps and traces as JAX functions, with reverse-mode derivatives.
+"""Activation maps, traces and signals as JAX functions, with reverse-mode derivatives.
 
 It needs `adhex[jax]`.
 """
@@ -14,7 +14,7 @@ from jax.typing import ArrayLike
 from ._cluster import Cluster
 from ._function import CONDUCTIVITIES
 from ._job import JobLike
-from ._simulations import ActivationMaps, Simulation, Traces
+from ._simulations import ActivationMaps, Signals, Simulation, Traces
 
 
 def activation_maps(
@@ -38,6 +38,14 @@ def traces(
 ) -> Callable[..., list[jax.Array]]:
     """As `activation_maps`, but to a list with each beat's traces, of shape (receivers, steps)."""
     simulation = Traces(job, parameters, cluster)
+    return simulation.owned_by(_Function(simulation))
+
+
+def signals(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Callable[..., jax.Array]:
+    """As `activation_maps`, but to the leads' signals in mV, of shape (beats, leads, samples)."""
+    simulation = Signals(job, parameters, cluster)
     return simulation.owned_by(_Function(simulation))
 
 

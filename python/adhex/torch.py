@@ -1,4 +1,4 @@
-"""Activation maps and traces as PyTorch functions, with a backward pass.
+"""Activation maps, traces and signals as PyTorch functions, with a backward pass.
 
 It needs `adhex[torch]`.
 """
@@ -13,7 +13,7 @@ from ._cluster import Cluster
 from ._errors import BadInputError
 from ._function import CONDUCTIVITIES
 from ._job import JobLike
-from ._simulations import ActivationMaps, Simulation, Traces
+from ._simulations import ActivationMaps, Signals, Simulation, Traces
 
 
 def _for_any_release(function: Any) -> Any:
@@ -111,6 +111,14 @@ def traces(
 ) -> Callable[..., list[torch.Tensor]]:
     """As `activation_maps`, but to a list with each beat's traces, of shape (receivers, steps)."""
     simulation = Traces(job, parameters, cluster)
+    return simulation.owned_by(_Function(simulation))
+
+
+def signals(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Callable[..., torch.Tensor]:
+    """As `activation_maps`, but to the leads' signals in mV, of shape (beats, leads, samples)."""
+    simulation = Signals(job, parameters, cluster)
     return simulation.owned_by(_Function(simulation))
 
 

@@ -47,6 +47,8 @@ std::string continuation(const Submission& submission) {
     recordings.push_back({{"offset", beat.offset}, {"gain", beat.gain}});
     if (beat.fit_offset) recordings.back()["offset"] = "fit";
     if (beat.fit_gain) recordings.back()["gain"] = "fit";
+    recordings.back()["signal_gain"] = beat.signals ? beat.signals->gain : 1;
+    if (beat.signals && beat.signals->fit_gain) recordings.back()["signal_gain"] = "fit";
   }
   return nlohmann::ordered_json{{"recordings", recordings},
                                 {"sources", formats::sources_json({.job = prepared.job})},

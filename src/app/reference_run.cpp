@@ -38,7 +38,8 @@ Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedW
     outcome.beats.push_back({beat.misfit, beat.offset, beat.rms, beat.held_out_rms,
                              beat.unactivated, beat.late, beat.trace_rms, beat.held_out_trace_rms,
                              beat.gain, beat.unreached, std::nullopt, beat.computed_share,
-                             beat.ran_densely});
+                             beat.ran_densely, std::nullopt, beat.signal_rms,
+                             beat.held_out_signal_rms, beat.signal_gain});
     outcome.dense_reruns += beat.ran_densely ? 1 : 0;
   }
   for (const auto& [name, values] : found.outputs) outcome.outputs.push_back({name, name});

@@ -169,6 +169,9 @@ Json to_json(const formats::Prepared& prepared) {
   const Estimate needs = estimate(prepared.job);
   std::vector<std::size_t> receivers;
   for (const model::Beat& beat : problem.beats) receivers.push_back(beat.receivers.size());
+  std::vector<std::string> leads;
+  if (problem.signals)
+    std::ranges::transform(problem.signals->leads, std::back_inserter(leads), &model::Lead::name);
   const SpeedError& error = prepared.job.provenance.appraisal.speed_error;
   const auto share = [](const std::optional<double>& one) { return one ? Json(*one) : Json(); };
   const bool timed = equation_of(problem).info().readout == model::ReadoutKind::activation;
@@ -183,6 +186,8 @@ Json to_json(const formats::Prepared& prepared) {
           {"round_steps", problem.round_steps},
           {"beats", problem.beats.size()},
           {"receivers", receivers},
+          {"leads", leads},
+          {"samples", problem.signals ? problem.signals->samples_before(problem.steps) : 0},
           {"activation_times", timed},
           {"steps", problem.steps},
           {"dt", problem.dt},

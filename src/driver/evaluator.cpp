@@ -16,6 +16,12 @@ void append(sweep::Ops& ops, const sweep::Ops& more) {
   ops.insert(ops.end(), more.begin(), more.end());
 }
 
+bool has_summed_outputs(const model::Beat& beat) {
+  return std::ranges::any_of(observables_of(beat), [](const model::Observable& output) {
+    return output.traits().is_summed;
+  });
+}
+
 /// A term with no weight has no pull, whatever that is divided by.
 model::ByOutput<double> total_weights(const BeatSums& sums) {
   model::ByOutput<double> weights;
@@ -89,6 +95,7 @@ void Evaluator::plan_evaluation(bool reverse) {
 
 Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   const bool reverse = request.reverse;
+  smoothing_ = request.least_smoothing;
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
   stages_.position = {state_.evaluations, batch().first, Phase::forward};
@@ -121,10 +128,11 @@ Routine Evaluator::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
 Routine Evaluator::run_batch(bool reverse, bool screens) {
   const Batch now = batch();
   const int tick = saves_.first_tick();
+  const int turning_tick = std::max(tick, problem_.rounds());  // Once the forward pass is over.
   stages_.position = {state_.evaluations, now.first, Phase::forward};
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
-  co_await stages_.run(forward_ops(now, reverse), measured, tick);
+  co_await stages_.run_sharing(forward_ops(now, reverse), measured, tick, turning_tick);
   const std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   if (needs_dense_rerun(now, measured, passages)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
@@ -143,8 +151,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   std::vector<Screened> screened(now.beats);
   if (screens) {
     state_.set_aside.resize(problem_.beats.size());
-    const Screener screener{problem_, stages_, now, std::max(tick, problem_.rounds()),
-                            state_.set_aside};
+    const Screener screener{problem_, stages_, now, turning_tick, smoothing_, state_.set_aside};
     co_await screener.run(measured, screened);
   }
 
@@ -155,7 +162,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (keeps_maps_early(now, tick))
     ops[0].emplace(ops[0].begin(), saves_.show(outputs_of_beats(problem_)));
   sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals, std::max(tick, problem_.rounds()));
+  co_await stages_.run_sharing(std::move(ops), totals, turning_tick, turning_tick);
   stages_.position = plan_.at_tick(stages_.position, (reverse ? 2 : 1) * problem_.rounds());
   co_await stages_.port.ask(AwaitSaved());
   saves_.end_beat(now.end() == std::ssize(problem_.beats));
@@ -163,7 +170,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   for (int team = 0; team < now.beats; ++team) {
     const model::Beat& beat = problem_.beats[now.first + team];
     const auto sums = sums_of(fits_alignment(beat) ? totals : measured, team);
-    const model::Alignment best = final_alignment(beat, sums_of(measured, team));
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing_);
     BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, best));
     state.outcome.findings = std::move(screened[team].findings);
     state.outcome.computed_share =
@@ -220,7 +227,9 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
     forward.beat = batch.first + forward.saved_by;
     forward.dense = state_.evaluation.dense.contains(forward.beat);
     const model::Beat& beat = problem_.beats[forward.beat];
-    ops.push_back({forward, sweep::Measure{given_alignment(beat)}});
+    ops.push_back({forward});
+    if (has_summed_outputs(beat)) ops.back().emplace_back(sweep::TakeTotals{});
+    ops.back().emplace_back(sweep::Measure{given_alignment(beat, smoothing_)});
     if (sorts_arrivals(forward.beat, reverse))
       ops.back().emplace_back(sweep::SortArrivals{given_offset(beat), first_arrival_sum(team)});
     forward.carried.clear();
@@ -245,7 +254,8 @@ Routine Evaluator::pause(sweep::Totals& measured) {
   for (const std::string& name : outputs) shown.outputs.push_back({name, name});
   co_await stages_.port.ask(&need);
 
-  Ops seeding{sweep::Replace{std::move(need.cotangents)}, sweep::Measure{given_alignment(beat)}};
+  Ops seeding{sweep::Replace{std::move(need.cotangents)},
+              sweep::Measure{given_alignment(beat, smoothing_)}};
   co_await stages_.run(std::move(seeding), measured, problem_.rounds());
 }
 
@@ -254,12 +264,13 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
                            bool reverse) const {
   const int number = batch.first + batch.follows(team);
   const auto sums = sums_of(measured, team);
-  const model::Alignment best = final_alignment(problem_.beats[number], sums);
+  const model::Alignment best = final_alignment(problem_.beats[number], sums, smoothing_);
   const std::string pull = pull_name(number);
   Ops ops;
   if (fits_alignment(problem_.beats[number])) ops.emplace_back(sweep::Measure{best});
   if (reverse) {
     ops.emplace_back(sweep::Pull{best, pull, total_weights(sums)});
+    if (has_summed_outputs(problem_.beats[number])) ops.emplace_back(sweep::TakeTotals{pull});
     ops.emplace_back(sweep::Reverse{
         pull, adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team))});
   }

@@ -24,6 +24,7 @@ class Evaluator {
     bool screens = false;  ///< Whether wrong annotations are set aside.
     double shift = 0;      ///< This and the next are as in a Prepare.
     sweep::Names shifted;
+    double least_smoothing = 0;  ///< As in an Alignment.
   };
 
   /// `point` describes the job as it stands, for a save. All others must outlive it.
@@ -77,6 +78,7 @@ class Evaluator {
   std::map<int, sweep::BandTotals> bands_;  ///< By beat.
   Awake awake_;
   int beats_at_once_ = 1;
+  double smoothing_ = 0;  ///< The present request's least.
   std::uint64_t planned_ = 0;
   std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
   std::uint64_t whole_evaluation_ = 0;

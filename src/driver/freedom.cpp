@@ -14,6 +14,8 @@ Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
     freedom.points += beats[number].outcome.findings.value_or(fit::Findings()).fitted();
     if (beat.of_traces() == model::Observation::traces)
       freedom.points += values_in_trace * static_cast<double>(beat.receivers.size());
+    if (beat.has_recorded_signals())
+      freedom.points += values_in_trace * static_cast<double>(problem.signals.value().leads.size());
     if (beat.fit_offset) ++freedom.unknowns;
   }
   const bool sheet = std::ranges::min(problem.grid.shape) == 1;

@@ -47,18 +47,19 @@ inline double final_pull(const model::Beat& beat, const BeatSums& sums) {
 }
 
 /// That of a beat's first Measure.
-inline model::Alignment given_alignment(const model::Beat& beat) {
-  model::Alignment given{given_offset(beat)};
+inline model::Alignment given_alignment(const model::Beat& beat, double least_smoothing) {
+  model::Alignment given{.offset = given_offset(beat), .least_smoothing = least_smoothing};
   for (const model::Observable& output : observables_of(beat))
     given.gains[output.kind()] = output.term(beat).gain;
   return given;
 }
 
 /// With all that the beat fits, from the sums of that Measure.
-inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums& sums) {
-  model::Alignment best{final_offset(beat, sums)};
+inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums& sums,
+                                        double least_smoothing) {
+  model::Alignment best{.offset = final_offset(beat, sums), .least_smoothing = least_smoothing};
   for (const model::Observable& output : observables_of(beat))
-    best.gains[output.kind()] = output.term(beat).gain_of(sums[output.kind()]);
+    best.gains[output.kind()] = gain_of(output.term(beat), sums[output.kind()]);
   return best;
 }
 

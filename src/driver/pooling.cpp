@@ -68,21 +68,28 @@ void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
 
 /// The beats' noises are independent, so their pulls add up as squares. Noise that is smooth over
 /// several steps pulls as much as fewer, independent values would.
-void add_trace_pulls(const model::Problem& problem, std::span<const BeatState> beats,
-                     fit::Evaluated& result) {
+void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState> beats,
+                        fit::Evaluated& result) {
   double on_size = 0;
   double on_speed = 0;
+  const auto add = [&](double weight, std::optional<double> rms, double squares,
+                       const fit::WaveformFindings& found) {
+    if (found.values == 0 || !(squares > 0)) return;
+    const double noise = weight * std::max(rms.value_or(0), fit::least_trace_residual);
+    const double correlation = std::clamp(found.correlation.value_or(0), 0.0, 0.9999);
+    const double steps_alike = std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
+    const double variance = noise * noise * steps_alike / found.values;
+    on_size += variance;
+    on_speed += variance * found.stretch / squares;
+  };
   for (std::size_t number = 0; number < beats.size(); ++number) {
     const BeatState& beat = beats[number];
+    const model::Beat& given = problem.beats[number];
     const std::optional<fit::Findings>& found = beat.outcome.findings;
-    if (!found || found->trace_values == 0 || !(beat.trace_weight > 0)) continue;
-    const double noise = problem.beats[number].trace_weight *
-                         std::max(beat.outcome.trace_rms.value_or(0), fit::least_trace_residual);
-    const double correlation = std::clamp(found->trace_correlation.value_or(0), 0.0, 0.9999);
-    const double steps_alike = std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
-    const double variance = noise * noise * steps_alike / found->trace_values;
-    on_size += variance;
-    on_speed += variance * found->trace_stretch / beat.trace_weight;
+    if (!found) continue;
+    add(given.trace_weight, beat.outcome.trace_rms, beat.trace_weight, found->traces());
+    if (given.signals)
+      add(given.signals->weight, beat.outcome.signal_rms, beat.signal_weight, found->signals);
   }
   result.pull_on_size = std::sqrt(on_size);
   result.pull_on_speed = std::sqrt(on_speed);
@@ -98,8 +105,9 @@ fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& 
     return {1 - outcome.unreached, state};
   double cells = 0;
   for (const model::BlockInfo& block : problem.blocks) cells += static_cast<double>(block.cells);
-  return {1 - static_cast<double>(outcome.unactivated) / cells,
-          outcome.trace_rms.value_or(0) < unexplained ? State::optional : state};
+  return {
+      1 - static_cast<double>(outcome.unactivated) / cells,
+      !outcome.signal_rms && outcome.trace_rms.value_or(0) < unexplained ? State::optional : state};
 }
 
 fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatState> beats) {
@@ -108,7 +116,7 @@ fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatStat
     result.fronts.push_back(front_of(problem, beat, beats[beat].outcome));
   for (const BeatState& beat : beats)
     result.fronts.insert(result.fronts.end(), beat.sites.begin(), beat.sites.end());
-  add_trace_pulls(problem, beats, result);
+  add_waveform_pulls(problem, beats, result);
   return result;
 }
 
@@ -120,12 +128,16 @@ fit::Evaluated pooled(std::span<const BeatState> beats) {
     square.add_square(beat.outcome.rms);
     unreached.add(beat.unreached_weight / beat.weight);
   }
-  fit::Evaluated result{.held_out_rms = pooled_rms(beats, &BeatOutcome::held_out_rms),
-                        .unreached = unreached.value(),
-                        .trace_rms = pooled_rms(beats, &BeatOutcome::trace_rms),
-                        .held_out_trace_rms = pooled_rms(beats, &BeatOutcome::held_out_trace_rms)};
-  result.rms = square.root().value_or(result.trace_rms.value_or(0));
-  if (!square.root()) result.held_out_rms = result.held_out_trace_rms;
+  fit::Evaluated result{
+      .held_out_rms = pooled_rms(beats, &BeatOutcome::held_out_rms),
+      .unreached = unreached.value(),
+      .trace_rms = pooled_rms(beats, &BeatOutcome::trace_rms),
+      .held_out_trace_rms = pooled_rms(beats, &BeatOutcome::held_out_trace_rms),
+      .signal_rms = pooled_rms(beats, &BeatOutcome::signal_rms),
+      .held_out_signal_rms = pooled_rms(beats, &BeatOutcome::held_out_signal_rms)};
+  result.rms = square.root().value_or(result.trace_rms.value_or(result.signal_rms.value_or(0)));
+  if (!square.root())
+    result.held_out_rms = result.trace_rms ? result.held_out_trace_rms : result.held_out_signal_rms;
   add_misfits(beats, result);
   add_points(beats, result);
   return result;

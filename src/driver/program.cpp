@@ -56,7 +56,9 @@ Routine Program::evaluate(Ops ops, bool reverse, double shift, sweep::Names shif
   const bool screens = assignment_.job.kind == JobKind::fit
                            ? optimiser_ != nullptr
                            : std::ranges::any_of(problem_.beats, fit::sets_aside);
-  return evaluator_.run({std::move(ops), reverse, screens, shift, std::move(shifted)}, beats_);
+  const double smoothing = optimiser_ ? optimiser_->ask().least_smoothing : 0;
+  return evaluator_.run({std::move(ops), reverse, screens, shift, std::move(shifted), smoothing},
+                        beats_);
 }
 
 Routine Program::await_kept() {

@@ -134,6 +134,8 @@ class Program {
   Routine sum_over_regions(std::string name, Ops& ops);
   Routine add_probe(Ops& ops);
   bool is_heart() const;
+  /// Whether its recordings show tissue that is far from them, as waves and leads do.
+  bool sees_from_afar() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;
   /// Of a beat's times, in ms.

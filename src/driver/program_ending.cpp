@@ -136,8 +136,10 @@ Routine Program::begin_ending() {
   const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
   evidence.stiffness = stiffness_of(settings, history, extent.radius);
   ending.verdict = verdict(evidence);
-  // A turn keeps a cell's tensor, but not the regulariser.
-  if (turned > 0) co_await appraise(objective, history.back().evaluated, ending.loss.emplace());
+  // A turn keeps a cell's tensor, but not the regulariser. A search that is stopped may be
+  // smoothing.
+  if (turned > 0 || (!history.empty() && history.back().smoothing > 0))
+    co_await appraise(objective, history.back().evaluated, ending.loss.emplace());
   state_.ending = std::move(ending);
 }
 
@@ -165,9 +167,10 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
   const model::Beat& given = problem_.beats[beat];
   const BeatOutcome& fitted = ending().beats[beat].outcome;
   const std::string name = fmt::format("rerecorded.{}", beat);
-  const model::ByOutput<const char*> parts{".times", ".traces"};
-  sweep::Rerecord op{
-      beat, Digest::key(draw + name), {fitted.offset - given.clock, {1, fitted.gain}}};
+  const model::ByOutput<const char*> parts{".times", ".traces", ".signals"};
+  sweep::Rerecord op{beat,
+                     Digest::key(draw + name),
+                     {fitted.offset - given.clock, {1, fitted.gain, fitted.signal_gain}}};
   for (const model::Observable& output : observables_of(given)) {
     if (output.term(given).observation != model::Observation::none)
       op.into[output.kind()] = name + parts[output.kind()];

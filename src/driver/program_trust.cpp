@@ -87,13 +87,25 @@ double Program::time_noise(int beat) const {
 sweep::Rerecord Program::probing(int beat, double total_weight) const {
   const saves::BeatState& fitted = ending().beats[beat];
   const model::Beat& given = problem_.beats[beat];
-  const double trace_noise = std::max(fitted.outcome.trace_rms.value_or(0), least_trace_noise);
-  const double trace_values = values_in_trace * static_cast<double>(given.receivers.size());
-  const double for_traces = std::sqrt(trace_values * fitted.trace_weight) / trace_noise;
   sweep::Rerecord op = rerecording(beat, fmt::format("probe.{}", ending().probes));
   const double size = fit::probe_size(problem_);
-  op.sizes = {size * std::sqrt(points_of(fitted) * total_weight) / time_noise(beat),
-              given.trace_weight > 0 ? size * for_traces / given.trace_weight : 0};
+  const auto for_waveforms = [&](std::size_t rows, double squares, std::optional<double> rms) {
+    const double noise = std::max(rms.value_or(0), least_trace_noise);
+    return size * (std::sqrt(values_in_trace * static_cast<double>(rows) * squares) / noise);
+  };
+  model::ByOutput<double>& sizes = op.sizes.emplace();
+  sizes.times = size * std::sqrt(points_of(fitted) * total_weight) / time_noise(beat);
+  sizes.traces =
+      for_waveforms(given.receivers.size(), fitted.trace_weight, fitted.outcome.trace_rms) /
+      given.trace_weight;
+  if (given.signals && problem_.signals) {
+    // Smoothing multiplies a slow signal by its width, so the squares are of larger values.
+    const double width =
+        given.signals->smoothing.value_or(0) / (problem_.dt * problem_.signals->stride);
+    sizes.signals = for_waveforms(problem_.signals->leads.size(), fitted.signal_weight,
+                                  fitted.outcome.signal_rms) /
+                    (given.signals->weight * std::max(width, 1.0));
+  }
   return op;
 }
 
@@ -120,7 +132,7 @@ Routine Program::add_probe(Ops& ops) {
     }
   }
   fit::AnyOps multiplying;
-  if (!is_heart()) trust().add_products(ending().probes, multiplying);
+  if (sees_from_afar()) trust().add_products(ending().probes, multiplying);
   add_all(multiplying, ops);
   ++ending().probes;
 }
@@ -142,7 +154,7 @@ Routine Program::probe_exactly(bool restored) {
 sweep::Names Program::summed_squares() const {
   if (ending().probes == 0) return {};
   sweep::Names names;
-  if (!is_heart()) names = fit::Trust::product_names(assignment_.job.fit, ending().probes);
+  if (sees_from_afar()) names = fit::Trust::product_names(assignment_.job.fit, ending().probes);
   for (const fit::Unknown& unknown : assignment_.job.fit.unknowns)
     names.push_back(fit::Trust::squares_name(unknown, ending().probes));
   for (std::string& name : names) name.insert(0, probes().coarse ? fit::coarse_prefix : "");
@@ -197,6 +209,10 @@ bool Program::is_heart() const {
   return equation_of(problem_).info().readout != model::ReadoutKind::traces;
 }
 
+bool Program::sees_from_afar() const {
+  return !is_heart() || std::ranges::any_of(problem_.beats, &model::Beat::has_recorded_signals);
+}
+
 bool Program::has_too_few_points() const {
   return is_heart() && assignment_.job.fit.regions > 0 &&
          freedom_of(problem_, started_settings(), ending().beats).left() < 0;
@@ -245,21 +261,21 @@ Routine Program::finish_products(Ops& ops) {
   const fit::Settings& settings = assignment_.job.fit;
   const sweep::Names products = fit::Trust::product_names(settings, probes().count);
   if (products.empty()) co_return;
-  if (is_heart()) add_signatures(ops);
+  if (!sees_from_afar()) add_signatures(ops);
   if (settings.regions > 0) {
     for (const std::string& name : products) co_await sum_over_regions(name, ops);
-  } else if (!is_heart()) {
+  } else if (sees_from_afar()) {
     fit::AnyOps smoothing;
     trust().add_smooth_products(probes().count, smoothing);
     add_all(smoothing, ops);
   }
 }
 
-/// A wave is recorded at the edge of what it shows, so for a stencil model all tissue is near.
+/// To recordings that see from afar, all tissue is near.
 Routine Program::add_nearness(Ops& ops) {
   const int regions = assignment_.job.fit.regions;
-  if (!is_heart() || has_too_few_points()) {
-    ops.emplace_back(fit::Combine{fit::Trust::near_name, {}, is_heart() ? 0.0 : 1.0});
+  if (sees_from_afar() || has_too_few_points()) {
+    ops.emplace_back(fit::Combine{fit::Trust::near_name, {}, has_too_few_points() ? 0.0 : 1.0});
     co_return;
   }
   ops.emplace_back(fit::Combine{density_name});
@@ -283,7 +299,7 @@ Routine Program::add_nearness(Ops& ops) {
 /// explain the delays beyond it. Only its own points show how long a front takes within it.
 Routine Program::limit_trust_of_regions(Ops& ops) {
   const fit::Settings& settings = assignment_.job.fit;
-  if (!is_heart() || settings.regions == 0 || std::ranges::any_of(problem_.beats, has_traces))
+  if (sees_from_afar() || settings.regions == 0 || std::ranges::any_of(problem_.beats, has_traces))
     co_return;
   const std::string variance = density_name + ".variance";
   fit::AddSignatures op = begin_signatures(problem_, settings, trust().own_product_names(), ops);

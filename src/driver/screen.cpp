@@ -37,7 +37,7 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
   TeamOps ops;
   for (int team = 0; team < stages.teams(); ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
-    const model::Alignment best = final_alignment(beat, sums_of(measured, team));
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing);
     offsets.push_back(best.offset);
     ops.push_back(
         {sweep::SetAside{set_aside[beat_of(team)]}, sweep::Measure{best}, sweep::Screen{best}});
@@ -51,7 +51,8 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     const model::Beat& beat = problem.beats[beat_of(team)];
     fit::Screening& screening = before.screenings[team];
     screening.screen_gathered(fit::sets_aside(beat));
-    ops.push_back({sweep::SetAside{screening.set_aside()}, sweep::Measure{given_alignment(beat)}});
+    ops.push_back(
+        {sweep::SetAside{screening.set_aside()}, sweep::Measure{given_alignment(beat, smoothing)}});
   }
   sweep::Totals after;
   co_await stages.run(std::move(ops), after, tick);

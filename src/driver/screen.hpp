@@ -22,6 +22,7 @@ struct Screener {
   Stages& stages;
   Batch batch;
   int tick;
+  double smoothing;                                          ///< See Alignment::least_smoothing.
   const std::vector<std::vector<std::uint64_t>>& set_aside;  ///< As in a JobState.
 
   /// Sets the wrong annotations aside, and measures the beats again without them.

@@ -5,6 +5,17 @@
 #include "halo/exchange.hpp"
 
 namespace adhex::driver {
+namespace {
+
+sweep::Totals unpacked(sweep::PackedTotals packed) {
+  return {packed.sums.unpacked(),       packed.receipt,          packed.digest,
+          std::move(packed.screenings), std::move(packed.bands), std::move(packed.maxima),
+          packed.coarse_sums.unpacked()};
+}
+
+bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::TakeTotals>(op); }
+
+}  // namespace
 
 /// The others hand over empty saves, since one is complete only when every team has.
 TeamOps Stages::for_first_team(Ops ops) const {
@@ -25,9 +36,31 @@ Routine Stages::run(Ops ops, sweep::Totals& totals, int first_tick) {
 Routine Stages::run(TeamOps ops, sweep::Totals& totals, int first_tick) {
   sweep::PackedTotals packed;
   co_await run_packed(std::move(ops), packed, first_tick);
-  totals = {packed.sums.unpacked(),       packed.receipt,          packed.digest,
-            std::move(packed.screenings), std::move(packed.bands), std::move(packed.maxima),
-            packed.coarse_sums.unpacked()};
+  totals = unpacked(std::move(packed));
+}
+
+Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, int later_tick) {
+  TeamOps later;
+  for (Ops& own : ops) {
+    const auto split = std::ranges::find_if(own, takes_totals);
+    later.emplace_back(split, own.end());
+    own.erase(split, own.end());
+  }
+  sweep::PackedTotals packed;
+  co_await run_packed(std::move(ops), packed, first_tick);
+  if (!later.front().empty()) {
+    const Values all = std::exchange(packed.shares, {}).values();
+    const std::ptrdiff_t each = std::ssize(all) / teams_;
+    ADHEX_CHECK(each > 0 && each * teams_ == std::ssize(all));
+    for (int team = 0; team < teams_; ++team) {
+      std::get<sweep::TakeTotals>(later[team].at(0))
+          .totals.assign(all.begin() + team * each, all.begin() + (team + 1) * each);
+    }
+    sweep::PackedTotals more;
+    co_await run_packed(std::move(later), more, later_tick);
+    packed.add(more);
+  }
+  totals = unpacked(std::move(packed));
 }
 
 /// The sums begin with the coarse grid's.

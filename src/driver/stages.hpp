@@ -40,6 +40,9 @@ class Stages {
   /// For the first team alone.
   Routine run(Ops ops, sweep::Totals& totals, int first_tick = 0);
   Routine run_packed(TeamOps ops, sweep::PackedTotals& totals, int first_tick);
+  /// As run(). But if the teams' ops have a TakeTotals, that and the rest are a second stage, which
+  /// begins at `later_tick`.
+  Routine run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, int later_tick);
   TeamOps for_first_team(Ops ops) const;
   int teams() const { return teams_; }
 

@@ -94,11 +94,20 @@ std::string uneven(const BeatOutcome& /*beat*/, const fit::Findings& found) {
   return fmt::format("a few points hold most of the residual of {:.3g} ms", found.rms);
 }
 
+std::string patterned_waveforms(std::string_view name, std::optional<double> rms,
+                                std::optional<double> correlation) {
+  if (!rms || *rms <= negligible_in_traces) return {};
+  if (correlation <= most_trace_correlation && *rms <= unexplained) return {};
+  return fmt::format("the {}' residual is {:.3g}% of them (its steps correlate by {:.2f})", name,
+                     100 * *rms, correlation.value_or(0));
+}
+
 std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found) {
-  if (beat.trace_rms <= negligible_in_traces) return {};
-  if (found.trace_correlation <= most_trace_correlation && beat.trace_rms <= unexplained) return {};
-  return fmt::format("the traces' residual is {:.3g}% of them (its steps correlate by {:.2f})",
-                     100 * *beat.trace_rms, found.trace_correlation.value_or(0));
+  const std::string of_traces =
+      patterned_waveforms("traces", beat.trace_rms, found.trace_correlation);
+  return !of_traces.empty()
+             ? of_traces
+             : patterned_waveforms("signals", beat.signal_rms, found.signals.correlation);
 }
 
 std::string too_few(const fit::Findings& found, std::optional<double> noise) {
@@ -188,7 +197,8 @@ bool predicts_worse(const BeatOutcome& beat) {
   const auto exceeds = [](std::optional<double> held_out, std::optional<double> fitted) {
     return held_out && fitted && *held_out > most_held_out_over_fitted * *fitted;
   };
-  return exceeds(beat.held_out_rms, beat.rms) || exceeds(beat.held_out_trace_rms, beat.trace_rms);
+  return exceeds(beat.held_out_rms, beat.rms) || exceeds(beat.held_out_trace_rms, beat.trace_rms) ||
+         exceeds(beat.held_out_signal_rms, beat.signal_rms);
 }
 
 std::string set_aside(std::span<const BeatOutcome> beats) {

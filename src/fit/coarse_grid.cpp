@@ -173,8 +173,9 @@ bool may_coarsen(const model::Problem& problem, const Settings& settings) {
 
 bool suits_coarse_grid(const model::Problem& problem, const Settings& settings) {
   const auto has_times_alone = [](const model::Beat& beat) {
-    return !beat.traced() && (beat.observation == model::Observation::map ||
-                              beat.observation == model::Observation::electrodes);
+    return !beat.traced() && !beat.has_recorded_signals() &&
+           (beat.observation == model::Observation::map ||
+            beat.observation == model::Observation::electrodes);
   };
   return settings.automatic && settings.regions == 0 &&
          std::cmp_equal(settings.timed_beats, problem.beats.size()) &&

@@ -63,7 +63,10 @@ class Lbfgs final : public Descent {
       request.ops.emplace_back(CountCrossed{*anisotropy_, state_.search.crossed_above()});
     if (anisotropy_ && state_.stage == Stage::finish && !past().empty())
       request.ops.emplace_back(TurnTargets{*anisotropy_});
-    if (state_.stage == Stage::evaluate) request.then = Request::Then::evaluate;
+    if (state_.stage == Stage::evaluate) {
+      request.then = Request::Then::evaluate;
+      request.least_smoothing = state_.search.smoothing();
+    }
     if (state_.stage == Stage::finish) request.then = Request::Then::finish;
     return request;
   }

@@ -19,7 +19,8 @@ namespace adhex::fit {
 /// What a gradient evaluation found.
 struct Evaluated {
   double misfit = 0;
-  /// Weighted, over the recorded times in the loss, in ms. With no times, it is the traces'.
+  /// Weighted, over the recorded times in the loss, in ms. With no times, it is the traces' or
+  /// else the signals'.
   double rms = 0;
   std::optional<double> held_out_rms;
   double unreached = 0;             ///< The share of observations that no front reached.
@@ -36,11 +37,15 @@ struct Evaluated {
   /// noise: by the logarithm of their size, and by that of their speed.
   double pull_on_size = 0;
   double pull_on_speed = 0;
-  std::vector<Front> fronts;  ///< By beat. In a history, only the last row has them.
+  std::vector<Front> fronts;         ///< By beat. In a history, only the last row has them.
+  std::optional<double> signal_rms;  ///< Relative.
+  std::optional<double> held_out_signal_rms;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
-               misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts)
+               misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
+               signal_rms, held_out_signal_rms)
   std::uint32_t unwritten_fields() const {
-    return !fronts.empty() ? 0 : (pull_on_size > 0 ? 1 : 3);
+    if (signal_rms) return 0;
+    return !fronts.empty() ? 2 : (pull_on_size > 0 ? 3 : 5);
   }
 };
 
@@ -60,9 +65,10 @@ struct Iteration {
   Values sources;
   std::set<int>
       inside;  ///< The InsideBeats of its search (see starts.hpp), also only in the last row.
+  double smoothing = 0;  ///< Its Request::least_smoothing.
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
-               coarse_evaluations, has_gradient, sources, inside)
-  std::uint32_t unwritten_fields() const { return inside.empty() ? 1 : 0; }
+               coarse_evaluations, has_gradient, sources, inside, smoothing)
+  std::uint32_t unwritten_fields() const { return smoothing > 0 ? 0 : inside.empty() ? 2 : 1; }
 };
 
 /// A history is in every save's record, which has no room for the sources and the fronts of
@@ -93,6 +99,7 @@ struct Request {
   /// run. Nothing can be restored to a request that does.
   int pass = 0;
   bool anchors = false;
+  double least_smoothing = 0;  ///< ms. For `evaluate`: signals are smoothed by at least so much.
 
   bool evaluates() const {
     return then == Then::evaluate || then == Then::run || then == Then::evaluate_coarse;

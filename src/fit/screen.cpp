@@ -130,14 +130,16 @@ void Screening::measure_sizes(std::span<const Residual> points) {
   }
 }
 
-void Screening::add_trace_value(const model::TraceValue& value) {
-  sums_[trace_values].add(1);
-  sums_[trace_stretch].add(value.stretch * value.stretch);
+void Screening::add_waveform_value(const model::TraceValue& value, model::Output kind) {
+  ExactSum* const own = &sums_[kind == model::Output::traces ? of_traces : of_signals];
+  const auto [values, stretch, squares, products] = std::tie(own[0], own[1], own[2], own[3]);
+  values.add(1);
+  stretch.add(value.stretch * value.stretch);
   if (!value.residual_before) return;
   const double before = *value.residual_before;
   const double now = value.residual;
-  sums_[trace_square].add((before * before + now * now) / 2);
-  sums_[trace_product].add(before * now);
+  squares.add((before * before + now * now) / 2);
+  products.add(before * now);
 }
 
 void Screening::keep_oddest() {
@@ -169,9 +171,15 @@ Findings Screening::findings(double shift) const {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
   };
   Findings found{.set_aside = set_aside(), .suspects = suspects_, .count = sum(count)};
-  found.trace_values = sum(trace_values);
-  found.trace_stretch = sum(trace_stretch);
-  if (sum(trace_square) > 0) found.trace_correlation = sum(trace_product) / sum(trace_square);
+  const auto of_waveforms = [&](std::size_t first) {
+    const double squares = sums_[first + 2].value();
+    WaveformFindings own{sums_[first].value(), sums_[first + 1].value()};
+    if (squares > 0) own.correlation = sums_[first + 3].value() / squares;
+    return own;
+  };
+  std::tie(found.trace_values, found.trace_stretch, found.trace_correlation) =
+      of_waveforms(of_traces).fields();
+  found.signals = of_waveforms(of_signals);
   if (sum(ww) == 0) return found;
   found.points = sum(w) * sum(w) / sum(ww);
   found.rms = std::sqrt(std::max(shifted(wrr, wr, wr, w) / sum(w), 0.0));

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/observables/sums.hpp"
 #include "model/problem.hpp"
 #include "model/residual.hpp"
 
@@ -38,6 +39,15 @@ inline bool takes_no_part(const model::Residual& point) {
   return point.weight == 0 || point.held_out;
 }
 
+/// What the residuals of a beat's traces or signals are like.
+struct WaveformFindings {
+  double values = 0;   ///< How many are fitted.
+  double stretch = 0;  ///< The sum of the squares of their model::TraceValue::stretch.
+  std::optional<double> correlation;  ///< From one value to the next.
+  ADHEX_FIELDS(values, stretch, correlation)
+  bool operator==(const WaveformFindings&) const = default;
+};
+
 /// What a beat's residuals look like.
 struct Findings {
   std::vector<std::uint64_t> set_aside;  ///< Sorted values of Residual::point.
@@ -57,8 +67,10 @@ struct Findings {
   double count = 0;         ///< Of the fitted points, whatever their weights. 0 in a save of 0.2.0.
   double trace_values = 0;  ///< How many values of traces are fitted.
   double trace_stretch = 0;  ///< The sum of the squares of their model::TraceValue::stretch.
+  WaveformFindings signals;
   ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
-               count, trace_values, trace_stretch)
+               count, trace_values, trace_stretch, signals)
+  WaveformFindings traces() const { return {trace_values, trace_stretch, trace_correlation}; }
   double fitted() const { return count > 0 ? count : points; }
   bool operator==(const Findings&) const = default;
 };
@@ -76,7 +88,7 @@ class Screening {
   /// Keeps them for screen_gathered(), with each pixel's parts as one.
   void gather(std::vector<model::Residual> points);
   void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }
-  void add_trace_value(const model::TraceValue& value);
+  void add_waveform_value(const model::TraceValue& value, model::Output kind);
 
   void add(const Screening& other);
 
@@ -106,12 +118,10 @@ class Screening {
     sized,  ///< These three are over z = sqrt(w) (r - the mean r of the points screened together).
     size,
     size_square,
-    trace_square,
-    trace_product,
     count,
-    trace_values,
-    trace_stretch,
-    sums
+    of_traces,  ///< Four each: the values, their stretch, and the squares and products of pairs.
+    of_signals = of_traces + 4,
+    sums = of_signals + 4
   };
 
   void suspect(const model::Residual& point, double oddness);

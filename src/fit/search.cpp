@@ -80,11 +80,33 @@ std::string reached_limit(int iterations) {
 
 Search::Search(const Settings& settings)
     : iterations_(settings.iterations),
-      liftable_(std::ranges::any_of(settings.unknowns, &Unknown::lift)) {
+      liftable_(std::ranges::any_of(settings.unknowns, &Unknown::lift)),
+      smoothings_(settings.smoothings) {
   if (settings.staged) whole_.emplace();
 }
 
+// The last stage has two shares of the iterations.
 Search::Next Search::judge(const Trial& trial, const Settings& settings) {
+  const Next next = judge_in_stage(trial, settings);
+  if (smoothings_.empty()) return next;
+  const auto share = (iterations_ - stage_began_) / (std::ssize(smoothings_) + 2);
+  const bool is_over = next == Next::finish || history_.back().number >= stage_began_ + share;
+  return is_over && history_.back().number < iterations_ ? narrow() : next;
+}
+
+/// The next move is none, and is accepted whatever its loss.
+Search::Next Search::narrow() {
+  clear_move();
+  smoothings_.erase(smoothings_.begin());
+  stage_began_ = static_cast<int>(history_.size());
+  renewing_ = true;
+  converged_ = false;
+  reason_.clear();
+  if (whole_) whole_.emplace();
+  return Next::evaluate;
+}
+
+Search::Next Search::judge_in_stage(const Trial& trial, const Settings& settings) {
   Iteration iteration{static_cast<int>(history_.size()),
                       ++evaluations_,
                       trial.evaluated.misfit + trial.penalty,
@@ -94,6 +116,7 @@ Search::Next Search::judge(const Trial& trial, const Settings& settings) {
                       trial.weight,
                       trial.on_bound};
   iteration.sources = trial.whole.sources;
+  iteration.smoothing = smoothing();
   const auto is_finite = [](double value) { return std::isfinite(value); };
   const bool finite = is_finite(iteration.loss) && is_finite(iteration.gradient_norm) &&
                       std::ranges::all_of(trial.whole.source_slopes, is_finite);
@@ -139,7 +162,7 @@ Search::Next Search::accept(const Trial& trial, Iteration iteration, const Setti
   const Evaluated& found = trial.evaluated;
   const double screened = std::abs(found.misfit - found.misfit_as_before.value_or(found.misfit));
   curvature_.add(evaluations_ - 1, trial.record, screened > std::abs(gain));
-  if (lifting() || turning_) {
+  if (lifting() || turning_ || (stage_began_ > 0 && iteration.number == stage_began_)) {
     curvature_.forget();
     gains_.clear();
   } else if (!history_.empty() && !whole_ && !renewing_) {
@@ -177,7 +200,7 @@ bool Search::has_settled(const Settings& settings) const {
            std::accumulate(gains_.begin(), gains_.end(), 0.0) <
                slight_gain_at(history_.back().loss, settings);
   }
-  if (history_.size() <= settling_iterations) return false;
+  if (history_.size() <= stage_began_ + settling_iterations) return false;
   const double earlier = history_[history_.size() - 1 - settling_iterations].loss;
   return std::abs(earlier - history_.back().loss) < settled_gain * std::abs(earlier);
 }

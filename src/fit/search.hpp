@@ -11,6 +11,10 @@
 // No step of any kind is accepted if it loses a front (see front.hpp). A small site starts no front
 // in fast tissue, and the search would stall at that limit. So where steps keep losing a front, the
 // sites whose radii are fitted grow, and never shrink back.
+//
+// A spike that misses its recording by its own width has no slope towards it. So a fit to signals
+// begins with them smoothed, and narrows that in stages. A stage ends where the search would, or
+// once it has had its share of the iterations.
 #pragma once
 
 #include <span>
@@ -48,6 +52,8 @@ class Search {
 
   /// How many have been judged, which is also the number of the one in hand.
   int evaluations() const { return evaluations_; }
+  /// ms. The present stage's. It is 0 in the last.
+  double smoothing() const { return smoothings_.empty() ? 0 : smoothings_.front(); }
   const Curvature& curvature() const { return curvature_; }
   const std::vector<Iteration>& history() const { return history_; }
   const std::string& reason() const { return reason_; }
@@ -69,6 +75,8 @@ class Search {
   bool loses_front(const Trial& trial) const;
   bool is_better(const Trial& trial, double loss) const;
   bool has_settled(const Settings& settings) const;
+  Next judge_in_stage(const Trial& trial, const Settings& settings);
+  Next narrow();
   Next accept(const Trial& trial, Iteration iteration, const Settings& settings);
   Next go_on(const Trial& trial, const Settings& settings);
   Next shorten(const Trial& trial, double loss, const Settings& settings);
@@ -100,11 +108,13 @@ class Search {
   bool renewing_ = false;
   int fronts_lost_ = 0;      ///< Trials that lost one, since the sites last grew.
   double least_radius_ = 0;  ///< mm. All sites lie in much the same tissue, so they share it.
+  Values smoothings_;        ///< Those of the Settings that are left.
+  int stage_began_ = 0;      ///< The number of the present stage's first iteration.
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
                reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_,
-               converged_, renewing_, fronts_lost_, least_radius_)
+               converged_, renewing_, fronts_lost_, least_radius_, smoothings_, stage_began_)
 };
 
 }  // namespace adhex::fit

@@ -93,21 +93,24 @@ struct Settings {
   int members = 0;   ///< Of the ensemble that gives error bars, if any. See error_bars.hpp.
   double grain = 0;  ///< What `blur` would be, whether or not the fit has one. See trust.hpp.
   std::vector<InsideStart> inside;  ///< In the beats' order.
-  /// Whether the noise of traces adds to a weight from the data. It did not before 0.4.0.
+  /// Whether the noise of waveforms adds to a weight from the data. It did not before 0.4.0.
   bool weighs_traces = false;
+  /// ms. The least smoothing of signals in each stage of the search but the last. See search.hpp.
+  std::vector<double> smoothings;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces)
+               weighs_traces, smoothings)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (weighs_traces) return 0;
-    if (!inside.empty()) return 1;
-    if (members > 0 || grain > 0) return 2;
-    if (!sources.empty()) return 4;
-    if (coarse || planted) return 5;
-    return staged || noise ? 7 : (fibre_weight ? 12 : 13);
+    if (!smoothings.empty()) return 0;
+    if (weighs_traces) return 1;
+    if (!inside.empty()) return 2;
+    if (members > 0 || grain > 0) return 3;
+    if (!sources.empty()) return 5;
+    if (coarse || planted) return 6;
+    return staged || noise ? 8 : (fibre_weight ? 13 : 14);
   }
 };
 

@@ -87,9 +87,10 @@ Resources read_resources(const Entry& entry) {
 
 JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose) {
   const Json document = parse_document(text, syntax);
-  const Section root = Entry(&document, "")
-                           .section({"kind", "name", "accept", "grid", "time", "model", "tissue",
-                                     "differentiate", "beat", "fit", "resources", "inputs"});
+  const Section root =
+      Entry(&document, "")
+          .section({"kind", "name", "accept", "grid", "time", "model", "tissue", "differentiate",
+                    "signals", "beat", "fit", "resources", "inputs"});
   JobFile job{.purpose = purpose, .arrays = std::move(arrays), .keys = document.dump()};
   if (!root["kind"]) root["kind"].reject(R"("forward", "gradient" or "fit")");
   job.kind = static_cast<JobKind>(root["kind"].choice({"forward", "gradient", "fit"}));
@@ -102,6 +103,7 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, Purpose p
   read_inputs(root["inputs"], job);
   job.time = read_time(root["time"]);
   read_model(root, job);
+  read_signals(root, job);
   read_beats(root, job);
   read_fit(root, job);
   if (purpose == Purpose::misfit) job.fit.settings = {};

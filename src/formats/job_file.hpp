@@ -78,6 +78,23 @@ struct StimulusSpec {
   bool reported = false;        ///< Whether it is one of a result's `sources`.
 };
 
+/// Nothing, positions, or the name of an array of them.
+using PositionsSpec = std::variant<std::monostate, std::vector<Point>, FieldSpec>;
+
+struct LeadSpec {
+  std::string key;
+  std::string name;
+  std::vector<std::pair<std::string, double>> weights;  ///< By the electrodes' names.
+};
+
+struct SignalsSpec {
+  PositionsSpec positions;
+  std::vector<FieldSpec> lead_fields;
+  std::optional<std::vector<std::string>> names;
+  std::vector<LeadSpec> leads;  ///< If empty, each electrode is one.
+  model::Signals numbers;       ///< Only its radius, its bath and its scale.
+};
+
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
@@ -89,19 +106,25 @@ struct BeatSpec {
   std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
   std::optional<FieldSpec> cotangent;
-  /// Their positions, or the name of an array of them.
-  std::variant<std::monostate, std::vector<Point>, FieldSpec> receivers;
+  PositionsSpec receivers;
   bool timed = true;  ///< Whether it yields activation times.
   std::optional<FieldSpec> observed_traces;
   std::optional<FieldSpec> trace_cotangent;
   double trace_weight = 1;
   double gain = 1;
   bool fit_gain = false;
+  std::optional<FieldSpec> signals;  ///< Their recording or their cotangent, as the term says.
+  model::Term signal_term;
+  bool signal_gain_given = false;
   double offset = 0;
   bool fit_offset = false;
   bool offset_given = false;
   bool offset_taken = false;   ///< Whether it is the one that an earlier fit found.
   double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.
+
+  bool has_recorded_signals() const {
+    return signal_term.observation == model::Observation::traces;
+  }
 };
 
 struct GridSpec {
@@ -151,6 +174,7 @@ struct EarlierSource {
 
 struct FitSpec {
   bool bounds_step = false;  ///< Whether the job is no fit, and takes its step from the bounds.
+  bool continues = false;    ///< Whether it goes on from an earlier fit.
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;
@@ -211,6 +235,7 @@ struct JobFile {
   double wall_reach = 2;  ///< mm: how far a wall cell may look for a value in an image.
   std::vector<std::string> differentiate;
   std::vector<BeatSpec> beats;
+  std::optional<SignalsSpec> signals;
   FitSpec fit;
   Resources resources;
   Arrays arrays;

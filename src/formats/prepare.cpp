@@ -141,10 +141,13 @@ class Preparation {
   void open_fields() {
     open_parameters();
     if (tuning_) tuning_->judge(job_.accepted);
-    if (!file_.time.dense && !has_receivers()) sleep_if_sound(job_.problem, own_blocks());
+    if (file_.signals)
+      job_.problem.signals = leads_.emplace(*file_.signals, shelf_, job_.problem).signals();
+    if (!file_.time.dense && !has_receivers() && !leads_)
+      sleep_if_sound(job_.problem, own_blocks());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
-      beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, threads_);
+      beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, leads_, threads_);
     }
     job_.problem.dense = file_.time.dense && !is_heart_tissue();
     if (!is_heart_tissue() && examines_) stencil_.emplace(file_, shelf_, job_.problem);
@@ -229,6 +232,7 @@ class Preparation {
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
       if (regions) regions->cut(block);
+      if (leads_) leads_->cut(block);
       if (stencil_) stencil_->cut(block);
     });
     parameters_->check_claims();
@@ -241,6 +245,10 @@ class Preparation {
   }
 
   void cut_traces(Notes& notes) {
+    if (std::optional<model::Signals>& signals = job_.problem.signals) {
+      signals->stride = steps_between_values(file_.time.trace_interval.value(), job_.problem.dt);
+      validate_size_of_signals(job_.problem, beats_.size());
+    }
     if (std::ranges::none_of(beats_, &BeatCutter::has_traces)) return;
     for (BeatCutter& beat : beats_) beat.lay_traces(job_.problem, file_.time, notes);
     for_each_block([&](const Block& block) {
@@ -317,6 +325,7 @@ class Preparation {
   std::optional<Field> mask_;
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;
+  std::optional<LeadCutter> leads_;
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;

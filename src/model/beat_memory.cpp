@@ -67,6 +67,20 @@ std::vector<Box> boxes_of(const Stimulus& stimulus, const Grid& grid, int more) 
   return layers;
 }
 
+/// Each block has a sample for each electrode and time, and that again in a save and in its share
+/// of the totals. The first also has the beats' signals and recordings, with a fit's copies.
+std::uint64_t bytes_of_signals(const Problem& problem, bool reversed, bool is_first) {
+  if (!problem.signals) return 0;
+  constexpr std::uint64_t of_share = 16 + 8 + 16;
+  constexpr std::uint64_t copies = 6;
+  const std::uint64_t samples = problem.signals->samples_before(problem.steps);
+  const std::uint64_t of_sum =
+      sizeof(Sample) + of_share + (reversed ? sizeof(Sample) + sizeof(double) : 0);
+  const std::uint64_t of_value = is_first ? copies * problem.beats.size() * sizeof(double) : 0;
+  return samples *
+         (problem.signals->electrodes() * of_sum + problem.signals->leads.size() * of_value);
+}
+
 class Counter {
  public:
   Counter(const Problem& problem, bool reversed)
@@ -106,7 +120,8 @@ class Counter {
   }
 
   std::vector<BeatMemory> take() {
-    for (std::size_t i = 0; i < memory_.size(); ++i) memory_[i].bytes += most_of_a_beat_[i];
+    for (std::size_t i = 0; i < memory_.size(); ++i)
+      memory_[i].bytes += most_of_a_beat_[i] + bytes_of_signals(problem_, reversed_, i == 0);
     return std::move(memory_);
   }
 

@@ -26,7 +26,7 @@ namespace adhex::model {
 /// The observed field at an owned cell before and after one step. The same shape carries the
 /// tangents of these two values, and seeds: the loss's derivatives with respect to them.
 /// For a receiver, `cell` is first_receiver_sample() plus its place in receivers_in(), and `after`
-/// is not used.
+/// is not used. For an electrode see observables/signals.hpp.
 struct Sample {
   std::uint32_t cell;  ///< Cells::owned().index(cell), which counts empty cells too.
   std::int32_t step;
@@ -75,6 +75,8 @@ struct EquationInfo {
   bool wide_adjoint = false;
 
   int adjoint_fields() const { return static_cast<int>(states.size()) * (wide_adjoint ? 2 : 1); }
+  /// Only a model that rests far below 0 counts its first state in a unit.
+  bool is_in_millivolts() const { return states.front().initial < -10; }
 };
 
 /// Bytes that a Stepper holds.

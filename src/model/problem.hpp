@@ -8,6 +8,7 @@
 
 #include "band/tiles.hpp"
 #include "base/shared_list.hpp"
+#include "model/leads.hpp"
 
 namespace adhex::model {
 
@@ -94,7 +95,18 @@ enum class Observation : std::uint8_t {
   map,         ///< observed_name(beat) is a time for each cell, NaN where none was recorded.
   electrodes,  ///< observed_name(beat) holds each block's Electrodes, as they lie in memory.
   cotangent,   ///< The loss is the sum of observed_name(beat) times the readout.
-  traces,      ///< observed_traces_name() is each receiver's value at each step, or NaN.
+  traces,      ///< Waveforms: each receiver's or lead's value at each time, or NaN.
+};
+
+/// What a beat says of one term of its loss.
+struct Term {
+  Observation observation = Observation::none;
+  double weight = 1;
+  double gain = 1;        ///< The recorded values over the simulated ones.
+  bool fit_gain = false;  ///< If so, the gain is the one with the least misfit.
+  /// ms. Set if waveforms may be smoothed before they are compared, even if only by a fit.
+  std::optional<double> smoothing;
+  ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing)
 };
 
 /// An electrode belongs to the block that owns its element's lowest corner.
@@ -157,14 +169,16 @@ struct Beat {
   /// ms. The loss takes it off the recorded times, and its offsets count from it. Beside a time
   /// stamp, a simulated time would lose most of its digits.
   double clock = 0;
+  std::optional<Term> signals;  ///< Set in all beats of a problem that has Signals.
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
-               trace_observation, trace_weight, gain, fit_gain, recording, clock)
+               trace_observation, trace_weight, gain, fit_gain, recording, clock, signals)
   /// A job that needs none of them keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (clock != 0) return 0;
-    if (recording) return 1;
-    if (fit_gain || gain != 1) return 2;
-    return trace_observation ? 4 : 6;
+    if (signals) return 0;
+    if (clock != 0) return 1;
+    if (recording) return 2;
+    if (fit_gain || gain != 1) return 3;
+    return trace_observation ? 5 : 7;
   }
 
   bool centred() const { return recording && recording->centred; }
@@ -174,6 +188,12 @@ struct Beat {
   /// Whether it yields traces, and whether it yields activation times.
   bool traced() const { return !receivers.empty(); }
   bool timed() const { return !traced() || trace_observation.has_value(); }
+
+  bool has_recorded_signals() const {
+    return signals && signals->observation == Observation::traces;
+  }
+  /// Whether it yields anything as time goes on, which means something where no front travels.
+  bool has_waveforms() const { return traced() || signals; }
 
   Observation of_times() const { return timed() ? observation : Observation::none; }
   Observation of_traces() const {
@@ -230,13 +250,15 @@ struct Problem {
   bool dense = false;
   Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
   bool tapes_gates = false;  ///< Whether rewindable gates are taped all the same: see claims.hpp.
+  std::optional<Signals> signals;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates)
+               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals)
   std::uint32_t unwritten_fields() const {
-    if (tapes_gates) return 0;
-    if (quadrature != Quadrature::gauss) return 1;
-    if (dense) return 2;
-    return upgraded ? 3 : sleeps ? 4 : repeats ? 5 : 6;
+    if (signals) return 0;
+    if (tapes_gates) return 1;
+    if (quadrature != Quadrature::gauss) return 2;
+    if (dense) return 3;
+    return upgraded ? 4 : sleeps ? 5 : repeats ? 6 : 7;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse

@@ -6,6 +6,7 @@
 #include "base/numerics.hpp"
 #include "model/band/bound.hpp"
 #include "model/parameter_names.hpp"
+#include "model/reference/electrodes.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
 #include "model/reference/sleep.hpp"
@@ -29,10 +30,11 @@ struct Crossing {
 class BeatRun {
  public:
   BeatRun(const Problem& problem, Simulation& simulation, std::size_t cells,
-          reference::Recorder& recorder)
+          reference::Recorder& recorder, reference::Electrodes& electrodes)
       : problem_(problem),
         simulation_(simulation),
         recorder_(recorder),
+        electrodes_(electrodes),
         segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
         crossings_(cells) {}
 
@@ -51,6 +53,7 @@ class BeatRun {
       if (pass == ReferencePass::gradient && step % segment_ == 0) checkpoints_.push_back(state);
       recorder_.read(step, state);
       simulation_.advance(state, step);
+      electrodes_.read(step, simulation_.last_product());
       cell_steps_ += simulation_.awake_cells();
       note_crossings(step, before, state, sleep);
     }
@@ -80,7 +83,7 @@ class BeatRun {
     }
   }
 
-  void reverse(const Values& by_time, const Values& by_trace) {
+  void reverse(const Values& by_time, const Values& by_trace, const Values& by_signal) {
     State adjoint(simulation_.voltage(crossings_.size()));
     for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
       const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
@@ -92,7 +95,8 @@ class BeatRun {
       }
       for (int step = last; step >= first; --step) {
         seed(step, End::after, by_time, adjoint);
-        simulation_.reverse(states[step - first], step, adjoint);
+        simulation_.reverse(states[step - first], step, electrodes_.by_product(step, by_signal),
+                            adjoint);
         seed(step, End::before, by_time, adjoint);
         recorder_.seed(step, by_trace, adjoint);
       }
@@ -129,6 +133,7 @@ class BeatRun {
   const Problem& problem_;
   Simulation& simulation_;
   reference::Recorder& recorder_;
+  reference::Electrodes& electrodes_;
   int segment_;
   std::vector<Crossing> crossings_;
   std::vector<State> checkpoints_;
@@ -144,10 +149,11 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
   std::optional<reference::Sleep> sleep;
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
   ReferenceResult result;
+  reference::Electrodes electrodes(problem, cells, inputs);
   passages.assign(problem.beats.size(), {});
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
-    BeatRun run(problem, simulation, cells.owned_count(), recorder);
+    BeatRun run(problem, simulation, cells.owned_count(), recorder, electrodes);
     const auto misfit = [&](Arrivals* arrivals) {
       return reference::beat_misfit(problem, beat, cells, inputs,
                                     run.times(problem.dt * problem.steps), recorder.traces(),
@@ -161,17 +167,20 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
     if (!held) run.forward(beat, pass, nullptr);
-    auto [summary, by_time, by_trace] = misfit(nullptr);
+    reference::Misfit found = misfit(nullptr);
+    add_signals(problem, beat, inputs, electrodes.signals(), found);
+    auto& [summary, by_time, by_trace, by_signal] = found;
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
-      run.reverse(by_time, by_trace);
+      run.reverse(by_time, by_trace, by_signal);
       std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));
     }
     result.loss += summary.misfit;
     result.beats.push_back(summary);
     result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
     if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
+    if (problem.signals) result.outputs[signals_name(beat)] = electrodes.signals();
   }
   if (pass == ReferencePass::gradient) result.outputs.merge(simulation.gradients());
   return result;

@@ -31,6 +31,9 @@ struct ReferenceBeat {
   double unreached = 0;
   double computed_share = 1;
   bool ran_densely = false;
+  std::optional<double> signal_rms;
+  std::optional<double> held_out_signal_rms;
+  double signal_gain = 1;
 };
 
 struct ReferenceResult {

@@ -22,6 +22,10 @@ class Stepper {
 
   /// `padded` has each parameter that is a field, and each stimulus's region.
   virtual void set_parameters(const Fields& padded) = 0;
+  /// The owned vectors of the problem's lead fields, if it has any. They must stay in place.
+  virtual void set_lead_fields(std::span<const std::span<const double>> fields) {
+    ADHEX_CHECK(fields.empty());
+  }
 
   /// From now on only the mask's awake cells take part, or all if it is null, as at first. It must
   /// stay in place. It is null unless the problem sleeps, and changes only between beats.
@@ -43,8 +47,13 @@ class Stepper {
 
   /// Takes the state, with filled ghosts, through one round. If it is taped, records what
   /// reverse() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
-  /// threshold for the first time, and every receiver. A recomputation passes no `samples`.
+  /// threshold for the first time, every receiver and every electrode. A recomputation passes no
+  /// `samples`.
   virtual void advance(Round round, Taped taped, std::vector<Sample>* samples) = 0;
+  /// Electrodes' samples are computed a few steps' at a time, and are 0 until then. This computes
+  /// all that are left, as the last round does. It keeps the list's parity, since it writes each
+  /// value as both `before` and `after`. No bit depends on when it is called.
+  virtual void complete_samples(std::span<Sample> /*samples*/) {}
 
   /// Zeroes the tangent. `padded_direction` has the change of each differentiated parameter, and
   /// may have that of the sources' numbers.
@@ -56,6 +65,8 @@ class Stepper {
 
   /// Zeroes the adjoint and the gradient's accumulators.
   virtual void start_adjoint() = 0;
+  /// After that: all of the beat's seeds, which stay in place. A stepper may work ahead on them.
+  virtual void preview_seeds(std::span<const Sample> /*seeds*/) {}
 
   /// Takes the adjoint, with zero ghosts, from the end of a recorded round to its start, and adds
   /// to the accumulators. `seeds` are those of this round's steps, sorted by (step, cell). The

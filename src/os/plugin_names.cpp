@@ -49,9 +49,10 @@ bool has_a_stem(const std::string& name) {
       stem_of(model::traces_name(0)),  stem_of(model::observed_name(0)),
       stem_of(model::weights_name(0)), stem_of(formats::region_name(0, 0)),
       stem_of(driver::pull_name(0)),   stem_of(driver::change_name(0))};
-  static const NameSet before_numbers{stem_of(model::pixels_name(0)),
-                                      stem_of(model::centres_name(0)),
-                                      stem_of(formats::held_out_name(0))};
+  static const NameSet before_numbers{
+      stem_of(model::pixels_name(0)), stem_of(model::centres_name(0)),
+      stem_of(model::signals_name(0)), stem_of(model::lead_field_name(0)),
+      stem_of(formats::held_out_name(0))};
   return std::ranges::any_of(before_any,
                              [&](const auto& stem) { return name.starts_with(stem); }) ||
          (stem_of(name) != name && before_numbers.contains(stem_of(name)));

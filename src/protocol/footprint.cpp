@@ -77,6 +77,11 @@ std::uint64_t memory_of_lists(const Job& job, const model::BlockInfo& block,
 /// Without its receivers and wavelets, which copies share.
 std::uint64_t memory_of_copy(const model::Problem& problem) {
   std::uint64_t bytes = problem.blocks.size() * sizeof(model::BlockInfo);
+  if (problem.signals) {
+    bytes += problem.signals->positions.size() * sizeof(Point);
+    for (const model::Lead& lead : problem.signals->leads)
+      bytes += sizeof lead + lead.name.size() + (lead.parts.size() + 1) * sizeof(model::Lead::Part);
+  }
   for (const model::Beat& beat : problem.beats) {
     bytes += sizeof beat + beat.stimuli.size() * sizeof(model::Stimulus);
   }
@@ -103,6 +108,22 @@ std::uint64_t memory_of_region_sums(const Job& job) {
   std::uint64_t lists = 0;
   for (const fit::Unknown& unknown : job.fit.unknowns) lists += unknown.is_fibre() ? 9 : 1;
   return copies * lists * job.fit.regions * of_two_sums;
+}
+
+/// The same of the electrodes' sums, whose totals then come back in a stage.
+std::uint64_t memory_of_signal_sums(const model::Problem& problem) {
+  constexpr std::uint64_t of_sum = 96;
+  if (!problem.signals) return 0;
+  return of_sum * problem.beats.size() * problem.signals->electrodes() *
+         problem.signals->samples_before(problem.steps);
+}
+
+/// They are no fields, and beat_memory() counts them.
+std::uint64_t inputs_of_signals(const Job& job) {
+  std::uint64_t count = 0;
+  for (int beat = 0; job.problem.signals && beat < std::ssize(job.problem.beats); ++beat)
+    count += job.inputs.count(model::observed_signals_name(beat));
+  return count;
 }
 
 /// A state has a hash at each fold and at each segment's start, and a save has two copies of them.
@@ -146,7 +167,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   const std::uint64_t longest = std::max(owned, readout * word);
   const std::uint64_t wanted =
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
-  const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size();
+  const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size() - inputs_of_signals(job);
   // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
   // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
   const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
@@ -222,8 +243,9 @@ std::vector<Footprint> footprints(const Job& job) {
   const bool reversed = job.kind != JobKind::forward;
   const schedule::Segments preferred = preferred_segments(job);
   const int slots = ample_slots(job, preferred);
-  const std::uint64_t shared =
-      problem.upgraded ? 0 : memory_of_job(job) + memory_of_region_sums(job);
+  const std::uint64_t shared = problem.upgraded ? 0
+                                                : memory_of_job(job) + memory_of_region_sums(job) +
+                                                      memory_of_signal_sums(problem);
   // A block has a problem of its own to move sources in, and another for a coarse grid.
   const std::uint64_t copies = (has_sources(problem) ? 1 : 0) + (job.fit.coarse ? 1 : 0);
   const std::uint64_t own =

@@ -66,5 +66,7 @@ double estimated_seconds(const Job& job, const model::BlockInfo& block);
 void validate(const Job& job);
 /// The part of that which needs no model, and which every release's sound jobs pass.
 void validate_numbers(const Job& job);
+/// Another part of it, for a problem with signals that may still lack its beats.
+void validate_size_of_signals(const model::Problem& problem, std::size_t beats);
 
 }  // namespace adhex

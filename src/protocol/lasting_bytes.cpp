@@ -7,6 +7,7 @@
 
 #include "fit/curvature.hpp"
 #include "fit/starts.hpp"
+#include "model/readout.hpp"
 #include "protocol/piece.hpp"
 
 namespace adhex {
@@ -27,7 +28,10 @@ std::uint64_t output_bytes(const Job& job) {
   for (const model::BlockInfo& block : problem.blocks) field += block.cells * sizeof(double);
   std::uint64_t readouts = 0;
   for (const model::Beat& beat : problem.beats) {
-    readouts += (beat.timed() ? field : 0) + beat.receivers.size() * problem.steps * sizeof(double);
+    for (const model::Observable& output : observables_of(beat)) {
+      const std::optional<model::Table> table = output.table(problem, beat);
+      readouts += table ? table->size() * sizeof(double) : field;
+    }
   }
   if (job.kind == JobKind::forward) return readouts;
   const std::uint64_t wanted =
@@ -90,11 +94,13 @@ std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>
     if (lists.contains(name)) continue;
     const model::Beat* beat = traced.contains(name) ? traced.at(name) : nullptr;
     const bool is_mask = name == model::mask_name;
+    const std::optional<model::Table> table = model::table_of(problem, name);
     for (std::size_t place = 0; place < pieces.size(); ++place) {
       if (pieces[place] == empty || !counts(pieces[place])) continue;
       const model::BlockInfo& block = problem.blocks[place];
       if (beat == nullptr) {
-        bytes += is_mask ? block.padded / 8 : block.cells * sizeof(double);
+        const std::uint64_t values = table ? table->size() : block.cells;
+        bytes += is_mask ? block.padded / 8 : values * sizeof(double);
         continue;
       }
       if (std::exchange(receivers, beat->receivers.data()) != beat->receivers.data())

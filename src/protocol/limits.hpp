@@ -25,6 +25,10 @@ inline constexpr std::size_t sources = 128;  ///< Of a job.
 inline constexpr std::size_t receivers_per_beat = 1 << 15;
 /// Receivers times steps. One block's samples of a beat still fit a piece.
 inline constexpr std::uint64_t trace_values = std::uint64_t{1} << 25;
+inline constexpr std::size_t leads = 4096;  ///< And electrodes of signals.
+inline constexpr std::size_t lead_fields = 256;
+/// Leads or electrodes, times samples, times beats. Their exact sums still fit a message.
+inline constexpr std::uint64_t signal_values = std::uint64_t{1} << 23;
 inline constexpr std::size_t inputs = 512;
 inline constexpr int iterations = 5000;
 inline constexpr int regions = 4096;

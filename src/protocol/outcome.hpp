@@ -148,8 +148,12 @@ struct BeatOutcome {
   bool ran_densely = false;   ///< Whether it was run again with every tile awake.
   /// With the first guess. Set in a fit whose residuals do not look like noise.
   std::optional<Capture> at_guess;
+  std::optional<double> signal_rms;  ///< These three are as those of the traces.
+  std::optional<double> held_out_signal_rms;
+  double signal_gain = 1;
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
-               gain, unreached, findings, computed_share, ran_densely, at_guess)
+               gain, unreached, findings, computed_share, ran_densely, at_guess, signal_rms,
+               held_out_signal_rms, signal_gain)
 };
 
 /// One of `verify`'s tests.

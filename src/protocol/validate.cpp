@@ -153,6 +153,46 @@ void validate_readout(const model::Problem& problem, const model::Beat& beat,
   }
 }
 
+void validate_leads(const model::Problem& problem, const model::Signals& signals) {
+  finite("[signals]", signals);
+  within("the number of lead fields", signals.lead_fields, std::size_t{0}, limits::lead_fields);
+  within("the number of electrodes", signals.electrodes(), std::size_t{1}, limits::leads);
+  within("the number of leads", signals.leads.size(), std::size_t{1}, limits::leads);
+  within("the steps between two samples", signals.stride, 1, limits::steps);
+  positive("signals.electrode_radius", signals.electrode_radius);
+  positive("signals.sigma_bath", signals.sigma_bath);
+  validate_size_of_signals(problem, problem.beats.size());
+  for (const model::Lead& lead : signals.leads) {
+    for (const model::Lead::Part& part : lead.parts)
+      within("a lead's electrode", part.electrode, 0, signals.electrodes() - 1);
+  }
+}
+
+void validate_signals(const Job& job) {
+  const model::Problem& problem = job.problem;
+  for (int number = 0; number < std::ssize(problem.beats); ++number) {
+    const std::optional<model::Term>& term = problem.beats[number].signals;
+    if (term.has_value() != problem.signals.has_value())
+      bad_input("either all beats of a job have signals, or none");
+    if (!term || term->observation == model::Observation::none) continue;
+    if (term->observation != model::Observation::cotangent &&
+        term->observation != model::Observation::traces)
+      bad_input("a beat's observation does not suit its signals");
+    positive("the signals' weight", term->weight);
+    positive("the size of the signals' gain", std::abs(term->gain));
+    require_input(job, model::observed_signals_name(number));
+  }
+  if (!problem.signals) return;
+  validate_leads(problem, *problem.signals);
+  for (int number = 0; number < problem.signals->lead_fields; ++number)
+    require_input(job, model::lead_field_name(number));
+  for (const char* name : {"chi", "cm"}) {
+    const auto found = std::ranges::find(problem.parameters, name, &model::Parameter::name);
+    if (equation_of(problem).scalar_cell() == nullptr || !found->uniform || found->differentiate)
+      bad_input("signals need a cardiac model whose {} is a fixed number", name);
+  }
+}
+
 void validate_beats(const Job& job, const model::EquationInfo& equation) {
   within("the number of beats", job.problem.beats.size(), std::size_t{1}, limits::beats);
   int number = 0;
@@ -291,6 +331,14 @@ void validate_fit(const Job& job) {
 
 }  // namespace
 
+void validate_size_of_signals(const model::Problem& problem, std::size_t beats) {
+  const model::Signals& signals = problem.signals.value();
+  const std::uint64_t rows = std::max<std::uint64_t>(signals.electrodes(), signals.leads.size());
+  within("the number of the signals' values (leads or electrodes, times samples, times beats)",
+         rows * signals.samples_before(problem.steps) * beats, std::uint64_t{1},
+         limits::signal_values);
+}
+
 void validate_numbers(const Job& job) {
   const model::Problem& problem = job.problem;
   const Grid& grid = problem.grid;
@@ -331,6 +379,7 @@ void validate(const Job& job) {
   }
   validate_parameters(job, equation);
   validate_beats(job, equation);
+  validate_signals(job);
   validate_sources(job, equation.readout);
   const bool suits_tiles = band::period_steps % job.problem.round_steps == 0;
   if (job.problem.sleeps && !(suits_tiles && model::may_sleep(job.problem))) {

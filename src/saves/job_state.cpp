@@ -10,7 +10,7 @@ namespace {
 
 /// As if the term were the beat's only one, and had no weight.
 BeatState state_of_term(const model::Term& term, const model::LossSums& sums) {
-  BeatState state{.outcome = {.misfit = term.misfit_of(sums)},
+  BeatState state{.outcome = {.misfit = misfit_of(term, sums)},
                   .weight = sums.weight.value(),
                   .held_out_weight = sums.held_out_weight.value(),
                   .unreached_weight = sums.unreached_weight.value()};
@@ -45,6 +45,11 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   outcome.gain = alignment.gains.traces;
   if (beat.of_traces() == model::Observation::traces) outcome.trace_rms = terms.traces.outcome.rms;
   outcome.held_out_trace_rms = terms.traces.outcome.held_out_rms;
+
+  state.signal_weight = terms.signals.weight;
+  outcome.signal_gain = alignment.gains.signals;
+  if (beat.has_recorded_signals()) outcome.signal_rms = terms.signals.outcome.rms;
+  outcome.held_out_signal_rms = terms.signals.outcome.held_out_rms;
   return state;
 }
 

@@ -24,9 +24,10 @@ struct BeatState {
   double trace_weight = 0;                 ///< The sum of the recorded traces' squares.
   model::Passage passage;                  ///< Of a beat that slept, if its gradient is handed out.
   std::vector<fit::Front> sites;           ///< In a fit's search. See fit/site_fronts.hpp.
+  double signal_weight = 0;                ///< As trace_weight, after smoothing.
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
-               passage, sites)
-  std::uint32_t unwritten_fields() const { return sites.empty() ? 1 : 0; }
+               passage, sites, signal_weight)
+  std::uint32_t unwritten_fields() const { return signal_weight != 0 ? 0 : sites.empty() ? 2 : 1; }
 };
 
 /// From the sums of a Measure with this alignment.

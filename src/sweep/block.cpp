@@ -292,6 +292,10 @@ Routine Block::run(const Prepare& op) {
   fields.check();  // A flipped bit may look like bad input.
   stepper_->set_parameters(fields.padded);
   band_->set_parameters(fields.padded);
+  std::vector<std::span<const double>> lead_fields;
+  for (int number = 0; problem_->signals && number < problem_->signals->lead_fields; ++number)
+    lead_fields.emplace_back(get(model::lead_field_name(number)));
+  stepper_->set_lead_fields(lead_fields);
   fields.check();
 }
 
@@ -305,7 +309,9 @@ Routine Block::run(const Forward& op) {
                     totals_.bands.back());
     }
   }
-  co_await outputs_->write();
+  Values shares;
+  co_await outputs_->write(shares);
+  add_shares(shares);
 }
 
 Routine Block::run(const Measure& op) {
@@ -314,7 +320,21 @@ Routine Block::run(const Measure& op) {
   co_return;
 }
 
-Routine Block::run(const Pull& op) { return outputs_->pull(op); }
+Routine Block::run(const Pull& op) {
+  Values shares;
+  co_await outputs_->pull(op, shares);
+  add_shares(shares);
+}
+
+void Block::add_shares(const Values& shares) {
+  totals_.shares.pad_to(context_.team.number * shares.size());
+  for (const double share : shares) totals_.shares.push_back(ExactSum(share));
+}
+
+Routine Block::run(const TakeTotals& op) {
+  outputs_->take(op);
+  co_return;
+}
 
 Routine Block::run(const Reverse& op) {
   InTransit gradient;

@@ -49,6 +49,7 @@ class Block {
   Routine run(const Forward& op);
   Routine run(const Measure& op);
   Routine run(const Pull& op);
+  Routine run(const TakeTotals& op);
   Routine run(const Reverse& op);
   Routine run(const Settle& op);
   Routine run(const Seal& op);
@@ -125,6 +126,7 @@ class Block {
   /// Adds a vector with filled ghosts to `vectors`. `owned` is a register, or has just been made.
   Routine pad(std::string name, const Values& owned, InTransit& vectors);
   void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }
+  void add_shares(const Values& shares);
   void add_count(std::size_t count) {
     totals_.sums.push_back(ExactSum(static_cast<double>(count)));
   }

@@ -107,9 +107,11 @@ fit::Screening Block::screen(const Screen& op) const {
   });
   !gathers&& are_enough(pool) ? screening.screen(std::move(pool), fit::sets_aside(beat))
                               : screening.gather(std::move(pool));
-  outputs_->for_each_value(
-      model::Output::traces, op.alignment,
-      [&](const model::TraceValue& value) { screening.add_trace_value(value); });
+  for (const model::Output kind : {model::Output::traces, model::Output::signals}) {
+    outputs_->for_each_value(kind, op.alignment, [&](const model::TraceValue& value) {
+      screening.add_waveform_value(value, kind);
+    });
+  }
   return screening;
 }
 

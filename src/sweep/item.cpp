@@ -12,15 +12,16 @@ struct Form {
   Suffix suffix;
 };
 /// In the order of Item::Kind.
-constexpr std::array<Form, 9> forms{{{"state.", Suffix::number},
-                                     {"chunk.", Suffix::number},
-                                     {"samples", Suffix::none},
-                                     {"adjoint", Suffix::none},
-                                     {"activation_", Suffix::number},
-                                     {"traces_", Suffix::number},
-                                     {"grad_", Suffix::name},
-                                     {"coarse.", Suffix::name},
-                                     {"", Suffix::name}}};
+constexpr std::array<Form, 10> forms{{{"state.", Suffix::number},
+                                      {"chunk.", Suffix::number},
+                                      {"samples", Suffix::none},
+                                      {"adjoint", Suffix::none},
+                                      {"activation_", Suffix::number},
+                                      {"traces_", Suffix::number},
+                                      {"signals_", Suffix::number},
+                                      {"grad_", Suffix::name},
+                                      {"coarse.", Suffix::name},
+                                      {"", Suffix::name}}};
 
 }  // namespace
 

@@ -18,6 +18,7 @@ struct Item {
     // Registers.
     times,
     traces,
+    signals,
     gradient,
     coarse,  ///< One of a fit's coarse grid.
     other,

@@ -105,7 +105,7 @@ struct Screen {
 struct Pull {
   model::Alignment alignment;
   std::string into;
-  model::ByOutput<double> total_weights{1, 1};
+  model::ByOutput<double> total_weights{1, 1, 1};
   ADHEX_FIELDS(alignment, into, total_weights)
 };
 
@@ -316,11 +316,19 @@ struct SortArrivals {
   ADHEX_FIELDS(offset, first_sum)
 };
 
+/// Gives each block the totals of the `shares` that its team has just handed over. After a Forward
+/// they make the outputs that are summed. After a Pull they are the rest of its register, `pull`.
+struct TakeTotals {
+  std::string pull;
+  Values totals;
+  ADHEX_FIELDS(pull, totals)
+};
+
 using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
                         Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
                         SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
                         Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
-                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals>;
+                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals, TakeTotals>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
@@ -364,7 +372,9 @@ struct TotalsOf {
   Sums coarse_sums;                        ///< Of the coarse grid's ops.
   /// After a Load, the first team's pairs of blocks that exchange ghosts.
   std::vector<std::pair<BlockId, BlockId>> links;
-  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links)
+  /// Of each team in turn, after a Forward or a Pull of a beat with outputs that are summed.
+  PackedSums shares;
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares)
 
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
@@ -373,6 +383,7 @@ struct TotalsOf {
     };
     sums.add(other.sums);
     coarse_sums.add(other.coarse_sums);
+    shares.add(other.shares);
     add_each(screenings, other.screenings);
     add_each(bands, other.bands);
     maxima.resize(std::max(maxima.size(), other.maxima.size()));

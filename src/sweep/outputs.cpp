@@ -40,15 +40,23 @@ void Outputs::reread_inputs() {
     losses_[kind] = observable(kind).loss(problem_, number, cells_, inputs(number));
 }
 
-Routine Outputs::write() {
+void Outputs::put(const std::string& name, Values values) {
+  const Parity parity = parity_of_values(values);
+  registers_.put(name, std::move(values), parity);
+}
+
+Routine Outputs::write(Values& shares) {
   const model::Readout& readout = readout_.emplace(problem_, passes_.beat(), cells_);
   reread_inputs();
   const auto outputs = observables_of(beat());
   for (const Observable& output : outputs) {
     const std::string name = output.output_name(passes_.beat());
     Values values = readout.sampler(output.kind()).values(passes_.samples());
-    const Parity parity = parity_of_values(values);
-    registers_.put(name, std::move(values), parity);
+    if (output.traits().is_summed) {
+      shares.insert(shares.end(), values.begin(), values.end());
+      continue;
+    }
+    put(name, std::move(values));
     registers_.erase(padded_name(output.kind()));
     if (!losses_[output.kind()]->reads_ghosts()) continue;
     Values padded;
@@ -56,6 +64,27 @@ Routine Outputs::write() {
     registers_[padded_name(output.kind())] = std::move(padded);
   }
   passes_.check_samples();
+}
+
+bool Outputs::holds(const Observable& summed) const {
+  return !summed.rows_in(problem_, beat(), cells_.owned()).empty();
+}
+
+void Outputs::take(const TakeTotals& op) {
+  if (!op.pull.empty()) {
+    Values& pull = registers_.at(op.pull);
+    pull.insert(pull.end(), op.totals.begin(), op.totals.end());
+    return;
+  }
+  auto next = op.totals.begin();
+  for (const Observable& output : observables_of(beat())) {
+    if (!output.traits().is_summed) continue;
+    const auto size = static_cast<std::ptrdiff_t>(readout_.value().sampler(output.kind()).size());
+    ADHEX_CHECK(op.totals.end() - next >= size);
+    put(output.output_name(passes_.beat()),
+        holds(output) ? output.from_totals(problem_, Values(next, next + size)) : Values());
+    next += size;
+  }
 }
 
 const Values& Outputs::values_for_loss(model::Output kind) const {
@@ -77,7 +106,7 @@ model::BeatSums Outputs::sums(const model::Alignment& alignment) const {
   return sums;
 }
 
-Routine Outputs::pull(Pull op) {
+Routine Outputs::pull(Pull op, Values& shares) {
   Values all;
   const auto outputs = observables_of(beat());
   for (const Observable& output : outputs) {
@@ -87,12 +116,16 @@ Routine Outputs::pull(Pull op) {
       co_await ghosts_.scatter_add(op.into, part);
       part = cells_.unpad(part);
     }
-    if (all.empty()) {
+    if (output.traits().is_summed) {
+      if (holds(output))
+        std::ranges::copy(output.to_totals(problem_, part), std::back_inserter(shares));
+    } else if (all.empty()) {
       all = std::move(part);
     } else {
       all.insert(all.end(), part.begin(), part.end());
     }
   }
+  all.reserve(readout_.value().size());
   registers_[op.into] = std::move(all);
 }
 

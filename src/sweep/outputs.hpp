@@ -14,14 +14,16 @@ class Outputs {
           fit::Registers& registers)
       : problem_(problem), cells_(cells), passes_(passes), ghosts_(ghosts), registers_(registers) {}
 
-  /// Once a forward pass has ended.
-  Routine write();
+  /// Once a forward pass has ended. `shares` gets the block's values of the kinds that are summed.
+  Routine write(Values& shares);
+  void take(const TakeTotals& op);
   /// Has the losses, if there are any, take inputs that have been replaced.
   void reread_inputs();
   void reset();
 
   model::BeatSums sums(const model::Alignment& alignment) const;
-  Routine pull(Pull op);
+  /// In the block that holds the summed outputs, `shares` gets the pull on their totals.
+  Routine pull(Pull op, Values& shares);
   std::vector<model::Sample> seeds(const Values& pull) const;
   void for_each_value(model::Output kind, const model::Alignment& alignment,
                       const std::function<void(const model::TraceValue&)>& visit) const;
@@ -37,6 +39,8 @@ class Outputs {
 
  private:
   const model::Beat& beat() const { return problem_.beats[passes_.beat()]; }
+  bool holds(const model::Observable& summed) const;
+  void put(const std::string& name, Values values);
   /// Empty if the beat yields none.
   const Values& values_for_loss(model::Output kind) const;
 

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "model/grain.hpp"
+#include "model/readout.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::sweep {
@@ -93,7 +94,7 @@ void Passes::start_beat(Forward op) {
   band_.start(op_.beat, op_.dense);
   beat_.checkpoints.assign(op_.shape.slots, {});
   clear_samples();
-  beat_.samples.reserve(cells_.owned_count());
+  beat_.samples.reserve(model::Readout(problem_, op_.beat, cells_).size());
   snapshots_.hashes() = {};
   cursor_.reset();
   action_.reset();
@@ -205,6 +206,7 @@ Routine Passes::first_sweep() {
   for (int round = op_.from.tick; round < rounds; context_.tick = ++round) {
     if (!action_ || action_->first == action_->end) co_await next_rounds();
     if (round > op_.from.tick && saver_.is_due(round)) {
+      context_.timed(&Spent::computing, [&] { stepper_.complete_samples(beat_.samples); });
       Saver::Checkpoints checkpoints(1, {round, round});
       if (cursor_) checkpoints = cursor_->saved_at(round);
       co_await saver_.save_forward(std::move(checkpoints));
@@ -322,6 +324,7 @@ Routine Passes::reverse(std::vector<Sample> seeds, InTransit& gradient, double s
   beat_.seeds = std::move(seeds);
   beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
   stepper_.start_adjoint();
+  stepper_.preview_seeds(beat_.seeds);
   guard_.set_reverse(true);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
   in_reverse_ = true;

@@ -7,6 +7,7 @@ import numpy as np
 from numpy_mesh import Array, Fields
 from numpy_models import Heart, Model
 from numpy_shares import Between
+from numpy_signals import Leads, loss_on_signals
 
 # A beat's values by their keys in a cardiac job, with `sources` for each step and cell.
 # `observed` has the times of a map, or of the `electrodes`.
@@ -21,9 +22,10 @@ class Simulation:
     # Steps between two recorded values of a trace.
     stride: int
     threshold: float
+    leads: Leads | None = None
 
     def readouts(self, p: Fields, beats: list[Beat]) -> Fields:
-        """Activation times and traces, by their names in a result."""
+        """Activation times, traces and signals, by their names in a result."""
         step, found = self.model.stepper(p, self.dt), {}
         for number, beat in enumerate(beats):
             first, second = np.outer(self.model.rest, np.ones(self.model.mesh.size))
@@ -33,6 +35,9 @@ class Simulation:
                 history.append(first)
             if "receivers" in beat:
                 found[f"traces_{number}"] = self.traces(np.array(history), beat["receivers"])
+            if self.leads:
+                sampled = np.array(history)[: -1 : self.stride]
+                found[f"signals_{number}"] = self.leads.signals(self.model.mesh, p, sampled)
             if isinstance(self.model, Heart):
                 found[f"activation_{number}"] = self.activation(np.array(history))
         return found
@@ -56,6 +61,7 @@ class Simulation:
         return sum(
             self.loss_on_traces(beat, found.get(f"traces_{number}"))
             + self.loss_on_times(beat, found.get(f"activation_{number}"))
+            + loss_on_signals(beat, found.get(f"signals_{number}"), self.stride * self.dt)
             for number, beat in enumerate(beats)
         )
 

@@ -30,6 +30,9 @@ def random_grid(dice: Dice) -> tuple[Mesh, Keys]:
 class Case:
     """Consecutive seeds take the models in turn, and every third is a fit."""
 
+    # The parameters that are numbers, and are not differentiated.
+    fixed: tuple[str, ...] = ()
+
     def __init__(self, seed: int, folder: Path) -> None:
         self.folder, self.dice = folder, Dice(np.random.PCG64(seed))
         self.mesh, grid = random_grid(self.dice)
@@ -40,7 +43,8 @@ class Case:
         self.heart = isinstance(self.model, Heart)
         self.job: Keys = {"kind": "gradient", "grid": grid, "model": {"name": name}, "tissue": {}}
         self.p = self.draw_parameters() | (self.draw_fibres() if self.heart else {})
-        self.job["differentiate"] = self.dice.some([*self.model.typical, *["fibres"] * self.heart])
+        free = [name for name in self.model.typical if name not in self.fixed]
+        self.job["differentiate"] = self.dice.some([*free, *["fibres"] * self.heart])
         self.simulation = self.draw_time()
         count = self.dice.pick(1, 1, 2, 3)
         beats = [RandomBeat(self.simulation, self.files, self.fit) for _ in range(count)]
@@ -52,7 +56,7 @@ class Case:
     def draw_parameters(self) -> Fields:
         p = {}
         for name, typical in self.model.typical.items():
-            varies = self.dice.maybe(0.4)
+            varies = self.dice.maybe(0.4) and name not in self.fixed
             values = typical * self.dice.uniform(0.75, 1.25, self.mesh.size if varies else 1)
             given = self.files.field(self.files.junk_outside(values)) if varies else values[0]
             self.job[self.dice.pick("model", "tissue")][name] = given

@@ -16,12 +16,16 @@ import numpy as np
 import pytest
 from harness import ROOT, adhex, adhex_json
 from numpy_mesh import AXES, FIBRE, Array, Fields, Mesh
+from numpy_models import MODELS, Heart
 from numpy_run import Beat
 from numpy_source import source_values
 from random_case import Case
+from random_signals import CaseWithSignals
 from random_stimuli import Keys
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_COMBINATIONS", "0-35").split("-"))
+SEEDS = range(FIRST, LAST + 1)
+OF_HEARTS = [s for s in SEEDS if issubclass(list(MODELS.values())[s % len(MODELS)], Heart)]
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -80,13 +84,15 @@ def compare_with_a_complex_step(case: Case, run: Run, key: str) -> None:
 
 
 def compare_runs(run: Run, other: Run) -> None:
-    """The readouts have the same bits, and the loss and gradients agree to 1e-12."""
+    """Times and traces have the same bits, and all sums over cells agree to 1e-12."""
     assert run.arrays.keys() == other.arrays.keys()
     assert_close("loss", run.info["loss"], other.info["loss"], 1e-12, floor=1e-3)
     by_fibres = [np.abs(a).max() for name, a in other.arrays.items() if "fibre" in name]
     for name, values in other.arrays.items():
         floor = max(by_fibres) if "fibre" in name else 0
-        assert_close(name, run.arrays[name], values, 1e-12 * name.startswith("grad_"), floor)
+        assert_close(
+            name, run.arrays[name], values, 1e-12 * name.startswith(("grad_", "signals_")), floor
+        )
 
 
 def check_gradient(case: Case, run: Run) -> None:
@@ -186,9 +192,7 @@ def check_fit(case: Case, run: Run) -> None:
         check_fits_loss(case, run, p)
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
-    case = Case(seed, tmp_path)
+def check(case: Case) -> None:
     run = Run(case, case.job)
     (check_fit if case.fit else check_gradient)(case, run)
 
@@ -197,3 +201,13 @@ def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
     memory = int(least + case.dice.pick(0.05, 0.3, 1) * (ample - least)) + 4096
     resources = {"save_every": case.dice.pick(0, 7, 40), "memory_per_node": memory}
     assert Run(case, case.job | {"resources": resources}).info["digest"] == run.info["digest"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
+    check(Case(seed, tmp_path))
+
+
+@pytest.mark.parametrize("seed", OF_HEARTS)
+def test_a_random_job_with_signals_follows_the_manual(seed: int, tmp_path: Path) -> None:
+    check(CaseWithSignals(seed, tmp_path))

@@ -28,7 +28,7 @@ constexpr std::array<Spelling, 7> prefixes{{{"", "", {0}},
                                             {"c", "centi", {-2}},
                                             {"k", "kilo", {3}},
                                             {"M", "mega", {6}}}};
-constexpr std::array<Spelling, 12> bases{{{"m", "meter", {0, 1}},
+constexpr std::array<Spelling, 13> bases{{{"m", "meter", {0, 1}},
                                           {"m", "metre", {0, 1}},
                                           {"micron", "micron", {-6, 1}},
                                           {"s", "second", {0, 0, 1}},
@@ -37,6 +37,7 @@ constexpr std::array<Spelling, 12> bases{{{"m", "meter", {0, 1}},
                                           {"V", "volt", {0, 0, 0, 1}},
                                           {"A", "ampere", {0, 0, 0, 0, 1}},
                                           {"S", "siemens", {0, 0, 0, -1, 1}},
+                                          {"Ohm", "ohm", {0, 0, 0, 1, -1}},
                                           {"F", "farad", {0, 0, 1, -1, 1}},
                                           {"%", "percent", {-2}},
                                           {"1", "dimensionless", {0}}}};
@@ -65,6 +66,8 @@ std::optional<Unit> parse_unit(std::string_view given) {
   std::string text(trimmed(given));
   for (const auto& [from, to] : {std::pair{"\xc2\xb5", "u"},
                                  {"\xce\xbc", "u"},
+                                 {"\xce\xa9", "Ohm"},
+                                 {"kohm", "kOhm"},
                                  {"\xc2\xb2", "2"},
                                  {"\xc2\xb7", "*"},
                                  {" per ", "/"}}) {

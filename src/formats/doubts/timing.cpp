@@ -28,7 +28,7 @@ bool may_spread_from(const Site& later, const Pacing& pacing) {
   const Grid& grid = pacing.problem.grid;
   const double own = agreement({later}, pacing.arrivals, grid);
   const double others = agreement(earlier, pacing.arrivals, grid);
-  if (!pacing.beat.traced()) return own > others - margin;
+  if (!pacing.beat.has_waveforms()) return own > others - margin;
   return pacing.arrivals.size() >= 8 && own > std::max(0.7, others + margin);
 }
 

@@ -293,7 +293,8 @@ std::optional<Doubt> doubt_lengths(const Pacing& pacing) {
   const Grid& grid = pacing.problem.grid;
   const double spacing = widest_spacing(grid);
   // Recordings speak for themselves, and traces are a reason for a long run.
-  if (spacing > 0.05 || pacing.sites.empty() || !pacing.arrivals.empty() || pacing.beat.traced()) {
+  if (spacing > 0.05 || pacing.sites.empty() || !pacing.arrivals.empty() ||
+      pacing.beat.has_waveforms()) {
     return std::nullopt;
   }
   const double depth = std::ranges::max(
@@ -315,7 +316,7 @@ std::optional<Doubt> doubt_radius(const Pacing& pacing) {
   constexpr double widest_heart = 200;
   const double diagonal = diagonal_of(pacing.problem.grid);
   // Traces are a reason to pace all cells at once.
-  if (pacing.beat.traced() || diagonal == 0) return std::nullopt;
+  if (pacing.beat.has_waveforms() || diagonal == 0) return std::nullopt;
   for (const Site& site : pacing.sites) {
     const model::Stimulus& stimulus = site.stimulus;
     if (stimulus.shape != model::Stimulus::Shape::sphere) continue;

@@ -48,7 +48,7 @@ Spread touched_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
 
 bool is_scored(const BeatSpec& beat) {
   return beat.observed || beat.electrodes || beat.cotangent || beat.observed_traces ||
-         beat.trace_cotangent;
+         beat.trace_cotangent || beat.signals;
 }
 
 /// A table that could be either is a map if it has the grid's shape and no header says otherwise.
@@ -83,13 +83,16 @@ double clock_of(const RecordedTimes& times, const model::Problem& problem) {
 }  // namespace
 
 BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
-                       const model::Problem& problem, const std::optional<Field>& mask, int threads)
+                       const model::Problem& problem, const std::optional<Field>& mask,
+                       const std::optional<LeadCutter>& leads, int threads)
     : spec_(file.beats[number]),
       mask_(mask),
       number_(number),
       beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
   take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
+  if (leads) beat_.signals = spec_.signal_term;
+  if (leads && spec_.signals) signals_.emplace(*spec_.signals, shelf, beat_, *leads);
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
   if (spec_.electrodes) {
     take_electrodes(*spec_.electrodes, shelf, problem.partition(), mask, threads);
@@ -267,10 +270,12 @@ void BeatCutter::cut(const Block& block) {
 
 void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes) {
   if (traces_) traces_->lay_on_steps(problem, time.trace_interval, notes);
+  if (signals_) signals_->lay_on_samples(problem, notes);
 }
 
 void BeatCutter::cut_traces(const Block& block) const {
   if (traces_) block.emit(model::observed_traces_name(beat_, number_), traces_->cut(block.cells));
+  if (signals_) block.emit(model::observed_signals_name(number_), signals_->cut(block.id));
 }
 
 void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
@@ -295,7 +300,7 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
 model::Stimulus BeatCutter::settled(const StimulusSpec& spec, const Source& source,
                                     const model::Problem& problem) const {
   model::Stimulus stimulus = source.stimulus;
-  if (spec.unpinned_by_default && !spec.held &&
+  if (spec.unpinned_by_default && !spec.held && !beat_.has_recorded_signals() &&
       times().count < times_for_a_source * spec_.stimuli.size())
     stimulus.smooth.reset();
   if (spec.unpinned_by_default && stimulus.smooth) keep_charge(stimulus, problem.grid);

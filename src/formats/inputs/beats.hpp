@@ -7,6 +7,7 @@
 
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
+#include "formats/inputs/recorded_signals.hpp"
 #include "formats/inputs/recorded_times.hpp"
 #include "formats/inputs/time_numbers.hpp"
 #include "formats/inputs/traces.hpp"
@@ -19,7 +20,7 @@ class BeatCutter {
   /// Opens the beat's arrays, and places its electrodes. `problem` has its grid and partition.
   /// `mask` must outlive it.
   BeatCutter(const JobFile& file, int number, ArrayShelf& shelf, const model::Problem& problem,
-             const std::optional<Field>& mask, int threads);
+             const std::optional<Field>& mask, const std::optional<LeadCutter>& leads, int threads);
 
   /// Before any block is cut: a sample of the times that would count in the loss.
   std::vector<TimedPoint> sample_times(const ForEachBlock& blocks) const;
@@ -35,8 +36,9 @@ class BeatCutter {
   /// Once all blocks are cut and the time step is known: the beat, if it is sound as a whole.
   model::Beat finish(const model::Problem& problem, Notes& notes) const;
 
-  /// Recorded traces are cut after all else, since their layout depends on the time step.
-  bool has_traces() const { return traces_.has_value(); }
+  /// Recorded traces and signals are cut after all else, since their layout depends on the time
+  /// step.
+  bool has_traces() const { return traces_ || signals_; }
   void lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes);
   void cut_traces(const Block& block) const;
   Spread traces() const { return traces_ ? traces_->recorded() : Spread(); }
@@ -94,6 +96,7 @@ class BeatCutter {
   PlacedElectrodes placed_;
   Moves receiver_moves_;
   std::optional<TraceCutter> traces_;
+  std::optional<SignalCutter> signals_;
   std::string observed_name_;
   TimeNumbers time_numbers_;
   Notes notes_;

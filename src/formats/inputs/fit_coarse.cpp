@@ -65,7 +65,7 @@ int stride_of(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>
   if (given && !suits) {
     refuse_stride(*given,
                   "a coarse grid serves only the default objective, with recorded times and no "
-                  "receivers in every beat");
+                  "receivers in every beat, and no recorded signals");
   }
   if (given) return *given;
   if (!possible || !suits) return 1;

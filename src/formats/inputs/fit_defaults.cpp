@@ -57,6 +57,21 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
   }
 }
 
+/// Each is at least twice what some beat has anyway. A fit that goes on from another is taken to be
+/// near its recordings, and a very short one has no iterations to spare.
+Values smoothings_of(const JobFile& file, const Job& job) {
+  constexpr int fewest_iterations = 12;
+  if (!job.problem.signals || file.fit.continues || job.fit.iterations < fewest_iterations)
+    return {};
+  double least = INFINITY;
+  for (const model::Beat& beat : job.problem.beats)
+    least = std::min(least, beat.signals.value().smoothing.value_or(INFINITY));
+  least = std::max(least, job.problem.dt * job.problem.signals->stride);
+  Values stages{32, 8};
+  std::erase_if(stages, [&](double smoothing) { return smoothing < 2 * least; });
+  return stages;
+}
+
 void note_what_goes_on(const FitSpec& fit, Notes& notes) {
   if (!fit.pinned_as_in.empty()) {
     notes.push_back(fmt::format("the sites are pinned, as in {}; fit.pinned = false lets them move",
@@ -70,6 +85,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   note_what_goes_on(file.fit, notes);
   fit::Settings& settings = job.fit;
   settings.grain = blur(beats, job.problem.grid);
+  settings.smoothings = smoothings_of(file, job);
   if (file.fit.first_defaults) {
     notes.emplace_back(
         "fit.continue_from: that fit had fixed default weights and clocks, and this one keeps its "
@@ -82,7 +98,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
   settings.staged = true;
   const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
-    return beat.of_traces() == model::Observation::traces;
+    return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals();
   });
   // A given weight changes nothing else, unless it is 0: then there is no regulariser at all.
   settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&

@@ -7,13 +7,13 @@
 
 #include "formats/inputs/cutting.hpp"
 #include "formats/inputs/electrodes.hpp"
-#include "formats/inputs/trace_rows.hpp"
+#include "formats/inputs/waveforms.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::formats {
 
-/// The values of a matrix in C order. One of a single row may come as a vector.
-Values read_rows(const ArrayPtr& array, std::int64_t rows, std::string_view wanted);
+/// With the further columns of their table, if they have one.
+ListedReceivers listed_positions(const PositionsSpec& spec, ArrayShelf& shelf);
 
 /// Empty if the beat names none. A heart's are moved onto the tissue, as its electrodes are.
 PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
@@ -41,14 +41,9 @@ class TraceCutter {
  private:
   bool is_recording() const { return beat_.of_traces() == model::Observation::traces; }
   void check_size(std::size_t steps) const;
-  void spread_out(std::size_t stride, std::size_t steps);
-  void check_values() const;
 
   const model::Beat& beat_;
-  std::string name_;
-  Values values_;
-  std::size_t columns_ = 0;
-  bool has_blanks_ = false;  ///< A table's padding would shift its times.
+  Waveforms rows_;
 };
 
 }  // namespace adhex::formats

@@ -67,10 +67,10 @@ Array as_parameter(Array array, const Use& use) {
   return in_unit(std::move(array), use.unit);
 }
 
-/// Only a model that rests far below 0 counts its state in a unit, the millivolt.
-Array as_recording(Array array, const JobFile& file, const Reporter& reporter) {
+Array as_recording(Array array, const Use& use, const JobFile& file, const Reporter& reporter) {
   const std::string& unit = array.description.unit;
-  const bool millivolts = model::find_equation(file.model)->info().states.front().initial < -10;
+  const bool millivolts =
+      use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
   if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
   return array;
@@ -124,15 +124,21 @@ void weigh_square(const Array& array, const Reporter& reporter) {
 
 Use use_of(const FieldSpec& spec, const JobFile& file) {
   static const std::map<std::string, Use::Kind> by_key{
-      {"mask", Use::mask},          {"region", Use::mask},    {"regions", Use::labels},
-      {"fibres", Use::fibres},      {"observed", Use::times}, {"electrodes", Use::times},
-      {"receivers", Use::positions}};
+      {"mask", Use::mask},           {"region", Use::mask},        {"regions", Use::labels},
+      {"fibres", Use::fibres},       {"observed", Use::times},     {"electrodes", Use::times},
+      {"receivers", Use::positions}, {"positions", Use::positions}};
+  if (spec.key.starts_with("signals.lead_fields")) return {Use::parameter, "kOhm"};
   for (const BeatSpec& beat : file.beats) {
     if (beat.observed_traces && beat.observed_traces->key == spec.key)
       return {.kind = Use::recording, .interval = file.time.trace_interval};
     if (beat.observed && beat.observed->key == spec.key && beat.weights)
       return {.kind = Use::times, .weighted = true};
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
+    if (beat.signals && beat.signals->key == spec.key) {
+      return {.kind = beat.has_recorded_signals() ? Use::recording : Use::trace_factors,
+              .unit = "mV",
+              .interval = file.time.trace_interval};
+    }
     for (const StimulusSpec& stimulus : beat.stimuli) {
       if (!stimulus.wavelet || stimulus.wavelet->key != spec.key) continue;
       return {.kind = Use::wavelet, .interval = stimulus.wavelet_interval};
@@ -195,12 +201,13 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
       return in_order_of_axes(std::make_shared<Array>(in_unit(std::move(array), "mm")));
     case Use::recording:
       weigh_square(array, reporter);
-      array = as_recording(std::move(array), file, reporter);
+      array = as_recording(std::move(array), use, file, reporter);
       return with_time_last(std::move(array), interval, "time.trace_interval");
     case Use::wavelet:
       return with_time_last(std::move(array), interval, "wavelet_interval");
     case Use::trace_factors:
-      return with_time_last(std::move(array), interval, "time.dt");
+      return with_time_last(std::move(array), interval,
+                            use.interval ? "time.trace_interval" : "time.dt");
   }
   return std::make_shared<Array>(std::move(array));
 }

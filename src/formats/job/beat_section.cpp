@@ -104,9 +104,9 @@ void read_offset(const Entry& offset, BeatSpec& beat) {
   if (!beat.fit_offset) beat.offset = offset.number();
   if (!beat.fit_offset && beat.offset == 0) return;
   if (beat.cotangent) bad_input("{} has no meaning beside a cotangent", offset.key());
-  if (beat.observed_traces && !beat.observed && !beat.electrodes) {
-    bad_input("{} shifts activation times, and not traces; move the stimuli's start instead",
-              offset.key());
+  if ((beat.observed_traces || beat.signals) && !beat.observed && !beat.electrodes) {
+    bad_input("{} shifts activation times, and not {}; move the stimuli's start instead",
+              offset.key(), beat.observed_traces ? "traces" : "signals");
   }
 }
 
@@ -125,17 +125,6 @@ void read_times(const Section& table, BeatSpec& beat) {
   }
 }
 
-void read_receivers(const Entry& entry, BeatSpec& beat) {
-  if (entry.is_text()) {
-    beat.receivers = entry.array_name();
-    return;
-  }
-  std::vector<Point> positions;
-  for (const Entry& one : entry.list(limits::receivers_per_beat)) positions.push_back(one.point());
-  if (positions.empty()) entry.reject("a list of positions, or the name of an array of them");
-  beat.receivers = std::move(positions);
-}
-
 /// A stencil model yields nothing else, so its traces go by the plain keys.
 void read_traces(const Section& table, BeatSpec& beat) {
   const Entry observed = table[beat.timed ? "observed_traces" : "observed"];
@@ -149,41 +138,31 @@ void read_traces(const Section& table, BeatSpec& beat) {
     beat.trace_weight = weight.positive();
   }
   if (!beat.timed || observed || cotangent || table["receivers"]) {
-    read_receivers(table["receivers"], beat);
-  }
-}
-
-/// Nobody knows a source's amplitude or a recorder's scale exactly, so a fit fits their product.
-void read_gain(const Entry& gain, JobKind kind, BeatSpec& beat) {
-  if (!gain) {
-    beat.fit_gain = kind == JobKind::fit && beat.observed_traces;
-    return;
-  }
-  if (!beat.observed_traces) bad_input("{} needs recorded traces", gain.key());
-  beat.fit_gain = gain.is_text();
-  if (!beat.fit_gain) beat.gain = gain.number();
-  if (beat.fit_gain ? gain.text() != "fit" : beat.gain == 0) {
-    gain.reject("a number other than 0, or \"fit\"");
+    beat.receivers = read_positions(table["receivers"], limits::receivers_per_beat);
   }
 }
 
 void require_recording(const Section& table, JobKind kind, const BeatSpec& beat) {
-  const auto& cotangent = beat.cotangent ? beat.cotangent : beat.trace_cotangent;
+  std::optional<FieldSpec> cotangent = beat.cotangent ? beat.cotangent : beat.trace_cotangent;
+  if (beat.signals && !beat.has_recorded_signals()) cotangent = beat.signals;
   if (cotangent && kind == JobKind::fit) {
     bad_input("{}: a fit needs a recording instead", cotangent->key);
   }
-  const bool recorded = beat.observed || beat.electrodes || beat.observed_traces;
+  const bool recorded =
+      beat.observed || beat.electrodes || beat.observed_traces || beat.has_recorded_signals();
   if (!recorded && !cotangent && kind != JobKind::forward) {
     bad_input("{} is missing: only a forward job can do without a recording",
               table["observed"].key());
   }
 }
 
-BeatSpec read_beat(const Entry& entry, JobKind kind, bool continues, bool traced) {
+BeatSpec read_beat(const Entry& entry, const JobFile& job, bool continues, bool traced) {
   Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
-    keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
-                             "observed_traces", "trace_cotangent", "trace_weight", "sites"});
+    keys.insert(keys.end(),
+                {"electrodes", "weights", "offset", "electrode_reach", "observed_traces",
+                 "trace_cotangent", "trace_weight", "sites", "observed_signals", "signal_cotangent",
+                 "signal_gain", "signal_weight", "signal_smoothing"});
   }
   const Section table = entry.section(keys);
   BeatSpec beat{.key = table.key(), .timed = !traced};
@@ -191,22 +170,41 @@ BeatSpec read_beat(const Entry& entry, JobKind kind, bool continues, bool traced
     beat.stimuli.push_back(read_stimulus(stimulus, traced));
   }
   read_traces(table, beat);
-  read_gain(table["gain"], kind, beat);
+  if (table["gain"] && !beat.observed_traces)
+    bad_input("{} needs recorded traces", table["gain"].key());
+  if (beat.observed_traces) std::tie(beat.gain, beat.fit_gain) = read_gain(table["gain"], job.kind);
+  read_beat_signals(table, job, beat);
   if (beat.timed) read_times(table, beat);
-  if (beat.timed) read_sites(table["sites"], kind, continues, beat);
+  if (beat.timed) read_sites(table["sites"], job.kind, continues, beat);
   if (beat.stimuli.empty() && !beat.finds_sites)
     bad_input("{} has no [[beat.stimulus]]", table.key());
-  require_recording(table, kind, beat);
+  require_recording(table, job.kind, beat);
   return beat;
 }
 
 }  // namespace
 
+PositionsSpec read_positions(const Entry& entry, std::size_t most) {
+  if (entry.is_text()) return entry.array_name();
+  std::vector<Point> positions;
+  for (const Entry& one : entry.list(most)) positions.push_back(one.point());
+  if (positions.empty()) entry.reject("a list of positions, or the name of an array of them");
+  return positions;
+}
+
+// Nobody knows a source's amplitude or a recorder's scale exactly, so a fit fits their product.
+std::pair<double, bool> read_gain(const Entry& gain, JobKind kind) {
+  if (!gain) return {1, kind == JobKind::fit};
+  if (gain.is_text() ? gain.text() != "fit" : gain.number() == 0)
+    gain.reject("a number other than 0, or \"fit\"");
+  return {gain.is_text() ? 1 : gain.number(), gain.is_text()};
+}
+
 void read_beats(const Section& root, JobFile& job) {
   const bool traced = model::find_equation(job.model)->info().readout == model::ReadoutKind::traces;
   const bool continues = static_cast<bool>(root["fit"].peek("continue_from"));
   for (const Entry& beat : root["beat"].list(limits::beats)) {
-    job.beats.push_back(read_beat(beat, job.kind, continues, traced));
+    job.beats.push_back(read_beat(beat, job, continues, traced));
   }
   if (job.beats.empty()) bad_input("a job needs at least one [[beat]]");
 }

@@ -49,6 +49,7 @@ Hash hash_of_taken(const EarlierResult& earlier,
   for (const Json& beat : job.kind == JobKind::fit ? Json() : earlier.at("/beats")) {
     for (const char* key : {"offset", "gain"})
       taken.push_back(beat.contains(key) ? beat[key] : Json());
+    if (beat.contains("signal_gain")) taken.push_back(beat["signal_gain"]);
   }
   return checksum(taken.dump());
 }
@@ -56,6 +57,7 @@ Hash hash_of_taken(const EarlierResult& earlier,
 }  // namespace
 
 void continue_from(const Section& table, JobFile& job) {
+  job.fit.continues = true;
   const Names kept = read_kept(table["keep_own"], job);
   const EarlierResult earlier(table["continue_from"], job.arrays);
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);

@@ -253,6 +253,10 @@ class BeatTaker {
       spec.fit_offset = !number_of("offset");
       spec.offset_taken = true;
     }
+    if (spec.has_recorded_signals() && !spec.signal_gain_given) {
+      spec.signal_term.gain = number_of("signal_gain").value_or(1);
+      spec.signal_term.fit_gain = !number_of("signal_gain");
+    }
     if (spec.observed_traces && !now_[beat].gives_gain) {
       spec.gain = number_of("gain").value_or(1);
       spec.fit_gain = !number_of("gain");
@@ -262,7 +266,9 @@ class BeatTaker {
   void note_own_clock(std::size_t beat) {
     const BeatSpec& spec = job_.beats[beat];
     const bool lacks_clock = (spec.observed || spec.electrodes) && !spec.offset_given;
-    if (!lacks_clock && (!spec.observed_traces || now_[beat].gives_gain)) return;
+    const bool lacks_gain = (spec.observed_traces && !now_[beat].gives_gain) ||
+                            (spec.has_recorded_signals() && !spec.signal_gain_given);
+    if (!lacks_clock && !lacks_gain) return;
     job_.fit.notes.push_back(fmt::format(
         R"({}: the recording of {} is none of that fit's, so its {}; "fit" picks the best)",
         earlier_.key(), spec.key, lacks_clock ? "offset is 0" : "gain is 1"));

@@ -30,6 +30,7 @@ class Entry {
   bool is_boolean() const { return value_ != nullptr && value_->is_boolean(); }
   bool is_number() const { return value_ != nullptr && value_->is_number(); }
   bool is_list() const { return value_ != nullptr && value_->is_array(); }
+  bool is_table() const { return value_ != nullptr && value_->is_object(); }
 
   double number() const;
   double positive() const;

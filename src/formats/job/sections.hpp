@@ -7,11 +7,18 @@ namespace adhex::formats {
 
 /// [model], [tissue] and `differentiate`.
 void read_model(const Section& root, JobFile& job);
+/// It needs the model and the time.
+void read_signals(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
+void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat);
 /// It needs the model.
 void read_fit(const Section& root, JobFile& job);
 /// Takes all of the earlier fit that this [fit] table names. A fit's unknowns must have been read.
 void continue_from(const Section& table, JobFile& job);
+
+PositionsSpec read_positions(const Entry& entry, std::size_t most);
+/// The gain of a recording, and whether it is fitted. The key may be missing.
+std::pair<double, bool> read_gain(const Entry& gain, JobKind kind);
 
 /// The parameters of the job's equation that may be fields.
 Names varying_parameters(const JobFile& job);

@@ -115,8 +115,11 @@ class Painter {
         return draw(std::move(maps), sources_[beat], fmt::format("Beat {}: ", beat));
       });
     }
-    if (const auto traces = canvases_.find(model::traces_name(beat)); traces != canvases_.end()) {
-      html += unless_lost([&] { return trace_figure(result_, beat, traces->second); });
+    const model::Beat& own = result_.job.problem.beats[beat];
+    for (const model::Observable& of : observables_of(own)) {
+      const auto rows = canvases_.find(of.output_name(beat));
+      if (rows == canvases_.end() || !of.table(result_.job.problem, own)) continue;
+      html += unless_lost([&] { return trace_figure(result_, beat, of, rows->second); });
     }
     return html;
   }

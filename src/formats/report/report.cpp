@@ -44,10 +44,15 @@ std::string cautions(const Result& result) {
 std::string beats_tables(const Result& result) {
   TextRows times;
   TextRows traces;
+  TextRows signals;
   for (const BeatOutcome& beat : result.outcome.beats) {
     const std::string name = std::to_string(times.size());
     times.push_back({name, number(beat.rms), number(beat.held_out_rms), number(beat.offset),
                      std::to_string(beat.unactivated)});
+    if (beat.signal_rms) {
+      signals.push_back({name, number(beat.signal_rms), number(beat.held_out_signal_rms),
+                         number(beat.signal_gain)});
+    }
     if (!is_timed(result)) {
       traces.push_back({name, number(beat.rms), number(beat.held_out_rms)});
     } else if (beat.trace_rms) {
@@ -59,6 +64,8 @@ std::string beats_tables(const Result& result) {
     html = table(
         {"beat", "RMS residual, ms", "held out, ms", "offset, ms", "cells never activated"}, times);
   }
+  if (!signals.empty())
+    html += table({"beat", "signals' relative RMS residual", "held out", "gain"}, signals);
   if (traces.empty()) return html;
   return html + table({"beat", "traces' relative RMS residual", "held out"}, traces);
 }
@@ -76,6 +83,7 @@ std::string history_charts(const Result& result) {
   std::vector<Curve> losses{{"with the regulariser"}, {"misfit alone"}};
   std::vector<Curve> times{{"fitted"}, {"held out"}};
   std::vector<Curve> traces = times;
+  std::vector<Curve> signals = times;
   const auto add = [](std::vector<Curve>& curves, double first, std::optional<double> second) {
     curves[0].values.push_back(first);
     if (second) curves[1].values.push_back(*second);
@@ -83,12 +91,15 @@ std::string history_charts(const Result& result) {
   for (const fit::Iteration& iteration : result.outcome.history) {
     const fit::Evaluated& found = iteration.evaluated;
     add(losses, iteration.loss, found.misfit);
+    if (found.signal_rms) add(signals, *found.signal_rms, found.held_out_signal_rms);
+    if (found.signal_rms && !of_times && !found.trace_rms) continue;
     add(of_times ? times : traces, found.rms, found.held_out_rms);
     if (of_times && found.trace_rms) add(traces, *found.trace_rms, found.held_out_trace_rms);
   }
   return history_chart("Loss by iteration", losses) +
          history_chart("RMS residual by iteration, ms", times) +
-         history_chart("Traces' relative RMS residual by iteration", traces);
+         history_chart("Traces' relative RMS residual by iteration", traces) +
+         history_chart("Signals' relative RMS residual by iteration", signals);
 }
 
 std::string receipt_table(const Outcome& outcome) {

@@ -43,9 +43,11 @@ Values values_of(const Bytes& piece, std::size_t count, const std::string& name)
 }
 
 Frame frame_of_output(const model::Problem& problem, const std::string& output) {
-  if (!model::table_of(problem, output)) return {problem.grid};
-  const std::vector<int> shape = model::array_shape(problem, output);
-  return {{.shape = {shape[0], shape[1], 1}, .spacing = {1, problem.dt, 1}}, 2};
+  const std::optional<model::Table> table = model::table_of(problem, output);
+  if (!table) return {problem.grid};
+  return {
+      {.shape = {table->rows, table->columns, 1}, .spacing = {1, problem.dt * table->stride, 1}},
+      2};
 }
 
 void fill(const Canvas& canvas, const Box& box, double value) {

@@ -45,8 +45,12 @@ Json json_of(const Recovery& recovery) {
           {"replayed_blocks", json_of(recovery.replayed_blocks)}};
 }
 
-/// Adds the residuals of a beat's or an iteration's recorded traces, if it has any.
-Json with_traces(Json json, const auto& found) {
+/// Adds the residuals of a beat's or an iteration's recorded waveforms, if it has any.
+Json with_waveforms(Json json, const auto& found) {
+  if (found.signal_rms) {
+    json["signal_rms"] = *found.signal_rms;
+    json["held_out_signal_rms"] = json_of(found.held_out_signal_rms);
+  }
   if (!found.trace_rms) return json;
   json["trace_rms"] = *found.trace_rms;
   json["held_out_trace_rms"] = json_of(found.held_out_trace_rms);
@@ -54,19 +58,20 @@ Json with_traces(Json json, const auto& found) {
 }
 
 Json json_of(const BeatOutcome& beat) {
-  Json json = with_traces({{"misfit", beat.misfit},
-                           {"offset", beat.offset},
-                           {"rms", beat.rms},
-                           {"held_out_rms", json_of(beat.held_out_rms)},
-                           {"unactivated", beat.unactivated},
-                           {"late", beat.late}},
-                          beat);
+  Json json = with_waveforms({{"misfit", beat.misfit},
+                              {"offset", beat.offset},
+                              {"rms", beat.rms},
+                              {"held_out_rms", json_of(beat.held_out_rms)},
+                              {"unactivated", beat.unactivated},
+                              {"late", beat.late}},
+                             beat);
   if (beat.trace_rms) json["gain"] = beat.gain;
+  if (beat.signal_rms) json["signal_gain"] = beat.signal_gain;
   return json;
 }
 
 Json json_of(const fit::Iteration& iteration) {
-  return with_traces(
+  Json json = with_waveforms(
       {{"iteration", iteration.number},
        {"evaluations", iteration.evaluations},
        {"coarse_evaluations", iteration.coarse_evaluations},
@@ -80,6 +85,8 @@ Json json_of(const fit::Iteration& iteration) {
        {"weight", iteration.weight},
        {"on_bound", iteration.on_bound}},
       iteration.evaluated);
+  if (iteration.smoothing > 0) json["signal_smoothing"] = iteration.smoothing;
+  return json;
 }
 
 Json json_of(const Check& check) {
@@ -149,6 +156,8 @@ Json beats_json(const Result& result) {
     list[i]["correlation"] = json_of(beat.findings->correlation);
     list[i]["unevenness"] = json_of(beat.findings->unevenness);
     if (beat.trace_rms) list[i]["trace_correlation"] = json_of(beat.findings->trace_correlation);
+    if (beat.signal_rms)
+      list[i]["signal_correlation"] = json_of(beat.findings->signals.correlation);
     list[i]["set_aside"] = points_json(problem, problem.beats[i], beat.findings->set_aside);
   }
   return list;
@@ -170,7 +179,7 @@ std::string result_json(const Result& result) {
   const Provenance& provenance = result.job.provenance;
   std::uint64_t unactivated = 0;
   for (const BeatOutcome& beat : outcome.beats) unactivated += beat.unactivated;
-  const Json json{
+  Json json{
       {"format", result_format},
       {"id", result.id},
       {"sequence", result.sequence},
@@ -204,6 +213,9 @@ std::string result_json(const Result& result) {
       {"checks", json_of(outcome.checks)},
       {"verdict", outcome.verdict},
       {"history", json_of(outcome.history)}};
+  if (const std::optional<model::Signals>& signals = result.job.problem.signals) {
+    for (const model::Lead& lead : signals->leads) json["leads"].push_back(lead.name);
+  }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

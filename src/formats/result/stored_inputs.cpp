@@ -58,13 +58,17 @@ std::string electrodes_csv(const Result& result, int beat) {
   return text;
 }
 
-std::string receivers_csv(const Grid& grid, const model::Beat& beat) {
+std::string positions_csv(const std::vector<Point>& positions) {
   std::string text = "x,y,z\n";
-  for (const auto& [element, fraction] : beat.receivers) {
-    const Point place = model::position_of(grid, {.element = element, .fraction = fraction});
-    text += fmt::format("{}\n", fmt::join(place, ","));
-  }
+  for (const Point& place : positions) text += fmt::format("{}\n", fmt::join(place, ","));
   return text;
+}
+
+std::string receivers_csv(const Grid& grid, const model::Beat& beat) {
+  std::vector<Point> places;
+  for (const auto& [element, fraction] : beat.receivers)
+    places.push_back(model::position_of(grid, {.element = element, .fraction = fraction}));
+  return positions_csv(places);
 }
 
 /// With a column for each `interval`, as the job's keys say, and not for each step.
@@ -138,6 +142,8 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
     others.insert({model::observed_name(beat), model::weights_name(beat)});
     draft.write(model::observed_name(beat) + ".csv", electrodes_csv(result, beat));
   }
+  if (problem.signals && !problem.signals->positions.empty())
+    draft.write("positions.csv", positions_csv(problem.signals->positions));
   const Result shown = with_inputs_as_outputs(result, others);
   Canvases canvases;
   for (const ResultArray& array : assembled_arrays(shown)) {

@@ -37,7 +37,7 @@ bool may_sleep(const Problem& problem) {
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
-  return band_of(problem) && std::ranges::none_of(problem.beats, &Beat::traced);
+  return band_of(problem) && std::ranges::none_of(problem.beats, &Beat::has_waveforms);
 }
 
 }  // namespace adhex::model

@@ -71,6 +71,8 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .coefficients = forward_.data() + vector_size(),
               .parameters = parameters_.cell().data()} {
   place(Vector::state, forward_);
+  if (problem.signals)
+    potentials_ = std::make_unique<Potentials>(problem, rows_, rates_, kernels.vectors);
   constants_parity_ = guarded_constants().actual_parity();
 }
 
@@ -83,9 +85,11 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
   const std::uint64_t vector = info.states.size() * block.stored;
   const std::uint64_t with_coefficients = bytes(vector + tensor_fields(problem) * block.stored);
   const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
-  return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables,
+  return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables +
+                     Potentials::bytes(problem, block),
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
-          .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)),
+          .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)) +
+                     Potentials::tangent_bytes(problem, block),
           .taped_round = Tape::bytes_of_round(taped_fields(info, rewinds, problem) * block.stored),
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
 }
@@ -107,18 +111,31 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
   coefficients_parity_ = guarded_coefficients().actual_parity();
 }
 
+void MonodomainStepper::set_lead_fields(std::span<const std::span<const double>> fields) {
+  if (potentials_) potentials_->fields().set_given({fields.begin(), fields.end()});
+}
+
+void MonodomainStepper::choose_beat(int beat) {
+  stimuli_.start(beat);
+  if (potentials_) potentials_->start(beat);
+}
+
 void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   for (int field = 0; field < states(); ++field) {
     std::fill_n(arrays_.state + field * rows_.size(), rows_.size(), info_.states[field].initial);
   }
   state_.parity(Vector::state) = 0;  // Each field has an even number of equal values.
-  stimuli_.start(beat);
+  choose_beat(beat);
   probes_.start(problem_.beats[beat]);
   crossings_.start(rows_.cells().owned(), sampled);
 }
 
 void MonodomainStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
   run_forward(taped == Taped::yes ? Pass::taped : Pass::forward, round, samples, nullptr);
+}
+
+void MonodomainStepper::complete_samples(std::span<Sample> samples) {
+  if (potentials_) potentials_->complete(awake_, samples);
 }
 
 void MonodomainStepper::start_tangent(const Fields& padded_direction) {
@@ -150,8 +167,11 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
   std::vector<Parities> parities(wavefront.strips());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
+  const bool takes_signals = potentials_ && samples != nullptr;
+  if (takes_signals) potentials_->begin(round, awake_, *samples, pass == Pass::tangent);
   wavefront.for_each([&](Slice& slice) {
     const int step = round.first_step + slice.step;
+    if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
     stimuli_.force(slice, step, pass == Pass::tangent);
     slice.rounds_voltage = mask_ != nullptr && rounds_voltage_after(step);
     slice.parities = &parities[slice.strip];
@@ -166,6 +186,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   if (samples == nullptr) return;
   crossings_.append(strips, *samples, tangents);
   probes_.finish(round, *samples, tangents);
+  if (takes_signals) potentials_->finish(round, awake_, *samples, tangents);
 }
 
 void MonodomainStepper::start_adjoint() {
@@ -180,26 +201,43 @@ void MonodomainStepper::start_adjoint() {
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
 }
 
+void MonodomainStepper::preview_seeds(std::span<const Sample> seeds) {
+  if (potentials_) potentials_->start_adjoint(seeds);
+}
+
 void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   select(awake_in_reverse_, round);
   const Tape::Slot slot = tape_.release(round);
   ADHEX_CHECK(slot.values.size() == taped_size(awake_in_reverse_));
   accumulated_.add(awake_in_reverse_.tiles());
-  const Seeds filed(rows_, rates_, arrays_.adjoint, round, probes_.take_seeds(seeds));
+  const Seeds filed(rows_, rates_, arrays_.adjoint, round, seeds);
+  probes_.take_seeds(seeds);
   Parity& adjoint_parity = state_.parity(Vector::adjoint);
   for (int x = 0; x < rows_.planes(); ++x)
     adjoint_parity ^= filed.add(round.steps, x, {0, rows_.rows()});
   const Wavefront wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form,
                             states());
   std::vector<Parities> parities(wavefront.strips());
-  wavefront.for_each([&](Slice& slice) {
+  const auto enter = [&](Slice& slice) {
     slice.parities = &parities[slice.strip];
     slice.tape = tape_place(awake_in_reverse_, slot.values, slice);
-    stimuli_.gather(slice, round.first_step + slice.step, arrays_.adjoint);
+    return round.first_step + slice.step;
+  };
+  if (is_sampled(round)) {
+    potentials_->expand_seeds(round, awake_in_reverse_);
+    wavefront.for_each([&](Slice& slice) {
+      const int step = enter(slice);
+      if (is_sampled(step)) potentials_->conduct_seeds(arrays_, slice, step);
+    });
+  }
+  wavefront.for_each([&](Slice& slice) {
+    const int step = enter(slice);
+    stimuli_.gather(slice, step, arrays_.adjoint);
     kernels_.reverse(arrays_, slice);
     Parity& seeded = slice.parities->vector.lanes[0];
     seeded ^= filed.add(slice.step, slice.x, slice.rows);
     seeded ^= probes_.seed(slice, arrays_.adjoint);
+    if (is_sampled(step)) seeded ^= potentials_->seed(slice, step, arrays_.adjoint);
   });
   adjoint_parity ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
@@ -314,17 +352,19 @@ Guarded MonodomainStepper::guarded_constants() const {
 }
 
 std::vector<Guarded> MonodomainStepper::guarded() const {
-  return {state_.guarded(Vector::state),
-          tape_.guarded(),
-          guarded_coefficients(),
-          guarded_constants(),
-          parameters_.guarded_of_cell(),
-          rates_.guarded(),
-          guarded_lists(stored_, stored_parity_),
-          awake_.guarded(),
-          stimuli_.guarded_cells(),
-          probes_.guarded(),
-          crossings_.guarded()};
+  std::vector<Guarded> all{state_.guarded(Vector::state),
+                           tape_.guarded(),
+                           guarded_coefficients(),
+                           guarded_constants(),
+                           parameters_.guarded_of_cell(),
+                           rates_.guarded(),
+                           guarded_lists(stored_, stored_parity_),
+                           awake_.guarded(),
+                           stimuli_.guarded_cells(),
+                           probes_.guarded(),
+                           crossings_.guarded()};
+  if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
+  return all;
 }
 
 std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {

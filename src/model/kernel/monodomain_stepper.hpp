@@ -6,6 +6,7 @@
 #include "model/kernel/elements.hpp"
 #include "model/kernel/inflows.hpp"
 #include "model/kernel/parameters.hpp"
+#include "model/kernel/potentials.hpp"
 #include "model/kernel/probes.hpp"
 #include "model/kernel/rates.hpp"
 #include "model/kernel/stimuli.hpp"
@@ -34,14 +35,17 @@ class MonodomainStepper final : public Stepper {
   BlockState& state() override { return state_; }
   Tape& tape() override { return tape_; }
   void set_parameters(const Fields& padded) override;
+  void set_lead_fields(std::span<const std::span<const double>> fields) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
-  void choose_beat(int beat) override { stimuli_.start(beat); }
+  void choose_beat(int beat) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
+  void complete_samples(std::span<Sample> samples) override;
   void start_tangent(const Fields& padded_direction) override;
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
+  void preview_seeds(std::span<const Sample> seeds) override;
   void reverse(Round round, std::span<const Sample> seeds) override;
   Parity fold(Fields& padded_gradient) override;
   Values accumulators() const override;
@@ -68,6 +72,9 @@ class MonodomainStepper final : public Stepper {
   TapePlace tape_place(const Selection& awake, std::span<double> slot, const Slice& slice) const;
   void run_forward(Pass pass, Round round, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
+  bool is_sampled(auto step_or_round) const {
+    return potentials_ && potentials_->is_sampled(step_or_round);
+  }
   void for_each_accumulator(const TileSet& tiles, const auto& visit) const;
 
   const EquationInfo& info_;
@@ -87,6 +94,7 @@ class MonodomainStepper final : public Stepper {
   Stimuli stimuli_;
   Probes probes_{rows_, rates_};
   FirstCrossings crossings_;
+  std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.
 
   Pages forward_;  ///< The state, then the coefficients.
   Pages tangent_;  ///< Their changes.

@@ -4,6 +4,13 @@
 
 namespace adhex::model {
 
+void merge_by_step(Round round, std::size_t sorted, std::vector<Sample>& list) {
+  const auto middle = list.begin() + static_cast<std::ptrdiff_t>(sorted);
+  const auto first =
+      std::ranges::lower_bound(list.begin(), middle, round.first_step, {}, &Sample::step);
+  std::ranges::inplace_merge(first, middle, list.end(), {}, &Sample::step);
+}
+
 void Probes::start(const Beat& beat) {
   receivers_ = Receivers(beat, rows_.cells(), 1, [&](Index cell) {
     const Index local = rows_.local(cell);
@@ -38,24 +45,21 @@ void Probes::finish(Round round, std::vector<Sample>& samples,
                     std::vector<Sample>* tangents) const {
   if (receivers_.count() == 0) return;
   const auto merge = [&](const Values& noted, std::vector<Sample>& list) {
-    const auto crossings = std::ssize(list);
+    const std::size_t crossings = list.size();
     receivers_.read(round, noted, list);
-    const auto middle = list.begin() + crossings;
-    const auto first =
-        std::ranges::lower_bound(list.begin(), middle, round.first_step, {}, &Sample::step);
-    std::ranges::inplace_merge(first, middle, list.end(), {}, &Sample::step);
+    merge_by_step(round, crossings, list);
   };
   merge(noted_[0], samples);
   if (tangents != nullptr) merge(noted_[1], *tangents);
 }
 
-std::span<const Sample> Probes::take_seeds(std::span<const Sample> seeds) {
-  if (receivers_.count() == 0) return seeds;
+void Probes::take_seeds(std::span<const Sample> seeds) {
+  if (receivers_.count() == 0) return;
   seeds_.clear();
-  other_seeds_.clear();
-  const std::uint64_t cells = rows_.cells().owned().size();
-  for (const Sample& seed : seeds) (seed.cell < cells ? other_seeds_ : seeds_).push_back(seed);
-  return other_seeds_;
+  const std::uint64_t first = rows_.cells().owned().size();
+  for (const Sample& seed : seeds) {
+    if (seed.cell >= first && seed.cell < first + receivers_.count()) seeds_.push_back(seed);
+  }
 }
 
 Parity Probes::seed(const Slice& slice, double* adjoint) const {

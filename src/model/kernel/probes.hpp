@@ -8,6 +8,9 @@
 
 namespace adhex::model {
 
+/// Merges the samples after the first `sorted` into those of their round, each at its step's end.
+void merge_by_step(Round round, std::size_t sorted, std::vector<Sample>& list);
+
 class Probes {
  public:
   Probes(const Rows& rows, const Rates& rates) : rows_(rows), rates_(rates) {}
@@ -21,8 +24,8 @@ class Probes {
   /// Merges the round's samples into those of its crossings, which end the two lists.
   void finish(Round round, std::vector<Sample>& samples, std::vector<Sample>* tangents) const;
 
-  /// Keeps the receivers' seeds of a round, and returns the others until the next call.
-  std::span<const Sample> take_seeds(std::span<const Sample> seeds);
+  /// Keeps the receivers' seeds of a round.
+  void take_seeds(std::span<const Sample> seeds);
   /// Adds those of the voltage before a slice's step, once the slice has been reversed. Returns the
   /// change of the adjoint's parity.
   Parity seed(const Slice& slice, double* adjoint) const;
@@ -39,7 +42,6 @@ class Probes {
   std::array<const double*, 2> fields_{};  ///< The voltage and its tangent.
   std::array<Values, 2> noted_;
   std::vector<Sample> seeds_;
-  std::vector<Sample> other_seeds_;
 };
 
 }  // namespace adhex::model

@@ -23,6 +23,7 @@ class Rates {
   }
 
   const double* distinct() const { return distinct_.front().lanes.data(); }
+  std::size_t distinct_count() const { return distinct_.size() * line_width; }
   /// For each line of a field, where its rates start in distinct().
   const std::uint32_t* places() const { return places_.data(); }
 

@@ -19,6 +19,7 @@ Seeds::Seeds(const Rows& rows, const Rates& rates, double* adjoint, Round round,
     unsorted.push_back(seed);
   };
   for (const Sample& seed : seeds) {
+    if (seed.cell >= rows.cells().owned().size()) continue;  // It is no crossing's.
     const int step = seed.step - round.first_step;
     ADHEX_CHECK(step >= 0 && step < round.steps);
     const Index local = rows.local(rows.cells().owned().cell(seed.cell));

@@ -51,23 +51,19 @@ class BySample : public Sampler {
   const Kind& kind() const { return static_cast<const Kind&>(*this); }
 };
 
-/// A table with a row for each Sample::cell from `first_cell` on, and a column for every
-/// `stride`-th step.
+/// A table with a row for each Sample::cell from `first_cell` on.
 class TableSampler final : public BySample<TableSampler> {
  public:
   static constexpr double blank = 0;
 
-  TableSampler(std::uint32_t first_cell, Table table, int stride)
-      : first_cell_(first_cell), table_(table), stride_(stride) {}
+  TableSampler(std::uint32_t first_cell, Table table) : first_cell_(first_cell), table_(table) {}
 
-  std::size_t size() const override {
-    return static_cast<std::size_t>(table_.rows) * table_.columns;
-  }
+  std::size_t size() const override { return table_.size(); }
   bool owns(const Sample& sample) const {
     return sample.cell - first_cell_ < static_cast<std::uint32_t>(table_.rows);
   }
   std::size_t place_of(const Sample& sample) const {
-    return std::size_t{sample.cell - first_cell_} * table_.columns + sample.step / stride_;
+    return std::size_t{sample.cell - first_cell_} * table_.columns + sample.step / table_.stride;
   }
   static double value_of(const Sample& sample) { return sample.before; }
   static std::pair<double, double> slopes_of(const Sample& /*sample*/) { return {1, 0}; }
@@ -75,7 +71,6 @@ class TableSampler final : public BySample<TableSampler> {
  private:
   std::uint32_t first_cell_;
   Table table_;
-  int stride_;
 };
 
 }  // namespace adhex::model

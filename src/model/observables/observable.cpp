@@ -4,19 +4,20 @@
 
 namespace adhex::model {
 
-double Term::gain_of(const LossSums& sums) const {
+double gain_of(const Term& term, const LossSums& sums) {
   const double square = sums.simulated_square.value();
-  return fit_gain && std::isnormal(square) ? sums.product.value() / square : gain;
+  return term.fit_gain && std::isnormal(square) ? sums.product.value() / square : term.gain;
 }
 
-double Term::misfit_of(const LossSums& sums) const {
-  if (observation == Observation::cotangent) return sums.residual.value();
+double misfit_of(const Term& term, const LossSums& sums) {
+  if (term.observation == Observation::cotangent) return sums.residual.value();
   const double total = sums.weight.value();
   return total > 0 ? sums.square.value() / total / 2 : 0;
 }
 
 const Observable& observable(Output kind) {
-  static const ByOutput<const Observable*> all{&activation_observable(), &traces_observable()};
+  static const ByOutput<const Observable*> all{&activation_observable(), &traces_observable(),
+                                               &signals_observable()};
   return *all[kind];
 }
 

@@ -53,23 +53,18 @@ class Loss {
                               const std::function<void(const TraceValue&)>& /*visit*/) const {}
 };
 
-/// What a beat says of one term of its loss.
-struct Term {
-  Observation observation = Observation::none;
-  double weight = 1;
-  double gain = 1;
-  bool fit_gain = false;
-
-  /// Its own, or the one that it fits. `sums` are those of all blocks, with any gain.
-  double gain_of(const LossSums& sums) const;
-  /// Without its weight.
-  double misfit_of(const LossSums& sums) const;
-};
+/// The term's own gain, or the one that it fits. `sums` are those of all blocks, with any gain.
+double gain_of(const Term& term, const LossSums& sums);
+/// Without its weight.
+double misfit_of(const Term& term, const LossSums& sums);
 
 /// The shape of an output that does not lie on the grid, and of its recording.
 struct Table {
   int rows = 0;
   int columns = 0;
+  int stride = 1;  ///< The steps from one column to the next.
+
+  std::size_t size() const { return static_cast<std::size_t>(rows) * columns; }
 };
 
 class Observable {
@@ -77,6 +72,9 @@ class Observable {
   struct Traits {
     Output kind;
     bool has_gaps = false;  ///< Whether NaN is a sound value.
+    /// Whether a Sampler's values are only the block's share of totals over all blocks. The output
+    /// is then a table that one block holds. Such kinds come last.
+    bool is_summed = false;
   };
 
   explicit Observable(Traits traits) : traits_(traits) {}
@@ -104,6 +102,11 @@ class Observable {
   /// All arguments must outlive the result.
   virtual std::unique_ptr<Sampler> sampler(const Problem& problem, int beat,
                                            const Cells& cells) const = 0;
+  /// Of a kind that is summed: its output from the totals, and the transpose of that.
+  virtual Values from_totals(const Problem& /*problem*/, const Values& totals) const {
+    return totals;
+  }
+  virtual Values to_totals(const Problem& /*problem*/, const Values& pull) const { return pull; }
   /// Throws a bad-input Failure if the inputs do not fit the block.
   virtual std::unique_ptr<Loss> loss(const Problem& problem, int beat, const Cells& cells,
                                      const Fields& inputs) const = 0;
@@ -114,6 +117,7 @@ class Observable {
 
 const Observable& activation_observable();
 const Observable& traces_observable();
+const Observable& signals_observable();
 
 const Observable& observable(Output kind);
 /// Those that the beat yields, in the order of Output.

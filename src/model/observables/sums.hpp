@@ -12,16 +12,19 @@
 namespace adhex::model {
 
 /// The kinds of output that a beat may yield. Each has an Observable.
-enum class Output : std::uint8_t { times, traces };
-inline constexpr std::array all_outputs{Output::times, Output::traces};
+enum class Output : std::uint8_t { times, traces, signals };
+inline constexpr std::array all_outputs{Output::times, Output::traces, Output::signals};
 
 template <class T>
 struct ByOutput {
   T times{};
   T traces{};
-  ADHEX_FIELDS(times, traces)
+  T signals{};
+  ADHEX_FIELDS(times, traces, signals)
 
-  T& operator[](Output kind) { return *std::array{&times, &traces}[static_cast<int>(kind)]; }
+  T& operator[](Output kind) {
+    return *std::array{&times, &traces, &signals}[static_cast<int>(kind)];
+  }
   const T& operator[](Output kind) const { return const_cast<ByOutput&>(*this)[kind]; }
 };
 
@@ -60,8 +63,9 @@ struct BeatSums : ByOutput<LossSums> {
 /// Beat::clock, and waveforms by a gain.
 struct Alignment {
   double offset = 0;
-  ByOutput<double> gains{1, 1};
-  ADHEX_FIELDS(offset, gains)
+  ByOutput<double> gains{1, 1, 1};
+  double least_smoothing = 0;  ///< ms. A fit begins with more than its beats' own Term::smoothing.
+  ADHEX_FIELDS(offset, gains, least_smoothing)
 };
 
 }  // namespace adhex::model

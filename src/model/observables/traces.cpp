@@ -33,11 +33,11 @@ class Traces final : public Observable {
                                    const Cells& cells) const override {
     const Beat& beat = problem.beats[number];
     const Table own{static_cast<int>(receivers_in(beat, cells.owned()).size()), problem.steps};
-    return std::make_unique<TableSampler>(first_receiver_sample(beat, cells), own, 1);
+    return std::make_unique<TableSampler>(first_receiver_sample(beat, cells), own);
   }
   std::unique_ptr<Loss> loss(const Problem& problem, int beat, const Cells& cells,
                              const Fields& inputs) const override {
-    return std::make_unique<WaveformLoss>(*this, problem, beat, cells, inputs, 1);
+    return std::make_unique<WaveformLoss>(*this, problem, beat, cells, inputs);
   }
 };
 

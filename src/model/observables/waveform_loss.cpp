@@ -1,5 +1,7 @@
 #include "model/observables/waveform_loss.hpp"
 
+#include "model/observables/smoothing.hpp"
+
 namespace adhex::model {
 namespace {
 
@@ -15,24 +17,50 @@ std::vector<int> steps_since_stimulus(const Beat& beat, int steps) {
 
 }  // namespace
 
+/// One waveform and its recording, both smoothed.
+struct WaveformLoss::Row {
+  std::size_t first = 0;  ///< Its place among the block's values.
+  bool held_out = false;
+  std::vector<std::size_t> counted;  ///< The columns that were recorded.
+  Values simulated;
+  Values recorded;
+};
+
 WaveformLoss::WaveformLoss(const Observable& of, const Problem& problem, int beat,
-                           const Cells& cells, const Fields& inputs, int stride)
-    : of_(of), problem_(problem), beat_(problem.beats[beat]), cells_(cells), stride_(stride) {
+                           const Cells& cells, const Fields& inputs)
+    : of_(of), problem_(problem), beat_(problem.beats[beat]), cells_(cells) {
   if (of.term(beat_).observation == Observation::none) return;
   observed_ = &input_named(inputs, of.input_names(beat_, beat).front());
 }
 
-/// Calls visit(place, observed, held_out).
-template <class Visit>
-void WaveformLoss::for_each_observed(Visit visit) const {
+double WaveformLoss::smoothing_width(const Alignment& alignment) const {
+  const Term term = of_.term(beat_);
+  if (!term.smoothing || term.observation == Observation::cotangent) return 0;
+  const double interval = problem_.dt * of_.table(problem_, beat_).value().stride;
+  return std::max(*term.smoothing, alignment.least_smoothing) / interval;
+}
+
+void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment,
+                                const std::function<void(const Row&)>& visit) const {
   if (observed_ == nullptr) return;
-  const int columns = of_.table(problem_, beat_).value().columns;
-  std::size_t i = 0;
-  for (const int row : of_.rows_in(problem_, beat_, cells_.owned())) {
-    const bool held_out = is_held_out(beat_, row);
-    for (const std::size_t end = i + columns; i < end; ++i) {
-      if (!std::isnan((*observed_)[i])) visit(i, (*observed_)[i], held_out);
+  const std::size_t columns = of_.table(problem_, beat_).value().columns;
+  const double width = smoothing_width(alignment);
+  Row row;
+  for (const int number : of_.rows_in(problem_, beat_, cells_.owned())) {
+    row.held_out = is_held_out(beat_, number);
+    row.counted.clear();
+    row.simulated.assign(columns, 0);
+    row.recorded.assign(columns, 0);
+    for (std::size_t i = 0; i < columns; ++i) {
+      if (std::isnan((*observed_)[row.first + i])) continue;
+      row.counted.push_back(i);
+      row.simulated[i] = values[row.first + i];
+      row.recorded[i] = (*observed_)[row.first + i];
     }
+    smooth_row(row.simulated, width);
+    smooth_row(row.recorded, width);
+    visit(row);
+    row.first += columns;
   }
 }
 
@@ -40,14 +68,21 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   const Term term = of_.term(beat_);
   const double gain = alignment.gains[of_.kind()];
   LossSums sums;
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (term.observation == Observation::cotangent) return sums.residual.add(observed * values[i]);
-    const double residual = gain * values[i] - observed;
-    (held_out ? sums.held_out_weight : sums.weight).add(observed * observed);
-    (held_out ? sums.held_out_square : sums.square).add(residual * residual);
-    if (held_out || !term.fit_gain) return;
-    sums.product.add(values[i] * observed);
-    sums.simulated_square.add(values[i] * values[i]);
+  for_each_row(values, alignment, [&](const Row& row) {
+    for (const std::size_t i : row.counted) {
+      const double simulated = row.simulated[i];
+      const double recorded = row.recorded[i];
+      if (term.observation == Observation::cotangent) {
+        sums.residual.add(recorded * simulated);
+        continue;
+      }
+      const double residual = gain * simulated - recorded;
+      (row.held_out ? sums.held_out_weight : sums.weight).add(recorded * recorded);
+      (row.held_out ? sums.held_out_square : sums.square).add(residual * residual);
+      if (row.held_out || !term.fit_gain) continue;
+      sums.product.add(simulated * recorded);
+      sums.simulated_square.add(simulated * simulated);
+    }
   });
   return sums;
 }
@@ -59,10 +94,17 @@ Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
   const double gain = alignment.gains[of_.kind()];
   const bool linear = term.observation == Observation::cotangent;
   Values pull(values.size());
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (held_out && !linear) return;
-    const double slope = linear ? observed : gain * (gain * values[i] - observed) / total_weight;
-    pull[i] += term.weight * slope;
+  for_each_row(values, alignment, [&](const Row& row) {
+    if (row.held_out && !linear) return;
+    Values own(row.simulated.size());
+    for (const std::size_t i : row.counted) {
+      const double recorded = row.recorded[i];
+      const double slope =
+          linear ? recorded : gain * (gain * row.simulated[i] - recorded) / total_weight;
+      own[i] += term.weight * slope;
+    }
+    smooth_row(own, smoothing_width(alignment));
+    for (const std::size_t i : row.counted) pull[row.first + i] = own[i];
   });
   return pull;
 }
@@ -71,19 +113,22 @@ void WaveformLoss::for_each_value(const Values& values, const Alignment& alignme
                                   const std::function<void(const TraceValue&)>& visit) const {
   if (of_.term(beat_).observation != Observation::traces) return;
   const double gain = alignment.gains[of_.kind()];
-  const int columns = of_.table(problem_, beat_).value().columns;
+  const int stride = of_.table(problem_, beat_).value().stride;
   const std::vector<int> since = steps_since_stimulus(beat_, problem_.steps);
-  std::optional<std::size_t> last;  // Recorded values may be several columns apart.
-  for_each_observed([&](std::size_t i, double observed, bool held_out) {
-    if (held_out) return;
-    TraceValue value{gain * values[i] - observed};
-    const std::size_t column = i % columns;
-    if (column > 0)
-      value.stretch = gain * (values[i] - values[i - 1]) * since[column * stride_] / stride_;
-    if (last && *last >= i - column)
-      value.residual_before = gain * values[*last] - (*observed_)[*last];
-    last = i;
-    visit(value);
+  for_each_row(values, alignment, [&](const Row& row) {
+    if (row.held_out) return;
+    const double* const simulated = &values[row.first];  // Also between the recorded columns.
+    Values stretches(row.simulated.size());
+    for (const std::size_t i : row.counted) {
+      if (i > 0)
+        stretches[i] = gain * (simulated[i] - simulated[i - 1]) * since[i * stride] / stride;
+    }
+    smooth_row(stretches, smoothing_width(alignment));
+    std::optional<double> before;  // Recorded values may be several columns apart.
+    for (const std::size_t i : row.counted) {
+      const double residual = gain * row.simulated[i] - row.recorded[i];
+      visit({residual, std::exchange(before, residual), stretches[i]});
+    }
   });
 }
 

@@ -2,6 +2,7 @@
 //
 // Waveforms have no natural unit, so their misfit is relative: in the sums of the weights, each
 // recorded value counts with its square. The residual is gain times the value, less the recording.
+// Both are first smoothed in time, if the term asks for that, with 0 where nothing was recorded.
 #pragma once
 
 #include "model/observables/observable.hpp"
@@ -10,9 +11,9 @@ namespace adhex::model {
 
 class WaveformLoss final : public Loss {
  public:
-  /// Its columns are `stride` steps apart. All arguments must outlive it.
+  /// All arguments must outlive it.
   WaveformLoss(const Observable& of, const Problem& problem, int beat, const Cells& cells,
-               const Fields& inputs, int stride);
+               const Fields& inputs);
 
   LossSums sums(const Values& values, const Alignment& alignment) const override;
   Values pull(const Values& values, const Alignment& alignment, double total_weight) const override;
@@ -20,14 +21,16 @@ class WaveformLoss final : public Loss {
                       const std::function<void(const TraceValue&)>& visit) const override;
 
  private:
-  template <class Visit>
-  void for_each_observed(Visit visit) const;
+  struct Row;
+  /// In columns.
+  double smoothing_width(const Alignment& alignment) const;
+  void for_each_row(const Values& values, const Alignment& alignment,
+                    const std::function<void(const Row&)>& visit) const;
 
   const Observable& of_;
   const Problem& problem_;
   const Beat& beat_;
   const Cells& cells_;
-  int stride_;
   const Values* observed_ = nullptr;
 };
 

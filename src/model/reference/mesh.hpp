@@ -25,6 +25,7 @@ class Mesh {
 
   /// K v
   const Values& multiply(const Values& v);
+  const Values& last_product() const { return product_; }
 
   /// Subtracts from each element's sum the derivative of p . K v by its coefficients.
   void subtract_sensitivities(const Values& p, const Values& v);

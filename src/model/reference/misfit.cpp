@@ -152,8 +152,9 @@ Part linear(Values cotangent, const Values& times) {
   return {{.misfit = sum.value()}, std::move(cotangent)};
 }
 
-double least_squares_gain(const Beat& beat, const Values& recorded, const Values& traces) {
-  const std::size_t steps = traces.size() / beat.receivers.size();
+/// Each row has `steps` values, here and below.
+double least_squares_gain(const Beat& beat, std::size_t steps, const Values& recorded,
+                          const Values& traces, double fallback) {
   ExactSum product;
   ExactSum square;
   for (std::size_t i = 0; i < traces.size(); ++i) {
@@ -161,12 +162,13 @@ double least_squares_gain(const Beat& beat, const Values& recorded, const Values
     product.add(traces[i] * recorded[i]);
     square.add(traces[i] * traces[i]);
   }
-  return std::isnormal(square.value()) ? product.value() / square.value() : beat.gain;
+  return std::isnormal(square.value()) ? product.value() / square.value() : fallback;
 }
 
-Part relative(const Beat& beat, const Values& recorded, const Values& traces) {
-  const std::size_t steps = traces.size() / beat.receivers.size();
-  const double gain = beat.fit_gain ? least_squares_gain(beat, recorded, traces) : beat.gain;
+Part relative(const Beat& beat, const Term& term, std::size_t steps, const Values& recorded,
+              const Values& traces) {
+  const double gain =
+      term.fit_gain ? least_squares_gain(beat, steps, recorded, traces, term.gain) : term.gain;
   std::array<ExactSum, 2> errors;  // In the loss, and held out.
   std::array<ExactSum, 2> sizes;
   Values residuals(traces.size());
@@ -215,8 +217,28 @@ Part of_traces(const Problem& problem, int beat, const ReferenceInputs& inputs,
   const Beat& settings = problem.beats[beat];
   if (settings.of_traces() == Observation::none) return {{}, Values(traces.size())};
   const Values given = inputs.at(observed_traces_name(settings, beat)).to_vector<double>();
-  return settings.of_traces() == Observation::cotangent ? linear(given, traces)
-                                                        : relative(settings, given, traces);
+  return settings.of_traces() == Observation::cotangent
+             ? linear(given, traces)
+             : relative(settings, {.gain = settings.gain, .fit_gain = settings.fit_gain},
+                        problem.steps, given, traces);
+}
+
+/// Over the values that were recorded. The others become `gap`.
+Values triangle_sums(const Values& values, const Values& recorded, std::ptrdiff_t columns,
+                     double width, double gap) {
+  const auto reach = static_cast<std::ptrdiff_t>(std::min(width, static_cast<double>(columns)));
+  Values sums(values.size(), gap);
+  for (std::ptrdiff_t at = 0; at < std::ssize(values); ++at) {
+    if (std::isnan(recorded[at])) continue;
+    const std::ptrdiff_t row = at - at % columns;
+    ExactSum sum(values[at]);
+    for (auto i = std::max(at - reach, row); i <= std::min(at + reach, row + columns - 1); ++i) {
+      if (i == at || std::isnan(recorded[i])) continue;
+      sum.add((1 - static_cast<double>(std::abs(i - at)) / width) * values[i]);
+    }
+    sums[at] = sum.value();
+  }
+  return sums;
 }
 
 }  // namespace
@@ -234,6 +256,31 @@ Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
   summary.gain = traced.gain;
   for (double& slope : by_trace) slope *= settings.trace_weight;
   return {summary, std::move(by_time), std::move(by_trace)};
+}
+
+void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs,
+                 const Values& signals, Misfit& misfit) {
+  const Term term = problem.beats[beat].signals.value_or(Term());
+  misfit.by_signal.resize(signals.size());
+  if (term.observation == Observation::none) return;
+  const Values given = inputs.at(observed_signals_name(beat)).to_vector<double>();
+  Part part;
+  if (term.observation == Observation::cotangent) {
+    part = linear(given, signals);
+  } else {
+    const auto columns = std::ssize(signals) / std::ssize(problem.signals.value().leads);
+    const double width = term.smoothing.value_or(0) / (problem.dt * problem.signals.value().stride);
+    part = relative(problem.beats[beat], term, columns,
+                    triangle_sums(given, given, columns, width, NAN),
+                    triangle_sums(signals, given, columns, width, 0));
+    part.slopes = triangle_sums(part.slopes, given, columns, width, 0);
+    misfit.summary.signal_rms = part.summary.rms;
+    misfit.summary.held_out_signal_rms = part.summary.held_out_rms;
+    misfit.summary.signal_gain = part.summary.gain;
+  }
+  misfit.summary.misfit += term.weight * part.summary.misfit;
+  for (std::size_t i = 0; i < signals.size(); ++i)
+    misfit.by_signal[i] = term.weight * part.slopes[i];
 }
 
 }  // namespace adhex::model::reference

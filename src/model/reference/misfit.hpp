@@ -10,6 +10,7 @@ struct Misfit {
   ReferenceBeat summary;  ///< Without its counts of cells.
   Values by_time;         ///< The derivative by each activation time.
   Values by_trace;        ///< And by each value of the traces.
+  Values by_signal;
 };
 
 /// `times` holds the run's end for a cell that was not activated. It or `traces` may be empty.
@@ -17,5 +18,9 @@ struct Misfit {
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
                    const ReferenceInputs& inputs, const Values& times, const Values& traces,
                    Arrivals* arrivals = nullptr);
+
+/// Adds the term of the beat's signals, if it has any.
+void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs,
+                 const Values& signals, Misfit& misfit);
 
 }  // namespace adhex::model::reference

@@ -196,11 +196,12 @@ Values Simulation::source_gradient() const {
   return gradient;
 }
 
-void Simulation::reverse(const State& state, int step, State& adjoint) {
+void Simulation::reverse(const State& state, int step, const Values& by_product, State& adjoint) {
   enter(band::period_of(step));
   pull_sources(step, adjoint);
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
+  for (std::size_t i = 0; i < by_product.size(); ++i) p[i] -= by_product[i];
   mesh_.subtract_sensitivities(p, voltages(state));
   const Values& kp = mesh_.multiply(p);  // K is its own transpose.
   for (std::size_t i = 0; i < p.size(); ++i) {

@@ -46,8 +46,11 @@ class Simulation {
   /// take part, or all if it is null.
   State start(const Beat& beat, const BandRule* rule);
   void advance(State& state, int step);
+  /// The Mesh's product with the voltage before that step.
+  const Values& last_product() const { return mesh_.last_product(); }
   /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
-  void reverse(const State& state, int step, State& adjoint);
+  /// `by_product` is the loss's own derivative by that step's product, or is empty.
+  void reverse(const State& state, int step, const Values& by_product, State& adjoint);
   /// How many cells took part in the latest step.
   std::size_t awake_cells() const { return awake_cells_; }
 

@@ -160,7 +160,8 @@ ReferenceResult run_stencil(const Problem& problem, const Equation& equation, co
     if (!std::ranges::all_of(traces, [](double x) { return std::isfinite(x); })) {
       refuse("the simulation blew up: some traces are no longer finite");
     }
-    const auto [summary, by_time, by_trace] = beat_misfit(problem, beat, cells, inputs, {}, traces);
+    const auto [summary, by_time, by_trace, by_signal] =
+        beat_misfit(problem, beat, cells, inputs, {}, traces);
     if (pass == ReferencePass::gradient) run.reverse(by_trace);
     result.loss += summary.misfit;
     result.beats.push_back(summary);

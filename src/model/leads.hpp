@@ -1,0 +1,45 @@
+// The electrodes and the leads of a job's ECGs and electrograms, which are its "signals".
+//
+// An electrode's potential is  -voltage_scale chi cm z' K v,  where z is its lead field: a number
+// for each cell. A lead is a weighted sum of electrodes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "grid/grid.hpp"
+
+namespace adhex::model {
+
+struct Lead {
+  struct Part {
+    int electrode = 0;
+    double weight = 0;
+    ADHEX_FIELDS(electrode, weight)
+  };
+  std::string name;
+  std::vector<Part> parts;
+  ADHEX_FIELDS(name, parts)
+};
+
+/// All beats share it.
+struct Signals {
+  std::vector<Point> positions;  ///< Of the first electrodes, in mm.
+  int lead_fields = 0;           ///< How many follow them, each as the input lead_field_name().
+  std::vector<Lead> leads;
+  double electrode_radius = 0.5;  ///< mm
+  double sigma_bath = 0.7;        ///< S/m
+  double voltage_scale = 100;     ///< mV for each unit of the voltage.
+  int stride = 1;  ///< The steps from one sample to the next. The first is at step 0.
+  ADHEX_FIELDS(positions, lead_fields, leads, electrode_radius, sigma_bath, voltage_scale, stride)
+
+  int electrodes() const { return static_cast<int>(positions.size()) + lead_fields; }
+  /// How many samples are taken before this step.
+  int samples_before(int step) const { return (step + stride - 1) / stride; }
+};
+
+inline std::string lead_field_name(int number) { return "lead_field_" + std::to_string(number); }
+inline std::string signals_name(int beat) { return "signals_" + std::to_string(beat); }
+inline std::string observed_signals_name(int beat) { return "observed_" + signals_name(beat); }
+
+}  // namespace adhex::model
