@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "driver/follow_paths.hpp"
 #include "driver/measures.hpp"
 #include "driver/register_names.hpp"
 #include "model/band/bound.hpp"
@@ -133,7 +134,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   co_await stages_.run_sharing(forward_ops(now, reverse), measured, tick, turning_tick);
-  const std::vector<model::Passage> passages = passages_of(now, measured, reverse);
+  std::vector<model::Passage> passages = passages_of(now, measured, reverse);
+  const bool pauses = assignment_.pause == Pause::wanted && !state_.repeats_densely;
+  if (reverse && !pauses) co_await add_paths(now, measured, tick, passages);
   if (needs_dense_rerun(now, measured, passages)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
     co_await stages_.run(std::move(discard), measured, problem_.rounds());
@@ -146,8 +149,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   const std::vector<sweep::BandTotals> bands = measured.bands;
   for (int team = 0; team < now.beats; ++team) bands_[now.first + team] = bands[team];
   awake_ = awake_in_bands();
-  if (assignment_.pause == Pause::wanted && !state_.repeats_densely) co_await pause(measured);
+  if (pauses) co_await pause(measured);
   measured.bands = bands;  // A pause measures again, with no forward pass.
+  if (pauses) co_await add_paths(now, measured, tick, passages);
   std::vector<Screened> screened(now.beats);
   if (screens) {
     state_.set_aside.resize(problem_.beats.size());
@@ -318,6 +322,29 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
     passages[team] = model::passage_of(problem_, sums, shift);
   }
   return passages;
+}
+
+Routine Evaluator::add_paths(const Batch& batch, const sweep::Totals& measured, int tick,
+                             std::vector<model::Passage>& passages) {
+  if (!follows_paths_) co_return;
+  TeamOps ops(plan_.teams());
+  for (int team = 0; team < batch.beats; ++team) {
+    const int number = batch.first + team;
+    const model::Beat& beat = problem_.beats[number];
+    if (state_.evaluation.dense.contains(number) || measured.bands.at(team).failures > 0) continue;
+    const BeatSums sums = sums_of(measured, team);
+    if (model::has_passage(beat)) {
+      const std::string into = sweep::FindPaths::weights_name;
+      ops[team] = {
+          sweep::Weigh{{number, final_offset(beat, sums), total_weights(sums).times}, into},
+          sweep::FindPaths{into}};
+    } else if (beat.of_times() == model::Observation::cotangent) {
+      ops[team] = {sweep::FindPaths{model::observed_name(number)}};
+    }
+  }
+  std::vector<model::PathSizes> sizes;
+  co_await follow_paths(stages_, std::move(ops), std::max(tick, problem_.rounds()), sizes);
+  for (int team = 0; team < batch.beats; ++team) passages[team].paths = sizes[team];
 }
 
 }  // namespace adhex::driver

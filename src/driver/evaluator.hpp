@@ -35,6 +35,8 @@ class Evaluator {
   Routine run(Request request, std::vector<BeatState>& beats);
   /// Counts the next one before it has begun.
   void plan_ahead(bool reverse);
+  /// From now on each beat of a gradient that sleeps gets its Passage::paths.
+  void follow_paths_of_gradients() { follows_paths_ = true; }
 
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
@@ -67,6 +69,8 @@ class Evaluator {
   /// For each of the batch's beats. One that sorts no arrivals has an empty one.
   std::vector<model::Passage> passages_of(const Batch& batch, const sweep::Totals& measured,
                                           bool reverse) const;
+  Routine add_paths(const Batch& batch, const sweep::Totals& measured, int tick,
+                    std::vector<model::Passage>& passages);
 
   const Assignment& assignment_;
   const model::Problem& problem_;
@@ -79,6 +83,7 @@ class Evaluator {
   Awake awake_;
   int beats_at_once_ = 1;
   double smoothing_ = 0;  ///< The present request's least.
+  bool follows_paths_ = false;
   std::uint64_t planned_ = 0;
   std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
   std::uint64_t whole_evaluation_ = 0;

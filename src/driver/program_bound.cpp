@@ -19,12 +19,16 @@ double least_of(const sweep::Totals& totals, std::size_t op) {
 
 Routine Program::evaluate_within_bound() {
   if (!state_.repeats_densely) {
+    model::Gauges gauges;
+    if (problem_.sleeps) {
+      co_await gauge_tissue(gauges);
+      if (model::may_hide_paths(problem_, gauges.tissue)) evaluator_.follow_paths_of_gradients();
+    }
     co_await evaluate(Ops(), true);
     const auto has_slept = [](const BeatState& beat) { return beat.outcome.computed_share < 1; };
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
-    model::Gauges gauges{.loss = misfit()};
+    gauges.loss = misfit();
     co_await gauge_beats(gauges);
-    co_await gauge_tissue(gauges);
     co_await gauge_gradients(gauges);
     if (model::share_of_bound(problem_, gauges) <= 1 && !planted("gradient-is-small")) co_return;
     state_.repeats_densely = true;
@@ -58,9 +62,9 @@ Routine Program::gauge_tissue(model::Gauges& gauges) {
   sweep::Names fields;
   Ops ops;
   for (const auto& [name, uniform, differentiate] : problem_.parameters) {
-    if (std::ranges::count(model::mean_parameters, name) == 0) continue;
+    if (std::ranges::count(model::gauged_parameters, name) == 0) continue;
     if (uniform) {
-      gauges.means[name] = *uniform;
+      gauges.tissue[name] = {*uniform, *uniform, *uniform};
     } else {
       ops.emplace_back(sweep::Gauge{fields.emplace_back(name)});
     }
@@ -69,9 +73,8 @@ Routine Program::gauge_tissue(model::Gauges& gauges) {
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   for (std::size_t i = 0; i < fields.size(); ++i) {
-    gauges.means[fields[i]] = totals.sums[i].value() / gauges.cells;
-    gauges.means["least " + fields[i]] = least_of(totals, i);
-    gauges.means["largest " + fields[i]] = largest_of(totals, i);
+    gauges.tissue[fields[i]] = {totals.sums[i].value() / gauges.cells, least_of(totals, i),
+                                largest_of(totals, i)};
   }
 }
 
@@ -91,6 +94,7 @@ Routine Program::gauge_gradients(model::Gauges& gauges) {
     if (!differentiate) continue;
     const double factor = model::is_fibre(name) ? 1 : std::abs(uniform.value_or(1));
     model::GradientSize& size = gauges.gradients[model::array_of(name)];
+    size.peak = std::max(size.peak, largest_of(totals, next));
     size.sum += totals.sums[next++].value();
     size.squares += totals.sums[next++].value();
     size.weighed_peak = std::max(size.weighed_peak, factor * largest_of(totals, next));

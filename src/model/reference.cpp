@@ -74,6 +74,14 @@ class BeatRun {
     return times;
   }
 
+  /// As Paths needs them.
+  Values rises() const {
+    Values rises;
+    for (const auto& [step, before, after] : crossings_)
+      rises.push_back(step < 0 ? 0 : problem_.dt / (after - before));
+    return rises;
+  }
+
   void count_cells(ReferenceBeat& summary) const {
     summary.computed_share =
         static_cast<double>(cell_steps_) / static_cast<double>(crossings_.size() * problem_.steps);
@@ -140,6 +148,53 @@ class BeatRun {
   std::uint64_t cell_steps_ = 0;
 };
 
+TissueSizes tissue_sizes(const Problem& problem, const Cells& cells,
+                         const ReferenceInputs& inputs) {
+  TissueSizes sizes;
+  for (const auto& [name, uniform, differentiate] : problem.parameters) {
+    if (std::ranges::count(gauged_parameters, name) == 0) continue;
+    const Values values = uniform ? Values{*uniform} : reference::input_field(inputs, name, cells);
+    ParameterSize& size = sizes[name] = {.least = INFINITY};
+    for (const double value : values) {
+      size.mean += value / static_cast<double>(values.size());
+      if (value > 0) size.least = std::min(size.least, value);
+      size.largest = std::max(size.largest, value);
+    }
+  }
+  return sizes;
+}
+
+/// Each cell's cotangent, or its share of the loss's weight: what one ms more adds to its pull.
+Values weights_of_cells(Problem problem, int beat, const Cells& cells,
+                        const ReferenceInputs& inputs, const Values& times) {
+  const auto pull = [&] {
+    return reference::beat_misfit(problem, beat, cells, inputs, times, {}, nullptr).by_time;
+  };
+  problem.beats[beat].fit_offset = false;
+  Values weights = pull();
+  if (!has_passage(problem.beats[beat])) return weights;
+  problem.beats[beat].offset += 1;
+  std::ranges::transform(pull(), weights, weights.begin(), std::minus());
+  return weights;
+}
+
+/// A grid that sleeps is not periodic, so its one block has no ghosts.
+PathSizes path_sizes(const Problem& problem, int beat, const Cells& cells,
+                     const ReferenceInputs& inputs, const BeatRun& run) {
+  if (!may_hide_paths(problem, tissue_sizes(problem, cells, inputs))) return {};
+  Fields fields;
+  for (const Parameter& given : std::span(problem.parameters).first(Paths::parameters)) {
+    if (!given.uniform) fields[given.name] = reference::input_field(inputs, given.name, cells);
+  }
+  const Values times = run.times(std::numeric_limits<double>::quiet_NaN());
+  const Paths paths(problem, cells, fields, times, run.rises());
+  Values weights = weights_for_paths(
+      weights_of_cells(problem, beat, cells, inputs, run.times(problem.dt * problem.steps)), times);
+  Values flow(weights.size());
+  paths.carry(weights, flow);
+  return paths.sizes(flow);
+}
+
 /// `passages` gets one for each beat.
 ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                             const ReferenceInputs& inputs, ReferencePass pass, bool dense,
@@ -160,10 +215,12 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                     arrivals);
     };
     bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr);
-    if (held && sleep && pass == ReferencePass::gradient && has_passage(problem.beats[beat])) {
+    if (held && sleep && pass == ReferencePass::gradient) {
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
       const double residual = misfit(&arrivals).summary.rms;
-      passages[beat] = passage_of(problem, arrivals.sums(), 0);
+      if (has_passage(problem.beats[beat]))
+        passages[beat] = passage_of(problem, arrivals.sums(), 0);
+      passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
     if (!held) run.forward(beat, pass, nullptr);
@@ -197,7 +254,9 @@ void gauge_cotangent(const Values& cotangent, const Values& times, SleepingBeat&
 
 Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs,
                  const ReferenceResult& result, const std::vector<Passage>& passages) {
-  Gauges gauges{.loss = result.loss, .cells = static_cast<double>(cells.owned_count())};
+  Gauges gauges{.loss = result.loss,
+                .cells = static_cast<double>(cells.owned_count()),
+                .tissue = tissue_sizes(problem, cells, inputs)};
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (result.beats[beat].computed_share == 1) continue;
     gauges.beats.push_back(
@@ -211,16 +270,6 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
   const std::size_t width = problem.parameters.size();
   for (std::size_t p = 0; p < width; ++p) {
     const std::string& name = problem.parameters[p].name;
-    if (std::ranges::count(mean_parameters, name) > 0) {
-      double& mean = gauges.means[name];
-      double& least = gauges.means["least " + name] = INFINITY;
-      double& largest = gauges.means["largest " + name];
-      for (std::size_t i = p; i < table.size(); i += width) {
-        mean += table[i] / gauges.cells;
-        if (table[i] > 0) least = std::min(least, table[i]);
-        largest = std::max(largest, table[i]);
-      }
-    }
     if (!problem.parameters[p].differentiate) continue;
     const Values& gradient = result.outputs.at(gradient_name(name));
     GradientSize& size = gauges.gradients[array_of(name)];

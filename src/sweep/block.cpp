@@ -94,6 +94,7 @@ void Block::reset() {
   context_.spent = {};
   team_chain_.reset();
   guest_.reset();
+  paths_.reset();
   if (outputs_) outputs_->reset();
   restore_inputs();
   if (own_problem_) change_problem([&](model::Problem& own) { own.beats = given_problem_->beats; });

@@ -83,6 +83,11 @@ class Block {
   Routine run(const Gauge& op);
   Routine run(const SortArrivals& op);
   Routine run(const TestExchange& op);
+  // In block_paths.cpp.
+  Routine run(const FindPaths& op);
+  Routine run(const CarryWeights& op);
+  Routine run(const GaugePaths& op);
+  void add_weights_left();
   // In block_planted.cpp.
   Routine run(const Plant& op);
   // In block_coarse.cpp.
@@ -154,6 +159,7 @@ class Block {
   std::optional<Ghosts> ghosts_;
   std::optional<Passes> passes_;
   std::optional<Outputs> outputs_;
+  std::unique_ptr<model::Paths> paths_;  ///< From a FindPaths until its GaugePaths.
 
   std::optional<fit::Transfer> transfer_;
   std::optional<Frames> frames_;

@@ -95,7 +95,6 @@ Routine Block::run(const Compare& op) {
   co_return;
 }
 
-/// A second maximum is the inverse of the least term above 0.
 Routine Block::run(const Gauge& op) {
   const Values& values = get(op.name);
   const Values* factors = op.by.empty() ? nullptr : &get(op.by);

@@ -290,8 +290,8 @@ struct Plant {
   ADHEX_FIELDS(what, seed, one_factor)
 };
 
-/// Sum: of a register's magnitudes, times those of `by` if it names one. Maximum: the largest of
-/// these terms. One that is not finite counts as 0.
+/// Sum: of a register's magnitudes, times those of `by` if it names one. Maxima: the largest of
+/// these terms, and the inverse of the least above 0. One that is not finite counts as 0.
 struct Gauge {
   std::string name;
   std::string by;
@@ -324,11 +324,31 @@ struct TakeTotals {
   ADHEX_FIELDS(pull, totals)
 };
 
-using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
-                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
-                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
-                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals, TakeTotals>;
+/// Makes the model::Paths of the last Forward, and lays the magnitudes of a register's `weights` on
+/// them. Sum, at its team's place: those.
+struct FindPaths {
+  static constexpr const char* weights_name = "weights_on_paths";
+  std::string weights;
+  ADHEX_FIELDS(weights)
+};
+
+/// Carries them some blocks further upstream. Sum, likewise: those that are still on their way.
+struct CarryWeights {
+  ADHEX_FIELDS()
+};
+
+/// Sum and maxima, likewise: the model::PathSizes. It drops the paths.
+struct GaugePaths {
+  static constexpr std::size_t maxima = 6;
+  ADHEX_FIELDS()
+};
+
+using Op =
+    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
+                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
+                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
+                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
+                 MeasureShared, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

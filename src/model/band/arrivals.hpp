@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/band/paths.hpp"
 #include "model/equation.hpp"
 #include "model/problem.hpp"
 
@@ -60,8 +61,9 @@ struct Passage {
   double residual = 0;         ///< The RMS, with 0 for the points that were not reached.
   /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
   double pull = 0;
+  PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull)
+               residual, pull, paths)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "model/band/premises.hpp"
+#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::model {
@@ -19,23 +20,17 @@ constexpr double last_bit = 0x1p-53;
 // The margins over a typical error. They were measured: see journal/dense-reruns.md.
 constexpr double margin_of_sum = 4.5;   ///< On the sum of a gradient's magnitudes.
 constexpr double margin_of_peak = 2.5;  ///< On its largest entry.
-constexpr double margin_of_point = 4;
 constexpr double margin_of_loss = 8;
-constexpr double bits_of_a_slope = 4;  ///< By which a time's slopes are off, if all err alike.
-constexpr double bits_of_a_seed = 96;  ///< And if each errs at random.
-constexpr double margin_of_gaps = 16;  ///< On error_of_hidden_paths(), if all cells count alike.
-constexpr double margin_of_scars = 8;  ///< The same, for each unit of their contrast.
+constexpr double bits_of_a_slope = 4;     ///< By which a time's slopes are off, if all err alike.
+constexpr double bits_of_a_seed = 96;     ///< And if each errs at random.
+constexpr double margin_of_own_bits = 5;  ///< On a path, for what a cell's own rounding does,
+constexpr double margin_of_lead = 3;      ///< and for what that of all others does.
 
 double squared(double x) { return x * x; }
 
-/// ms. Every cell model's wait is about 27 of them.
-double upstroke(const Problem& problem) {
-  return std::max(band_of(problem).value().wait / 27, problem.dt);
-}
-
 /// The front's typical lead, in ms. Each step of its upstroke changes a cell's delay by a last bit.
 double walk(const Problem& problem, double squared_delays) {
-  return last_bit * std::sqrt(upstroke(problem) / problem.dt * squared_delays);
+  return last_bit * std::sqrt(upstroke_of(problem) / problem.dt * squared_delays);
 }
 
 /// What the weighted mean of the times gains from their own last bits. Those of eight points may
@@ -49,11 +44,11 @@ double flips(const Passage& passage) {
 /// The cells that a time depends on after `travel` ms. A front evens out its leads only as far as
 /// the voltage diffuses sideways, so a wider one averages over no more cells than these.
 double cells_behind(const Problem& problem, const Gauges& gauges, double travel) {
-  const auto& mean = gauges.means;
+  const auto mean = [&](const char* name) { return gauges.tissue.at(name).mean; };
   const double diffusivity =
-      std::sqrt(mean.at("sigma_l") * mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
+      std::sqrt(mean("sigma_l") * mean("sigma_t")) / (mean("chi") * mean("cm"));
   const double width = std::sqrt(std::numbers::pi * diffusivity * travel);
-  double cells = 0.28 * std::sqrt(travel / upstroke(problem));  // The path's length, in widths.
+  double cells = 0.28 * std::sqrt(travel / upstroke_of(problem));  // The path's length, in widths.
   for (int axis = 0; axis < 3; ++axis) {
     cells *= std::clamp<double>(width / problem.grid.spacing[axis], 1, problem.grid.shape[axis]);
   }
@@ -85,21 +80,6 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
                          margin_of_peak * passage.largest_delay / size.weighed_peak);
 }
 
-/// The same, if the gradient peaks in a scar. A front may nearly fail there, so that one cell's
-/// delay is longer than the whole map, and a single point's error decides.
-double error_in_a_scar(const Problem& problem, const Gauges& gauges, const Passage& passage,
-                       const std::string& array) {
-  constexpr double longest_delay = 4;  // In latest times.
-  const GradientSize& size = gauges.gradients.at(array);
-  if (passage.residual == 0 || !gauges.means.contains(array)) return 0;
-  // The quotient is at most the largest entry, so the parameter is under half its mean there.
-  const bool peaks_in_a_scar =
-      gauges.means.at(array) * size.squares / size.sum > 2 * size.weighed_peak;
-  if (!peaks_in_a_scar) return 0;
-  return margin_of_point * walk(problem, squared(longest_delay * passage.latest)) /
-         passage.residual;
-}
-
 std::uint64_t tissue_cells(const Problem& problem) {
   std::uint64_t cells = 0;
   for (const BlockInfo& block : problem.blocks) cells += block.cells;
@@ -108,66 +88,81 @@ std::uint64_t tissue_cells(const Problem& problem) {
 
 bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
 
-/// It is wider for uneven weights, since all of them may lie beyond one gap.
-double margin_for_gaps(const Problem& problem, const Passage& passage) {
-  const double unevenness = passage.squared_weights * static_cast<double>(tissue_cells(problem));
-  return margin_of_gaps * std::clamp(unevenness, 1.0, 3.0);
-}
-
-/// By how much the slowest cell's diffusivity may be under the mean. Beside a field's mean, the
-/// gauges have its least and its largest value.
-double contrast_of(const Gauges& gauges) {
-  const auto over_mean = [&](const std::string& extreme, const std::string& name) {
-    const auto found = gauges.means.find(extreme + " " + name);
-    return found == gauges.means.end() ? 1 : found->second / gauges.means.at(name);
+/// By how much the slowest cell's diffusivity may be under the mean, or the fastest one's over it.
+double contrast_of(const TissueSizes& tissue) {
+  const auto below = [&](const char* name) { return tissue.at(name).mean / tissue.at(name).least; };
+  const auto above = [&](const char* name) {
+    return tissue.at(name).largest / tissue.at(name).mean;
   };
-  return over_mean("largest", "chi") * over_mean("largest", "cm") /
-         std::min(over_mean("least", "sigma_l"), over_mean("least", "sigma_t"));
+  return std::max(above("chi") * above("cm") * std::max(below("sigma_l"), below("sigma_t")),
+                  below("chi") * below("cm") * std::max(above("sigma_l"), above("sigma_t")));
 }
 
-/// Whether the cells are so much wider than an upstroke that the front waits at each one.
-bool crawls(const Problem& problem, const Gauges& gauges) {
+/// Whether any cell is so much wider than an upstroke that the front waits at it.
+bool crawls(const Problem& problem, const TissueSizes& tissue) {
   constexpr double most_widths = 3;
-  const auto& mean = gauges.means;
-  const double diffusivity =
-      std::min(mean.at("sigma_l"), mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
-  const double widest = most_widths * std::sqrt(diffusivity * upstroke(problem));
+  const double diffusivity = std::min(tissue.at("sigma_l").least, tissue.at("sigma_t").least) /
+                             (tissue.at("chi").largest * tissue.at("cm").largest);
+  const double widest = most_widths * std::sqrt(diffusivity * upstroke_of(problem));
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.shape[axis] > 1 && problem.grid.spacing[axis] > widest) return true;
   }
   return false;
 }
 
-/// The margin on error_of_hidden_paths(). It is 0 for tissue that has none.
-double margin_for_tissue(const Problem& problem, const Gauges& gauges, const Passage& passage) {
-  constexpr double least_scar = 3;
-  constexpr double blocking_scar = 40;  // A front that nearly fails errs most.
-  const double contrast = contrast_of(gauges);
-  if (contrast <= least_scar && !has_gaps(problem) && !crawls(problem, gauges)) return 0;
-  return std::max(margin_for_gaps(problem, passage),
-                  margin_of_scars * std::min(contrast, blocking_scar));
+/// ms. A front that comes later by a share of this has slopes that differ by that share.
+double time_of_slopes(const Problem& problem) { return 25 * upstroke_of(problem); }
+
+/// The largest error of a gradient's entry, if what its own cell rounds is a residual beyond it.
+double own_peak(const Problem& problem, const PathSizes& paths, PathSizes::Kind kind) {
+  return margin_of_own_bits * walk(problem, 1) * paths.largest_product[kind] / 2;
 }
 
-/// A front may squeeze through a gap or crawl in a scar while it is wide elsewhere. The bins do not
-/// show that, and nor does the gradient if the residuals beyond it cancel. In such tissue every
-/// time is taken to be off by its last bit, all in one direction. This is that error's weighed sum.
-double error_of_hidden_paths(const Passage& passage) {
-  return last_bit * squared(passage.latest) / 2;
+/// The same with what all cells round, for weights that add up to 1.
+double peak_on_paths(const Problem& problem, const PathSizes& paths, PathSizes::Kind kind) {
+  return own_peak(problem, paths, kind) +
+         margin_of_lead * walk(problem, paths.squared_delays) * paths.largest_delay[kind] / 2;
 }
 
-/// The weighed peak of that error, if all the weight lies beyond a strand two cells wide at whose
-/// mouth the front nearly fails. Unlike the sum, it is not hidden by a wider front elsewhere.
-double peak_of_hidden_paths(const Problem& problem, const Gauges& gauges, const Passage& passage) {
-  constexpr double margin = 100;
-  constexpr double blocking_scar = 64;
-  if (margin_for_tissue(problem, gauges, passage) == 0) return 0;
-  const auto& mean = gauges.means;
-  const double diffusivity =
-      std::sqrt(mean.at("sigma_l") * mean.at("sigma_t")) / (mean.at("chi") * mean.at("cm"));
-  const double delay =
-      std::ranges::max(problem.grid.spacing) * std::sqrt(upstroke(problem) / diffusivity);
-  const double lead = std::hypot(walk(problem, passage.delays * delay), flips(passage));
-  return margin * std::min(contrast_of(gauges), blocking_scar) * lead * delay / 2;
+/// A cell that waited for long need not be sensitive. It is at most so sensitive that a typical
+/// cell's pull on it gives the array's largest entry, which limits the relative error of its
+/// slopes.
+double most_error_of_slopes(const Problem& problem, const Gauges& gauges, const SleepingBeat& beat,
+                            const std::string& array) {
+  constexpr double margin = 10;
+  const double pulls = beat.latest > 0 ? beat.cotangent_times / beat.latest : beat.passage.residual;
+  const double longest_delay =
+      gauges.gradients.at(array).weighed_peak * (gauges.cells - beat.unactivated) / pulls;
+  return margin * walk(problem, 1) * longest_delay / time_of_slopes(problem);
+}
+
+/// The relative error that the rounding on the beat's paths gives to an array, through the times
+/// and through their slopes.
+double error_on_paths(const Problem& problem, const Gauges& gauges, const SleepingBeat& beat,
+                      const std::string& array) {
+  const PathSizes& paths = beat.passage.paths;
+  if (paths.squared_delays == 0) return 0;
+  const auto kind = !is_conductivity(array) ? PathSizes::plain
+                    : array == "sigma_l"    ? PathSizes::by_sigma_l
+                                            : PathSizes::by_sigma_t;
+  double peak = gauges.gradients.at(array).peak;
+  if (kind == PathSizes::plain && gauges.tissue.contains(array))
+    peak *= gauges.tissue.at(array).least;
+  const bool is_recorded = has_passage(problem.beats[beat.number]);
+  const double pull = (is_recorded ? beat.passage.residual : 1) / time_of_slopes(problem);
+  const double lead = margin_of_lead * walk(problem, paths.squared_delays);
+  const double by_slopes = pull * (array == sources_name ? lead : own_peak(problem, paths, kind));
+  const double by_times = array == sources_name ? lead : peak_on_paths(problem, paths, kind);
+  return std::hypot(
+      is_recorded ? by_times / peak : 0,
+      std::fmin(by_slopes / peak, most_error_of_slopes(problem, gauges, beat, array)));
+}
+
+/// Whether the rounding on the paths would pass the bound even if no residuals cancelled.
+bool fails_on_paths(const Problem& problem, const Passage& passage, double allowed) {
+  const PathSizes& paths = passage.paths;
+  const double most = passage.residual * paths.largest_delay[PathSizes::plain] / 2;
+  return most > 0 && peak_on_paths(problem, paths, PathSizes::plain) > allowed * most;
 }
 
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
@@ -219,6 +214,7 @@ Values beats_paced_alike(const Problem& problem) {
 void GradientSize::add(double entry, double parameter) {
   sum += std::abs(entry);
   squares += squared(entry);
+  peak = std::max(peak, std::abs(entry));
   weighed_sum += std::abs(entry * parameter);
   weighed_peak = std::max(weighed_peak, std::abs(entry * parameter));
 }
@@ -235,19 +231,24 @@ bool has_passage(const Beat& beat) {
   return beat.of_times() != Observation::none && beat.of_times() != Observation::cotangent;
 }
 
+bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
+  constexpr double least_scar = 3;
+  return has_gaps(problem) || contrast_of(tissue) > least_scar || crawls(problem, tissue);
+}
+
 bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
   // A dense run at once costs less than a sleeping one first if that fails over half the time.
   constexpr double likely_over = 1.5;
   if (!(residual > 0) || passage.delays == 0) return false;
   const double allowed = promised * std::max(least_residual / residual, 1.0);
   const double lead = std::hypot(walk(problem, passage.squared_delays), flips(passage));
-  if (margin_of_loss * lead > allowed * residual) return true;
+  const double on_paths = margin_of_lead * walk(problem, passage.paths.squared_delays);
+  if (std::max(margin_of_loss * lead, on_paths) > allowed * residual) return true;
+  if (fails_on_paths(problem, passage, allowed)) return true;
   const double of_noise =
       1.5 * passage.residual * std::sqrt(passage.squared_weights) * passage.delays;
   const double expected = std::max(of_noise, passage.pull / 2);
-  const double hidden =
-      has_gaps(problem) ? margin_for_gaps(problem, passage) * error_of_hidden_paths(passage) : 0;
-  const double error = std::max(margin_of_sum * lead * passage.delays, hidden);
+  const double error = margin_of_sum * lead * passage.delays;
   return expected > 0 && error > likely_over * allowed * expected;
 }
 
@@ -257,19 +258,14 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
   for (const auto& [array, size] : gauges.gradients) {
     if (size.weighed_sum == 0) continue;
     double squares = 0;
-    double point = 0;
     double hidden = 0;
     double slopes = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
-      point = std::max(point, error_in_a_scar(problem, gauges, beat.passage, array));
-      hidden += margin_for_tissue(problem, gauges, beat.passage) *
-                error_of_hidden_paths(beat.passage) / size.weighed_sum;
-      point =
-          std::max(point, peak_of_hidden_paths(problem, gauges, beat.passage) / size.weighed_peak);
+      hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
     }
-    const double error = std::max({std::sqrt(squares), point, hidden}) + slopes;
+    const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
   return worst / dense_bound(problem, gauges.loss);

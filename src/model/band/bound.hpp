@@ -23,6 +23,18 @@ double dense_bound(const Problem& problem, double loss);
 /// Whether the beat has recorded times, and so a Passage.
 bool has_passage(const Beat& beat);
 
+/// Of one parameter over the cells. The least is the least above 0.
+struct ParameterSize {
+  double mean = 0;
+  double least = 0;
+  double largest = 0;
+};
+inline const std::vector<std::string> gauged_parameters{"sigma_l", "sigma_t", "chi", "cm"};
+using TissueSizes = std::map<std::string, ParameterSize>;  ///< Of each of those.
+
+/// Whether it has gaps, scars or coarse cells, so that its beats need their Paths.
+bool may_hide_paths(const Problem& problem, const TissueSizes& tissue);
+
 /// After a forward pass that slept: whether the loss could pass its bound, or the gradient will
 /// more likely than not. `residual` is the RMS over all points, in ms.
 bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual);
@@ -31,6 +43,7 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
 struct GradientSize {
   double sum = 0;
   double squares = 0;
+  double peak = 0;
   /// With each entry times its parameter. A fibre's factor is 1, and so is a source's.
   double weighed_sum = 0;
   double weighed_peak = 0;
@@ -54,11 +67,9 @@ struct Gauges {
   double loss = 0;
   std::vector<SleepingBeat> beats;
   double cells = 0;
-  std::map<std::string, double> means;            ///< Over the cells, of each of mean_parameters.
+  TissueSizes tissue;
   std::map<std::string, GradientSize> gradients;  ///< By array_of().
 };
-
-inline const std::vector<std::string> mean_parameters{"sigma_l", "sigma_t", "chi", "cm"};
 
 /// The estimated error of the worst array, as a share of the bound. Over 1, the job runs densely.
 double share_of_bound(const Problem& problem, const Gauges& gauges);

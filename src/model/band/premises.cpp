@@ -33,6 +33,10 @@ std::optional<CellBand> band_of(const Problem& problem) {
   return band;
 }
 
+double upstroke_of(const Problem& problem) {
+  return std::max(band_of(problem).value().wait / 27, problem.dt);
+}
+
 bool may_sleep(const Problem& problem) {
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;

@@ -13,6 +13,9 @@ namespace adhex::model {
 /// threshold vary in space.
 std::optional<CellBand> band_of(const Problem& problem);
 
+/// ms, of a problem that has a band. Every cell model's wait is about 27 of them.
+double upstroke_of(const Problem& problem);
+
 /// Whether the band has been shown to give a dense run's results for this grid, model and
 /// parameters. No beat may have receivers, and the blocks must suit the tiles too.
 bool may_sleep(const Problem& problem);

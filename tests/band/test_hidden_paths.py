@@ -1,0 +1,50 @@
+"""A gradient keeps its bound where a front nearly fails, and runs only once where none does.
+
+ADHEX_HIDDEN_PATHS=FIRST-LAST asks for other seeds.
+"""
+
+import os
+
+import numpy as np
+import pytest
+from hidden_paths import HiddenPath
+from test_sleeping import Run, dense, near_dense, strip
+
+FIRST, LAST = map(int, os.environ.get("ADHEX_HIDDEN_PATHS", "2-6").split("-"))
+LINGERING = 1029  # A cell at its scar waits for 100 ms.
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_a_random_one_keeps_its_bound_and_the_reference_decides_alike(seed, tmp_path):
+    path = HiddenPath(seed, tmp_path)
+    job = path.scored([Run(tmp_path, dense(path.job)).times])
+    run, reference = near_dense(tmp_path, job), Run(tmp_path, job, "--reference")
+    assert run.info["dense_reruns"] == reference.info["dense_reruns"]
+
+
+def test_a_cell_lingers_near_its_threshold(tmp_path):
+    path = HiddenPath(LINGERING, tmp_path)
+    path.bring_near_block(lambda job: Run(tmp_path, job).times)
+    job = path.scored([Run(tmp_path, dense(path.job)).times])
+    for beat in job["beat"][0], path.job["beat"][0] | {"cotangent": 1}:
+        assert near_dense(tmp_path, job | {"beat": [beat]}).info["dense_reruns"] == 1
+
+
+@pytest.mark.parametrize("key", ["observed", "cotangent"])
+def test_a_smooth_outline_and_an_ordinary_scar_need_no_rerun(key, tmp_path):
+    x, y, _ = np.indices((200, 64, 1))
+    np.save(tmp_path / "mask.npy", abs(y - 32 - 10 * np.sin(x / 30)) < 20)
+    np.save(tmp_path / "sigma.npy", np.where(np.hypot(x - 70, y - 36) < 12, 0.03, 0.3))
+    site = {"stimulus": [{"center": [0, 6.4, 0], "radius": 2, "duration": 2, "amplitude": 0.5}]}
+    job = strip(
+        grid={"shape": x.shape, "mask": "mask.npy", "blocks": [6, 4, 1]},
+        time={"steps": 1800},
+        tissue={"sigma_l": "sigma.npy", "sigma_t": "sigma.npy", "fibres": [2, 1, 0]},
+        beat=[site],
+    )
+    times = Run(tmp_path, job | {"kind": "forward"}).times
+    np.save(tmp_path / "score.npy", 1.02 * times if key == "observed" else np.nan_to_num(times))
+    job["beat"] = 2 * [site | {key: "score.npy"}]
+    for run in near_dense(tmp_path, job, "--nodes", 2), Run(tmp_path, job, "--reference"):
+        assert run.info["dense_reruns"] == 0
+        assert run.share < 0.8
