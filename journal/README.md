@@ -69,6 +69,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Neighbours judge a link, and a node judges its own disk](slow-machines.md)
 - [An error is not a loss](errors-and-loss.md)
 - [An archive is a backup of saves, and not a third place for them](archive.md)
+- [Zones spread copies and seats, and a notice is a drain that keeps its copies](zones.md)
 - [On Slurm, one srun and its pipes make a temporary cluster](slurm.md)
 
 ## The cluster

@@ -15,6 +15,8 @@ struct ClusterOptions : CommonOptions {
   int nodes = 0;
   int threads = 0;
   std::uint64_t memory = 0;
+  int zones = 0;
+  std::optional<double> notice;
   NodeName node;
   std::vector<std::string> hosts;
 };
@@ -51,6 +53,8 @@ void up(const ClusterOptions& options) {
     bad_input("{} holds a cluster of {} nodes: leave out --nodes, or use `adhex cluster add-node`",
               options.folder, names.size());
   }
+  if (options.zones != 0) cluster.set_zones(options.zones);
+  if (options.notice) cluster.set_notice(*options.notice);
   cluster.resize(options.threads, options.memory);
   for (const NodeName& name : names) cluster.start(name);
   cluster.wait_for_all();
@@ -133,6 +137,9 @@ void add_cluster_commands(CLI::App& app) {
   starts.command.add_option("--nodes", starts.options.nodes, "Node processes; 3 by default")
       ->check(at_least(1));
   add_size_options(starts.command, starts.options.threads, starts.options.memory);
+  starts.command.add_option("--zones", starts.options.zones, "Deal the nodes into so many zones")
+      ->check(at_least(1));
+  add_notice_option(starts.command, starts.options.notice);
 
   add_folder_command(app, "down", "Stop a local cluster, and keep its data", down);
   auto restarts =

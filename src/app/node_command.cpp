@@ -13,6 +13,8 @@ struct NodeOptions : CommonOptions {
   NodeName name;
   std::string address;
   std::string data;
+  std::optional<std::string> zone;
+  std::optional<double> notice;
   int threads = 0;
   std::uint64_t memory = 0;
   int listener = -1;  ///< A descriptor, from the command that starts a local cluster.
@@ -32,6 +34,7 @@ std::string address_of(const NodeOptions& options, const os::ClusterConfig& clus
 void start_node(const NodeOptions& options) {
   const bool temporary = options.lifeline >= 0;
   os::check_name("node", options.name);
+  if (options.zone) os::check_name("zone", *options.zone);
   os::start_logging(options.name, temporary ? spdlog::level::err : spdlog::level::info);
   os::tune_process_for_node();
   if (!model::arithmetic_is_sound()) {
@@ -45,7 +48,10 @@ void start_node(const NodeOptions& options) {
                             .listener = Descriptor(options.listener)};
   const std::uint64_t memory =
       options.memory != 0 ? options.memory : os::memory_for_jobs(settings.threads);
-  if (!temporary) return run_node(cluster, std::move(settings), memory);
+  const LastingNode own{
+      memory, options.zone.value_or(""),
+      std::chrono::ceil<Duration>(std::chrono::duration<double>(options.notice.value_or(0)))};
+  if (!temporary) return run_node(cluster, std::move(settings), own);
   run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));
 }
 
@@ -58,6 +64,18 @@ void add_size_options(CLI::App& command, int& threads, std::uint64_t& memory) {
       ->transform(CLI::AsSizeValue(true).description("SIZE"));
 }
 
+void add_notice_option(CLI::App& command, std::optional<double>& seconds) {
+  const auto take = [&seconds](double given) {
+    constexpr double day = 86'400;
+    if (!(given >= 0 && given <= day)) bad_input("--notice must be from 0 to {} seconds", day);
+    seconds = given;
+  };
+  command
+      .add_option_function<double>("--notice", take,
+                                   "After SIGTERM, hand over and exit within this time")
+      ->type_name("SECONDS");
+}
+
 void add_node_command(CLI::App& app) {
   auto [command, options] = add_command(app, "node", "Run one node of a cluster", start_node);
   add_cluster_option(command, options);
@@ -66,6 +84,9 @@ void add_node_command(CLI::App& app) {
   command.add_option("--address", options.address,
                      "HOST:PORT at which others reach it, if the cluster file does not list it");
   add_size_options(command, options.threads, options.memory);
+  command.add_option("--zone", options.zone,
+                     "The rack or other group of machines that it may be lost with");
+  add_notice_option(command, options.notice);
   command.add_option("--listener", options.listener)->group("");
   command.add_option("--lifeline", options.lifeline)->group("");
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "app/command.hpp"
 
@@ -14,5 +15,6 @@ void add_records_commands(CLI::App& app);
 
 /// --threads and --memory, which are for each node.
 void add_size_options(CLI::App& command, int& threads, std::uint64_t& memory);
+void add_notice_option(CLI::App& command, std::optional<double>& seconds);
 
 }  // namespace adhex::app

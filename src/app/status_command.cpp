@@ -40,6 +40,9 @@ void print_job_status(const JobStatus& status) {
 
 Table node_table(const ClusterStatus& cluster) {
   Table rows{{"node", "state", "role", "threads", "memory in use", "free disk", "jobs", ""}};
+  const bool has_zones = std::ranges::any_of(
+      cluster.nodes, [](const NodeStatus& node) { return !node.member.zone.empty(); });
+  if (has_zones) rows.back().insert(rows.back().begin() + 1, "zone");
   for (const NodeStatus& node : cluster.nodes) {
     const NodeName& name = node.member.name;
     const char* keeper = std::ranges::count(cluster.keepers, name) > 0 ? "keeper" : "";
@@ -50,6 +53,7 @@ Table node_table(const ClusterStatus& cluster) {
                                 format_bytes(node.capacity.memory)),
                     format_bytes(node.capacity.free_disk),
                     fmt::format("{}", fmt::join(node.jobs, ",")), node.note});
+    if (has_zones) rows.back().insert(rows.back().begin() + 1, node.member.zone);
   }
   return rows;
 }

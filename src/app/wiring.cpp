@@ -120,6 +120,20 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
   }
 }
 
+void hand_over_and_stop(os::RealHost& host, node::Node& logic, Duration notice) {
+  spdlog::info("it has {} s of notice, and hands over", seconds(notice));
+  const Duration time_to_exit = std::min<Duration>(notice / 4, std::chrono::seconds(2));
+  host.end_process_after_stop(time_to_exit / 2);
+  logic.take_notice([&host] {
+    spdlog::info("it has handed everything over");
+    host.stop();
+  });
+  host.after(notice - time_to_exit, [&host] {
+    spdlog::warn("its notice is over before it has handed everything over, so keep its disk");
+    host.stop();
+  });
+}
+
 /// A task can compute for minutes, and the host waits for it. So this thread ends the process.
 void end_soon_after(const Descriptor& lifeline, Callback clean_up) {
   std::thread([end = Descriptor(::dup(lifeline.get())), clean_up = std::move(clean_up)] {
@@ -143,16 +157,20 @@ std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNod
       patience);
 }
 
-void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::uint64_t memory) {
+void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const LastingNode& own) {
   const etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
   os::RealHost host(cluster, std::move(settings));
-  host.stop_on_signals();
+  const Callback stop = [&host] { host.stop(); };
+  Callback terminate = stop;
+  host.on_signal(SIGINT, stop);
+  host.on_signal(SIGTERM, [&terminate] { terminate(); });
   host.end_process_after_stop(std::chrono::seconds(10));
   os::keep_to_folder(place.data);
   claim_data_folder(cluster, host.name(), place.data);
 
   control::NodeSettings node =
-      node_settings(host, cluster, place.address, share_out(memory, place.data));
+      node_settings(host, cluster, place.address, share_out(own.memory, place.data));
+  node.zone = own.zone;
   if (const auto job = os::keep_crash_note(place.data / "crash")) {
     spdlog::error("the last process of this node crashed in the code of job {}", *job);
     node.crash = {*job, host.random()};
@@ -171,7 +189,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, std::
   etcd::Keeper keeper(host, cluster, place);
   host.leave_free([&] { return keeper.bytes_to_leave_free(); },
                   [&] { return keeper.bytes_for_records(); });
-  const node::Node logic(host, keeper, node);
+  node::Node logic(host, keeper, node);
+  if (own.notice > Duration{}) terminate = [&] { hand_over_and_stop(host, logic, own.notice); };
   host.run();
   spdlog::info("stopping");
 }

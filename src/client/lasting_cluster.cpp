@@ -76,9 +76,10 @@ Descriptor once_released(Take take) {
 }
 
 /// The folder may hold the user's own files too.
-void keep_number(const fs::path& file, std::uint64_t number) {
+template <class Number>
+void keep_number(const fs::path& file, Number number) {
   std::ifstream old(file);
-  std::uint64_t last = 0;
+  Number last = 0;
   if (fs::exists(file) && !(old >> last && (old >> std::ws).eof()))
     bad_input("{} is not the cluster's, and would be overwritten; move it away", file.string());
   os::write_file(file, fmt::format("{}\n", number));
@@ -142,6 +143,10 @@ void LastingCluster::resize(int threads, std::uint64_t memory) {
   if (memory != 0) keep_number(folder_.root / "memory", memory);
 }
 
+void LastingCluster::set_zones(int count) { keep_number(folder_.root / "zones", count); }
+
+void LastingCluster::set_notice(double seconds) { keep_number(folder_.root / "notice", seconds); }
+
 const os::ListedNode& LastingCluster::listed(const NodeName& name) const {
   const os::ListedNode* node = config_.find(name);
   if (node == nullptr) bad_input("{} lists no node '{}'", folder_.config().string(), name);
@@ -174,6 +179,13 @@ void LastingCluster::start(const NodeName& name) {
   once_released([&] { return os::lock_folder(folder_.data(name)); });
   const Descriptor listener = once_released([&] { return os::listen_on(address); });
   os::Command command = node_command(folder_, name, sizes(), listener);
+  if (int zones = 0; std::ifstream(folder_.root / "zones") >> zones && zones > 0) {
+    const auto index = &listed(name) - config_.nodes.data();
+    command.arguments.insert(command.arguments.end(),
+                             {"--zone", fmt::format("z{}", index % zones)});
+  }
+  if (std::string notice; std::ifstream(folder_.root / "notice") >> notice)
+    command.arguments.insert(command.arguments.end(), {"--notice", notice});
   command.log = folder_.node(name) / "log";
   os::Process process(command);
   os::write_file(folder_.node(name) / "pid", fmt::format("{}\n", process.pid()));
@@ -188,7 +200,7 @@ int LastingCluster::stop(const std::vector<NodeName>& names) {
     });
   };
   const auto were_running = signal_all(SIGCONT);
-  signal_all(SIGTERM);
+  signal_all(SIGINT);
   if (!os::wait_until([&] { return signal_all(0) == 0; }, time_to_end)) signal_all(SIGKILL);
   for (const NodeName& name : names) {
     once_released([&] { return os::lock_folder(folder_.data(name)); });

@@ -28,12 +28,16 @@ class LastingCluster {
 
   /// Sets the threads and the memory of nodes that start from now on. 0 leaves one as it was.
   void resize(int threads, std::uint64_t memory);
+  /// Likewise. Node i is in zone i mod `count`.
+  void set_zones(int count);
+  /// Likewise, the time that a node may take to hand over after SIGTERM.
+  void set_notice(double seconds);
 
   /// Lists a new node, which is not started yet.
   NodeName add_node();
   /// Does nothing if the node is running.
   void start(const NodeName& name);
-  /// Returns how many of them were running, once they have all ended.
+  /// Returns how many of them were running, once they have all ended. They get no notice.
   int stop(const std::vector<NodeName>& names);
 
   /// Returns once the cluster takes jobs on all of its nodes.

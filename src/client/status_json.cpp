@@ -51,6 +51,7 @@ Json node_json(const NodeStatus& node) {
           {"state", name_of(node.member.state)},
           {"address", node.member.address},
           {"machine", node.member.machine},
+          {"zone", node.member.zone},
           {"threads", node.capacity.threads},
           {"speed", node.capacity.speed},
           {"memory", node.capacity.memory},

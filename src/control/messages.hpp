@@ -51,8 +51,10 @@ struct Offer {
   bool keeper = false;
   Copies copies = Copies::two;
   std::optional<Crash> crash;
+  std::string zone;
+  bool has_notice = false;  ///< This process will soon end, so it drains.
   ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper,
-               copies, crash)
+               copies, crash, zone, has_notice)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.

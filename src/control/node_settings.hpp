@@ -25,6 +25,7 @@ struct Crash {
 struct NodeSettings {
   std::string address;  ///< Where others reach this node, as "host:port".
   std::string machine;  ///< Nodes of one machine count as one copy.
+  std::string zone;     ///< See protocol/zones.hpp.
   /// Names and addresses of nodes to ask for the leader, the first keepers among them. The view
   /// adds to them.
   std::map<NodeName, std::string> seeds;

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/zones.hpp"
+
 namespace adhex::etcd {
 namespace {
 
@@ -238,6 +240,8 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
     nodes.insert(origin.keepers.begin(), origin.keepers.end());
     add_one_of(candidates(roster, view_));
+    if (has_several_zones(view_.members))
+      add_one_of(in_emptiest_zones(candidates(roster, view_), roster, view_));
   }
   if (life_.verdict.kind == Verdict::Kind::canvass && life_.verdict.source == host_.name()) {
     std::ranges::copy_if(origin.nodes, std::inserter(nodes, nodes.end()),

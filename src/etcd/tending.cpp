@@ -1,6 +1,7 @@
 #include "etcd/tending.hpp"
 
 #include "os/config.hpp"
+#include "protocol/zones.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -48,21 +49,51 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
   return std::max({os::keepers_for(machines.size()), first <= machines.size() ? first : 0, least});
 }
 
+bool is_sound(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member == nullptr || (!member->defect && member->state != Member::State::down);
+}
+
+std::string_view zone_of(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member != nullptr ? member->zone : std::string_view();
+}
+
+/// Those that stay.
+std::ptrdiff_t seats_in(std::string_view zone, const Roster& roster, const View& view) {
+  return std::ranges::count_if(roster.seats, [&](const Seat& seat) {
+    return zone_of(view, seat.node) == zone && !is_leaving(view, seat.node);
+  });
+}
+
+/// The latest seat of the zone that has most.
+const Seat& most_crowded(const Roster& roster, const View& view) {
+  return *std::ranges::max_element(roster.seats | std::views::reverse, {}, [&](const Seat& seat) {
+    return seats_in(zone_of(view, seat.node), roster, view);
+  });
+}
+
+/// Whether the seats would be spread more evenly over the zones if `node` took one over.
+bool would_spread(const NodeName& node, const Roster& roster, const View& view) {
+  const auto is_known = [&](const Seat& seat) { return find_member(view, seat.node) != nullptr; };
+  return is_sound(view, node) && std::ranges::all_of(roster.seats, is_known) &&
+         seats_in(zone_of(view, node), roster, view) + 1 <
+             seats_in(zone_of(view, most_crowded(roster, view).node), roster, view);
+}
+
 bool is_my_turn(const Situation& now, const View& view) {
   const Roster& roster = now.launch.roster;
   if (roster.voters() == 1)
     return std::ranges::find_if(roster.seats, &Seat::votes)->node == now.self;
-  for (const Seat& seat : staying(roster, view)) {
+  std::vector<Seat> seats = roster.seats;
+  std::ranges::stable_partition(seats,
+                                [&](const Seat& seat) { return !is_leaving(view, seat.node); });
+  for (const Seat& seat : seats) {
     if (seat.node == now.self) return true;
     const bool asked_just_now = !now.reports.contains(seat.node) && !now.silent.contains(seat.node);
     if (asked_just_now || state_of(seat, now.reports) == State::serving) return false;
   }
   return true;
-}
-
-bool is_sound(const View& view, const NodeName& node) {
-  const Member* member = find_member(view, node);
-  return member == nullptr || (!member->defect && member->state != Member::State::down);
 }
 
 bool should_lose(const Seat& seat, const Situation& now, const View& view) {
@@ -113,6 +144,11 @@ std::optional<Change> repair(const Situation& now, const View& view) {
 
 std::optional<Change> recruit(const Situation& now, const View& view, const Origin& origin) {
   std::vector<NodeName> nodes = candidates(now.launch.roster, view);
+  std::erase_if(nodes, [&](const NodeName& node) { return now.lost.contains(node); });
+  nodes = in_emptiest_zones(nodes, now.launch.roster, view);
+  if (staying(now.launch.roster, view).size() >= wanted(now.launch.roster, view, origin))
+    std::erase_if(
+        nodes, [&](const NodeName& node) { return !would_spread(node, now.launch.roster, view); });
   std::stable_partition(nodes.begin(), nodes.end(), [&](const NodeName& node) {
     return std::ranges::count(origin.keepers, node) > 0;
   });
@@ -134,8 +170,9 @@ std::optional<Change> dismiss(const Situation& now, const View& view, std::size_
   for (const Seat& seat : seats) {
     if (seat.node != now.self && is_leaving(view, seat.node)) return Change{Kind::remove, seat};
   }
-  if (seats.size() <= wanted || seats.back().node == now.self) return std::nullopt;
-  return Change{Kind::remove, seats.back()};
+  const Seat& surplus = most_crowded(now.launch.roster, view);
+  if (seats.size() <= wanted || surplus.node == now.self) return std::nullopt;
+  return Change{Kind::remove, surplus};
 }
 
 }  // namespace
@@ -176,8 +213,23 @@ std::vector<NodeName> candidates(const Roster& roster, const View& view) {
   return nodes;
 }
 
+std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
+                                        const View& view) {
+  const std::set<std::string_view> given(nodes.begin(), nodes.end());
+  std::multiset<std::string_view> seated;
+  for (const Seat& seat : staying(roster, view)) seated.insert(zone_of(view, seat.node));
+  std::map<std::size_t, std::vector<NodeName>> by_seats;
+  for (const Member& member : view.members) {
+    if (given.contains(member.name)) by_seats[seated.count(member.zone)].push_back(member.name);
+  }
+  return by_seats.empty() ? nodes : by_seats.begin()->second;
+}
+
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
-  return staying(roster, view).size() < wanted(roster, view, origin);
+  const auto seats = staying(roster, view).size() <=> wanted(roster, view, origin);
+  if (std::is_neq(seats) || !has_several_zones(view.members)) return std::is_lt(seats);
+  const std::vector<NodeName> best = in_emptiest_zones(candidates(roster, view), roster, view);
+  return !best.empty() && would_spread(best.front(), roster, view);
 }
 
 bool has_leaver(const Roster& roster, const View& view) {

@@ -51,7 +51,12 @@ struct Situation {
 /// if there is no other.
 std::vector<NodeName> candidates(const Roster& roster, const View& view);
 
-/// Whether another keeper should be added, if there is a candidate.
+/// Those of `nodes` whose zones have the fewest seats.
+std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
+                                        const View& view);
+
+/// Whether another keeper should be added, if there is a candidate. That may be to take over a seat
+/// from a zone that has too many.
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
 
 bool has_leaver(const Roster& roster, const View& view);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "leader/zone_warnings.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/work_meter.hpp"
 #include "queues/queues.hpp"
@@ -44,6 +45,7 @@ std::string note_on(const NodeName& name, const membership::MemberEntry& node, D
     return fmt::format("it has numerics version {}, and the leader has {}",
                        node.record.offer.numerics, numerics_version);
   }
+  if (node.answers() && node.record.offer.has_notice) return "it has notice, and is handing over";
   if (node.state() == Member::State::draining && node.record.offer.drained) {
     return "drained: it can be stopped and forgotten";
   }
@@ -224,6 +226,8 @@ std::vector<std::string> StatusBuilder::warnings() const {
   if (const auto few = too_few_machines()) warnings.push_back(*few);
   if (const auto lack = copy_watch_.warning()) warnings.push_back(*lack);
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
+  std::ranges::move(zone_warnings(members_, records_.health().keepers),
+                    std::back_inserter(warnings));
   for (const auto& [a, b] : detector_.cuts()) {
     warnings.push_back(fmt::format("{} and {} can't reach each other, and share no job", a, b));
   }

@@ -84,6 +84,8 @@ control::Offer Joiner::offer() const {
   services_.describe(offer);
   offer.capacity.volume = settings_.volume;
   offer.crash = settings_.crash;
+  offer.zone = settings_.zone;
+  offer.has_notice = has_notice_;
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
   return offer;
@@ -97,6 +99,9 @@ bool Joiner::offer_changed() const {
     return less < more - more / part;
   };
   if (differs(&Capacity::disk, Capacity::precision)) return true;
+  // An offer may be lost, so the notice is repeated until the view shows it.
+  if (has_notice_ && tree_.state().find(host_.name())->member.state == Member::State::up)
+    return true;
   const bool worth_repeating = now.drained || differs(&Capacity::free_disk, 4) ||
                                differs(&Capacity::room, Capacity::precision) ||
                                differs(&Capacity::yieldable, Capacity::precision);

@@ -25,6 +25,8 @@ class Joiner {
   const control::LeaderId& leader() const { return leader_; }
   std::uint64_t incarnation() const { return incarnation_; }
   control::Offer offer() const;
+  /// Tells the leader that this process will soon end.
+  void take_notice() { has_notice_ = true; }
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
   bool takes_part(const NodeName& node) const {
@@ -62,6 +64,7 @@ class Joiner {
   control::LeaderId leader_;
   Duration leader_heard_{};
   bool resigned_ = false;
+  bool has_notice_ = false;
   control::Offer offered_;
   Duration offered_at_{};
   Duration pause_ = 5ms;

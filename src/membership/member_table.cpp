@@ -37,7 +37,7 @@ bool may_hold_single_copies(const control::NodeRecord& record) {
 Member::State MemberEntry::state() const {
   if (record.left) return Member::State::left;
   if (record.down) return Member::State::down;
-  return record.draining ? Member::State::draining : Member::State::up;
+  return record.draining || record.offer.has_notice ? Member::State::draining : Member::State::up;
 }
 
 MemberTable::MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
@@ -60,7 +60,8 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
           node.slow_link,
           node.defect ? std::optional(node.defect->kind) : std::nullopt,
           node.disk_fails(),
-          node.record.changes};
+          node.record.changes,
+          offer.zone};
 }
 
 void MemberTable::load(const Record& record) {
@@ -150,8 +151,10 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
     offer.copies = control::Copies::two;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && (record.left || !record.down)) {
+    const bool had_notice = record.offer.has_notice;
+    offer.has_notice |= had_notice;  // An earlier offer may come late.
     record.offer = offer;
-    return write(name, record);
+    return offer.has_notice == had_notice ? write(name, record) : store(name, node);
   }
   if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
   if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);

@@ -32,6 +32,7 @@ class Agent {
   void fetch_view(std::function<void(std::optional<View>)> answer);
   /// The store's shortfall may have changed.
   void report_copies() { copy_reporter_.wake(); }
+  void take_notice() { joiner_.take_notice(); }
   const View& view() const { return *view_; }
   bool leads() const { return leader_ && leader_->serves(); }
 

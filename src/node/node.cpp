@@ -15,6 +15,7 @@ class Node::Parts final : public control::LocalServices {
  public:
   Parts(Host& host, Records& records, const control::NodeSettings& settings)
       : host_(host),
+        records_(records),
         made_with_one_machine_(settings.single_machine),
         agent_(host, records, settings, *this),
         store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
@@ -27,6 +28,12 @@ class Node::Parts final : public control::LocalServices {
   }
 
   const Agent& agent() const { return agent_; }
+
+  void take_notice(const Callback& handed_over) {
+    agent_.take_notice();
+    store_.take_notice();
+    wait_for_hand_over(handed_over);
+  }
 
   void describe(control::Offer& offer) const override {
     for (const model::Equation* equation : model::equations()) {
@@ -89,13 +96,23 @@ class Node::Parts final : public control::LocalServices {
   }
 
  private:
+  void wait_for_hand_over(const Callback& handed_over) {
+    const bool has_seat = std::ranges::count(records_.health().keepers, host_.name()) > 0;
+    const bool has_work = !worker_->jobs().empty() || !drivers_->running().empty();
+    if (store_.has_handed_over() && !has_seat && !has_work) return handed_over();
+    host_.after(std::chrono::milliseconds(50),
+                lifetime_.bind([=, this] { wait_for_hand_over(handed_over); }));
+  }
+
   Host& host_;
+  const Records& records_;
   bool made_with_one_machine_;
   Agent agent_;
   store::NodeStore store_;
   archive::Porter porter_;
   std::unique_ptr<worker::Worker> worker_;
   std::unique_ptr<driver::Drivers> drivers_;
+  Lifetime lifetime_;
 };
 
 Node::Node(Host& host, Records& records, const control::NodeSettings& settings)
@@ -104,6 +121,8 @@ Node::Node(Host& host, Records& records, const control::NodeSettings& settings)
 Node::~Node() = default;
 
 const View& Node::view() const { return parts_->agent().view(); }
+
+void Node::take_notice(const Callback& handed_over) { parts_->take_notice(handed_over); }
 
 bool Node::leads() const { return parts_->agent().leads(); }
 

@@ -18,6 +18,9 @@ class Node {
   /// The last view that it got. Its term is 0 until it has found a leader.
   const View& view() const;
   bool leads() const;
+  /// The process will soon end. `handed_over` runs once nodes that stay have its blocks, its seat
+  /// among the keepers and copies of its pieces, which may be never.
+  void take_notice(const Callback& handed_over);
 
  private:
   class Parts;

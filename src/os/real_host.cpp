@@ -7,6 +7,7 @@
 #include <asio/signal_set.hpp>
 
 #include <cstdlib>
+#include <list>
 #include <random>
 #include <thread>
 
@@ -120,6 +121,7 @@ struct RealHost::Parts {
   ComputePool pool;
   Handshakes handshakes{settings.limits.handshakes};
   Waitable listener{io};
+  std::list<asio::signal_set> signals;
   std::optional<Duration> patience_after_stop;
   std::mt19937_64 generator = seeded_generator();
 };
@@ -165,9 +167,12 @@ void RealHost::leave_free(std::function<std::uint64_t()> bytes,
 
 void RealHost::set_machine(const std::string& machine) { parts_->peers.set_machine(machine); }
 
-void RealHost::stop_on_signals() {
-  auto signals = std::make_shared<asio::signal_set>(parts_->io, SIGTERM, SIGINT);
-  signals->async_wait([this, signals](std::error_code, int) { stop(); });
+void RealHost::on_signal(int number, Callback callback) {
+  // The set lasts as long as the host, or a second signal would end the process.
+  parts_->signals.emplace_back(parts_->io, number)
+      .async_wait([callback = std::move(callback)](std::error_code error, int) {
+        if (!error) callback();
+      });
 }
 
 void RealHost::when_closed(Descriptor pipe, Callback callback) {

@@ -42,7 +42,8 @@ class RealHost final : public Host {
   void leave_free(std::function<std::uint64_t()> bytes, std::function<std::uint64_t()> whole);
   /// Tells it to each node that it links to from now on.
   void set_machine(const std::string& machine);
-  void stop_on_signals();  ///< SIGTERM and SIGINT.
+  /// `callback` runs on the event thread when the signal first comes. Later ones are ignored.
+  void on_signal(int number, Callback callback);
   /// Nothing can stop a thread that hangs. So this has the process end, at the latest, this long
   /// after the event loop has.
   void end_process_after_stop(Duration patience);

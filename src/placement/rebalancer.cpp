@@ -129,7 +129,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   for (const NodeName& node : live.run.placement.nodes) {
     const membership::MemberEntry& member = *members_.find(node);
     const bool stalls = member.health.stalls(host_.now());
-    if (!member.record.draining && !stalls) continue;
+    if (member.state() != Member::State::draining && !stalls) continue;
     if (placer_.plan(live, occupancy, Occupancy::Scope::up)) {
       const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
       return moves_.after_save(live, fmt::format("{} {}", node, why), {});

@@ -13,7 +13,7 @@ std::uint64_t key_of(const NodeName& name) { return checksum(name).low; }
 
 }  // namespace
 
-Ring::Ring(std::shared_ptr<const View> view) : view_(std::move(view)) {
+Ring::Ring(std::shared_ptr<const View> view) : view_(std::move(view)), zones_(view_->members) {
   places_.reserve(view_->members.size());
   for (const Member& member : view_->members) places_.push_back({key_of(member.name), &member});
   std::ranges::sort(places_, {}, &Place::key);
@@ -49,12 +49,15 @@ const Member& Ring::Order::operator[](std::size_t step) const {
 std::vector<const Member*> Ring::holders(const PieceId& id, std::size_t count) const {
   std::vector<const Member*> chosen;
   const Order order(*this, id);
-  for (std::size_t step = 0; step < size() && chosen.size() < count; ++step) {
-    const Member& member = order[step];
-    const bool new_machine =
-        std::ranges::find(chosen, member.machine, &Member::machine) == chosen.end();
-    if (member.holds_copies() && new_machine) chosen.push_back(&member);
-  }
+  const auto choose = [&](std::size_t until, const auto& place_of) {
+    for (std::size_t step = 0; step < size() && chosen.size() < until; ++step) {
+      const Member* member = &order[step];
+      if (member->holds_copies() && std::ranges::count(chosen, place_of(member), place_of) == 0)
+        chosen.push_back(member);
+    }
+  };
+  choose(std::min(count, zones_.up()), [&](const Member* one) { return zones_.of(one->machine); });
+  choose(count, [](const Member* one) { return std::string_view(one->machine); });
   return chosen;
 }
 

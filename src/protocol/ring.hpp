@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "protocol/piece.hpp"
-#include "protocol/view.hpp"
+#include "protocol/zones.hpp"
 
 namespace adhex {
 
@@ -22,6 +22,7 @@ class Ring {
   explicit Ring(std::shared_ptr<const View> view);
 
   const View& view() const { return *view_; }
+  const Zones& zones() const { return zones_; }
   std::size_t size() const { return places_.size(); }
   /// Null if there is none of this name.
   const Member* find(const NodeName& name) const;
@@ -42,7 +43,7 @@ class Ring {
   };
 
   /// The first `count` members in the piece's order that hold copies and are on distinct machines,
-  /// or as many as there are. They point into the view.
+  /// or as many as there are. No zone gets a second before each has one. They point into the view.
   std::vector<const Member*> holders(const PieceId& id, std::size_t count) const;
 
  private:
@@ -51,6 +52,7 @@ class Ring {
     const Member* member;
   };
   std::shared_ptr<const View> view_;
+  Zones zones_;
   std::vector<Place> places_;
 };
 

@@ -50,12 +50,16 @@ SecondCopies::SecondCopies(Host& host, control::LocalServices& services,
 
 void SecondCopies::members_changed() {
   decltype(holders_) holders;
+  std::set<std::string_view> zones;
   for (const auto& [name, node] : members_.nodes()) {
     if (node.answers() && !node.disk_fails())
       holders.emplace_back(name, node.record.offer.incarnation);
+    if (node.state() == Member::State::up && !node.disk_fails())
+      zones.insert(node.record.offer.zone);
   }
-  if (holders == holders_) return;
-  const bool lost = !std::ranges::includes(holders, holders_);
+  const bool got_second_zone = !std::exchange(has_two_zones_, zones.size() > 1) && has_two_zones_;
+  if (holders == holders_ && !got_second_zone) return;
+  const bool lost = got_second_zone || !std::ranges::includes(holders, holders_);
   holders_ = std::move(holders);
   for (auto& [id, known] : jobs_) {
     Search& search = known.search;

@@ -3,7 +3,7 @@
 //
 // An item is known to be if its epoch began after the last loss of a member or a disk, since no
 // write succeeds with less; or if a lookup has found it so since that loss. Inputs are always
-// looked up. A new leader knows nothing, and the time of one machine ends like a loss.
+// looked up. A new leader knows nothing, and the time of one machine or one zone ends like a loss.
 #pragma once
 
 #include <map>
@@ -75,6 +75,7 @@ class SecondCopies {
   const membership::MemberTable& members_;
   std::function<void(JobId)> looked_;
   std::vector<std::pair<NodeName, std::uint64_t>> holders_;  ///< Sorted, with their incarnations.
+  bool has_two_zones_ = false;
   std::map<JobId, Known> jobs_;
 };
 

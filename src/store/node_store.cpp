@@ -105,7 +105,7 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
 
 void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
                              const Peers::Respond& respond) {
-  if (repair.draining()) return respond(Offer::Reply{"it is draining"});
+  if (repair.draining() || repair.has_notice()) return respond(Offer::Reply{"it is draining"});
   if (offer.in_all > 0) return repair.stand_in(offer, respond);
   // This node's search for single copies may be over.
   if (offer.alone && ring.view().term != 0 && !ring.view().single_machine)
@@ -234,6 +234,12 @@ bool NodeStore::drained() const {
   const auto gone = [](const auto& listed) { return listed.second.gone(); };
   return parts_->repair.draining() && parts_->local.listed() &&
          std::ranges::all_of(parts_->local.entries(), gone) && parts_->holder.idle();
+}
+
+void NodeStore::take_notice() { parts_->repair.take_notice(); }
+
+bool NodeStore::has_handed_over() {
+  return parts_->holder.idle() && parts_->repair.has_handed_over();
 }
 
 Shortfall NodeStore::shortfall() const {

@@ -76,6 +76,10 @@ class NodeStore final : public Pieces {
 
   /// Whether this node is draining and has handed all its pieces on, so that it may leave.
   bool drained() const;
+  /// The node will soon end. It takes no more pieces, and keeps those that it hands on.
+  void take_notice();
+  /// Whether nodes that stay have all the copies of its pieces. After notice, ask until they do.
+  bool has_handed_over();
   Shortfall shortfall() const;
   /// Whether it may hold pieces from the time of one machine that still have one copy. A node that
   /// has just started can't know.

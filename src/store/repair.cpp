@@ -67,6 +67,16 @@ void Repair::follow_ring() {
   changed_();
 }
 
+bool Repair::has_handed_over() {
+  ADHEX_CHECK(has_notice_);
+  if (!draining() || !is_current() || shortfall().pieces > 0) return false;
+  if (std::exchange(has_recounted_, true)) return true;
+  // A write that was under way as the notice came may have ended after the surveys began.
+  checkpoints_.restart();
+  precious_.restart();
+  return false;
+}
+
 bool Repair::is_current() const { return checkpoints_.is_current() && precious_.is_current(); }
 
 Shortfall Repair::shortfall() const {
@@ -99,21 +109,22 @@ void Repair::end_batch() {
 void Repair::judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally) {
   const LocalCopies::Entry* entry = local_.find(id);
   if (entry == nullptr || entry->gone()) return forget(id);  // Any other holder will offer it.
-  if (tally.held == tally.wanted) local_.note_third(id, tally.held > 2);
-  Need need = tally.held < tally.wanted ? Need::third_copy : Need::tidying;
-  if (tally.held < copies_needed(ring_.view()))
+  const std::size_t held = ring_.zones().count_copies(tally.held);
+  if (held == tally.wanted) local_.note_third(id, held > 2);
+  Need need = held < tally.wanted ? Need::third_copy : Need::tidying;
+  if (held < copies_needed(ring_.view()))
     need = entry->worth == Worth::precious ? Need::second_copy : Need::checkpoint_copy;
   if (need == Need::second_copy && tally.elsewhere == 0) need = Need::rescue;
   if (need == Need::tidying) forget(id);
   if (!survey.is_current() || lack_second_.contains(id)) note_lack(id, need);
   const bool stays = tally.belongs_here || keeps_all();
-  if (tally.held < tally.wanted || !stays) enqueue(id, need);
+  if (held < tally.wanted || !stays) enqueue(id, need);
 }
 
-/// The fault of a failing disk may pass.
+/// The fault of a failing disk may pass, and a node with notice may come back.
 bool Repair::keeps_all() const {
   const Member* self = ring_.find(host_.name());
-  return self != nullptr && self->disk_fails && !draining();
+  return has_notice_ || (self != nullptr && self->disk_fails && !draining());
 }
 
 void Repair::note_lack(const PieceId& id, Need need) {

@@ -43,6 +43,11 @@ class Repair {
   /// Whether all that it holds has had two copies at some time since the node started.
   bool has_seen_second_copies() const { return has_seen_second_copies_; }
   bool draining() const;
+  /// From now on it gives up no copy, even while it drains.
+  void take_notice() { has_notice_ = true; }
+  bool has_notice() const { return has_notice_; }
+  /// Whether nodes that stay have all the copies of its pieces. Ask only while no write is open.
+  bool has_handed_over();
 
  private:
   /// The most pressing first. The last two are paced, to leave the links to running jobs.
@@ -101,6 +106,8 @@ class Repair {
   Duration room_kept_until_{};
   Queue without_room_;  ///< For their third copies. They are no shortfall until there is some.
   bool probing_ = false;
+  bool has_notice_ = false;
+  bool has_recounted_ = false;  ///< Since the notice, and after the last write.
   std::uint64_t layout_ = 0;
   bool single_machine_ = false;
   ClusterLife life_;

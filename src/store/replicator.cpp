@@ -16,11 +16,12 @@ constexpr Duration look_again = std::chrono::milliseconds(50);
 constexpr Duration look_for_slowness = std::chrono::milliseconds(500);
 constexpr std::size_t refusals_quoted = 3;
 
-std::string shortage(std::size_t copies, std::size_t wanted, std::vector<std::string> refusals) {
+std::string shortage(std::size_t copies, std::size_t wanted, const Zones& zones,
+                     std::vector<std::string> refusals) {
   refusals.resize(std::min(refusals.size(), refusals_quoted));
   if (refusals.empty()) refusals.emplace_back("no other machine is up and answering");
-  return fmt::format("a piece is on only {} of the {} machines that it needs: {}", copies, wanted,
-                     fmt::join(refusals, "; "));
+  return fmt::format("a piece is on only {} of the {} machines that it needs{}: {}", copies, wanted,
+                     zones.up() > 1 ? ", in two zones" : "", fmt::join(refusals, "; "));
 }
 
 }  // namespace
@@ -32,7 +33,8 @@ struct Replicator::Attempt {
   Duration started{};
   std::set<NodeName> tried;
   std::multiset<std::string> machines;  ///< That have confirmed, or have an offer unanswered.
-  std::set<NodeName> awaited;           ///< Those with an unanswered offer that are counted on.
+  /// Those with an unanswered offer that are counted on, and their machines.
+  std::map<NodeName, std::string> awaited;
   std::map<NodeName, TransferTimer::Transfer> transfers;
   std::set<NodeName> last_resorts;  ///< Known to be slow, so only a defect has another asked.
   std::vector<Member> confirmed;    ///< As they were when they got the offer.
@@ -43,6 +45,17 @@ struct Replicator::Attempt {
   std::vector<NodeName> full_of_pieces;
   bool moved = false;
   bool elsewhere = false;
+
+  std::vector<std::string_view> machines_confirmed() const {
+    std::vector<std::string_view> all(confirmed.size());
+    std::ranges::transform(confirmed, all.begin(), &Member::machine);
+    return all;
+  }
+  std::vector<std::string_view> machines_counted_on() const {
+    std::vector<std::string_view> all = machines_confirmed();
+    for (const auto& [name, machine] : awaited) all.emplace_back(machine);
+    return all;
+  }
 };
 
 void Replicator::replicate(Offer offer, std::size_t copies, Done done, First first) {
@@ -62,11 +75,14 @@ void Replicator::replicate_elsewhere(Offer offer, Done done) {
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (!attempt->done) return;
   recount(*attempt);
-  const std::size_t copies = attempt->confirmed.size();
-  while (copies + attempt->awaited.size() < attempt->copies) {
-    const Member* member = next_candidate(*attempt);
+  const std::size_t copies = ring_.zones().count_copies(attempt->machines_confirmed());
+  while (true) {
+    const std::vector<std::string_view> counted_on = attempt->machines_counted_on();
+    const std::size_t expected = ring_.zones().count_copies(counted_on);
+    if (expected >= attempt->copies) break;
+    const Member* member = next_candidate(*attempt, counted_on);
     if (member == nullptr) break;
-    if (copies + attempt->awaited.size() < 2 || !peers_.is_silent(member->name)) {
+    if (expected < 2 || !peers_.is_silent(member->name)) {
       make_offer(attempt, *member);
       continue;
     }
@@ -76,7 +92,7 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   }
   if (copies >= attempt->copies)
     return std::exchange(attempt->done, {})({std::nullopt, attempt->confirmed, attempt->moved});
-  if (copies < attempt->machines.size()) return;
+  if (attempt->confirmed.size() < attempt->machines.size()) return;
   if (copies < copies_needed(ring_.view()) && std::exchange(attempt->offer.spare, false)) {
     for (const NodeName& name : std::exchange(attempt->full_of_pieces, {}))
       attempt->tried.erase(name);
@@ -86,12 +102,13 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
   }
+  attempt->confirmed.resize(copies);
   ask_for_room(*attempt);
   const bool lacks_room =
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
   std::exchange(attempt->done,
-                {})({shortage(copies, attempt->copies, attempt->refusals), attempt->confirmed,
-                     attempt->moved, lacks_room, attempt->silences > 0, false,
+                {})({shortage(copies, attempt->copies, ring_.zones(), attempt->refusals),
+                     attempt->confirmed, attempt->moved, lacks_room, attempt->silences > 0, false,
                      copies + attempt->full_of_pieces.size() >= attempt->copies});
 }
 
@@ -118,8 +135,13 @@ void Replicator::recount(Attempt& attempt) const {
   });
 }
 
-const Member* Replicator::next_candidate(const Attempt& attempt) const {
+const Member* Replicator::next_candidate(const Attempt& attempt,
+                                         const std::vector<std::string_view>& counted_on) const {
   if (attempt.silences >= most_refusals) return nullptr;  // Then this node is cut off.
+  const Zones& zones = ring_.zones();
+  std::set<std::string_view> zones_used;
+  for (const std::string_view machine : counted_on) zones_used.insert(zones.of(machine));
+  const Member* in_used_zone = nullptr;
   const Member* silent = nullptr;
   const Member* slow = nullptr;
   const Ring::Order order(ring_, attempt.offer.id);
@@ -128,12 +150,18 @@ const Member* Replicator::next_candidate(const Attempt& attempt) const {
     if (member.state != Member::State::up || attempt.tried.contains(member.name)) continue;
     if (attempt.machines.contains(member.machine) && !planted("same-machine-counts-twice"))
       continue;
+    // A second copy must be in a new zone, and a third had better be.
+    const bool repeats_zone =
+        zones_used.size() < zones.up() && zones_used.contains(zones.of(member.machine));
+    if (repeats_zone && zones_used.size() == 1) continue;
     const bool is_silent = peers_.is_silent(member.name);
-    if (!is_silent && !is_slow(member.name)) return &member;
+    const bool is_ready = !is_silent && !is_slow(member.name);
+    if (is_ready && !repeats_zone) return &member;
     if (member.defect == Defect::Kind::disk && attempt.defects >= most_refusals) continue;
-    const Member*& last_resort = is_silent ? silent : slow;
+    const Member*& last_resort = is_ready ? in_used_zone : is_silent ? silent : slow;
     if (last_resort == nullptr) last_resort = &member;
   }
+  if (in_used_zone != nullptr) return in_used_zone;
   return slow != nullptr ? slow : silent;
 }
 
@@ -164,7 +192,7 @@ void Replicator::time_transfer(const std::weak_ptr<Attempt>& watched, const Node
 void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member) {
   attempt->tried.insert(member.name);
   attempt->machines.insert(member.machine);
-  attempt->awaited.insert(member.name);
+  attempt->awaited[member.name] = member.machine;
   if (is_slow(member.name)) attempt->last_resorts.insert(member.name);
   time_transfer(attempt, member.name);
   Offer offer = attempt->offer;

@@ -1,5 +1,6 @@
 // The two-machine rule. A piece is offered to the members in its order, passing over those that
-// are silent, slow or full, until enough of them on distinct machines have confirmed it.
+// are silent, slow or full, until enough of them on distinct machines have confirmed it. Those
+// must be in two zones, if two are up.
 #pragma once
 
 #include "protocol/ring.hpp"
@@ -24,10 +25,10 @@ class Replicator {
 
   struct Result {
     std::optional<std::string> error;
-    std::vector<Member> holders;
-    bool moved = false;        ///< Some member had to fetch the piece.
-    bool lacks_room = false;   ///< It failed, but only at members whose disks are full or fail.
-    bool met_silence = false;  ///< It failed, and some member did not answer.
+    std::vector<Member> holders;  ///< Only one, if more do not count for lack of a second zone.
+    bool moved = false;           ///< Some member had to fetch the piece.
+    bool lacks_room = false;      ///< It failed, but only at members whose disks are full or fail.
+    bool met_silence = false;     ///< It failed, and some member did not answer.
     bool vouched =
         false;  ///< One of the `holders` has found a second, which this node can't reach.
     bool may_make_room = false;  ///< Enough of the full disks would have room without pieces.
@@ -46,7 +47,9 @@ class Replicator {
   void advance(const std::shared_ptr<Attempt>& attempt);
   void ask_for_room(const Attempt& attempt);
   void recount(Attempt& attempt) const;
-  const Member* next_candidate(const Attempt& attempt) const;
+  /// `counted_on` are the machines that have confirmed, or are awaited.
+  const Member* next_candidate(const Attempt& attempt,
+                               const std::vector<std::string_view>& counted_on) const;
   bool is_slow(const NodeName& name) const;
   void time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name);
   void make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member);

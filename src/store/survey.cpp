@@ -60,13 +60,14 @@ void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
   if (unanswering_.contains(node) && peers_.is_silent(node)) return;
   batch_->awaited.insert(node);
   peers_.call(node, Ask{std::move(ids), false, ring_.view().life},
-              [this, node, asked = std::weak_ptr(batch_)](const std::optional<Ask::Reply>& reply) {
+              [this, node, machine = ring_.find(node)->machine,
+               asked = std::weak_ptr(batch_)](const std::optional<Ask::Reply>& reply) {
                 if (asked.expired() || batch_->awaited.erase(node) == 0) return;
                 if (!reply) unanswering_.insert(node);
                 if (reply && reply->counts) {
                   for (const PieceId& id : reply->held) {
                     Tally& tally = batch_->pieces[id];
-                    ++tally.held;
+                    tally.held.push_back(machine);
                     if (node != host_.name()) ++tally.elsewhere;
                   }
                 }

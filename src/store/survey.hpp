@@ -13,7 +13,7 @@ inline std::size_t copies_wanted(Worth worth) { return worth == Worth::precious 
 class Survey {
  public:
   struct Tally {
-    std::size_t held = 0;
+    std::vector<std::string> held;  ///< The machines that have it, of those where it belongs.
     std::size_t wanted = 0;
     std::size_t elsewhere = 0;  ///< Those of `held` that other nodes have.
     bool belongs_here = false;

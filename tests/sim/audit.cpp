@@ -88,8 +88,24 @@ void Audit::excuse(const std::string& file, const std::string& machine) {
   excused_[store::FileName::parse(file).value().id].insert(machine);
 }
 
+void Audit::count_zones() {
+  had_one_zone_ |= cluster_.shape().zones < 2;
+  for (const SimNode& node : cluster_.nodes()) {
+    if (had_one_zone_ || !node.node || node.node->view().term == 0) continue;
+    std::set<std::string> up;
+    for (const Member& member : node.node->view().members) {
+      if (member.holds_copies()) up.insert(member.machine);
+    }
+    const auto zone_of = std::bind_front(&SimCluster::zone_of, &cluster_);
+    // With one machine up, nothing is saved at all.
+    had_one_zone_ = (up.size() > 1 || cluster_.single_machine()) &&
+                    std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end();
+  }
+}
+
 // Runs are taken last, since one transaction may hold a save and then the end of its epoch.
 void Audit::committed(const Transaction& transaction) {
+  count_zones();
   const auto for_each = [&](std::string_view prefix, const auto& visit) {
     for (const Record& put : transaction.puts) {
       if (!put.key.starts_with(prefix)) continue;
@@ -252,6 +268,10 @@ void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& w
     if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
     expect(held[id].size() >= (cluster_.single_machine() ? 1U : 2U),
            "{} was recorded with {} synced on {} machines", what, name_of(id), held[id].size());
+    std::set<std::string> zones;
+    for (const std::string& machine : held[id]) zones.insert(cluster_.zone_of(machine));
+    expect(had_one_zone_ || zones.size() >= 2, "{} was recorded with {} in one zone", what,
+           name_of(id));
     expect(id.is_input() || !id.sum.empty(), "{} names {} by no content", what, name_of(id));
   }
 }

@@ -75,6 +75,7 @@ class Audit {
   };
   using Copies = std::map<PieceId, std::set<std::string>>;  ///< The machines of each piece.
 
+  void count_zones();
   void committed(const Transaction& transaction);
   void check_job(const control::JobRecord& record);
   void check_run(JobId id, const control::RunRecord& run);
@@ -102,6 +103,7 @@ class Audit {
   std::size_t regroupings_ = 0;
   WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); },
                   [this](JobId id, Epoch epoch) { saw_round(id, epoch); }};
+  bool had_one_zone_ = false;  ///< Some node's view has shown only one that was up.
 };
 
 /// Each block's piece of each item. Those of a pass have one for each team.

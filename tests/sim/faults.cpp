@@ -57,6 +57,10 @@ void Faults::start(Duration mean_gap, Harm worst, std::string_view frequent) {
   for (const Kind& kind : all_kinds()) {
     if (kind.name == frequent && kind.harm <= worst) kinds_.resize(2 * kinds_.size(), kind);
   }
+  if (cluster_.shape().zones > 0 && worst == Harm::data) {
+    kinds_.push_back({"lost zone", &Faults::lose_zone, Harm::data});
+    kinds_.push_back({"notice", &Faults::give_notice, Harm::data});
+  }
   strike_later();
 }
 
@@ -388,6 +392,31 @@ Callback Faults::drain(SimNode& node) {
   return [this] { cluster_.start(cluster_.add_machine()); };
 }
 
+Callback Faults::lose_zone(SimNode& node) {
+  std::vector<Callback> restarts;
+  for (SimNode& other : cluster_.nodes()) {
+    if (!other.gone && cluster_.zone_of(other.machine) == cluster_.zone_of(node.machine))
+      restarts.push_back(empty_disk(other));
+  }
+  return [restarts] {
+    for (const Callback& restart : restarts) restart();
+  };
+}
+
+// As with a drain, the audit excuses nothing that was on its disk. A restart ends the notice.
+Callback Faults::give_notice(SimNode& node) {
+  if (!is_replaceable(node) || !node.node) return [] {};
+  node.retiring = true;
+  ++draining_;
+  node.ended = [this, &node] {
+    node.retiring = false;
+    --draining_;
+  };
+  node.node->take_notice(
+      [this, &node] { world_.after({}, [this, &node] { cluster_.destroy(node); }); });
+  return [this] { cluster_.start(cluster_.add_machine()); };
+}
+
 // The node's disk goes with it, and the audit excuses nothing that was on it.
 void Faults::retire_when_drained(SimNode& node, bool asked) {
   operator_.ask(jobs::GetCluster{}, [=, this, &node](const ClusterStatus& status) {
@@ -398,9 +427,7 @@ void Faults::retire_when_drained(SimNode& node, bool asked) {
                     [this, &node](jobs::Done) { retire_when_drained(node, true); });
     } else if (listed != status.nodes.end() && listed->note.starts_with("drained")) {
       spdlog::info("{} is drained, and is thrown away", node.name());
-      cluster_.cut_power(node);
-      node.gone = true;
-      node.host.disk().files.clear();
+      cluster_.destroy(node);
       --draining_;
     } else {
       world_.after(500ms, [=, this, &node] { retire_when_drained(node, asked); });

@@ -72,6 +72,8 @@ class Faults {
   Callback lose_checkpoint(SimNode& node);
   Callback replace_machine(SimNode& node);
   Callback drain(SimNode& node);
+  Callback lose_zone(SimNode& node);
+  Callback give_notice(SimNode& node);
   void retire_when_drained(SimNode& node, bool asked);
 
   SimCluster& cluster_;

@@ -27,6 +27,7 @@ SimNode& SimCluster::add_node(const std::string& machine) {
   SimHost& host =
       world_.add(fmt::format("n{}", nodes_.size()), world_.random.between(1, shape_.most_threads));
   host.slowness = shape_.slowness;
+  machine_numbers_.emplace(machine, machine_numbers_.size());
   return nodes_.emplace_back(SimNode{host, machine});
 }
 
@@ -36,6 +37,10 @@ std::size_t SimCluster::machines() const {
     if (!node.gone) names.insert(node.machine);
   }
   return names.size();
+}
+
+std::string SimCluster::zone_of(const std::string& machine) const {
+  return shape_.zones == 0 ? "" : fmt::format("z{}", machine_numbers_.at(machine) % shape_.zones);
 }
 
 SimNode& SimCluster::any_node() {
@@ -53,6 +58,7 @@ SimNode* SimCluster::leader() {
 control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
   control::NodeSettings settings{.address = node.name() + ":1",
                                  .machine = node.machine,
+                                 .zone = zone_of(node.machine),
                                  .computes = node.name() != "leader",
                                  .single_machine = single_machine(),
                                  .expected_nodes = first_nodes_,
@@ -75,11 +81,18 @@ void SimCluster::kill(SimNode& node) {
   node.host.kill();
   node.node.reset();
   node.records.reset();
+  if (node.ended) std::exchange(node.ended, {})();
 }
 
 void SimCluster::cut_power(SimNode& node) {
   node.host.lose_power();
   kill(node);
+}
+
+void SimCluster::destroy(SimNode& node) {
+  cut_power(node);
+  node.gone = true;
+  node.host.disk().files.clear();
 }
 
 }  // namespace adhex::sim

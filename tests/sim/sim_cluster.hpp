@@ -18,6 +18,7 @@ struct ClusterShape {
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< Of each node.
   double slowness = 1;  ///< Stretches tiny jobs over the seconds in which faults happen.
   SimArchive* archive = nullptr;
+  int zones = 0;  ///< The machines are dealt into them.
 };
 
 struct SimNode {
@@ -28,6 +29,7 @@ struct SimNode {
   bool has_memory = true;  ///< What its self-check finds.
   std::unique_ptr<SimRecords> records;
   std::unique_ptr<node::Node> node;  ///< Null while it is not running.
+  Callback ended;                    ///< Runs once, when its process next ends.
 
   const NodeName& name() const { return host.name(); }
 };
@@ -43,6 +45,7 @@ class SimCluster {
   bool single_machine() const { return shape_.machines == 1; }
   /// Those that are not gone.
   std::size_t machines() const;
+  std::string zone_of(const std::string& machine) const;
   SimNode& any_node();
   /// A node that believes that it leads, or null.
   SimNode* leader();
@@ -52,6 +55,8 @@ class SimCluster {
   void start(SimNode& node);
   void kill(SimNode& node);
   void cut_power(SimNode& node);
+  /// For good, with its disk.
+  void destroy(SimNode& node);
 
  private:
   control::NodeSettings settings_of(const SimNode& node) const;
@@ -62,6 +67,7 @@ class SimCluster {
   Quorum quorum_;
   std::deque<SimNode> nodes_;
   std::optional<SimNode> outside_leader_;
+  std::map<std::string, std::size_t> machine_numbers_;
   std::uint32_t first_nodes_ = 0;
 };
 

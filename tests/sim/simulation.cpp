@@ -104,6 +104,7 @@ Plan make_plan(const Scenario& scenario) {
     plan.shape.outside_leader = plan.trial == Trial::loss && random.chance(0.3);
   }
   plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
+  plan.shape.zones = scenario.zones;
   plan.frequent_fault = scenario.frequent_fault;
   if (scenario.moves) {
     plan.moves = true;

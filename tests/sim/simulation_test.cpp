@@ -43,6 +43,13 @@ TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
 
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
 
+TEST_F(Simulation, KeepsThemWithZonesAndNotices) {
+  for (std::uint64_t seed = 100; seed < 140; ++seed) {
+    EXPECT_EQ(simulate({.seed = seed, .zones = 3}).violation, "")
+        << "replay it: adhex_sim " << seed << " --zones 3 --verbose";
+  }
+}
+
 TEST_F(Simulation, ASeedReplaysExactly) {
   std::vector<std::uint64_t> traces;
   for (std::uint64_t seed = 0; seed < 10; ++seed) traces.push_back(simulate({seed}).trace);

@@ -210,10 +210,12 @@ class LastingCluster:
 
 
 @contextmanager
-def lasting_cluster(folder: Path, nodes: int, threads: int = 1) -> Iterator[LastingCluster]:
+def lasting_cluster(
+    folder: Path, nodes: int, threads: int = 1, more: tuple[object, ...] = ()
+) -> Iterator[LastingCluster]:
     """A cluster that is taken down whatever happens."""
     try:
-        adhex("cluster", "up", "--nodes", nodes, "--threads", threads, "--dir", folder)
+        adhex("cluster", "up", "--nodes", nodes, "--threads", threads, "--dir", folder, *more)
         cluster = LastingCluster(folder)
         wait_until(lambda: cluster.count_up() == nodes)
         yield cluster

@@ -35,6 +35,7 @@ struct ModelNode {
   std::unique_ptr<ModelReplica> replica;
   std::unique_ptr<Guard> guard;
   std::string machine;  ///< If it has none of its own.
+  std::string zone;
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
@@ -161,6 +162,7 @@ class ModelCluster {
       const std::string machine = node.machine.empty() ? name : node.machine;
       view.members.push_back({name, "here", machine,
                               follows(node) ? node.state : Member::State::down, node.incarnation});
+      view.members.back().zone = node.zone;
       if (node.guard && node.guard->health().lagging)
         view.members.back().defect = Defect::Kind::records;
     }

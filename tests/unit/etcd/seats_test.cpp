@@ -63,6 +63,43 @@ TEST_F(Seats, WhileAKeeperIsReplacedAnyOneNodeMayDie) {
   }
 }
 
+TEST_F(Seats, SpreadOverThreeZonesAndAgainWhenOneReturns) {
+  for (const int keepers : {3, 5}) {
+    cluster.emplace(story_seed(), 15, keepers);
+    for (int index = 0; index < 15; ++index) node(index).zone = std::to_string(index / 5);
+    const auto most_in_a_zone = [&] {
+      std::array<int, 3> seats{};
+      for (const NodeName& name : cluster->keepers()) ++seats.at(std::stoi(name.substr(1)) / 5);
+      return std::ranges::max(seats);
+    };
+    for (const int first : {0, 5, 10}) {
+      cluster->pass_to_calm(60s);
+      EXPECT_EQ(std::ssize(cluster->keepers()), keepers);
+      EXPECT_EQ(most_in_a_zone(), keepers / 2);
+      const std::vector<NodeName> settled = cluster->keepers();
+      pass(20s);
+      EXPECT_EQ(cluster->keepers(), settled);
+      for (int index = first; index < first + 5; ++index) {
+        ModelCluster::kill(node(index));
+        node(index).disk = {};
+      }
+      EXPECT_TRUE(cluster->takes_a_write(10s));
+      pass(60s);
+      for (ModelNode& each : cluster->nodes) cluster->start(each);
+    }
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
+TEST_F(Seats, AllKeepersMayLeaveAtOnce) {
+  cluster.emplace(story_seed(), 10, 5);
+  ASSERT_TRUE(cluster->begin());
+  for (int index = 0; index < 5; ++index) node(index).state = Member::State::draining;
+  pass(28s);
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n5", "n6", "n7", "n8", "n9"));
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
 TEST_F(Seats, WhileAKeeperLeavesAnyOneDiskMayBeLostInAPowerCut) {
   for (const int size : {3, 4}) {
     for (int victim = 0; victim < size; ++victim) {

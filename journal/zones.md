@@ -1,0 +1,42 @@
+# Zones spread copies and seats, and a notice is a drain that keeps its copies
+
+## The problem
+0.3.0 survived the loss of any one machine. When a model destroyed a third of 24 nodes, inputs and a result were lost in 3 of 10 trials. Six that got SIGTERM and 30 s left after 0.1 s, and took a result and a fit with them.
+
+## Copies
+| option | verdict |
+|---|---|
+| Call a zone a machine, since copies are on distinct machines already | Not built. Two zones would allow only two copies, and with one zone up nothing could be saved |
+| Only prefer another zone | Not built. A write passes over slow and full members, so it would fall back on its own zone just when the other is in trouble |
+| **Copies in one zone count as one, while another is up** | Built. `Zones::count_copies` is the one rule, for writes, surveys and the leader's lookups |
+
+A write that hedges against a slow member has three offers open. So it must count the confirmations by zone too, and not only choose by zone.
+When a second zone comes up, the leader forgets what it knew to be saved, as after a loss, and looks it up again.
+
+The price is that a cluster whose only other zone is full saves nothing. We took that, since the promise is what makes a zone's loss safe.
+
+## Seats
+A vacancy goes to a zone with the fewest seats. If some zone has two fewer than another, that counts as a vacancy too: a learner joins there, and the fullest zone then loses its latest seat. The number of voters never falls on the way.
+Five keepers stand as 2, 2 and 1, so every majority spans two zones.
+
+If all keepers were leaving, each used to think that it was its turn to tend the roster. Leavers now take turns like the others.
+
+## Notice
+A node with notice says so in its offer, and the leader shows it as draining. That reuses the drain's moves of blocks, seats and copies, and keeps everything off other nodes with notice. It ends with the process, so nobody must `resume` it.
+
+A drain knows that it is done when its disk is empty. A notice deletes nothing, so it waits until its surveys find no copy lacking, and then counts once more, for writes that were open when the notice came.
+
+## Checks
+A model wrote and ran all of this, on one busy host.
+
+| what | outcome |
+|---|---|
+| one of three zones of 24 real nodes destroyed, beside five jobs, 20 seeds | every digest right, no operator; the keepers spread again each time |
+| 6 of 24 real nodes with 30 s of notice, all five keepers among them in half of 20 seeds | nothing lost; they left after 3.1 to 8.1 s |
+| the simulator's storms with lost zones and notices, 400 seeds with three zones and 200 with two | no promise broken |
+
+Those nodes held a few megabytes, on tmpfs. How much a node can hand on in 30 s over a real network was not measured. The simulator's keepers are fixed, so seats are tested on the model of etcd and on real nodes.
+
+## Left
+- With two zones, a record may be on a majority that lies in one of them.
+- Jobs are placed with no regard to zones, so ghosts cross them.

@@ -1,0 +1,117 @@
+"""Many real nodes go at once, with their disks, while jobs are submitted and run.
+
+ADHEX_FLEETS=FIRST:END gives other seeds, which then get 24 nodes.
+"""
+
+import os
+import random
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import adhex, lasting_cluster, read_result, wait_until, write_job
+
+SEEDS = range(*map(int, os.environ.get("ADHEX_FLEETS", "0:1").split(":")))
+NODES = 24 if "ADHEX_FLEETS" in os.environ else 6
+
+
+def has_exited(cluster, node):
+    try:
+        return not Path(f"/proc/{cluster.pid(node)}/cmdline").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def destroy(cluster, nodes):
+    running = [node for node in nodes if not has_exited(cluster, node)]
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for node in running:
+            cluster.signal(node, number)
+    wait_until(lambda: all(has_exited(cluster, node) for node in nodes))
+    for node in nodes:
+        shutil.rmtree(cluster.data(node).rename(cluster.data(node).with_name("gone")), True)
+
+
+def wait_for_calm(cluster):
+    wait_until(lambda: cluster.count_up() == len(cluster.nodes))
+    wait_until(lambda: all("suspicions" in text for text in cluster.json("status")["warnings"]))
+
+
+def check_jobs_through(fault, cluster, folder, seed):
+    """One job has ended before the fault, and others are running, waiting or being submitted."""
+    size = {"shape": (48, 32, 16), "blocks": (4, 4, 2)}
+    jobs = [write_job(folder / f"job{i}", seed=10 * seed + i, **size) for i in range(5)]
+    ids = [cluster.submit(jobs[0])]
+    cluster.result(ids[0], folder / "before")
+    ids.append(cluster.submit(jobs[1]))
+    with ThreadPoolExecutor(1) as user:
+        later = user.map(cluster.submit, jobs[2:])
+        time.sleep(random.Random(seed).uniform(0, 1))
+        fault()
+        ids += later
+    for job, job_id in zip(jobs, ids, strict=True):
+        adhex("run", job, "--out", job.parent / "alone", "--threads", 1)
+        digest = read_result(job.parent / "alone")["digest"]
+        assert cluster.result(job_id, job.parent / "out")["digest"] == digest
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_zone_is_destroyed_and_comes_back(tmp_path, seed):
+    with lasting_cluster(tmp_path / "cluster", NODES, more=("--zones", 3)) as cluster:
+        wait_for_calm(cluster)
+        doomed = [f"n{i}" for i in range(seed % 3, NODES, 3)]
+        assert {cluster.member(node)["zone"] for node in doomed} == {f"z{seed % 3}"}
+        check_jobs_through(lambda: destroy(cluster, doomed), cluster, tmp_path, seed)
+        wait_until(lambda: "its loss would stop" in str(cluster.json("status")["warnings"]))
+        adhex("cluster", "up", "--dir", cluster.folder)
+        wait_for_calm(cluster)
+        assert set(cluster.json("status")["keepers"]) & set(doomed)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_nodes_hand_over_within_their_notice(tmp_path, seed):
+    notice = 30 if "ADHEX_FLEETS" in os.environ else 250
+    with lasting_cluster(tmp_path / "cluster", NODES, more=("--notice", notice)) as cluster:
+        wait_for_calm(cluster)
+        names = [f"n{i}" for i in range(NODES)]
+        if seed % 2:  # Or else all the keepers leave.
+            random.Random(seed).shuffle(names)
+        leaving = names[: max(3, NODES // 4)]
+
+        def leave():
+            for node in leaving:
+                cluster.signal(node, signal.SIGTERM)
+            begun = time.monotonic()
+            wait_until(lambda: all(has_exited(cluster, node) for node in leaving))
+            print(f"they left after {time.monotonic() - begun:.1f} s")
+            destroy(cluster, leaving)
+
+        check_jobs_through(leave, cluster, tmp_path, seed)
+        for node in leaving:
+            assert (
+                '"it has handed everything over"' in (cluster.data(node).parent / "log").read_text()
+            )
+
+
+def test_with_nobody_to_take_over_they_exit_and_keep_everything(tmp_path, job):
+    with lasting_cluster(tmp_path / "cluster", 3, more=("--notice", 3)) as cluster:
+        job_id = cluster.submit(job)
+        digest = cluster.result(job_id, tmp_path / "before")["digest"]
+        for node in 2 * cluster.nodes:
+            cluster.signal(node, signal.SIGTERM)
+        wait_until(lambda: all(has_exited(cluster, node) for node in cluster.nodes))
+        assert "so keep its disk" in (cluster.data("n0").parent / "log").read_text()
+        adhex("cluster", "up", "--dir", cluster.folder)
+        wait_for_calm(cluster)
+        assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
+@pytest.mark.parametrize(
+    "option", [("--zone", "a b"), ("--zone", ""), ("--notice", -1), ("--notice", "nan")]
+)
+def test_bad_options_are_named(tmp_path, option):
+    done = adhex("node", "--name", "a", "--data", tmp_path, *option, code=2)
+    assert option[0].lstrip("-") in done.stderr
