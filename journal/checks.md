@@ -56,3 +56,6 @@ The search for `name-is-trusted` first caught it at seed 227 of its 300, which t
 The bug needs a file with other bytes under its name, which must then be read. Its search now makes damaged files half of each storm, and 18 of the first 200 seeds catch it, by the same violations as before.
 
 We also cut the 100 ordinary seeds into four tests, and took that back. They take 40 s in all on a calm core, and a batch of 25 had as few as 4 epochs with teams, so its check that enough was tried would fail by chance.
+
+The keepers' search for `order-asks-nobody` had become as rare, since their list of saves now mends most of that bug's harm. It took 22 minutes under the sanitizer, and after one more change had not ended after seven without it.
+Its rounds now begin with a restore on one of two nodes that are cut off. Two of 63 seeds then lack a write, as the test demands, and most others break a lesser rule. Without the bug, 60 such seeds hold, and 15 are a new test.

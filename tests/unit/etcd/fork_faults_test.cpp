@@ -21,6 +21,7 @@ enum class Twist : std::uint8_t {
   lost_founders,   ///< A node is cut off in the midst of its order, and its disk returns later.
   former_keepers,  ///< Keepers that were replaced long ago restart while the present ones are off.
   unnoted_orders,  ///< The keepers can't note an order, and restart while its node is away.
+  parted_orders,   ///< Two nodes are cut off from the rest, and one of them gets an order.
 };
 
 /// Each round spoils no more disks than the keepers bear, amid any number of other faults, and then
@@ -58,6 +59,7 @@ class Forks {
       backups_.push_back(cluster_.contents());
       if (twist_ == Twist::five_keepers && random_.chance(0.6)) spoil_two();
       if (twist_ == Twist::lost_founders && round < 2 && random_.chance(0.7)) lose_a_founder();
+      if (twist_ == Twist::parted_orders) order_in_a_minority();
       if (twist_ == Twist::former_keepers || twist_ == Twist::unnoted_orders) {
         twist_ == Twist::former_keepers ? revive_former_keepers() : leave_an_order_unnoted();
         goes_on = heal();
@@ -300,6 +302,20 @@ class Forks {
     if (!node.guard->obey(order, ended)) node.replica->backup = backup;
   }
 
+  void order_in_a_minority() {
+    auto& nodes = cluster_.nodes;
+    auto& cuts = cluster_.world.network.cuts;
+    for (const ModelNode& one : nodes | std::views::drop(nodes.size() - 2)) {
+      for (const ModelNode& other : nodes | std::views::take(nodes.size() - 2)) {
+        cuts.emplace(one.host.name(), other.host.name());
+        cuts.emplace(other.host.name(), one.host.name());
+      }
+    }
+    cluster_.world.run_for(random_.up_to(10s));
+    order(nodes[nodes.size() - 1 - random_.below(2)]);
+    cluster_.world.run_for(30s);
+  }
+
   void end_faults() {
     cluster_.world.network.mute.clear();
     cluster_.world.network.deaf.clear();
@@ -536,8 +552,12 @@ TEST(ForkFaults, ALineThatCanRestartMustNotGiveWay) {
   EXPECT_TRUE(some_seed_catches("follow-whoever-serves", Orders::none));
 }
 
+TEST(ForkFaults, ARestoreInAMinorityDropsNothingLater) {
+  expect_all_seeds_to_hold(Orders::restores, Twist::parted_orders, 15);
+}
+
 TEST(ForkFaults, AnOrderMustAsk) {
-  EXPECT_TRUE(some_seed_catches("order-asks-nobody", Orders::restores));
+  EXPECT_TRUE(some_seed_catches("order-asks-nobody", Orders::restores, Twist::parted_orders));
 }
 
 }  // namespace
