@@ -143,14 +143,14 @@ Holding Folder::read_line() const {
   holding.disk = identity(file("identity"));
   holding.damaged = holding.disk == 0;
   holding.known = read_own("known", holding).value_or(Copy{}).roster;
-  holding.came_after(takeovers());
+  holding.came_after(last_generation());
   return holding;
 }
 
-/// Without them, a return to an older release can only show as a fork.
-Marks Folder::takeovers() const {
+/// Without it, a return to an older release can only show as a fork.
+Past Folder::last_generation() const {
   Holding damage;
-  return read_own("takeovers", damage).value_or(Copy{}).roster.past.takeovers;
+  return read_own("generation", damage).value_or(Copy{}).roster.past;
 }
 
 Holding Folder::read() const {

@@ -50,7 +50,7 @@ class Folder {
   /// Only `known` and `disk`.
   Holding read_line() const;
   /// See Holding::came_after.
-  Marks takeovers() const;
+  Past last_generation() const;
   /// Where this release has its `copy`, `entered` or `known`.
   std::filesystem::path own_file(const std::string& name) const;
   /// Makes `copy` the node's copy unless that would be a step back, and updates `holding`.

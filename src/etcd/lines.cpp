@@ -47,16 +47,21 @@ bool has_mark(const Roster& line, std::uint64_t mark) {
 
 /// Whether the operator has gone back to an older release since `line`, and restored a backup
 /// there. Such a release counts no saves, so its order shows only as a leap in the generations.
-/// A restore from before the upgrade leaps too, so the rival must show that it knew of the upgrade.
+/// An earlier restore leaps too, so the rival must know of the upgrade, and of each generation that
+/// has saved since.
 bool has_leapt(const Roster& rival, const Roster& line) {
   const auto knows = [&](Life founder) {
     return has_mark(rival, founder) || std::ranges::count(rival.past.takeovers, founder) > 0;
+  };
+  const auto knows_of_save = [&](const auto& save) {
+    return save.second.revision == 0 || knows(save.first) || line.past.founder == 0;
   };
   const std::int64_t old =
       rival.past.founder == 0 ? rival.position.generation : rival.past.taken_over;
   return old - line.position.generation > setback_leap &&
          may_be_one_life(rival.cluster_life, line.cluster_life) &&
-         std::ranges::all_of(line.past.takeovers, knows);
+         std::ranges::all_of(line.past.takeovers, knows) &&
+         std::ranges::all_of(line.past.saves, knows_of_save);
 }
 
 /// Half of its voters have made that leap with the very disks of their seats, so it came later.

@@ -96,7 +96,7 @@ Holding RealReplica::read_disk() {
   for (const Folder::Leftover& leftover : unread) {
     holding.damaged |= !leftover.is_set_back_by(holding.copy.value_or(Roster{}));
   }
-  holding.came_after(folder_.takeovers());
+  holding.came_after(folder_.last_generation());
   reported_ = holding.copy;
   is_set_aside_ = false;
   entered_ = holding.entered;
@@ -341,8 +341,8 @@ void RealReplica::await(const Roster& roster, std::function<void(bool)> done) {
 
 void RealReplica::remember(const Roster& known) {
   const auto work = [this, known] {
-    if (known.past.founder != 0 && known.past.takeovers != folder_.takeovers())
-      folder_.write_roster("takeovers", known);
+    if (known.past.founder != 0 && known.past.founder != folder_.last_generation().founder)
+      folder_.write_roster("generation", known);
     folder_.write_roster("known", known_ = known);
     if (!process_) set_copy_aside_for(known);
     return true;

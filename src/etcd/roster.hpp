@@ -64,7 +64,7 @@ struct Past {
   std::set<std::uint64_t> saved_in;
   std::uint64_t order = 0;  ///< The last of its marks that an operator's order has added.
   /// The founders that took over from an older release, or from nothing. Release 0.3.0 hands this
-  /// list on, so its order shows whether it came after them.
+  /// list on, so its order shows whether it came after them. See also Holding::came_after.
   Marks takeovers;
   std::uint64_t unused_mark = 0;  ///< Release 0.3.0 stored it.
   std::int64_t taken_over = 0;    ///< The last generation that an older release ran.
@@ -181,12 +181,18 @@ struct Holding {
   std::uint64_t content = 0;
   ADHEX_FIELDS(copy, has_records, damaged, entered, known, disk, content)
 
-  /// The disk keeps these takeovers in a file that older releases leave alone. What such a release
-  /// has since written on it came after them, though releases up to 0.2.0 can't say so themselves.
-  void came_after(const Marks& takeovers) {
+  /// The disk keeps a roster of its `last` generation in a file that older releases leave alone.
+  /// What such a release has since written on it came after that, though it can't say so itself.
+  void came_after(const Past& last) {
+    std::set<Life> founders(last.takeovers.begin(), last.takeovers.end());
+    for (const auto& [founder, save] : last.saves) founders.insert(founder);
+    if (last.founder != 0) founders.insert(last.founder);
     for (Roster* roster : {&known, &entered, copy ? &*copy : &known}) {
-      if (!roster->seats.empty() && roster->past.founder == 0 && roster->past.takeovers.empty())
-        roster->past.takeovers = takeovers;
+      if (roster->seats.empty() || roster->past.founder != 0) continue;
+      for (const Life founder : founders) {
+        if (std::ranges::count(roster->past.takeovers, founder) == 0)
+          roster->past.takeovers.push_back(founder);
+      }
     }
   }
 

@@ -93,15 +93,15 @@ bool last_write_is_in_a_log_as_committed(std::int64_t most_entries) {
       key = fmt::format("last-{}", ++tries);
       const fs::path member = Folder(cluster.data(1)).members().at(0).path;
       const Json before = call_etcd(cluster, 1, "maintenance/status");
-      if (cluster.commit(0, {.puts = {{key}}}).status != Status::done) return false;
       fs::remove_all(image);
       // The node runs on while its files are copied. No power cut leaves a `known` that is later
       // than the log, so that file is taken first.
       const fs::path known = Folder(cluster.data(1)).file("known");
-      const fs::path known_at_answer = cluster.folder.path() / "known";
-      fs::copy_file(known, known_at_answer, fs::copy_options::overwrite_existing);
+      const fs::path known_before = cluster.folder.path() / "known";
+      fs::copy_file(known, known_before, fs::copy_options::overwrite_existing);
+      if (cluster.commit(0, {.puts = {{key}}}).status != Status::done) return false;
       fs::copy(cluster.data(1), image, fs::copy_options::recursive);
-      fs::rename(known_at_answer, image / known.lexically_relative(cluster.data(1)));
+      fs::rename(known_before, image / known.lexically_relative(cluster.data(1)));
       // All that the image may have is committed before this write.
       if (cluster.commit(1, {.puts = {{"later"}}}).status != Status::done) return false;
       const Json after = call_etcd(cluster, 1, "maintenance/status");

@@ -927,6 +927,24 @@ TEST_F(Lines, ButNotIfThatRestoreCameBeforeTheUpgrade) {
   EXPECT_THAT(node(2).disk.copy.value_or(Contents{}).writes, Has(writes));
 }
 
+TEST_F(Lines, NorIfAllHaveSinceGoneOnFromSnapshotsOfThisRelease) {
+  begin(3);
+  kill({0, 1, 2});
+  pass(10s);
+  std::array restored{node(0).disk, node(1).disk};
+  for (ModelDisk& disk : restored)
+    disk.edit_rosters([](Roster& roster) { make_older(roster, true); });
+  start({0, 1, 2});
+  pass(10s);
+  const std::vector<int> writes = served_and_held_by(2);
+  kill({0, 1, 2});
+  for (const int index : {0, 1}) node(index).disk = restored.at(index);
+  start({0, 1, 2});
+  pass(40s);
+  EXPECT_THAT(warning(2), HasSubstr("have forked"));
+  EXPECT_THAT(node(2).disk.copy.value_or(Contents{}).writes, Has(writes));
+}
+
 TEST_F(Lines, ASecondMachineThatMissedOneJoinsTheLoneKeeper) {
   begin(2, 1, 1);
   const auto upgrade = [this](std::int64_t leap) {

@@ -21,7 +21,7 @@ void ModelReplica::crash() {
 Holding ModelReplica::recall() {
   if (disk_.identity == 0) disk_.identity = world_.random.next() | 1;
   Holding holding{.known = disk_.known, .disk = disk_.identity};
-  holding.came_after(disk_.takeovers);
+  holding.came_after(disk_.last_generation);
   return holding;
 }
 
@@ -57,7 +57,7 @@ void ModelReplica::open(std::function<void(std::optional<Holding>, std::string)>
     recall();
     Holding holding{.entered = disk_.entered, .known = disk_.known, .disk = disk_.identity};
     if (disk_.copy) holding.copy = disk_.copy->roster;
-    holding.came_after(disk_.takeovers);
+    holding.came_after(disk_.last_generation);
     holding.has_records = disk_.copy && !disk_.copy->writes.empty();
     holding.content = disk_.copy ? disk_.copy->writes.size() : 0;
     if (has_left_its_copy(holding)) {
@@ -219,7 +219,7 @@ void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
 void ModelReplica::remember(const Roster& known) {
   later([this, known] {
     if (is_read_only_) return;
-    if (known.past.founder != 0) disk_.takeovers = known.past.takeovers;
+    if (known.past.founder != 0) disk_.last_generation = known.past;
     disk_.known = known;
     if (generation_ == nullptr) set_copy_aside_for(known);
   });

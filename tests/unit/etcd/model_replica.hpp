@@ -27,7 +27,7 @@ struct ModelDisk {
   Roster known;
   std::uint64_t identity = 0;
   std::vector<Contents> aside;
-  Marks takeovers;
+  Past last_generation;
 
   /// As if another release had written them.
   void edit_rosters(const std::function<void(Roster&)>& edit) {
