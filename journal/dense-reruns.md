@@ -103,6 +103,36 @@ Cotangents were up to 3 times their estimate near block, but never over 0.3 of t
 
 After the mending, 492 new seeds of the last two kinds ran with their reruns, and 99 had none. The worst gradient of those was at 0.17 of its bound. But one **loss** was at 3.7: a sum of cotangents times the times, which nearly cancelled. Nothing had ever guarded that. Eight last bits of its terms' 2-norm must now be within the bound.
 
+## Following the paths
+That floor ran nearly every gradient with a mask twice. It also missed a case: scaling a scar by bisection until its front only just passes gave a gradient that was **4.6e-8** off, with no rerun. One cell had waited for 100 ms.
+
+The floors are gone. Each cell now hands the loss's weight to its earlier neighbours, so the weight that flows through it, times its wait, is its delay, wherever it lies and whatever the residuals are. Two designs lost on paper.
+A dense forward pass costs more than the ventricles' whole sleeping gradient. The real adjoint is 0 beyond a part with no residual, which is just where the errors had hidden.
+
+The formula was fitted to 357 jobs, of which 43 were over their bound, from `tests/band/hidden_paths.py` and `near_fits.py`.
+
+| the paths' estimate | largest error over the whole estimate | reruns | for ventricles with 0.3 ms of noise, of the bound |
+|---|---|---|---|
+| delay = weight x wait, margins of 4 | 940,000 | 135 | 6.8 |
+| a long wait grows exponentially | 1.2 | 186 | 10 |
+| neighbours that rise together share their rounding | 1.2 | 191 | 3.9 |
+| each conductivity has its local part, and a usual wait does not grow | 1.2 | 185 | 0.62 |
+
+The margins were then raised from 4 and 2 to 5 and 3. The 1.2 is a sheet of Aliev-Panfilov's cells, which was rerun.
+
+Cotangents take the same paths, for the error of the slopes. My first version squared their weights, and reran ordinary ones. Even so a long wait often means nothing, so the gradient's own peak limits that term.
+
+| 97 new seeds, with the final constants | jobs | rerun | of those, needlessly | the worst gradient or loss, of its bound |
+|---|---|---|---|---|
+| gaps and scars | 46 | 20 | 17 | 0.08 |
+| the same, brought near block | 7 | 4 | 3 | 0.02 |
+| near fits | 44 | 22 | 20 | 0.68 |
+
+One slow lane was off by 1.3 times its estimate, and was rerun. So the margin is thin for fronts that crawl.
+
+The ventricles at 0.5 mm with a scar of 0.15 and a residual of 2.2 ms run once. In one pair on a busy machine, that took 24.5 s of processor time, and 0.3.0 took 20.4 s; the paths' share was not measured.
+With 0.3 ms of noise they still run twice. For another such noise the histogram's estimate was 1.4 bounds, and the error 0.22. The paths know the true delays, and could replace its cruder terms.
+
 ## A narrower band
 A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. With 0.3 ms of noise the gradient was off by 1.1e-13, for 0.9e-13, and the mean time by -2.1e-17 ms, for 1.5e-17. The estimate was the same.
 That is one job, and too few to take it: the estimate has no term for a bias, which would grow with the root of the cells, and an earlier prototype with that floor was off by 2e-12 on 17 million cells at 1 ms.
