@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/crowd.hpp"
 #include "protocol/zones.hpp"
 
 namespace adhex::etcd {
@@ -46,6 +47,17 @@ const Report* first_damaged(const Roster& roster, const Reports& reports) {
     if (state_of(seat, reports) && !found->second.damage.empty()) return &found->second;
   }
   return nullptr;
+}
+
+/// If a thousand were asked at once, their answers would be stale before they had been read.
+std::size_t canvassed_at_once(const Origin& origin) {
+  return std::max(std::min(origin.nodes.size(), crowd::few), origin.nodes.size() / crowd::few);
+}
+
+/// From the first question of a canvass until the last node has been asked.
+Duration time_to_ask_all(const Origin& origin) {
+  if (origin.nodes.empty()) return {};
+  return static_cast<int>((origin.nodes.size() - 1) / canvassed_at_once(origin)) * eager_period;
 }
 
 Failure not_restarted(const std::string& reason) {
@@ -102,7 +114,8 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
                          },
                      .told_to_await = std::bind_front(&Guard::await_order, this)}),
       holding_(replica.recall()),
-      gossiped_at_(host.now()) {
+      gossiped_at_(host.now()),
+      relays_(host, settings_.origin.nodes) {
   for (const auto& [node, address] : settings_.origin.addresses) survey_.suggest(node, address);
   begin_life({});
   tick({});
@@ -244,9 +257,14 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
       add_one_of(in_emptiest_zones(candidates(roster, view_), roster, view_));
   }
   if (life_.verdict.kind == Verdict::Kind::canvass && life_.verdict.source == host_.name()) {
-    std::ranges::copy_if(origin.nodes, std::inserter(nodes, nodes.end()),
-                         [&](const NodeName& node) { return !reports.contains(node); });
+    for (std::size_t left = canvassed_at_once(origin); left > 0; --left) {
+      const NodeName& node = origin.nodes[next_to_canvass_++ % origin.nodes.size()];
+      if (!reports.contains(node)) nodes.insert(node);
+    }
   }
+  if ((life_.state == State::opening || life_.state == State::idle) && !is_concerned() &&
+      relays_.stand_in(reports, nodes))
+    return nodes;
   // Every node keeps up with the roster, to bear witness should the keepers forget it.
   if (host_.now() - gossiped_at_ >= gossip_period || holding_.known.seats.empty()) {
     gossiped_at_ = host_.now();
@@ -320,7 +338,7 @@ std::string Guard::warning(const Reports& reports) const {
       return report.warning;
     }
   }
-  return "no keeper is known to serve the records";
+  return relays_.warning(reports).value_or("no keeper is known to serve the records");
 }
 
 void Guard::hear_of(const NodeName& from, const Roster& known) {
@@ -404,8 +422,9 @@ void Guard::consider_founding(Reports reports, Duration period) {
   // A node whose disk hangs is of no more use than one that is off.
   const std::set<NodeName> unready = survey_.unready_for(restart_patience);
   for (const NodeName& node : unready) reports.erase(node);
-  life_.verdict =
-      judge(settings_.origin, reports, life_.canvassed >= canvass_time, unready, standoff_.strays);
+  life_.verdict = judge(settings_.origin, reports,
+                        life_.canvassed >= canvass_time + time_to_ask_all(settings_.origin),
+                        unready, standoff_.strays);
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::canvass) life_.canvassed += period;
   if (verdict.kind == Verdict::Kind::served) life_.canvassed = {};

@@ -20,6 +20,7 @@
 #include "etcd/founding.hpp"
 #include "etcd/lines.hpp"
 #include "etcd/obedience.hpp"
+#include "etcd/relays.hpp"
 #include "etcd/replica.hpp"
 #include "etcd/survey.hpp"
 #include "protocol/records.hpp"
@@ -149,6 +150,8 @@ class Guard {
   std::optional<Duration> lagged_at_;
   Duration remembered_at_{};
   Duration gossiped_at_{};
+  Relays relays_;
+  std::size_t next_to_canvass_ = 0;
   Duration ticked_at_{};
   std::uint64_t ticks_set_ = 0;  ///< Only the last one runs.
   Lifetime lifetime_;

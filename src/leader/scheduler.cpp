@@ -9,6 +9,7 @@
 #include "placement/search.hpp"
 #include "placement/shortage.hpp"
 #include "protocol/cost_model.hpp"
+#include "protocol/crowd.hpp"
 #include "queues/disk_claims.hpp"
 
 namespace adhex::leader {
@@ -78,7 +79,8 @@ Scheduler::Scheduler(Host& host, const control::NodeSettings& settings,
 bool Scheduler::gathering() const {
   if (members_.is_growing()) return true;
   return !members_.were_recorded() && members_.nodes().size() < settings_.expected_nodes &&
-         host_.now() - began_ < gathering_time;
+         host_.now() - began_ <
+             gathering_time + 2 * crowd::time_for_calls(settings_.expected_nodes);
 }
 
 void Scheduler::reconsider() {

@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
+
+#include "protocol/crowd.hpp"
 
 namespace adhex::membership {
 namespace {
@@ -21,9 +22,8 @@ constexpr int limits_to_remember = 15;
 constexpr std::size_t most_nodes_surveyed = 64;
 constexpr Duration memory_of_false_alarms = 3min;
 constexpr Duration memory_of_slow_answers = 30s;
-/// Each doubling of the nodes beyond this adds half of the limit, since some node stalls more
-/// often.
-constexpr std::size_t nodes_of_least_limit = 64;
+/// After a fault all of a job's nodes are probed. Repeats must leave time to read their answers.
+constexpr std::size_t most_repeats_in_a_tick = 128;
 
 }  // namespace
 
@@ -43,8 +43,13 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
 }
 
 void FailureDetector::suspect(const NodeName& node, Duration silent) {
-  if (!members_.answers(node) || node == host_.name() || suspicions_.contains(node)) return;
-  probe(node, suspicions_[node] = {host_.now() - std::min(silent, silence_), host_.now()});
+  if (!members_.answers(node) || node == host_.name()) return;
+  const auto [entry, is_new] = suspicions_.try_emplace(
+      node, Suspicion{.silent_since = host_.now() - std::min(silent, silence_),
+                      .opened = host_.now(),
+                      .may_be_cold = crowd::may_be_cold(host_, node, members_.nodes().size())});
+  if (silent > Duration{}) entry->second.is_reported = true;
+  if (is_new) probe(node, entry->second);
 }
 
 void FailureDetector::suspect_driver(const NodeName& node, Duration silent) {
@@ -99,9 +104,10 @@ void FailureDetector::suspect(const Trouble::Silence& silence) {
 }
 
 void FailureDetector::clear(const NodeName& node) {
-  const Duration took = host_.now() - suspicions_.extract(node).mapped().opened;
+  const Suspicion suspicion = suspicions_.extract(node).mapped();
+  const Duration took = host_.now() - suspicion.opened;
   const auto [slowest, when] = slowest_answer_;
-  if (took > slowest || host_.now() - when > memory_of_slow_answers)
+  if (!suspicion.may_be_cold && (took > slowest || host_.now() - when > memory_of_slow_answers))
     slowest_answer_ = {took, host_.now()};
   events_.settled();
 }
@@ -124,8 +130,11 @@ void FailureDetector::receive(const control::Probe& probe) {
 void FailureDetector::tick() {
   const Duration gap = host_.now() - std::exchange(last_tick_, host_.now());
   if (gap > silence_) {  // The answers may have gone with their connections.
-    for (auto& [node, suspicion] : suspicions_)
-      suspicion = {suspicion.silent_since, host_.now(), 0, suspicion.stopped_a_job};
+    for (auto& [node, suspicion] : suspicions_) {
+      suspicion.opened = host_.now();
+      suspicion.probes = 0;
+      suspicion.announced = false;
+    }
   }
   const bool late = gap > configured_silence_ / 3;
   probe_nodes(!late);
@@ -136,35 +145,50 @@ void FailureDetector::tick() {
   adjust_silence();
 }
 
+/// Where others answer slowly too, a probe gets twice as long as they.
+Duration FailureDetector::time_to_answer() const {
+  const auto [slowest, when] = slowest_answer_;
+  const Duration others = host_.now() - when > memory_of_slow_answers ? Duration() : slowest;
+  return std::min(2 * others, most_limits * least_silence());
+}
+
+/// Its parent in the tree still hears the node, so the probe may only be waiting for its path.
+bool FailureDetector::awaits_path(const Suspicion& suspicion) const {
+  return suspicion.may_be_cold && !suspicion.is_reported &&
+         host_.now() - suspicion.opened < crowd::limits_for_a_cold_path * silence_;
+}
+
 /// A node whose bytes keep coming gets longer, since its answer may be behind a large message. If
-/// none comes even then, it can't hear. Where others answer slowly too, it gets twice as long as
-/// they.
+/// none comes even then, it can't hear.
 bool FailureDetector::is_overdue(const NodeName& node, const Suspicion& suspicion) const {
   const Duration now = host_.now();
-  const auto [slowest, when] = slowest_answer_;
-  const Duration others = now - when > memory_of_slow_answers ? Duration() : slowest;
   const Duration heard = host_.last_heard(node).value_or(suspicion.silent_since);
   const Duration asked = now - suspicion.opened;
-  return suspicion.probes >= least_probes &&
-         asked >= std::min(2 * others, most_limits * least_silence()) &&
+  return suspicion.probes >= least_probes && asked >= time_to_answer() && !awaits_path(suspicion) &&
          (now - std::max(heard, suspicion.silent_since) > silence_ || asked > 2 * silence_);
 }
 
 void FailureDetector::probe_nodes(bool judges) {
   const Duration now = host_.now();
   std::map<NodeName, Duration> lost;
+  std::vector<std::pair<int, NodeName>> unanswered;
   for (auto& [node, suspicion] : suspicions_) {
     const Duration heard = host_.last_heard(node).value_or(suspicion.silent_since);
     const bool dead = host_.absence(node) == Absence::dead;
-    const bool likely_lost = now - suspicion.opened > silence_ / 30 &&
+    const bool likely_lost = !awaits_path(suspicion) && now - suspicion.opened > silence_ / 30 &&
                              now - std::max(heard, suspicion.silent_since) > silence_ / 3;
     if ((dead || likely_lost) && !std::exchange(suspicion.announced, true)) events_.doubted(node);
     if (!members_.answers(node) || dead || (judges && is_overdue(node, suspicion))) {
       lost[node] = now - suspicion.silent_since;
     } else {
-      probe(node, suspicion);
+      unanswered.emplace_back(suspicion.probes, node);
     }
   }
+  if (unanswered.size() > most_repeats_in_a_tick) {
+    std::ranges::sort(unanswered);
+    unanswered.resize(most_repeats_in_a_tick);
+  }
+  for (const auto& [probes, node] : unanswered) probe(node, suspicions_.at(node));
   for (const auto& [node, silent] : lost) {
     suspicions_.erase(node);
     members_.mark_down(node, silent, host_.absence(node));
@@ -182,8 +206,11 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
   if (!state.test && host_.now() < state.until) return true;
   if (!state.test && !state.cut) return false;
   if (!state.test) state = {.test = Suspicion{host_.now(), host_.now()}, .cut = true, .strikes = 1};
+  const bool has_had_time = !crowd::is_large(members_.nodes().size()) ||
+                            host_.now() - state.test->opened >= time_to_answer();
   // Until both answer the leader, a lost probe says nothing about the link.
-  if (!suspicions_.contains(a) && !suspicions_.contains(b) && ++state.test->probes > least_probes) {
+  if (!suspicions_.contains(a) && !suspicions_.contains(b) && ++state.test->probes > least_probes &&
+      has_had_time) {
     if (!state.cut) {
       spdlog::warn("{} and {} can't reach each other, and are kept apart", a, b);
       test_links_of(a);
@@ -220,8 +247,7 @@ void FailureDetector::end_test(const Link& link, LinkState& state, bool passed) 
 }
 
 Duration FailureDetector::least_silence() const {
-  const auto doublings = std::bit_width(members_.nodes().size() / (2 * nodes_of_least_limit));
-  return configured_silence_ * (2 + static_cast<int>(doublings)) / 2;
+  return crowd::least_silence(configured_silence_, members_.nodes().size());
 }
 
 void FailureDetector::inherit(Duration silence) {

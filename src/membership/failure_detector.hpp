@@ -65,6 +65,8 @@ class FailureDetector {
     int probes = 0;
     bool stopped_a_job = false;  ///< Then only a long probe clears it.
     bool announced = false;
+    bool may_be_cold = false;  ///< The path from this leader, when the suspicion began.
+    bool is_reported = false;  ///< Some node has missed it.
   };
   struct LinkState {
     std::optional<Suspicion> test;
@@ -79,6 +81,8 @@ class FailureDetector {
   void probe_nodes(bool judges);
   void probe(const NodeName& node, Suspicion& suspicion);
   void clear(const NodeName& node);
+  Duration time_to_answer() const;
+  bool awaits_path(const Suspicion& suspicion) const;
   bool is_overdue(const NodeName& node, const Suspicion& suspicion) const;
   bool probe_link(const Link& link, LinkState& state);
   void test_links_of(const NodeName& node);

@@ -27,6 +27,7 @@ class ForwardingHost : public Host {
   void bind_name(const NodeName& node, const std::optional<Site>& site) override {
     host_.bind_name(node, site);
   }
+  void keep_link(const NodeName& node, bool open) override { host_.keep_link(node, open); }
   std::optional<Duration> last_heard(const NodeName& node) const override {
     return host_.last_heard(node);
   }

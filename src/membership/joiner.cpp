@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "protocol/crowd.hpp"
+
 namespace adhex::membership {
 
 Joiner::Joiner(Host& host, const control::NodeSettings& settings, const Records& records,
@@ -15,7 +17,13 @@ Joiner::Joiner(Host& host, const control::NodeSettings& settings, const Records&
       services_(services),
       events_(std::move(events)),
       incarnation_(host.random()) {
-  for (const auto& [name, address] : settings.seeds) host.learn_address(name, address);
+  std::vector<NodeName> listed;
+  for (const auto& [name, address] : settings.seeds) {
+    host.learn_address(name, address);
+    listed.push_back(name);
+  }
+  relays_ = crowd::relays_of(host.name(), std::move(listed));
+  put_off_wide_search();
   host.after({}, lifetime_.bind([this] { tick(); }));
 }
 
@@ -48,8 +56,13 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   host_.learn_address(leader.name, leader.address);
   // Or a second process of that name could take its place here, until there is another leader.
   host_.bind_name(leader.name, Site{leader.address, leader.machine});
-  joining_.restart(host_.now());
-  if (settings_.computes && !admitted()) send(host_, leader_.name, control::Join{offer()});
+  const Duration turn = leader.name == host_.name() ? Duration{} : crowd::draw_turn(host_, nodes());
+  next_join_ = host_.now() + turn;
+  joining_.reset();
+  if (turn == Duration{}) {
+    joining_.restart(host_.now());
+    if (settings_.computes && !admitted()) send(host_, leader_.name, control::Join{offer()});
+  }
   events_.new_leader();
 }
 
@@ -115,21 +128,35 @@ void Joiner::tick() {
   if (!settings_.computes || (!outside && !offer_changed())) {
     joining_.reset();
     joins_ = 0;
-  } else if (leader_.term != 0 && joining_.due(host_.now())) {
+  } else if (leader_.term != 0 && host_.now() >= next_join_ && joining_.due(host_.now())) {
     join_again();
   }
   const bool unanswered = leader_.term == 0 || host_.now() - leader_heard_ > settings_.silence;
-  if (unanswered && (outside || resigned_ || tree_.orphaned())) seek();
+  if (unanswered && (outside || resigned_ || tree_.orphaned())) {
+    seek();
+  } else {
+    content_at_ = host_.now();
+  }
   host_.after(pause_, lifetime_.bind([this] { tick(); }));
   pause_ = std::min<Duration>(pause_ + pause_ / 2, 250ms);
 }
 
 /// It may have been admitted and missed the news, which normally comes from its parent.
 void Joiner::join_again() {
+  next_join_ = host_.now() + crowd::time_for_calls(nodes()) / 2;
   send(host_, leader_.name, control::Join{offer()});
   const control::ClusterState& state = tree_.state();
   if (++joins_ > 1)
     send(host_, leader_.name, control::Heartbeat{state.leader().term, state.version()});
+}
+
+std::size_t Joiner::nodes() const {
+  return std::max<std::size_t>(settings_.expected_nodes, tree_.state().nodes().size());
+}
+
+/// Each may open three links, so the more nodes there are, the rarer it must be.
+void Joiner::put_off_wide_search() {
+  next_wide_search_ = host_.now() + crowd::draw_long_pause(host_, nodes());
 }
 
 /// A keeper is the first to know of a leader, but the keepers of old may all have been replaced.
@@ -139,7 +166,14 @@ void Joiner::seek() {
     const NodeName& name = name_of(*std::next(nodes.begin(), host_.random() % nodes.size()));
     if (name != host_.name()) send(host_, name, control::Seek{settings_.address});
   };
-  ask_one_of(records_.health().keepers, [](const NodeName& name) { return name; });
+  const bool is_wide = host_.now() >= next_wide_search_;
+  for (const NodeName& relay : relays_) {
+    send(host_, relay, control::Seek{settings_.address});
+    if (host_.now() - content_at_ < crowd::time_for_calls(nodes())) break;
+  }
+  if (is_wide || relays_.empty()) ask_one_of(records_.health().keepers, std::identity());
+  if (!is_wide) return;
+  put_off_wide_search();
   ask_one_of(settings_.seeds, [](const auto& seed) { return seed.first; });
   ask_one_of(tree_.state().nodes(),
              [](const control::TreeNode& tree_node) { return tree_node.member.name; });

@@ -1,4 +1,5 @@
-// Finds the leader, and keeps this node among its members.
+// Finds the leader, and keeps this node among its members. Among many nodes it asks its relays for
+// the leader, and waits for its turn to join: see protocol/crowd.hpp.
 #pragma once
 
 #include <functional>
@@ -52,6 +53,8 @@ class Joiner {
   bool admitted() const;
   bool offer_changed() const;
   void join_again();
+  std::size_t nodes() const;
+  void put_off_wide_search();
   void seek();
 
   Host& host_;
@@ -68,6 +71,10 @@ class Joiner {
   control::Offer offered_;
   Duration offered_at_{};
   Duration pause_ = 5ms;
+  std::vector<NodeName> relays_;
+  Duration next_wide_search_{};        ///< When it may next ask nodes at random.
+  Duration content_at_ = host_.now();  ///< When it last had no need to seek.
+  Duration next_join_{};
   control::Backoff joining_{500ms, 2s};
   int joins_ = 0;  ///< Since it was last admitted.
   Lifetime lifetime_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "control/timing.hpp"
+#include "protocol/crowd.hpp"
 
 namespace adhex::membership {
 namespace {
@@ -11,6 +13,7 @@ constexpr Duration probe_period = 500ms;
 constexpr Duration calm_period = 3s;
 /// So many in a row are not lost by chance.
 constexpr int most_unanswered = 6;
+constexpr std::uint64_t peers_in_a_crowd = 4;
 
 }  // namespace
 
@@ -56,7 +59,11 @@ NodeName PacketCheck::choose_peer() {
   const std::size_t known = members.size() + outsiders.size();
   if (known < 3) return {};
   if (unanswered_ == 0 && tree_.uplink() != host_.name()) return tree_.uplink();
-  const std::size_t drawn = host_.random() % known;
+  // In a large cluster it keeps to a few, since each new one costs a link, and is slow at first.
+  const std::uint64_t lot = host_.random();
+  const std::size_t drawn =
+      (crowd::is_large(known) ? mix(checksum(host_.name()).low + lot % peers_in_a_crowd) : lot) %
+      known;
   return drawn < members.size() ? members[drawn].member.name : outsiders[drawn - members.size()];
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/crowd.hpp"
+
 namespace adhex::membership {
 namespace {
 
@@ -22,16 +24,26 @@ void ReachCheck::tick(Duration least_silence) {
   const Duration pause = limits_between_looks * std::max(tree_.state().silence(), least_silence);
   host_.after(pause, lifetime_.bind([this, least_silence] { tick(least_silence); }));
   if (leads() || !records_.is_keeper()) return;
-  call(true, [this](std::uint32_t of_the_down) {
-    if (of_the_down == 0) return;
-    call(false, [this](std::uint32_t members) {
+  call(true, [this](const Names& of_the_down) {
+    if (!is_worth_calling_all(of_the_down)) return;
+    call(false, [this](const Names& members) {
       const control::LeaderId& leader = tree_.state().leader();
-      send(host_, leader.name, control::Reach{leader.term, members});
+      send(host_, leader.name,
+           control::Reach{leader.term, static_cast<std::uint32_t>(members.size())});
     });
   });
 }
 
-void ReachCheck::call(bool only_down, std::function<void(std::uint32_t)> done) {
+/// A node that answers is usually about to join again. In a large cluster, where the call would
+/// open a link to every member, it gets until the next look for that.
+bool ReachCheck::is_worth_calling_all(const Names& of_the_down) {
+  const Names before = std::exchange(down_but_reached_, of_the_down);
+  return std::ranges::any_of(of_the_down, [&](const NodeName& node) {
+    return !crowd::is_large(tree_.state().nodes().size()) || before.contains(node);
+  });
+}
+
+void ReachCheck::call(bool only_down, std::function<void(const Names&)> done) {
   const std::uint64_t round = ++rounds_;
   answers_[round];
   for (const control::TreeNode& node : tree_.state().nodes()) {
@@ -40,7 +52,7 @@ void ReachCheck::call(bool only_down, std::function<void(std::uint32_t)> done) {
       send(host_, node.member.name, control::RollCall{round, false, control::padding()});
   }
   host_.after(tree_.state().silence(), lifetime_.bind([this, round, done = std::move(done)] {
-    done(static_cast<std::uint32_t>(answers_.extract(round).mapped().size()));
+    done(answers_.extract(round).mapped());
   }));
 }
 
@@ -55,8 +67,8 @@ void ReachCheck::receive(const NodeName& from, const control::Reach& reach) {
     return leads() && tree_.state().leader().term == term;
   };
   if (!is_current()) return;
-  call(false, [=, this](std::uint32_t own) {
-    if (is_current()) compare(from, reach.members, own);
+  call(false, [=, this](const Names& own) {
+    if (is_current()) compare(from, reach.members, static_cast<std::uint32_t>(own.size()));
   });
 }
 

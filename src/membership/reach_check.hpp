@@ -23,6 +23,7 @@ class ReachCheck {
   void receive(const NodeName& from, const control::Reach& reach);
 
  private:
+  using Names = std::set<NodeName>;
   /// Of a keeper over this leader.
   struct Lead {
     Duration seen{};
@@ -30,8 +31,9 @@ class ReachCheck {
   };
   void compare(const NodeName& keeper, std::uint32_t its, std::uint32_t own);
   void tick(Duration least_silence);
-  /// `done` gets how many have answered within the limit of silence.
-  void call(bool only_down, std::function<void(std::uint32_t)> done);
+  bool is_worth_calling_all(const Names& of_the_down);
+  /// `done` gets those that have answered within the limit of silence.
+  void call(bool only_down, std::function<void(const Names&)> done);
   bool leads() const { return tree_.state().leader().name == host_.name(); }
 
   Host& host_;
@@ -39,7 +41,8 @@ class ReachCheck {
   const HeartbeatTree& tree_;
   std::function<void(const NodeName&)> give_way_;
   std::uint64_t rounds_ = 0;
-  std::map<std::uint64_t, std::set<NodeName>> answers_;  ///< Of the rounds that are open.
+  std::map<std::uint64_t, Names> answers_;  ///< Of the rounds that are open.
+  Names down_but_reached_;                  ///< At the last look.
   std::map<NodeName, Lead> leads_;
   Lifetime lifetime_;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/crowd.hpp"
+
 namespace adhex::node {
 namespace {
 
@@ -28,14 +30,18 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
       packet_check_(host_, records, tree_, [this] { admit_to_losing_packets(); }),
       reach_check_(host_, records, tree_, settings_.silence,
                    std::bind_front(&Agent::give_way, this)),
+      warm_links_(host_, tree_, settings_.expected_nodes),
       copy_reporter_(host_, joiner_, tree_, services,
                      [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
       driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, records, services),
       forwarder_(host_, joiner_, records),
       election_(host_, records, {settings_.address, settings_.machine}, settings_.silence,
                 {std::bind_front(&Agent::lead, this), std::bind_front(&Agent::hear_of, this),
-                 std::bind_front(&CallForwarder::set_obstacle, &forwarder_),
-                 [this] { return tree_.state().silence(); }}) {
+                 std::bind_front(&CallForwarder::set_obstacle, &forwarder_), [this] {
+                   return std::max(
+                       tree_.state().silence(),
+                       crowd::least_silence(settings_.silence, settings_.expected_nodes));
+                 }}) {
   host.listen(Channel::cluster, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
     joiner_.check_line();
     receive(from, control::decode_message(bytes));
@@ -161,6 +167,7 @@ void Agent::take_news(const control::StateUpdate& news) {
     services_.set_view(view_);
     records_.set_view(*view_);
     report_copies();
+    warm_links_.members_changed();
   }
   joiner_.hear_of(news.leader);
   forwarder_.set_obstacle({});  // Only a leader that has read the records has news.

@@ -12,6 +12,7 @@
 #include "membership/line_host.hpp"
 #include "membership/packet_check.hpp"
 #include "membership/reach_check.hpp"
+#include "membership/warm_links.hpp"
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
 
@@ -63,6 +64,7 @@ class Agent {
   membership::HealthMonitor monitor_;
   membership::PacketCheck packet_check_;
   membership::ReachCheck reach_check_;
+  membership::WarmLinks warm_links_;
   membership::CopyReporter copy_reporter_;
   DriverLink driver_link_;
   CallForwarder forwarder_;

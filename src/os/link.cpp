@@ -32,14 +32,12 @@ void Link::start() {
 
 /// Closes the link unless bytes of a message move within `patience`.
 void Link::watch(Duration patience) {
-  const auto moved = [this] { return wire_.received() + wire_.transmitted(); };
   timer_.expires_after(patience);
-  timer_.async_wait(
-      [self = shared_from_this(), moved, before = moved()](std::error_code cancelled) {
-        if (cancelled || !self->socket_.is_open()) return;
-        if (moved() == before) return self->close(Unreachable("the connection was silent"));
-        self->watch(idle_limit);
-      });
+  timer_.async_wait([self = shared_from_this(), before = activity()](std::error_code cancelled) {
+    if (cancelled || !self->socket_.is_open()) return;
+    if (self->activity() == before) return self->close(Unreachable("the connection was silent"));
+    self->watch(idle_limit);
+  });
 }
 
 void Link::read() {

@@ -30,6 +30,9 @@ class Link : public std::enable_shared_from_this<Link> {
   void hand_to(Events events) { events_ = std::move(events); }
   /// It is open, and the other end has not been admitted yet.
   bool in_handshake() const { return socket_.is_open() && !wire_.admitted(); }
+  /// It stays the same only while the link is idle.
+  std::uint64_t activity() const { return wire_.received() + wire_.transmitted() + times_kept_; }
+  void keep() { times_kept_ += in_handshake() ? 0 : 1; }
   int socket() { return socket_.native_handle(); }
 
   /// Messages sent in one turn of the event loop leave in one write. Returns false if this one was
@@ -49,6 +52,7 @@ class Link : public std::enable_shared_from_this<Link> {
   asio::steady_timer timer_;
   Wire wire_;
   Events events_;
+  std::uint64_t times_kept_ = 0;
   std::uint64_t reported_ = 0;  ///< Of the bytes received.
   bool writing_ = false;        ///< A write() is on its way.
 };

@@ -41,11 +41,17 @@ Duration monotonic_now() {
 }
 
 Peers::Peers(asio::io_context& io, const TlsContext& tls, std::string address, Duration patience)
-    : io_(io),
-      tls_(tls),
-      name_(tls.holder().name),
-      site_{std::move(address)},
-      patience_(patience) {}
+    : io_(io), tls_(tls), name_(tls.holder().name), site_{std::move(address)}, patience_(patience) {
+  close_idle_links();
+}
+
+void Peers::close_idle_links() {
+  open_links_.sweep();
+  sweep_timer_.expires_after(OpenLinks<Link>::sweep_period);
+  sweep_timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) close_idle_links();
+  });
+}
 
 void Peers::listen(Channel channel, Host::Listener listener) {
   listeners_[channel] = std::move(listener);
@@ -73,6 +79,13 @@ void Peers::bind_name(const NodeName& node, const std::optional<Site>& site) {
   if (!end || name_of(*end) == node) return;
   end->known_as.clear();
   peer.link.reset();
+}
+
+void Peers::keep_link(const NodeName& node, bool open) {
+  if (node == name_) return;
+  Peer& peer = peers_[node];
+  if (const auto link = peer.link.lock()) return link->keep();
+  if (open && !peer.address.empty() && !std::exchange(peer.dialling, true)) dial(node);
 }
 
 NodeName Peers::name_of(const End& end) const {
@@ -173,6 +186,7 @@ std::shared_ptr<Peers::End> Peers::greet(const NodeName& node, Link& link) {
   peers_.try_emplace(node);
   const auto end = std::make_shared<End>(End{node});
   tune_connection(link.socket(), patience_);
+  open_links_.add(link.weak_from_this());
   link.hand_to({
       .deliver =
           [this, end, &link](const Message& message) {

@@ -15,6 +15,7 @@
 
 #include "os/address.hpp"
 #include "os/link.hpp"
+#include "os/open_links.hpp"
 
 namespace adhex::os {
 
@@ -30,6 +31,7 @@ class Peers {
   void listen(Channel channel, Host::Listener listener);
   void learn_address(const NodeName& node, const std::string& address);
   void bind_name(const NodeName& node, const std::optional<Site>& site);
+  void keep_link(const NodeName& node, bool open);
   std::optional<Duration> last_heard(const NodeName& node) const;
   Absence absence(const NodeName& node) const;
 
@@ -66,6 +68,7 @@ class Peers {
   };
 
   std::shared_ptr<End> greet(const NodeName& node, Link& link);
+  void close_idle_links();
   void dial(const NodeName& node);
   void look_up(const NodeName& node, const std::string& address);
   void connect(const NodeName& node, const std::optional<Address>& resolved);
@@ -82,6 +85,8 @@ class Peers {
   Site site_;
   Duration patience_;
   std::map<NodeName, Peer> peers_;
+  OpenLinks<Link> open_links_;
+  asio::steady_timer sweep_timer_{io_};
   std::optional<Namesake> namesake_;  ///< While its message on Channel::records is handled.
   std::map<Channel, Host::Listener> listeners_;
   std::map<NodeName, std::future<void>> lookups_;  ///< Last, so that their threads end first.

@@ -19,6 +19,7 @@
 #include "os/real_disk.hpp"
 #include "os/services.hpp"
 #include "os/socket.hpp"
+#include "protocol/crowd.hpp"
 
 namespace adhex::os {
 namespace {
@@ -33,7 +34,9 @@ constexpr std::chrono::seconds task_watch_period(1);
 
 /// Longer than the failure detector's, so that a link never loses messages over a silence that
 /// would otherwise have done no harm.
-Duration patience_with_peers(const ClusterConfig& cluster) { return cluster.silence * 3 / 2; }
+Duration patience_with_peers(const ClusterConfig& cluster) {
+  return crowd::least_silence(cluster.silence, cluster.nodes.size()) * 3 / 2;
+}
 
 /// It logs nothing, since the log may be on the disk that hangs.
 void exit_after(Duration patience, int code) {
@@ -206,6 +209,8 @@ void RealHost::learn_address(const NodeName& node, const std::string& address) {
 void RealHost::bind_name(const NodeName& node, const std::optional<Site>& site) {
   parts_->peers.bind_name(node, site);
 }
+
+void RealHost::keep_link(const NodeName& node, bool open) { parts_->peers.keep_link(node, open); }
 
 Absence RealHost::absence(const NodeName& node) const { return parts_->peers.absence(node); }
 

@@ -58,6 +58,7 @@ class RealHost final : public Host {
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& node, const std::string& address) override;
   void bind_name(const NodeName& node, const std::optional<Site>& site) override;
+  void keep_link(const NodeName& node, bool open) override;
   std::optional<Duration> last_heard(const NodeName& node) const override;
   Absence absence(const NodeName& node) const override;
   void serve(Service service, Handler handler) override;

@@ -15,7 +15,8 @@ using asio::ip::tcp;
 
 /// What the kernel holds is past our reordering, so a short message would wait behind all of it.
 constexpr int most_unsent = 256 << 10;
-constexpr int idle_seconds_before_probe = 30;
+/// Short enough that the path of an open link never goes cold: see protocol/crowd.hpp.
+constexpr int idle_seconds_before_probe = 15;
 constexpr int seconds_between_probes = 5;
 
 void set_option(int socket, int level, int option, int value) {

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/crowd.hpp"
+
 namespace adhex {
 namespace {
 constexpr std::size_t fan_out = 8;
-}
+/// A setup is left out of one more order for each so many bytes, since it may still be on its way.
+constexpr std::size_t setup_bytes_for_each_order = 64 << 10;
+}  // namespace
 
 std::pair<std::size_t, std::size_t> children_places(std::size_t nodes, std::size_t place) {
   return {std::min(place * fan_out + 1, nodes), std::min((place + 1) * fan_out + 1, nodes)};
@@ -16,15 +20,21 @@ std::vector<NodeName> children_of(const Placement& placement, std::size_t place)
   return {placement.nodes.data() + first, placement.nodes.data() + end};
 }
 
-Branches::Branches(Host& host, const std::vector<NodeName>& children, Duration silence)
+Branches::Branches(Host& host, const std::vector<NodeName>& children, Duration silence,
+                   std::size_t nodes)
     : host_(host), silence_(silence) {
-  for (const NodeName& name : children) children_.push_back({name, host.now()});
+  for (const NodeName& name : children)
+    children_.push_back({name, host.now(), crowd::may_be_cold(host, name, nodes)});
 }
 
 void Branches::send(const Order& order) {
-  for (const Child& child : children_) {
+  for (Child& child : children_) {
     Order own = order;
-    if (child.report || order.dismiss) own.setup = {};
+    if (child.report || order.dismiss || host_.now() < child.next_setup) own.setup = {};
+    if (!own.setup.empty()) {
+      const auto orders = static_cast<int>(own.setup.size() / setup_bytes_for_each_order);
+      child.next_setup = host_.now() + std::min(orders * order_period, silence_ / 3);
+    }
     if (child.report && child.report->stage >= order.stage_number) own.stage = {};
     host_.send(child.name, Channel::work, encode_work(std::move(own)));
   }
@@ -46,7 +56,9 @@ void Branches::hear(const NodeName& child, Report report) {
 
 Report Branches::report_of(const Child& child) const {
   Report report = child.report.value_or(Report{});
-  if (host_.now() - child.heard > silence_) report.silences.push_back({host_.name(), child.name});
+  const int limits = child.may_be_cold && !child.report ? crowd::limits_for_a_cold_path : 1;
+  if (host_.now() - child.heard > limits * silence_)
+    report.silences.push_back({host_.name(), child.name});
   return report;
 }
 

@@ -15,7 +15,9 @@ std::vector<NodeName> children_of(const Placement& placement, std::size_t place)
 
 class Branches {
  public:
-  Branches(Host& host, const std::vector<NodeName>& children, Duration silence);
+  /// The job has so many `nodes`. If they are many, a first report may wait for a cold path.
+  Branches(Host& host, const std::vector<NodeName>& children, Duration silence,
+           std::size_t nodes = 1);
 
   /// `order` has its setup and stage; each child gets them only if it still needs them.
   void send(const Order& order);
@@ -33,6 +35,8 @@ class Branches {
   struct Child {
     NodeName name;
     Duration heard;
+    bool may_be_cold = false;
+    Duration next_setup{};
     std::optional<Report> report;
   };
   Report report_of(const Child& child) const;

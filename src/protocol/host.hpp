@@ -181,6 +181,9 @@ class Host {
   /// Gives the name to the process at `site`, or with nothing to any process. The messages of
   /// another with that name then come from twin_name(), and answers reach it there.
   virtual void bind_name(const NodeName& /*node*/, const std::optional<Site>& /*site*/) {}
+  /// Counts as a use of the link to `node`, so that it is not closed as idle. Nothing is sent. If
+  /// there is no link, it is opened only with `open`.
+  virtual void keep_link(const NodeName& /*node*/, bool /*open*/) {}
   /// When any part of a message last came from `node`.
   virtual std::optional<Duration> last_heard(const NodeName& node) const = 0;
   /// It is current only while something is being sent to the node, or if a link has just closed.

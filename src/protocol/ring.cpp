@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/crowd.hpp"
 #include "sweep/item.hpp"
 
 namespace adhex {
@@ -17,6 +18,9 @@ Ring::Ring(std::shared_ptr<const View> view) : view_(std::move(view)), zones_(vi
   places_.reserve(view_->members.size());
   for (const Member& member : view_->members) places_.push_back({key_of(member.name), &member});
   std::ranges::sort(places_, {}, &Place::key);
+  if (!crowd::is_large(size())) return;
+  const auto leader = std::ranges::find(places_, find(view_->leader), &Place::member);
+  if (leader != places_.end()) spared_ = leader - places_.begin();
 }
 
 const Member* Ring::find(const NodeName& name) const {
@@ -36,13 +40,15 @@ Ring::Order::Order(const Ring& ring, const PieceId& id) : ring_(ring) {
                          ? std::ranges::max_element(places, {}, score)
                          : std::ranges::lower_bound(places, key_of(id.home), {}, &Place::key);
   start_ = static_cast<std::size_t>(first - places.begin());
-  if (sweep::Item::named(id.item.name).is_of_sweep())
-    turn_ = static_cast<std::uint32_t>(mix(id.item.save) + id.nonce);
+  if (!sweep::Item::named(id.item.name).is_of_sweep()) return;
+  turn_ = static_cast<std::uint32_t>(mix(id.item.save) + id.nonce);
+  if (ring.spared_) skipped_ = (*ring.spared_ + ring.size() - start_) % ring.size();
 }
 
 const Member& Ring::Order::operator[](std::size_t step) const {
   const std::size_t sharers = std::min(most_sharers, ring_.size() - 1);
   if (step > 0 && step <= sharers) step = 1 + (step - 1 + turn_) % sharers;
+  if (skipped_ > 0 && step >= skipped_) step = step + 1 < ring_.size() ? step + 1 : skipped_;
   return *ring_.places_[(start_ + step) % ring_.size()].member;
 }
 

@@ -4,7 +4,8 @@
 // home, an input at the member that wins a rendezvous hash of its content, and each goes on round
 // the ring. So every node takes about as many copies as it makes, and talks to few peers. The
 // pieces of a saved step take turns among their home's next few members, so that several links and
-// disks share the burst of a save, and of a recovery.
+// disks share the burst of a save, and of a recovery. A large cluster's leader has no time for
+// those bursts, so it comes last for other nodes' saved steps.
 #pragma once
 
 #include <cstddef>
@@ -28,6 +29,8 @@ class Ring {
   const Member* find(const NodeName& name) const;
   /// Whether it is a member, and not taken for down.
   bool answers(const NodeName& name) const;
+  /// The leader's place in the ring, if the cluster is large.
+  std::optional<std::size_t> spared() const { return spared_; }
 
   /// The members as a piece prefers them, whatever their states.
   class Order {
@@ -40,6 +43,7 @@ class Ring {
     const Ring& ring_;
     std::size_t start_;
     std::size_t turn_ = 0;
+    std::size_t skipped_ = 0;  ///< How far round the ring the spared member is, if that is not 0.
   };
 
   /// The first `count` members in the piece's order that hold copies and are on distinct machines,
@@ -54,6 +58,7 @@ class Ring {
   std::shared_ptr<const View> view_;
   Zones zones_;
   std::vector<Place> places_;
+  std::optional<std::size_t> spared_;
 };
 
 /// A checksum of all that decides where copies belong, and which of them count. It is never 0.

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/crowd.hpp"
 #include "sweep/item.hpp"
 
 namespace adhex::store {
 namespace {
 
 constexpr int broadcasts_before_lost = 2;
+constexpr std::size_t near_members = 8;
 constexpr Duration slowness_period = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -59,6 +61,8 @@ void Finder::advance(const Shared& search) {
   if (search->unanswered > 0) return;
   if (search->in_doubt) return finish(search, Fetched::Status::unreachable);
   if (search->broadcasts == broadcasts_before_lost) return finish(search, Fetched::Status::lost);
+  if (crowd::is_large(ring_.size()) && !std::exchange(search->asked_near, true))
+    return ask_near(search);
   if (search->broadcasts == 0) return broadcast(search, ring_.view());
   fetch_view_(lifetime_.bind([this, search](const std::optional<View>& view) {
     view ? broadcast(search, *view) : finish(search, Fetched::Status::unreachable);
@@ -78,6 +82,20 @@ void Finder::pull_next(const Shared& search) {
   };
   source == host_.name() ? local_.read(search->id, pulled)
                          : downloads_.pull(source, search->id, pulled);
+}
+
+/// A copy that is not where it belongs has usually gone just a little further round the ring.
+void Finder::ask_near(const Shared& search) {
+  for (const Member* member : ring_.holders(search->id, near_members)) {
+    ++search->unanswered;
+    peers_.call(member->name, Ask{{search->id}, false, ring_.view().life},
+                [this, search, name = member->name](const auto& reply) {
+                  --search->unanswered;
+                  if (reply && !reply->held.empty()) search->sources.push_back(name);
+                  advance(search);
+                });
+  }
+  if (search->unanswered == 0) advance(search);
 }
 
 void Finder::broadcast(const Shared& search, const View& view) {

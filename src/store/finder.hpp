@@ -42,6 +42,7 @@ class Finder {
     std::multiset<NodeName> pulling;
     int broadcasts = 0;
     std::size_t unanswered = 0;
+    bool asked_near = false;
     bool asked_leader = false;
     bool in_doubt = false;  ///< Whether a member may have a copy that could not be had.
   };
@@ -50,6 +51,7 @@ class Finder {
   void pull_next(const Shared& search);
   bool is_slow(const NodeName& node) const;
   void look_for_slowness(const std::weak_ptr<Search>& search);
+  void ask_near(const Shared& search);
   void broadcast(const Shared& search, const View& view);
   void ask_leader_to_obtain(const Shared& search, const NodeName& silent);
   void finish(const Shared& search, Fetched::Status status, const Copy& copy = {});

@@ -60,7 +60,7 @@ struct NodeStore::Parts {
   Host& host;
   Ring ring{std::make_shared<View>()};
   LocalCopies local{host, [this](const PieceId& id) { replace_damaged(id); }};
-  Peers peers{host, std::bind_front(&Parts::receive, this)};
+  Peers peers{host, ring, std::bind_front(&Parts::receive, this)};
   ChunkServer chunk_server{host, local};
   Downloads downloads{host, peers};
   Holder holder{host, local, downloads};

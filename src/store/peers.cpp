@@ -1,13 +1,15 @@
 #include "store/peers.hpp"
 
 #include "base/codec.hpp"
+#include "protocol/crowd.hpp"
 
 namespace adhex::store {
 namespace {
 
 constexpr Duration tick_period = std::chrono::milliseconds(200);
 constexpr int ticks_of_silence = 10;
-/// For a peer whose bytes still arrive: its answers may be queued, or it may not hear us.
+/// For a peer whose bytes still arrive: its answers may be queued, or it may not hear us. And for
+/// one whose path may be cold.
 constexpr int ticks_of_chatter = 50;
 /// For a peer that answers polls but finishes nothing, as with a hung disk.
 constexpr int ticks_of_stall = 150;
@@ -35,8 +37,8 @@ struct Peers::Message {
 };
 
 // Calls are numbered from a random start, so that a reply to an earlier incarnation matches none.
-Peers::Peers(Host& host, Handler handler)
-    : host_(host), handler_(std::move(handler)), next_call_(host.random() >> 1) {
+Peers::Peers(Host& host, const Ring& ring, Handler handler)
+    : host_(host), ring_(ring), handler_(std::move(handler)), next_call_(host.random() >> 1) {
   host_.listen(Channel::store, lifetime_.bind([this](const NodeName& from, const Bytes& bytes) {
     receive(from, decode<Message>(bytes));
   }));
@@ -119,11 +121,17 @@ void Peers::keep_ticking(const NodeName& name) {
   host_.after(tick_period, lifetime_.bind([this, name] { tick(name); }));
 }
 
+/// Giving up on it would send the call to others, whose paths are as cold.
+bool Peers::awaits_path(const NodeName& name) const {
+  return crowd::is_long_unheard(host_, name, ring_.size()) && ring_.answers(name);
+}
+
 bool Peers::has_failed(const NodeName& name, const Peer& peer) const {
   if (name != host_.name() && host_.absence(name) == Absence::dead) return true;
   const auto heard = host_.last_heard(name);
   const bool chatters = heard && host_.now() - *heard < ticks_of_silence * tick_period;
-  return peer.ticks_unanswered > (chatters ? ticks_of_chatter : ticks_of_silence) ||
+  return peer.ticks_unanswered >
+             (chatters || awaits_path(name) ? ticks_of_chatter : ticks_of_silence) ||
          peer.ticks_without_progress > ticks_of_stall;
 }
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/ring.hpp"
 #include "store/requests.hpp"
 
 namespace adhex::store {
@@ -16,7 +17,7 @@ class Peers {
  public:
   using Respond = std::function<void(Reply)>;
   using Handler = std::function<void(const NodeName& from, const Request&, Respond)>;
-  Peers(Host& host, Handler handler);
+  Peers(Host& host, const Ring& ring, Handler handler);
 
   /// `done` runs later, with nothing if the peer fell silent. A node may call itself.
   template <class R>
@@ -57,9 +58,11 @@ class Peers {
                     const std::vector<std::uint64_t>& calls);
   void keep_ticking(const NodeName& name);
   void tick(const NodeName& name);
+  bool awaits_path(const NodeName& name) const;
   bool has_failed(const NodeName& name, const Peer& peer) const;
 
   Host& host_;
+  const Ring& ring_;
   Handler handler_;
   std::uint64_t next_call_;
   std::map<NodeName, Peer> peers_;

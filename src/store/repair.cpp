@@ -48,7 +48,9 @@ void Repair::follow_ring() {
   const View& view = ring_.view();
   if (view.single_machine) has_seen_second_copies_ = false;
   const std::uint64_t now = layout(view.members);
-  if (std::tie(now, view.single_machine, view.life) == std::tie(layout_, single_machine_, life_))
+  const bool spares_the_same = std::exchange(spared_, ring_.spared()) == ring_.spared();
+  if (spares_the_same &&
+      std::tie(now, view.single_machine, view.life) == std::tie(layout_, single_machine_, life_))
     return;
   if (view.life != life_) {
     lack_second_.clear();

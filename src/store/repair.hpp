@@ -108,6 +108,7 @@ class Repair {
   bool probing_ = false;
   bool has_notice_ = false;
   bool has_recounted_ = false;  ///< Since the notice, and after the last write.
+  std::optional<std::size_t> spared_;
   std::uint64_t layout_ = 0;
   bool single_machine_ = false;
   ClusterLife life_;

@@ -14,7 +14,8 @@ EpochWorker::EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const O
       setup_(std::move(setup)),
       place_(std::ranges::find(setup_.placement.nodes, host.name()) -
              setup_.placement.nodes.begin()),
-      branches_(host, children_of(setup_.placement, place_), setup_.silence),
+      branches_(host, children_of(setup_.placement, place_), setup_.silence,
+                setup_.placement.nodes.size()),
       clock_(host, order.clock),
       local_(host, pieces, order.job, order.epoch, setup_, clock_, earlier,
              [this] { report_news(); }),

@@ -1,5 +1,5 @@
 add_library(adhex_sim_host STATIC sim_archive.cpp sim_clock.cpp sim_disk.cpp sim_host.cpp
-            sim_network.cpp)
+            sim_network.cpp sim_tunnels.cpp)
 target_include_directories(adhex_sim_host PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(adhex_sim_host PUBLIC adhex_protocol)
 
@@ -12,6 +12,6 @@ target_link_libraries(adhex_sim PRIVATE adhex_simulation)
 
 add_executable(test_sim archive_test.cpp defects_test.cpp failed_checks_test.cpp flips_test.cpp
                recovery_time_test.cpp second_copies_test.cpp simulation_test.cpp slowness_test.cpp
-               timed_faults_test.cpp timeline_test.cpp zones_test.cpp)
+               timed_faults_test.cpp timeline_test.cpp zones_test.cpp large_cluster_test.cpp)
 target_link_libraries(test_sim PRIVATE adhex_simulation adhex_test_main)
 adhex_register_tests(sim)

@@ -18,7 +18,8 @@ struct ClusterShape {
   std::uint64_t memory = std::uint64_t{4} << 30;  ///< Of each node.
   double slowness = 1;  ///< Stretches tiny jobs over the seconds in which faults happen.
   SimArchive* archive = nullptr;
-  int zones = 0;  ///< The machines are dealt into them.
+  int zones = 0;           ///< The machines are dealt into them.
+  bool lists_all = false;  ///< The cluster's file names all first nodes, and not just the keepers.
 };
 
 struct SimNode {

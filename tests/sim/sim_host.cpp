@@ -41,6 +41,12 @@ void SimHost::listen(Channel channel, Listener listener) {
   listeners_[channel] = std::move(listener);
 }
 
+/// The kernel's keepalives are charged as one message.
+void SimHost::keep_link(const NodeName& node, bool open) {
+  if (world_.tunnels && open && node != name_)
+    world_.tunnels->pass({name_, process_}, {node, world_.host(node).process_}, 0);
+}
+
 std::optional<Duration> SimHost::last_heard(const NodeName& node) const {
   const auto heard = heard_.find(node);
   return heard == heard_.end() ? std::nullopt : std::optional(heard->second);
@@ -54,6 +60,8 @@ Absence SimHost::absence(const NodeName& node) const {
       !network.passes(node, name_)) {
     return Absence::cut_off;
   }
+  if (world_.tunnels && !world_.tunnels->is_open(process_, host->second->process_))
+    return Absence::cut_off;
   return host->second->alive() ? Absence::paused : Absence::dead;
 }
 

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "sim/sim_disk.hpp"
+#include "sim/sim_tunnels.hpp"
 
 namespace adhex::sim {
 
@@ -40,6 +41,7 @@ class SimHost final : public Host {
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
   void learn_address(const NodeName& /*node*/, const std::string& /*address*/) override {}
+  void keep_link(const NodeName& node, bool open) override;
   std::optional<Duration> last_heard(const NodeName& node) const override;
   /// A machine that has lost power answers nothing until its node is started again.
   Absence absence(const NodeName& node) const override;
@@ -138,6 +140,7 @@ class World : public Clock {
 
   Random random;
   Network network;
+  std::optional<Tunnels> tunnels;       ///< Without them, messages cost their hosts no time.
   std::uint64_t messages = 0;           ///< Sent so far.
   std::vector<std::string> rejections;  ///< The Failures that listeners threw.
 

@@ -16,8 +16,10 @@ SimHost& World::add(const NodeName& name, int threads) {
 }
 
 void World::arrive(SimHost& to, Duration time, Message message) {
-  at(time, [&to, message = std::move(message)]() mutable {
-    if (to.paused()) {
+  at(time, [this, &to, message = std::move(message)]() mutable {
+    if (tunnels && to.alive() && message.from != message.to)
+      to.process_.spend(Tunnels::cost_of(message.bytes.size()));
+    if (to.paused() || to.process_.busy()) {
       to.process_.run([&to, message = std::move(message)] { to.receive(message); });
     } else if (to.alive()) {
       to.receive(message);
@@ -49,6 +51,11 @@ void World::transmit(SimHost& from, Message message) {
   Duration& in_order = from.last_arrival_[&to];
   in_order =
       std::max(in_order, from.link_busy_until_ + network.delay + random.up_to(network.jitter));
+  if (tunnels) {
+    const Duration open =
+        tunnels->pass({from.name(), from.process_}, {to.name(), to.process_}, message.bytes.size());
+    in_order = std::max(in_order, open + network.delay);
+  }
   if (random.chance(network.duplication)) {
     arrive(to, in_order + random.up_to(network.lateness), message);
   }
