@@ -148,9 +148,13 @@ View Link::refresh_view() {
   return view;
 }
 
-void Link::put_input(const Hash& content, const Bytes& bytes) {
+std::string Link::first_holder(const Hash& content) const {
+  return routes_.for_piece(input_piece(caller_.user().owner(), content)).front();
+}
+
+void Link::put_inputs(const PutInputs& request) {
   using Status = PutInput::Reply::Status;
-  call_pieces(input_piece(caller_.user().owner(), content), PutInput{content, bytes},
+  call_pieces(input_piece(caller_.user().owner(), request.inputs.front().content), request,
               [](const Bytes& encoded) {
                 const auto reply = decode<PutInput::Reply>(encoded);
                 if (reply.status == Status::mismatch)

@@ -35,8 +35,10 @@ class Link {
   /// Learns where pieces belong now.
   View refresh_view();
 
-  /// Returns once the input is on two machines.
-  void put_input(const Hash& content, const Bytes& bytes);
+  /// The address to which this input is best sent.
+  std::string first_holder(const Hash& content) const;
+  /// Returns once each is on two machines. They all go by way of the first one's holder.
+  void put_inputs(const PutInputs& request);
   /// The inputs that are not on two machines. The others are kept for another `input_grace`.
   std::vector<Hash> find_missing(const std::vector<Hash>& contents);
   /// `what` names the piece in messages. A piece that was freed looks like one whose holders are

@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <exception>
+#include <map>
 #include <mutex>
 
 namespace adhex::client {
@@ -52,6 +53,41 @@ class Transfers {
   asio::thread_pool pool_;  // Last, so that its threads end before the rest does.
 };
 
+struct Batch {
+  PutInputs request;
+  std::size_t bytes = 0;
+};
+
+/// Gathers small inputs by the node that they go to. Any thread may call it.
+class Batches {
+ public:
+  /// Returns a batch if one is to be sent now.
+  std::optional<Batch> add(const std::string& holder, PutInput input) {
+    const std::scoped_lock lock(mutex_);
+    Batch& batch = open_[holder];
+    batch.bytes += input.bytes.size();
+    bytes_ += input.bytes.size();
+    batch.request.inputs.push_back(std::move(input));
+    if (batch.request.inputs.size() < most_inputs_to_put && batch.bytes < enough_bytes &&
+        bytes_ < most_bytes) {
+      return std::nullopt;
+    }
+    bytes_ -= batch.bytes;
+    return std::move(open_.extract(holder).mapped());
+  }
+
+  /// Once all have been added.
+  const std::map<std::string, Batch>& rest() const { return open_; }
+
+ private:
+  static constexpr std::size_t enough_bytes = std::size_t{1} << 20;
+  static constexpr std::size_t most_bytes = std::size_t{128} << 20;
+
+  std::mutex mutex_;
+  std::map<std::string, Batch> open_;
+  std::size_t bytes_ = 0;
+};
+
 std::vector<Hash> inputs_of(const Job& job) {
   std::vector<Hash> contents;
   for (const auto& [name, pieces] : job.inputs) {
@@ -86,13 +122,18 @@ std::uint64_t upload(Link& link, const Submission& submission, const std::vector
   std::atomic<std::uint64_t> sent = 0;
   Lease lease(link, submission.job());
   Transfers transfers(link.streams());
-  submission.supply({missing.begin(), missing.end()}, [&](const Hash& content, const Bytes& bytes) {
-    transfers.start(bytes.size(), [&, content, bytes] {
-      link.put_input(content, bytes);
-      sent += bytes.size();
+  const auto send = [&](const Batch& batch) {
+    transfers.start(batch.bytes, [&link, &sent, &lease, batch] {
+      link.put_inputs(batch.request);
+      sent += batch.bytes;
       lease.renew_if_due();
     });
+  };
+  Batches batches;
+  submission.supply({missing.begin(), missing.end()}, [&](const Hash& content, const Bytes& bytes) {
+    if (const auto batch = batches.add(link.first_holder(content), {content, bytes})) send(*batch);
   });
+  for (const auto& [holder, batch] : batches.rest()) send(batch);
   transfers.finish();
   return sent;
 }

@@ -41,8 +41,9 @@ void evict(const Descriptor& opened, std::size_t size) {
   if (size >= least_evicted) ::posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-void write_synced(const fs::path& file, std::span<const Bytes> parts) {
-  const Descriptor opened = open_file(file, O_WRONLY | O_CREAT | O_EXCL);
+/// Returns how many of the bytes are still in the page cache.
+std::size_t write_parts(const Descriptor& opened, const fs::path& file,
+                        std::span<const Bytes> parts) {
   std::size_t unsynced = 0;
   const auto write_back = [&] {
     constexpr unsigned and_wait =
@@ -61,33 +62,20 @@ void write_synced(const fs::path& file, std::span<const Bytes> parts) {
       unsynced += written;
     }
   }
-  sync(opened, file);
-  evict(opened, unsynced);
+  return unsynced;
 }
 
-/// `finish` is given the new file, before that takes the name.
-void write_and_rename(const fs::path& unfinished, const fs::path& file,
-                      std::span<const Bytes> parts,
-                      const std::function<void(const fs::path&)>& finish) {
-  ::unlink(unfinished.c_str());
-  try {
-    write_synced(unfinished, parts);
-    if (finish) finish(unfinished);
-    if (::rename(unfinished.c_str(), file.c_str()) != 0) fail_with_errno("replace", file.native());
-  } catch (const Failure&) {
-    ::unlink(unfinished.c_str());
-    throw;
-  }
-  sync_folder(unfinished.parent_path());
+/// Hidden, so that whoever counts a folder's files by the start of their names does not count it.
+fs::path make_place_for_draft(const fs::path& file) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  make_folders(folder);
+  return folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix);
 }
 
 void replace_file(const fs::path& file, std::span<const Bytes> parts,
                   const std::function<void(const fs::path&)>& finish) {
-  const fs::path folder = fs::absolute(file).parent_path();
-  make_folders(folder);
-  // Hidden, so that whoever counts a folder's files by the start of their names does not count it.
-  write_and_rename(folder / fmt::format(".{}{}", file.filename().native(), unfinished_suffix), file,
-                   parts, finish);
+  Draft(file, parts).take_name(finish);
+  sync_folder(fs::absolute(file).parent_path());
 }
 
 /// An edit replaces the file, so the one that was locked may no longer have the name.
@@ -114,6 +102,38 @@ void fail_with_errno(std::string_view action, std::string_view subject) {
   throw FileFailure(error, fmt::format("cannot {} {}: {}", action, subject, cause));
 }
 
+Draft::Draft(const fs::path& file, std::span<const Bytes> parts)
+    : Draft(file, make_place_for_draft(file), parts) {}
+
+Draft::Draft(fs::path file, fs::path unfinished, std::span<const Bytes> parts)
+    : file_(std::move(file)), unfinished_(std::move(unfinished)) {
+  ::unlink(unfinished_.c_str());
+  remove_on_failure([&] {
+    opened_ = open_file(unfinished_, O_WRONLY | O_CREAT | O_EXCL);
+    unsynced_ = write_parts(opened_, unfinished_, parts);
+  });
+}
+
+void Draft::take_name(const std::function<void(const fs::path&)>& finish) {
+  remove_on_failure([&] {
+    sync(opened_, unfinished_);
+    evict(std::exchange(opened_, {}), unsynced_);
+    if (finish) finish(unfinished_);
+    if (::rename(unfinished_.c_str(), file_.c_str()) != 0)
+      fail_with_errno("replace", file_.native());
+  });
+}
+
+void Draft::remove_on_failure(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Failure&) {
+    opened_ = {};
+    ::unlink(unfinished_.c_str());
+    throw;
+  }
+}
+
 void write_file(const fs::path& file, std::span<const Bytes> parts) {
   exit_if_folder_is_lost();
   replace_file(file, parts, {});
@@ -126,7 +146,8 @@ void write_file(const fs::path& file, std::string_view text) {
 }
 
 void write_shared_file(const fs::path& file, std::span<const Bytes> parts) {
-  write_and_rename(fs::absolute(file).concat(unfinished_suffix), file, parts, {});
+  Draft(file, fs::absolute(file).concat(unfinished_suffix), parts).take_name();
+  sync_folder(fs::absolute(file).parent_path());
 }
 
 void edit_file(const fs::path& file, const std::function<std::string()>& new_text) {

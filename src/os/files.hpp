@@ -34,8 +34,27 @@ inline constexpr std::string_view unfinished_suffix = "~unfinished";
 void write_file(const std::filesystem::path& file, std::span<const Bytes> parts);
 void write_file(const std::filesystem::path& file, std::string_view text);
 
-/// The same for a folder that must exist, and may hang: it holds up no other thread. The unfinished
-/// file's name begins with the file's.
+/// The steps of write_file(), for a caller that then syncs the folder once for many files.
+class Draft {
+ public:
+  /// Writes the parts under a hidden name beside `file`, or else as `unfinished`.
+  Draft(const std::filesystem::path& file, std::span<const Bytes> parts);
+  Draft(std::filesystem::path file, std::filesystem::path unfinished, std::span<const Bytes> parts);
+
+  /// Syncs the draft, and renames it to the file. `finish` is given its path in between.
+  void take_name(const std::function<void(const std::filesystem::path&)>& finish = {});
+
+ private:
+  void remove_on_failure(const std::function<void()>& step);
+
+  std::filesystem::path file_;
+  std::filesystem::path unfinished_;
+  Descriptor opened_;
+  std::size_t unsynced_ = 0;
+};
+
+/// Like write_file(), for a folder that must exist, and may hang: it holds up no other thread. The
+/// unfinished file's name begins with the file's.
 void write_shared_file(const std::filesystem::path& file, std::span<const Bytes> parts);
 
 /// Replaces a file that exists, or the one that it links to, and keeps its owner and mode. Edits

@@ -71,23 +71,27 @@ template <class Result, class Work>
 void RealDisk::enqueue(asio::thread_pool& threads, const std::string& name, Work work,
                        std::function<void(Result)> done) {
   auto result = std::make_shared<Result>();
-  const auto attempt = [result, work = std::move(work)] {
+  const auto attempt = [result, work = std::move(work)](const Callback& ended) {
     try {
       *result = work();
     } catch (const std::exception& failure) {
       spdlog::warn("{}", failure.what());
     }
+    ended();
   };
+  enqueue(name, {&threads, attempt, [result, done = std::move(done)] {
+                   if (done) done(std::move(*result));
+                 }});
+}
+
+void RealDisk::enqueue(const std::string& name, Operation operation) {
   std::deque<Operation>& queue = queues_[name];
-  queue.push_back({&threads, attempt, [result, done = std::move(done)] {
-                     if (done) done(std::move(*result));
-                   }});
+  queue.push_back(std::move(operation));
   if (queue.size() == 1) run_first(name);
 }
 
 void RealDisk::run_first(const std::string& name) {
-  asio::post(*queues_[name].front().threads, [this, name, &operation = queues_[name].front()] {
-    operation.work();
+  const Callback ended = [this, name] {
     asio::post(io_, [this, name] {
       std::deque<Operation>& queue = queues_[name];
       const Callback done = std::move(queue.front().done);
@@ -95,23 +99,32 @@ void RealDisk::run_first(const std::string& name) {
       queue.empty() ? void(queues_.erase(name)) : run_first(name);
       done();
     });
-  });
+  };
+  // The thread owns the work, which may still be returning when the operation has ended.
+  Operation& first = queues_[name].front();
+  asio::post(*first.threads, [work = std::move(first.work), ended] { work(ended); });
 }
 
 void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
                      std::function<void(std::optional<std::string>)> done) {
-  const auto work = [this, name, parts = std::move(parts)]() -> std::optional<std::string> {
+  const auto result = std::make_shared<std::optional<std::string>>();
+  const auto work = [this, name, parts = std::move(parts), result](const Callback& ended) {
+    const auto written = [result, ended](std::optional<std::string> error) {
+      *result = std::move(error);
+      ended();
+    };
     try {
       if (!path_of(name).has_filename()) fail("'{}' names a folder", name);
-      write_file(path_of(name), parts);
-      return std::nullopt;
+      small_writes_.write(path_of(name), parts, written);
     } catch (const std::exception& failure) {
-      return failure.what();
+      written(failure.what());
     }
   };
   removals_.erase(name);
   unremoved_.erase(name);
-  enqueue(writers_, name, work, std::move(done));
+  enqueue(name, {&writers_, work, [result, done = std::move(done)] {
+                   if (done) done(std::move(*result));
+                 }});
 }
 
 void RealDisk::read(const std::string& name, std::function<void(Contents)> done) {

@@ -12,7 +12,7 @@
 #include <map>
 #include <set>
 
-#include "os/files.hpp"
+#include "os/small_writes.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -44,7 +44,8 @@ class RealDisk final : public Disk {
  private:
   struct Operation {
     asio::thread_pool* threads;
-    Callback work;  ///< On a background thread.
+    /// On a background thread. It calls `ended` on one too, at once or later.
+    std::function<void(const Callback& ended)> work;
     Callback done;
   };
 
@@ -55,6 +56,7 @@ class RealDisk final : public Disk {
   template <class Result, class Work>
   void enqueue(asio::thread_pool& threads, const std::string& name, Work work,
                std::function<void(Result)> done);
+  void enqueue(const std::string& name, Operation operation);
   void run_first(const std::string& name);
   void remove_later(const std::string& name);
 
@@ -68,6 +70,7 @@ class RealDisk final : public Disk {
   std::uint64_t removals_begun_ = 0;
   std::set<std::string> unremoved_;  ///< Those to try again.
   asio::steady_timer retry_{io_};
+  SmallWrites small_writes_{writers_};
   asio::thread_pool writers_;
   asio::thread_pool readers_;
 };

@@ -16,6 +16,7 @@ namespace adhex {
 
 inline constexpr std::size_t largest_input_piece = std::size_t{256} << 20;
 inline constexpr std::size_t most_inputs_to_find = 4096;
+inline constexpr std::size_t most_inputs_to_put = 32;
 
 /// An input that no job names is kept this long after it was last put or found.
 inline constexpr Duration input_grace = std::chrono::minutes(5);
@@ -48,6 +49,14 @@ struct PutInput {
   };
 };
 
+/// Small inputs share a call, so that the disks can sync them together. It is answered once all
+/// have ended. Unless all are stored, the reply is that of one that is not, a mismatch first.
+struct PutInputs {
+  std::vector<PutInput> inputs;
+  ADHEX_FIELDS(inputs)
+  using Reply = PutInput::Reply;
+};
+
 /// A block's part of an item or of an input, for those who may read the job.
 struct GetPiece {
   PieceId id;
@@ -66,6 +75,6 @@ struct GetPiece {
   };
 };
 
-using PieceRequest = std::variant<FindInputs, PutInput, GetPiece>;
+using PieceRequest = std::variant<FindInputs, PutInput, GetPiece, PutInputs>;
 
 }  // namespace adhex

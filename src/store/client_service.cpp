@@ -76,6 +76,20 @@ void ClientService::handle(const User& user, const PutInput& request, const Host
       lifetime_.bind(hashed));
 }
 
+void ClientService::handle(const User& user, const PutInputs& request, const Host::Reply& reply) {
+  const std::size_t count = request.inputs.size();
+  if (count == 0 || count > most_inputs_to_put)
+    bad_input("one call may put 1 to {} inputs, not {}", most_inputs_to_put, count);
+  const auto replies = std::make_shared<std::vector<PutInput::Reply>>();
+  for (const PutInput& input : request.inputs) {
+    handle(user, input, [=](const Bytes& one) {
+      replies->push_back(decode<PutInput::Reply>(one));
+      if (replies->size() == count)
+        reply(encode(std::ranges::max(*replies, {}, &PutInput::Reply::status)));
+    });
+  }
+}
+
 void ClientService::handle(const User& user, const GetPiece& request, const Host::Reply& reply) {
   const PieceId& id = request.id;
   const std::pair reader(user.name, id.item.job);

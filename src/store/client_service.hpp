@@ -16,6 +16,7 @@ class ClientService {
  private:
   void handle(const User& user, const FindInputs& request, const Host::Reply& reply);
   void handle(const User& user, const PutInput& request, const Host::Reply& reply);
+  void handle(const User& user, const PutInputs& request, const Host::Reply& reply);
   void handle(const User& user, const GetPiece& request, const Host::Reply& reply);
   void send_input(const User& user, const GetPiece& request, const Host::Reply& reply);
   void send_piece(const PieceId& id, const Host::Reply& reply);

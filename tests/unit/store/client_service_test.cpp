@@ -43,6 +43,23 @@ TEST_F(ClientCalls, ALargeInputIsNotReadAgainWithinAMinute) {
   EXPECT_FALSE(send(encode(PieceRequest(FindInputs{contents}))).reply) << "it read no disk";
 }
 
+TEST_F(ClientCalls, ABatchIsConfirmedOnlyIfEachOfItsInputsIsOnTwoMachines) {
+  using Status = PutInput::Reply::Status;
+  PutInputs batch;
+  for (std::size_t size = 1; size <= most_inputs_to_put; ++size) {
+    const Bytes small = some_bytes(size);
+    batch.inputs.push_back({content_hash(small), small});
+  }
+  EXPECT_EQ(call(batch).status, Status::stored);
+  for (const PutInput& one : batch.inputs)
+    EXPECT_EQ(cluster.holders(input_piece("ann", one.content)).size(), 2U);
+  batch.inputs[7].content = content;
+  EXPECT_EQ(call(batch).status, Status::mismatch);
+  batch.inputs.push_back({content, bytes});
+  EXPECT_TRUE(send(encode(PieceRequest(batch))).failure);
+  EXPECT_TRUE(send(encode(PieceRequest(PutInputs{}))).failure);
+}
+
 TEST_F(ClientCalls, AnInputUnderAnothersHashIsNotStored) {
   EXPECT_EQ(call(PutInput{content, some_bytes(9)}).status, PutInput::Reply::Status::mismatch);
   EXPECT_EQ(cluster.holders(input), Names());
