@@ -76,6 +76,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 
 - [The leader writes behind its memory, and every answer waits for a write](leader.md)
 - [Heartbeats go through a tree, and the leader probes before it blames](heartbeats.md)
+- [A calm cluster of a thousand](calm-cluster.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
 - [A job moves once staying has lost it what a move costs](moves.md)
 - [A user below their share starts at once, on shared nodes](sharing.md)
@@ -122,6 +123,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The time that `check` estimates](estimates.md)
 - [A report that a cardiologist reads](report.md)
 - [Check first, then ask, then upload](client-upload.md)
+- [Small pieces share their calls and syncs](small-pieces.md)
 - [How long a client waits for a node](client-waiting.md)
 - [The Python binding](python-binding.md)
 - [A researcher's own loop](python-loops.md)
