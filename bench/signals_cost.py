@@ -1,10 +1,14 @@
-"""What signals add to the processor time and the memory of a dense gradient."""
+"""What signals add to the processor time and the memory of a dense gradient.
+
+The jobs run together on one core, so that all meet the same load from the rest of the machine.
+"""
 
 import argparse
 import json
 import os
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -55,13 +59,14 @@ def main() -> None:
     parser.add_argument("--ms", type=int, default=48)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        jobs = {count: write_job(Path(folder), count, options) for count in (0, len(NAMES), 256)}
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(3) as pool:
+        counts = [len(NAMES), 256]
+        jobs = [write_job(Path(folder), count, options) for count in (0, *counts)]
         for _ in range(options.repeats):
-            plain_seconds, plain_bytes = measure(options.program, jobs[0])
+            (plain_seconds, plain_bytes), *others = pool.map(measure, [options.program] * 3, jobs)
             line = f"none: {plain_seconds:.2f} s"
-            for count in list(jobs)[1:]:
-                seconds, peak = measure(options.program, jobs[count])
+            for count, (seconds, peak) in zip(counts, others, strict=True):
                 more = (peak - plain_bytes) / np.prod(options.shape)
                 longer = seconds / plain_seconds - 1
                 line += f"; {count} electrodes: {longer:+.1%}, {more:+.0f} B a cell"

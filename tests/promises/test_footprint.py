@@ -81,6 +81,15 @@ def regions(folder):
     return heart("fit", [32, 32, 4], [4, 2, 1], 100, [beat], fit=fit)
 
 
+def many_leads(folder):
+    dice = np.random.default_rng(0)
+    np.save(folder / "signals.npy", dice.normal(size=(1024, 400)))
+    signals = {"positions": dice.uniform(0, 4, (1024, 3)).tolist()}
+    beats = [{"stimulus": [SPHERE], "observed_signals": "signals.npy"}] * 2
+    time = {"trace_interval": 0.025}
+    return heart("gradient", [16, 16, 8], [2, 2, 1], 400, beats, signals=signals, time=time)
+
+
 @pytest.mark.parametrize(
     "make",
     [
@@ -92,6 +101,7 @@ def regions(folder):
         electrodes,
         fitted_electrodes,
         regions,
+        many_leads,
     ],
 )
 def test_a_node_keeps_near_the_least(tmp_path, make):

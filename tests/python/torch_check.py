@@ -22,6 +22,11 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
         lambda *given: torch.cat(traces(*given)), fields, eps=1e-7, rtol=1e-5, fast_mode=True
     )
 
+    with_leads = adhex.Job(tiny_job(signals={"positions": [[0, 0, 2], [3, 1, 0]]}))
+    signals = adhex.torch.signals(with_leads.replace(time={"trace_interval": 1}), cluster=cluster)
+    assert signals(*fields).shape == (2, 2, 5)
+    torch.autograd.gradcheck(signals, fields, eps=1e-7, rtol=1e-5, fast_mode=True)
+
     def times(sigma: torch.Tensor) -> torch.Tensor:
         return maps(sigma, 0.1).square().mean()
 

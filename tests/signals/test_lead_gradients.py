@@ -1,4 +1,4 @@
-"""Gradients of signals through `verify`, JAX and PyTorch, and fits to them."""
+"""Gradients of signals through `verify` and JAX, and fits to them."""
 
 import importlib
 import json
@@ -6,10 +6,12 @@ import json
 import adhex
 import numpy as np
 import pytest
+from archives import ArchivedRun, kill_all
 from harness import adhex_json
 from lead_jobs import POSITIONS, STIMULUS, sheet
 
 COTANGENT = np.random.default_rng(2).normal(size=(12, 15))
+FIT = {"parameters": ["scale"], "bounds": {"scale": [0.3, 1.5]}}
 
 
 @pytest.mark.parametrize("vectors", ["avx512", "avx2", "portable"])
@@ -50,20 +52,10 @@ def test_jax_has_the_engines_signals_and_gradient():
     np.testing.assert_allclose(times[:8], result.activation()[:8], rtol=1e-5)
 
 
-def test_pytorch_has_the_engines_signals_and_gradient():
-    torch = pytest.importorskip("torch")
-    result = adhex.run(sheet("gradient", signal_cotangent=COTANGENT))
-    sigma = torch.full((24, 20, 1), 0.3, dtype=torch.float64, requires_grad=True)
-    signals = importlib.import_module("adhex.torch").signals(sheet(), ["sigma_l"])(sigma)
-    signals.backward(torch.tensor(COTANGENT[None]))
-    np.testing.assert_array_equal(signals.detach()[0], result.signals())
-    np.testing.assert_array_equal(sigma.grad, result.gradient("sigma_l"))
-
-
 @pytest.mark.parametrize(("own", "stages"), [(0, [32, 8, None]), (6, [32, None]), (20, [None])])
 def test_a_fit_narrows_its_smoothing_down_to_the_jobs_own(own, stages):
     job = sheet("fit", observed_signals=3 * adhex.run(sheet()).signals(), signal_smoothing=own)
-    fit = {"parameters": ["scale"], "bounds": {"scale": [0.3, 1.5]}, "pinned": True}
+    fit = FIT | {"pinned": True}
     result = adhex.run(job.replace(tissue={"sigma_l": 0.4, "sigma_t": 0.2}, fit=fit))
     smoothings = [row.get("signal_smoothing") for row in result.info["history"]]
     assert list(dict.fromkeys(smoothings)) == stages
@@ -75,9 +67,61 @@ def test_a_quarter_of_the_samples_give_about_the_same_weight_to_the_regulariser(
     """The residual is smooth, so the samples between say next to nothing."""
     fine = {"time": {"trace_interval": 0.05}}
     whole = adhex.run(sheet().replace(tissue={"sigma_l": 0.2}, **fine)).signals()
-    fit = {"parameters": ["scale"], "bounds": {"scale": [0.3, 1.5]}, "iterations": 1}
+    fit = FIT | {"iterations": 1}
     weights = []
     for recorded in whole, np.where(np.arange(300) % 4, np.nan, whole):
         result = adhex.run(sheet("fit", observed_signals=recorded).replace(fit=fit, **fine))
         weights.append(result.info["history"][0]["weight"])
     assert weights[1] == pytest.approx(weights[0], rel=0.3)
+
+
+def test_a_fit_moves_a_site_to_the_recorded_one_and_a_prediction_repeats_it():
+    truth = adhex.run(sheet(stimulus=STIMULUS | {"center": [2, 2, 0]})).signals()
+    job = sheet("fit", stimulus=STIMULUS | {"center": [2.7, 2.6, 0]}, observed_signals=2 * truth)
+    result = adhex.run(job.replace(fit=FIT))
+    assert result.sources()[0]["center"] == pytest.approx([2, 2, 0], abs=0.05)
+    again = adhex.run(job.replace(kind="forward", fit={"continue_from": result}))
+    np.testing.assert_array_equal(again.signals(), result.signals())
+    assert again.loss == pytest.approx(result.info["misfit"])
+
+
+def test_a_fit_goes_on_from_an_archive_in_each_stage_to_the_same_bits(tmp_path):
+    clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
+    np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)
+    job = sheet("fit", {"positions": POSITIONS.tolist()}, observed_signals="ecg.npy")
+    fit = FIT | {"iterations": 24, "held_out": 0.2}
+    (tmp_path / "job.json").write_text(json.dumps(job.replace(fit=fit).keys))
+    calm = adhex_json("run", tmp_path / "job.json", "--out", tmp_path / "calm")
+    assert calm["beats"][0]["held_out_signal_rms"] < 0.2
+    run = ArchivedRun(tmp_path / "job.json", tmp_path)
+    for evaluations in 2, 10, 20:
+        process = run.start("--archive-every", 0)
+        run.wait_for(process, lambda entry, least=evaluations: entry.evaluations >= least)
+        kill_all(process)
+    result, said = run.finish(nodes=3)
+    assert "taken from the archive" in said
+    assert result["digest"] == calm["digest"]
+
+
+def test_a_large_block_has_one_digest_and_agrees_with_the_reference(tmp_path, monkeypatch):
+    """It is cut into strips and shared by threads. Distant electrodes lose the most digits."""
+    np.save(tmp_path / "ecg.npy", COTANGENT[:, :9])
+    stimulus = STIMULUS | {"center": [1, 6, 4], "radius": 3.5}
+    far = {"positions": (60 * POSITIONS).tolist()}
+    job = sheet("gradient", far, stimulus=stimulus, signal_cotangent="ecg.npy").replace(
+        grid={"shape": [16, 100, 70], "spacing": 0.125, "blocks": [1, 1, 1]},
+        tissue={"fibres": [3, 2, 1]},
+        time={"dt": 0.025, "steps": 43, "trace_interval": 0.125},
+    )
+    (tmp_path / "job.json").write_text(json.dumps(job.keys))
+    digests = set()
+    for vectors, threads in ("avx512", 1), ("avx2", 4):
+        monkeypatch.setenv("ADHEX_VECTORS", vectors)
+        options = "--out", tmp_path / vectors, "--nodes", 1, "--threads", threads
+        digests.add(adhex_json("run", tmp_path / "job.json", *options)["digest"])
+    assert len(digests) == 1
+    adhex_json("run", tmp_path / "job.json", "--out", tmp_path / "reference", "--reference")
+    for name in "signals_0", "grad_sigma_l", "grad_sigma_t":
+        found, right = (np.load(tmp_path / run / f"{name}.npy") for run in ("avx2", "reference"))
+        print(name, abs(found - right).max() / abs(right).max())
+        assert abs(found - right).max() <= 1e-12 * abs(right).max(), name

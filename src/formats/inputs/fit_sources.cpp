@@ -18,17 +18,32 @@ constexpr double most_radius_share = 3;
 
 fit::SourceRange held_at(double number) { return {number, {number, number}}; }
 
+bool has_signals_and_no_times(const model::Beat& beat) {
+  return beat.has_recorded_signals() && beat.of_times() == model::Observation::none;
+}
+
+/// The ms by which a beat must be late to add about 1/2 to its misfit. That of signals is relative,
+/// so it is far longer for an ECG than for an electrogram.
+double telling_delay(const model::Problem& problem, const model::Beat& beat,
+                     const BeatCutter& recorded) {
+  constexpr double longest = 16;
+  if (!has_signals_and_no_times(beat)) return 1;
+  const double interval = problem.dt * problem.signals.value().stride;
+  return recorded.signals().value().telling_delay(interval, longest) /
+         std::sqrt(beat.signals.value().weight);
+}
+
 class Ranges {
  public:
-  /// `span` is that of the beat's recorded times.
   Ranges(const model::Problem& problem, const model::Beat& beat, const model::Stimulus& source,
-         double span)
+         const BeatCutter& recorded)
       : problem_(problem),
         beat_(beat),
         source_(source),
         smooth_(source.smooth.value()),
-        span_(std::max(smooth_.duration, span)),
-        rivals_(std::sqrt(static_cast<double>(beat.stimuli.size()))) {}
+        span_(std::max(smooth_.duration, recorded.times().most - recorded.times().least)),
+        delay_(std::sqrt(static_cast<double>(beat.stimuli.size())) *
+               telling_delay(problem, beat, recorded)) {}
 
   std::array<fit::SourceRange, model::source_numbers> all() const {
     return {along(0), along(1), along(2), of_start(), of_radius(), of_speed()};
@@ -42,12 +57,14 @@ class Ranges {
     const Grid& grid = problem_.grid;
     const double place = source_.center[axis];
     if (grid.thin(axis)) return held_at(place);
+    // Signals have no clock to fit, so leaving the grid would be the cheapest way to be late.
+    const bool may_leave = model::enters(source_) || !has_signals_and_no_times(beat_);
     const double beyond =
-        std::isfinite(smooth_.lo[axis]) ? farthest_outside * diagonal_of(grid) : 0;
+        may_leave && std::isfinite(smooth_.lo[axis]) ? farthest_outside * diagonal_of(grid) : 0;
     return {place,
             {std::min(grid.origin[axis] - beyond, place),
              std::max(last_position(grid)[axis] + beyond, place)},
-            1.5 * rivals_ * smooth_.speed,
+            1.5 * delay_ * smooth_.speed,
             std::max(2 * source_.radius, diagonal_of(grid) / 8)};
   }
 
@@ -56,7 +73,7 @@ class Ranges {
     const double start = smooth_.start;
     if (beat_.stimuli.size() == 1 && (beat_.fit_offset || !is_guessed())) return held_at(start);
     const double end = problem_.dt * problem_.steps;
-    return {start, {std::min(start, 0.0), std::max(start, end)}, rivals_, span_ / 6};
+    return {start, {std::min(start, 0.0), std::max(start, end)}, delay_, span_ / 6};
   }
 
   fit::SourceRange of_radius() const {
@@ -64,16 +81,14 @@ class Ranges {
     if (!is_guessed() || radius <= smooth_.edge) return held_at(radius);
     return {radius,
             {std::max(least_radius_share * radius, smooth_.edge), most_radius_share * radius},
-            3 * rivals_ * smooth_.speed,
+            3 * delay_ * smooth_.speed,
             radius / 4};
   }
 
   fit::SourceRange of_speed() const {
     const double speed = smooth_.speed;
-    return {speed,
-            {speed / speed_leeway, speed * speed_leeway},
-            6 * rivals_ * speed / span_,
-            speed / 4};
+    return {
+        speed, {speed / speed_leeway, speed * speed_leeway}, 6 * delay_ * speed / span_, speed / 4};
   }
 
   const model::Problem& problem_;
@@ -81,7 +96,8 @@ class Ranges {
   const model::Stimulus& source_;
   const model::Smooth& smooth_;
   double span_;
-  double rivals_;  ///< The stimuli share the recorded points, so each one's numbers count for less.
+  /// ms. The stimuli share the recording, so each one's delay counts for less than the beat's.
+  double delay_;
 };
 
 /// If not, this fit has found its site elsewhere than the earlier one did.
@@ -113,9 +129,9 @@ const EarlierSource* earlier_of(const JobFile& file, const SourcePlace& place,
 }
 
 std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const model::Beat& beat,
-                                        const model::Stimulus& source, const Spread& times,
+                                        const model::Stimulus& source, const BeatCutter& recorded,
                                         const EarlierSource* earlier) {
-  auto ranges = Ranges(problem, beat, source, times.most - times.least).all();
+  auto ranges = Ranges(problem, beat, source, recorded).all();
   // The bounds, and the recorded points that count, stay those of the first fit.
   for (std::size_t i = 0; earlier != nullptr && i < earlier->numbers.size(); ++i)
     ranges[i].first = std::clamp(earlier->numbers[i], ranges[i].bounds[0], ranges[i].bounds[1]);
@@ -123,7 +139,7 @@ std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const mod
 }
 
 /// Returns whether any of the beat's fronts goes on entering, as in an earlier fit.
-bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Job& job,
+bool add_ranges(const JobFile& file, std::size_t number, const BeatCutter& recorded, Job& job,
                 std::set<SourcePlace>& continued) {
   model::Beat& beat = job.problem.beats[number];
   bool still_enters = false;
@@ -132,7 +148,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     if (!source.smooth) continue;
     const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
     const bool held = file.beats[number].stimuli[i].held;
-    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
+    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, recorded, earlier))
       job.fit.sources.push_back(held ? held_at(range.first) : range);
     if (earlier == nullptr) continue;
     continued.insert({number, i});
@@ -143,7 +159,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
 }
 
 /// The sources that were not moved out have the same ranges in both starts.
-fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spread& times,
+fit::InsideStart inside_start(const JobFile& file, std::size_t number, const BeatCutter& recorded,
                               const Job& job, std::set<SourcePlace>& continued) {
   const model::Beat& beat = job.problem.beats[number];
   const auto first =
@@ -158,7 +174,7 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
       const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
       if (earlier != nullptr && earlier->entrance) earlier = nullptr;
       if (earlier != nullptr) continued.insert({number, i});
-      std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier), next);
+      std::ranges::copy(ranges_of(job.problem, beat, source, recorded, earlier), next);
     }
     next += model::source_numbers;
   }
@@ -196,9 +212,9 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
   }
   std::size_t number = 0;
   for (const BeatCutter& cutter : beats) {
-    const bool still_enters = add_ranges(file, number, cutter.times(), job, continued);
+    const bool still_enters = add_ranges(file, number, cutter, job, continued);
     if (!file.beats[number].inside.empty()) {
-      job.fit.inside.push_back(inside_start(file, number, cutter.times(), job, continued));
+      job.fit.inside.push_back(inside_start(file, number, cutter, job, continued));
       job.fit.inside.back().goes_first = !still_enters;
     }
     ++number;

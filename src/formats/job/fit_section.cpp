@@ -121,7 +121,8 @@ std::vector<StimulusSpec*> movable_sites(JobFile& job) {
     for (StimulusSpec& spec : beat.stimuli) {
       const bool paces =
           spec.stimulus.shape == model::Stimulus::Shape::sphere && spec.stimulus.amplitude > 0;
-      if (paces && !spec.pinned_given && (beat.observed || beat.electrodes)) sites.push_back(&spec);
+      const bool is_shown = beat.observed || beat.electrodes || beat.has_recorded_signals();
+      if (paces && !spec.pinned_given && is_shown) sites.push_back(&spec);
       if (spec.pinned_given && !spec.pinned) ++others;
     }
   }
