@@ -85,6 +85,13 @@ def test_a_fit_moves_a_site_to_the_recorded_one_and_a_prediction_repeats_it():
     assert again.loss == pytest.approx(result.info["misfit"])
 
 
+def test_a_site_does_not_leave_the_sheet_to_be_late():
+    stimulus = STIMULUS | {"center": [0.5, 0.5, 0]}
+    late = adhex.run(sheet(stimulus=stimulus | {"start": 3})).signals()
+    result = adhex.run(sheet("fit", stimulus=stimulus, observed_signals=late).replace(fit=FIT))
+    assert min(result.sources()[0]["center"]) >= 0
+
+
 def test_a_fit_goes_on_from_an_archive_in_each_stage_to_the_same_bits(tmp_path):
     clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
     np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)

@@ -42,7 +42,6 @@ class BeatCutter {
   void lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes);
   void cut_traces(const Block& block) const;
   Spread traces() const { return traces_ ? traces_->recorded() : Spread(); }
-  const std::optional<SignalCutter>& signals() const { return signals_; }
 
   /// The recorded times that count in the loss.
   Spread times() const { return times_.fitted(); }

@@ -23,27 +23,24 @@ bool has_signals_and_no_times(const model::Beat& beat) {
 }
 
 /// The ms by which a beat must be late to add about 1/2 to its misfit. That of signals is relative,
-/// so it is far longer for an ECG than for an electrogram.
-double telling_delay(const model::Problem& problem, const model::Beat& beat,
-                     const BeatCutter& recorded) {
-  constexpr double longest = 16;
+/// and they are smoothed while the sites move furthest.
+double telling_delay(const model::Beat& beat) {
+  constexpr double of_smooth_signals = 16;
   if (!has_signals_and_no_times(beat)) return 1;
-  const double interval = problem.dt * problem.signals.value().stride;
-  return recorded.signals().value().telling_delay(interval, longest) /
-         std::sqrt(beat.signals.value().weight);
+  return of_smooth_signals / std::sqrt(beat.signals.value().weight);
 }
 
 class Ranges {
  public:
+  /// `span` is that of the beat's recorded times.
   Ranges(const model::Problem& problem, const model::Beat& beat, const model::Stimulus& source,
-         const BeatCutter& recorded)
+         double span)
       : problem_(problem),
         beat_(beat),
         source_(source),
         smooth_(source.smooth.value()),
-        span_(std::max(smooth_.duration, recorded.times().most - recorded.times().least)),
-        delay_(std::sqrt(static_cast<double>(beat.stimuli.size())) *
-               telling_delay(problem, beat, recorded)) {}
+        span_(std::max(smooth_.duration, span)),
+        delay_(std::sqrt(static_cast<double>(beat.stimuli.size())) * telling_delay(beat)) {}
 
   std::array<fit::SourceRange, model::source_numbers> all() const {
     return {along(0), along(1), along(2), of_start(), of_radius(), of_speed()};
@@ -96,8 +93,7 @@ class Ranges {
   const model::Stimulus& source_;
   const model::Smooth& smooth_;
   double span_;
-  /// ms. The stimuli share the recording, so each one's delay counts for less than the beat's.
-  double delay_;
+  double delay_;  ///< ms. The stimuli share the recording, so each one's counts for less.
 };
 
 /// If not, this fit has found its site elsewhere than the earlier one did.
@@ -129,9 +125,9 @@ const EarlierSource* earlier_of(const JobFile& file, const SourcePlace& place,
 }
 
 std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const model::Beat& beat,
-                                        const model::Stimulus& source, const BeatCutter& recorded,
+                                        const model::Stimulus& source, const Spread& times,
                                         const EarlierSource* earlier) {
-  auto ranges = Ranges(problem, beat, source, recorded).all();
+  auto ranges = Ranges(problem, beat, source, times.most - times.least).all();
   // The bounds, and the recorded points that count, stay those of the first fit.
   for (std::size_t i = 0; earlier != nullptr && i < earlier->numbers.size(); ++i)
     ranges[i].first = std::clamp(earlier->numbers[i], ranges[i].bounds[0], ranges[i].bounds[1]);
@@ -139,7 +135,7 @@ std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const mod
 }
 
 /// Returns whether any of the beat's fronts goes on entering, as in an earlier fit.
-bool add_ranges(const JobFile& file, std::size_t number, const BeatCutter& recorded, Job& job,
+bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Job& job,
                 std::set<SourcePlace>& continued) {
   model::Beat& beat = job.problem.beats[number];
   bool still_enters = false;
@@ -148,7 +144,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const BeatCutter& recor
     if (!source.smooth) continue;
     const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
     const bool held = file.beats[number].stimuli[i].held;
-    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, recorded, earlier))
+    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
       job.fit.sources.push_back(held ? held_at(range.first) : range);
     if (earlier == nullptr) continue;
     continued.insert({number, i});
@@ -159,7 +155,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const BeatCutter& recor
 }
 
 /// The sources that were not moved out have the same ranges in both starts.
-fit::InsideStart inside_start(const JobFile& file, std::size_t number, const BeatCutter& recorded,
+fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spread& times,
                               const Job& job, std::set<SourcePlace>& continued) {
   const model::Beat& beat = job.problem.beats[number];
   const auto first =
@@ -174,7 +170,7 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Bea
       const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
       if (earlier != nullptr && earlier->entrance) earlier = nullptr;
       if (earlier != nullptr) continued.insert({number, i});
-      std::ranges::copy(ranges_of(job.problem, beat, source, recorded, earlier), next);
+      std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier), next);
     }
     next += model::source_numbers;
   }
@@ -212,9 +208,9 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
   }
   std::size_t number = 0;
   for (const BeatCutter& cutter : beats) {
-    const bool still_enters = add_ranges(file, number, cutter, job, continued);
+    const bool still_enters = add_ranges(file, number, cutter.times(), job, continued);
     if (!file.beats[number].inside.empty()) {
-      job.fit.inside.push_back(inside_start(file, number, cutter, job, continued));
+      job.fit.inside.push_back(inside_start(file, number, cutter.times(), job, continued));
       job.fit.inside.back().goes_first = !still_enters;
     }
     ++number;

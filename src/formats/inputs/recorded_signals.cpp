@@ -24,25 +24,6 @@ void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
   rows_.check_values(beat_, is_recording());
 }
 
-// A short delay would measure only the noise. So this looks for the one that gives a quarter.
-double SignalCutter::telling_delay(double interval, double longest) const {
-  for (std::size_t lag = 1; lag < rows_.columns; lag *= 2) {
-    const double delay = interval * static_cast<double>(lag);
-    if (delay > longest) break;
-    double changes = 0;
-    double squares = 0;
-    for (std::size_t i = 0; i < rows_.values.size(); ++i) {
-      const double change = i % rows_.columns < lag ? NAN : rows_.values[i] - rows_.values[i - lag];
-      if (std::isnan(change)) continue;
-      changes += change * change;
-      squares += rows_.values[i] * rows_.values[i];
-    }
-    if (squares > 0 && 4 * changes > squares)
-      return std::min(delay * std::sqrt(squares / changes), longest);
-  }
-  return longest;
-}
-
 Bytes SignalCutter::cut(BlockId block) const {
   return block == holder_ ? Bytes::adopt(rows_.values) : Bytes();
 }

@@ -18,9 +18,6 @@ class SignalCutter {
 
   /// Then: all rows for the problem's first block, and none for the others.
   Bytes cut(BlockId block) const;
-  /// The ms by which a recording must be late to have a misfit of about 1/2 against itself, if that
-  /// went on growing as the delay's square. It is at most `longest`.
-  double telling_delay(double interval, double longest) const;
 
  private:
   bool is_recording() const { return beat_.has_recorded_signals(); }
