@@ -1,6 +1,7 @@
 #include "base/parity.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/pipeline.hpp"
@@ -8,22 +9,30 @@
 namespace adhex {
 namespace {
 
+/// Every processor has vectors of 16 bytes. GCC would keep a wider one in memory.
 Parity parity_on_this_thread(std::span<const std::byte> bytes) {
-  using Line = Parity __attribute__((vector_size(64)));
+  using Pair = Parity __attribute__((vector_size(16)));
+  constexpr std::size_t line_bytes = 64;
   constexpr std::size_t bytes_ahead = 2048;
-  Line all{};
-  Line line;
-  for (; bytes.size() >= sizeof line; bytes = bytes.subspan(sizeof line)) {
+  Pair all{};
+  const auto add_line = [&](const std::byte* line) {
+    const auto pair = [&](int number) {
+      Pair words;
+      std::memcpy(&words, line + number * sizeof words, sizeof words);
+      return words;
+    };
+    all ^= (pair(0) ^ pair(1)) ^ (pair(2) ^ pair(3));
+  };
+  for (; bytes.size() >= line_bytes; bytes = bytes.subspan(line_bytes)) {
     if (bytes.size() > bytes_ahead) __builtin_prefetch(&bytes[bytes_ahead], 0, 2);
-    std::memcpy(&line, bytes.data(), sizeof line);
-    all ^= line;
+    add_line(bytes.data());
   }
-  Line last{};
-  if (!bytes.empty()) std::memcpy(&last, bytes.data(), bytes.size());
-  const Line words = all ^ last;
-  Parity parity = 0;
-  for (std::size_t i = 0; i < sizeof line / sizeof parity; ++i) parity ^= words[i];
-  return parity;
+  if (!bytes.empty()) {
+    std::array<std::byte, line_bytes> last{};
+    std::ranges::copy(bytes, last.begin());
+    add_line(last.data());
+  }
+  return all[0] ^ all[1];
 }
 
 }  // namespace

@@ -10,9 +10,9 @@ namespace {
 
 using Count = std::uint32_t;
 
-[[noreturn]] void malformed() { throw Unsound("coded values could not be decoded"); }
-
 }  // namespace
+
+void throw_malformed() { throw Unsound("coded values could not be decoded"); }
 
 /// The room is used again and again, so it stays in the processor's cache.
 Packer::Packer(std::size_t groups, std::size_t notes) {
@@ -36,17 +36,17 @@ Bytes Packer::finish() {
 
 Unpacker::Unpacker(const Bytes& code) {
   Count notes = 0;
-  if (code.size() < sizeof(Words) + sizeof notes) malformed();
+  if (code.size() < sizeof(Words) + sizeof notes) throw_malformed();
   end_ = code.data() + code.size() - sizeof notes;
   std::memcpy(&notes, end_, sizeof notes);
-  if (notes > code.size() - sizeof(Words) - sizeof notes) malformed();
+  if (notes > code.size() - sizeof(Words) - sizeof notes) throw_malformed();
   words_ = code.data();
   notes_ = end_ - notes;
   last_word_ = notes_ - sizeof(Words);
 }
 
 void Unpacker::expect(std::size_t groups) const {
-  if (std::cmp_greater(groups, end_ - notes_)) malformed();
+  if (std::cmp_greater(groups, end_ - notes_)) throw_malformed();
   std::size_t bits = fill_;
   unsigned widest = 0;
   for (const char note : std::span(notes_, groups)) {
@@ -54,22 +54,23 @@ void Unpacker::expect(std::size_t groups) const {
     bits += std::size_t{2} * width;
     widest = std::max(widest, width);
   }
-  if (widest > 64 || std::cmp_greater(bits / 64 * sizeof(Words), last_word_ - words_)) malformed();
+  if (widest > 64 || std::cmp_greater(bits / 64 * sizeof(Words), last_word_ - words_))
+    throw_malformed();
 }
 
 unsigned char Unpacker::peek() const {
-  if (notes_ == end_) malformed();
+  if (notes_ == end_) throw_malformed();
   return *notes_;
 }
 
 void Unpacker::read_note(void* bytes, std::size_t count) {
-  if (std::cmp_greater(count, end_ - notes_)) malformed();
+  if (std::cmp_greater(count, end_ - notes_)) throw_malformed();
   std::memcpy(bytes, notes_, count);
   notes_ += count;
 }
 
 void Unpacker::finish() const {
-  if (notes_ != end_ || words_ != last_word_) malformed();
+  if (notes_ != end_ || words_ != last_word_) throw_malformed();
 }
 
 }  // namespace adhex::halo

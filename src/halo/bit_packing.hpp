@@ -53,6 +53,9 @@ template <class V>
 
 constexpr std::size_t groups_of(std::size_t count) { return (count + group_size - 1) / group_size; }
 
+/// Throws Unsound, for a code that no codec wrote.
+[[noreturn]] void throw_malformed();
+
 /// Loops should work on a copy, which can stay in registers.
 class Packer {
  public:

@@ -1,10 +1,12 @@
 #include "halo/exchange.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "base/planted.hpp"
 #include "base/recycling.hpp"
+#include "halo/stream.hpp"
 
 namespace adhex::halo {
 namespace {
@@ -29,6 +31,15 @@ bool is_exposed(Index direction) {
                             name.occasion.step, name.source, name.target, problem));
 }
 
+/// Takes a part's values off the front of a plain message's, and fetches as many of the next.
+template <class Value>
+Value* take_part(std::span<Value>& values, std::size_t count) {
+  Value* const first = std::exchange(values, values.subspan(count)).data();
+  for (std::size_t i = 0; i < std::min(count, values.size()); i += lane_count)
+    fetch_line(&values[i]);
+  return first;
+}
+
 }  // namespace
 
 std::size_t Exchange::Side::size(const Payload& payload) const {
@@ -37,8 +48,9 @@ std::size_t Exchange::Side::size(const Payload& payload) const {
   return total;
 }
 
-std::vector<Part> Exchange::Side::parts(const Payload& payload) const {
-  std::vector<Part> parts;
+std::span<const Part> Exchange::Side::parts(const Payload& payload) const {
+  thread_local std::vector<Part> parts;
+  parts.clear();
   std::size_t first = 0;
   for (const Array& array : payload.arrays) {
     of(array).list(payload.tiles, first, parts);
@@ -94,38 +106,101 @@ void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
     }
   }
   for (const Routes& link : links_) {
-    for (const Array& array : payload.arrays) array.field.fetch(link.incoming(pass).of(array));
+    for (const Array& array : payload.arrays) {
+      const Route& route = link.incoming(pass).of(array);
+      for (const Route::Runs& part : route.parts()) array.field.fetch(route, part);
+    }
   }
+}
+
+Tally Exchange::pack(const Routes& link, const Occasion& occasion, const Payload& payload,
+                     const Sending& how, const auto& room_for, const auto& packed) {
+  Tally tally;
+  auto weight = how.weights.begin();
+  for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
+    const Route& route = link.outgoing(occasion.pass).of(payload.arrays[s]);
+    if (route.part_count() == 0) continue;
+    Walk walk(payload.arrays[s].field, route, salt(occasion, -link.direction, s));
+    Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
+      double* const values = room_for(leg.part.count);
+      if (!transposed(occasion.pass)) {
+        walk.pack(leg, values);
+      } else if (how.weights.empty()) {
+        walk.take(leg, values);
+      } else {
+        ADHEX_CHECK(weight != how.weights.end());
+        walk.take(leg, values, how.exponent - *weight++);
+      }
+      packed();
+    });
+    tally.add(walk.tally());
+  }
+  ADHEX_CHECK(weight == how.weights.end());
+  return tally;
+}
+
+Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Payload& payload,
+                      const Receiving& how, const auto& values_of) {
+  Tally tally;
+  const bool exposed = transposed(occasion.pass) && is_exposed(link.direction);
+  for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
+    const Array& array = payload.arrays[s];
+    const Route& route = link.incoming(occasion.pass).of(array);
+    if (route.part_count() == 0) continue;
+    Walk walk(array.field, route, salt(occasion, link.direction, s));
+    Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
+      const double* const values = values_of(leg.part.count);
+      if (transposed(occasion.pass)) {
+        walk.add(leg, values, exposed);
+      } else if (how.departures != nullptr) {
+        how.departures->push_back(walk.unpack(leg, values, array.rest));
+      } else {
+        walk.unpack(leg, values);
+      }
+    });
+    tally.add(walk.tally());
+  }
+  return tally;
 }
 
 void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links,
                     const Payload& payload, Ledger& ledger, std::vector<Message>& messages,
-                    const std::function<Bytes(const Box&)>& signals) const {
-  std::size_t total = 0;
-  for (const std::size_t number : links)
-    total += links_[number].outgoing(occasion.pass).size(payload);
-  ledger.expected_sent += total;
-  const auto room = std::allocate_shared_for_overwrite<double[]>(Recycling<double>(), total);
-  const Bytes buffer(room, room.get(), total * sizeof(double));
-  double* next = room.get();
-  std::size_t used = 0;
+                    const std::function<Bytes(const Box&)>& signals,
+                    const std::function<Sending(std::size_t link)>& sending) const {
+  thread_local std::vector<std::pair<Sending, std::size_t>> of_links;
+  of_links.clear();
+  std::size_t plain = 0;  // All such messages share one buffer, since a small block has many.
+  for (const std::size_t number : links) {
+    const auto& [how, count] =
+        of_links.emplace_back(sending ? sending(number) : Sending(),
+                              links_[number].outgoing(occasion.pass).size(payload));
+    ledger.expected_sent += count;
+    if (how.stream == nullptr) plain += count;
+  }
+  const auto room = std::allocate_shared_for_overwrite<double[]>(Recycling<double>(), plain);
+  std::span unused(room.get(), plain);
 
   messages.clear();
-  for (const std::size_t number : links) {
-    const Routes& link = links_[number];
+  for (std::size_t i = 0; i < links.size(); ++i) {
+    const Routes& link = links_[links[i]];
     const Side& side = link.outgoing(occasion.pass);
-    Message message{name_to(number, occasion)};
-    for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
-      const Route& route = side.of(payload.arrays[s]);
-      if (route.part_count() == 0) continue;
-      const Field& field = payload.arrays[s].field;
-      const std::uint64_t key = salt(occasion, -link.direction, s);
-      message.tally.add(transposed(occasion.pass) ? field.take(route, payload.tiles, key, next)
-                                                  : field.pack(route, payload.tiles, key, next));
-      next += route.size(payload.tiles);
+    const auto& [how, count] = of_links[i];
+    Message message{name_to(links[i], occasion)};
+    if (count == 0) {
+      if (how.stream != nullptr) how.stream->restart();
+    } else if (how.stream == nullptr) {
+      message.values = Bytes(room, unused.data(), count * sizeof(double));
+      message.tally = pack(
+          link, occasion, payload, how, [&](std::size_t size) { return take_part(unused, size); },
+          [] {});
+    } else {
+      Stream::Encoder encoder(*how.stream, side.parts(payload), how.on_lattices);
+      message.tally = pack(
+          link, occasion, payload, how, [&](std::size_t) { return encoder.room(); },
+          [&] { encoder.put(); });
+      message.values = encoder.finish();
+      message.coded = true;
     }
-    message.values = buffer.slice(used, side.size(payload) * sizeof(double));
-    used += message.values.size();
     if (signals) message.signals = signals(side.tiles);
     message.mask_hash = side.mask_hash(message.name, payload, message.signals);
     ledger.sent.add(message.tally);
@@ -134,7 +209,7 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
 }
 
 void Exchange::receive(const Occasion& occasion, std::size_t link, const Message& message,
-                       const Payload& payload, Ledger& ledger) const {
+                       const Payload& payload, Ledger& ledger, const Receiving& how) const {
   const Name name = name_from(link, occasion);
   const Side& side = links_[link].incoming(occasion.pass);
   const std::size_t count = side.size(payload);
@@ -143,29 +218,24 @@ void Exchange::receive(const Occasion& occasion, std::size_t link, const Message
   if (message.mask_hash != side.mask_hash(name, payload, message.signals)) {
     unsound(name, "has other tiles awake");
   }
-  if (message.values.size() != count * sizeof(double)) unsound(name, "has the wrong size");
-  const Tally applied = apply(links_[link], occasion, message.values, payload);
+  Tally applied;
+  if (message.coded && how.stream != nullptr) {
+    Stream::Decoder decoder(*how.stream, side.parts(payload), message.values);
+    applied =
+        apply(links_[link], occasion, payload, how, [&](std::size_t) { return decoder.get(); });
+    decoder.finish();
+  } else if (message.values.size() != count * sizeof(double)) {
+    unsound(name, "has the wrong size");
+  } else if (count > 0) {
+    const Bytes& bytes = message.values;
+    const bool aligned = std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(double) == 0;
+    const Values copy = aligned ? Values() : bytes.to_vector<double>();
+    std::span values(aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data(), count);
+    applied = apply(links_[link], occasion, payload, how,
+                    [&](std::size_t size) { return take_part(values, size); });
+  }
   if (applied != message.tally) unsound(name, "was not applied as it was sent");
   ledger.applied.add(applied);
-}
-
-Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                      const Payload& payload) {
-  const bool aligned = std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(double) == 0;
-  const Values copy = aligned ? Values() : bytes.to_vector<double>();
-  const double* next = aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data();
-  Tally applied;
-  for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
-    const Route& route = link.incoming(occasion.pass).of(payload.arrays[s]);
-    if (route.part_count() == 0) continue;
-    const Field& field = payload.arrays[s].field;
-    const std::uint64_t key = salt(occasion, link.direction, s);
-    applied.add(transposed(occasion.pass)
-                    ? field.add(route, payload.tiles, key, next, is_exposed(link.direction))
-                    : field.unpack(route, payload.tiles, key, next));
-    next += route.size(payload.tiles);
-  }
-  return applied;
 }
 
 }  // namespace adhex::halo

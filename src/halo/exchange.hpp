@@ -17,6 +17,8 @@
 
 namespace adhex::halo {
 
+class Stream;
+
 /// What the plan expects a block to send and apply, and what its loops did.
 struct Ledger {
   std::uint64_t expected_sent = 0;
@@ -39,12 +41,30 @@ struct Array {
   Field field;
   /// If not, its ghosts are filled only to the shallow depth.
   bool deep = true;
+  double rest = 0;  ///< From which its departures count.
 };
 
 /// What one exchange copies.
 struct Payload {
   std::vector<Array> arrays;
   Selection tiles;
+};
+
+/// What is done with the values that leave on one link.
+struct Sending {
+  Stream* stream = nullptr;  ///< Which codes them. With none they go as they are.
+  bool on_lattices = false;  ///< Whether they have been rounded, or are to be.
+  /// If there are any, a scatter-add rounds each part in turn, as Field::round() would with
+  /// `exponent` less its weight.
+  std::span<const std::int16_t> weights;
+  int exponent = 0;
+};
+
+/// And with those that come.
+struct Receiving {
+  Stream* stream = nullptr;  ///< Which decodes them, if they are coded.
+  /// If it is given, a fill appends each part's Field::departure().
+  Values* departures = nullptr;
 };
 
 class Exchange {
@@ -82,19 +102,17 @@ class Exchange {
   /// Makes one message for each of `links`. signals(), if it is given, tells of a box of tiles.
   void send(const Occasion& occasion, std::span<const std::size_t> links, const Payload& payload,
             Ledger& ledger, std::vector<Message>& messages,
-            const std::function<Bytes(const Box&)>& signals = {}) const;
+            const std::function<Bytes(const Box&)>& signals = {},
+            const std::function<Sending(std::size_t link)>& sending = {}) const;
 
   /// A scatter-add must call it in plan order. Throws Unsound unless the message is the expected
   /// one, its sender had the same tiles awake, and what was applied from it is what its sender
   /// tallied.
   void receive(const Occasion& occasion, std::size_t link, const Message& message,
-               const Payload& payload, Ledger& ledger) const;
+               const Payload& payload, Ledger& ledger, const Receiving& how = {}) const;
 
-  /// What send() puts on a link, and what receive() takes from it.
-  std::vector<Part> outgoing(std::size_t link, Pass pass, const Payload& payload) const {
-    return links_[link].outgoing(pass).parts(payload);
-  }
-  std::vector<Part> incoming(std::size_t link, Pass pass, const Payload& payload) const {
+  /// What receive() takes from a link. The list lasts until the thread's next call of any Exchange.
+  std::span<const Part> incoming(std::size_t link, Pass pass, const Payload& payload) const {
     return links_[link].incoming(pass).parts(payload);
   }
 
@@ -112,7 +130,8 @@ class Exchange {
     Box tiles;
     const Route& of(const Array& array) const { return array.deep ? deep : shallow; }
     std::size_t size(const Payload& payload) const;
-    std::vector<Part> parts(const Payload& payload) const;
+    /// They last until the thread asks for others.
+    std::span<const Part> parts(const Payload& payload) const;
     std::uint64_t mask_hash(const Name& name, const Payload& payload, const Bytes& signals) const;
   };
   struct Routes {
@@ -124,8 +143,11 @@ class Exchange {
     const Side& incoming(Pass pass) const { return transposed(pass) ? edge : ghost; }
   };
 
-  static Tally apply(const Routes& link, const Occasion& occasion, const Bytes& bytes,
-                     const Payload& payload);
+  /// These two go through a message part by part, and ask where each part's values are.
+  static Tally pack(const Routes& link, const Occasion& occasion, const Payload& payload,
+                    const Sending& how, const auto& room_for, const auto& packed);
+  static Tally apply(const Routes& link, const Occasion& occasion, const Payload& payload,
+                     const Receiving& how, const auto& values_of);
 
   BlockId block_;
   std::vector<Routes> links_;

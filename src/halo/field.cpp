@@ -1,252 +1,303 @@
 #include "halo/field.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
 #include "base/two_sum.hpp"
+#include "halo/fours.hpp"
 #include "halo/lattice.hpp"
 
 namespace adhex::halo {
 namespace {
 
-constexpr std::uint64_t cell_stride = 0x9e3779b97f4a7c15;
-constexpr std::size_t runs_ahead = 48;
-constexpr std::uint32_t line_values = 8;
-constexpr std::integral_constant<std::size_t, line_values> whole_line;
-
-std::uint64_t term(std::uint64_t key, double value) {
-  const auto product = __uint128_t{key ^ std::bit_cast<std::uint64_t>(value)} * 0xe7037ed1a0b428db;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+/// Calls visit(count, offset, key) for up to four cells at a time, with a count that is a constant.
+/// The other two count from the part's.
+template <class Fours>
+void visit_fours(std::span<const Route::Run> runs, std::uint32_t common_length, const auto& visit) {
+  const auto visit_runs = [&](const auto& length_of) {
+    for (const Route::Run& run : runs) {
+      std::size_t offset = run.offset;
+      EightHalves key;
+      Fours::spread(key, run.key);
+      std::uint32_t left = length_of(run);
+#pragma GCC unroll 2
+      for (; left >= 4; left -= 4, offset += 4, key += Route::key_of(4))
+        visit(fixed<4>, offset, key);
+      if (left == 3) visit(fixed<3>, offset, key);
+      if (left == 2) visit(fixed<2>, offset, key);
+      if (left == 1) visit(fixed<1>, offset, key);
+    }
+  };
+  // A tile's side, and the usual depths of ghosts.
+  if (common_length == 8) return visit_runs([](const Route::Run&) { return 8U; });
+  if (common_length == 4) return visit_runs([](const Route::Run&) { return 4U; });
+  if (common_length == 3) return visit_runs([](const Route::Run&) { return 3U; });
+  visit_runs([](const Route::Run& run) { return run.count; });
 }
 
-/// Into the second-level cache, which can wait for more lines at once than the first.
-[[gnu::always_inline]] inline void prefetch(const double* value) {
-  __builtin_prefetch(value, 0, 2);
+template <int count>
+void keep_furthest(Four& furthest, const Four& values, double rest) {
+  constexpr std::uint64_t size = ~0ULL >> 1;
+  constexpr FourWords used{size, count > 1 ? size : 0, count > 2 ? size : 0, count > 3 ? size : 0};
+  const auto sizes = Four(FourWords(values - rest) & used);
+  furthest = sizes > furthest ? sizes : furthest;
 }
 
-/// Within a long run, and on into the next if that follows closely. It may pass the array's end.
-[[gnu::always_inline]] inline void fetch_ahead(const double* value) {
-  const auto address = std::bit_cast<std::uintptr_t>(value);
-  prefetch(std::bit_cast<const double*>(address + runs_ahead * line_values * sizeof(double)));
+double largest_of(const Four& four) {
+  return std::max(std::max(+four[0], +four[1]), std::max(+four[2], +four[3]));
 }
 
 /// What a loop has moved, and how that has changed the field's parity.
 struct Moved {
-  Tally tally;
-  Parity changes = 0;
+  FourWords hash{};
+  FourWords changes{};
+  Four furthest{};
+  std::uint64_t count = 0;
+};
 
-  void add(const Moved& other) {
-    tally.add(other.tally);
-    changes ^= other.changes;
+/// Up to four cells that a loop has come to.
+template <int count, class Fours>
+struct Stop {
+  std::size_t offset;  ///< From the part's first cell.
+  std::size_t place;   ///< Among the part's values.
+  const EightHalves& keys;
+  Moved& moved;
+
+  void load(Four& to, const double* from) const { Fours::template load<count>(to, from); }
+  void store(double* to, const Four& values) const { store_four<count>(to, values); }
+  /// Lanes beyond the count must be 0.
+  void replace(double* cells, const Four& old, const Four& values) const {
+    moved.changes ^= FourWords(old) ^ FourWords(values);
+    store(cells, values);
+  }
+  void note_departure(const Four& values, double rest) const {
+    keep_furthest<count>(moved.furthest, values, rest);
+  }
+  /// A term is a word plus the product of its halves, which any one flipped bit changes.
+  void tally(const Four& values) const {
+    constexpr std::uint64_t all = ~0ULL;
+    constexpr FourWords used{all, count > 1 ? all : 0, count > 2 ? all : 0, count > 3 ? all : 0};
+    const FourWords words = FourWords(values) ^ (FourWords(keys) & used);
+    FourWords products = words;
+    Fours::multiply_halves(products);
+    moved.hash += words + products;
+    moved.count += count;
   }
 };
 
-/// Calls move(cell's value in the field, its place in the route, note, changes), where note(value)
-/// tallies. Both the field and `values` are fetched ahead, since one core's misses set the pace.
-template <class Move>
-Moved walk_runs(std::span<const Route::Run> runs, const Route::Runs& part, std::size_t place,
-                double* field, const double* values, std::uint64_t salt, Move move) {
-  Tally tally;
-  Parity changes = 0;
-  const auto walk_cells = [&](const Route::Run& run, std::size_t first, auto known_count) {
-    const std::size_t count = known_count;
-    std::uint64_t key = salt + (run.cell + first) * cell_stride;
-    double* cells = field + run.offset + first;
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < count; ++i, key += cell_stride) {
-      move(
-          cells[i], place++,
-          [&](double value) {
-            ++tally.count;
-            tally.hash += term(key, value);
-          },
-          changes);
-    }
-  };
-  for (std::size_t r = part.begin; r < part.end; ++r) {
-    prefetch(field + runs[std::min(r + runs_ahead, runs.size() - 1)].offset);
-    if (values != nullptr) fetch_ahead(values + place);
-    const Route::Run& run = runs[r];
-    std::size_t first = 0;
-    for (; first + line_values < run.count; first += line_values) {
-      fetch_ahead(field + run.offset + first);
-      if (values != nullptr) fetch_ahead(values + place);
-      walk_cells(run, first, whole_line);
-    }
-    const std::size_t rest = run.count - first;
-    rest == line_values ? walk_cells(run, first, whole_line) : walk_cells(run, first, rest);
-  }
-  return {tally, changes};
-}
-
-/// A long route is cut into stages, which idle threads may walk.
-template <class Move>
-Moved walk(const Route& route, const Selection& selection, double* field, const double* values,
-           std::uint64_t salt, Move move) {
+/// Calls move(a Walk, a leg, its place among the values) for a whole route. A long one is cut into
+/// stages, which idle threads may walk.
+Tally walk_route(const Field& field, const Route& route, const Selection& selection,
+                 std::uint64_t salt, const auto& move) {
+  constexpr std::size_t stage_values = 1 << 16;  // So many are worth a thread's while.
   const std::span<const Route::Runs> parts = route.parts();
   struct Stage {
     std::size_t part = 0;
     std::size_t place = 0;
-    Moved moved;
-  };
-  const auto walk_stage = [&](Stage& stage, std::size_t end) {
-    for (; stage.part < end; ++stage.part) {
-      const Route::Runs& part = parts[stage.part];
-      if (!selection.has(part.tile)) continue;
-      stage.moved.add(walk_runs(route.runs(), part, stage.place, field, values, salt, move));
-      stage.place += part.count;
-    }
-    return stage.moved;
+    Tally tally;
   };
   Stage all;
-  if (route.size() <= Route::part_values) return walk_stage(all, parts.size());
-  std::vector<Stage> starts(1);
+  std::vector<Stage> stages(1);
   for (; all.part < parts.size(); ++all.part) {
-    if (all.place >= starts.back().place + Route::part_values) starts.push_back(all);
+    if (all.place >= stages.back().place + stage_values) stages.push_back(all);
     if (selection.has(parts[all.part].tile)) all.place += parts[all.part].count;
   }
-  starts.push_back(all);
-  Pipeline::run(static_cast<int>(starts.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
-    Stage stage{starts[number].part, starts[number].place};
-    starts[number].moved = walk_stage(stage, starts[number + 1].part);
+  stages.push_back(all);
+  Pipeline::run(static_cast<int>(stages.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
+    Stage& stage = stages[number];
+    Walk walk(field, route, salt);
+    Route::for_each_leg(parts.subspan(stage.part, stages[number + 1].part - stage.part), selection,
+                        [&](Route::Leg leg) {
+                          move(walk, leg, stage.place);
+                          stage.place += leg.part.count;
+                        });
+    stage.tally = walk.tally();
   });
-  for (const Stage& stage : starts) all.moved.add(stage.moved);
-  return all.moved;
-}
-
-/// A part's runs are short, so they are taken four values at a time.
-using Four = double __attribute__((vector_size(32)));
-using FourWords = std::int64_t __attribute__((vector_size(32)));
-
-/// Calls with_four(first cell) as often as a run allows, and with_one(cell) for the rest.
-void visit_cells(const Route& route, const Route::Runs& part, double* field, const auto& with_four,
-                 const auto& with_one) {
-  const std::span<const Route::Run> runs = route.runs();
-  for (std::size_t r = part.begin, last = part.end; r < last; ++r) {
-    prefetch(field + runs[std::min(r + runs_ahead, runs.size() - 1)].offset);
-    double* cell = field + runs[r].offset;
-    const double* end = cell + runs[r].count;
-    for (; end - cell >= 4; cell += 4) with_four(cell);
-    for (; cell < end; ++cell) with_one(*cell);
-  }
-}
-
-Tally keeping(Parity* parity, const Moved& moved) {
-  if (parity != nullptr) merge_into(*parity, moved.changes);
-  return moved.tally;
+  for (const Stage& stage : stages) all.tally.add(stage.tally);
+  return all.tally;
 }
 
 }  // namespace
 
-void Field::fetch(const Route& route) const {
-  for (const Route::Run& run : route.runs()) __builtin_prefetch(cells_ + run.offset, 1);
+/// Calls move(a Stop) for all of the part's cells. Returns the furthest departure that it noted.
+template <class Move>
+double Walk::walk(Route::Leg leg, Move move) {
+  const Route::Runs& part = leg.part;
+  const bool alike = leg.next.begin == part.begin;
+  if (!alike) field_.fetch(route_, leg.next);
+  return with_fours([&]<class Fours>(Fours /*fours*/) {
+    const Move own = move;
+    const double* const ahead = field_.cells_ + (alike ? leg.next : part).offset;
+    const EightHalves first_keys = EightHalves(FourWords{} + salt_) + part.key +
+                                   EightHalves{0, 0, 1, 1, 2, 2, 3, 3} * Route::key_of(1);
+    Moved moved;
+    std::size_t place = 0;
+    visit_fours<Fours>(route_.runs(part), part.common_length,
+                       [&](auto count, std::size_t offset, const EightHalves& key) {
+                         fetch_line(ahead + offset);
+                         const EightHalves keys = first_keys + key;
+                         own(Stop<count, Fours>{offset, place, keys, moved});
+                         place += count;
+                       });
+    tally_.add({moved.count, moved.hash[0] + moved.hash[1] + moved.hash[2] + moved.hash[3]});
+    changes_ ^= moved.changes[0] ^ moved.changes[1] ^ moved.changes[2] ^ moved.changes[3];
+    return largest_of(moved.furthest);
+  });
+}
+
+void Walk::hash(Route::Leg leg) {
+  walk(leg, [cells = field_.cells_ + leg.part.offset](const auto& at) {
+    Four four;
+    at.load(four, cells + at.offset);
+    at.tally(four);
+  });
+}
+
+void Walk::pack(Route::Leg leg, double* values) {
+  walk(leg, [cells = field_.cells_ + leg.part.offset, values](const auto& at) {
+    Four four;
+    at.load(four, cells + at.offset);
+    at.store(values + at.place, four);
+    at.tally(four);
+  });
+}
+
+double Walk::unpack(Route::Leg leg, const double* values, std::optional<double> rest) {
+  const auto unpack_four = [cells = field_.cells_ + leg.part.offset, values](const auto& at,
+                                                                             Four& four) {
+    Four old;
+    at.load(four, values + at.place);
+    at.load(old, cells + at.offset);
+    at.replace(cells + at.offset, old, four);
+    at.tally(four);
+  };
+  if (!rest) {
+    return walk(leg, [=](const auto& at) {
+      Four four;
+      unpack_four(at, four);
+    });
+  }
+  return walk(leg, [=, from = *rest](const auto& at) {
+    Four four;
+    unpack_four(at, four);
+    at.note_departure(four, from);
+  });
+}
+
+void Walk::take(Route::Leg leg, double* values, std::optional<int> exponent) {
+  const double shift = exponent ? field_.rounding_shift(route_, leg.part, *exponent) : 0;
+  const bool rounds = shift != 0;
+  walk(leg, [cells = field_.cells_ + leg.part.offset, values, shift, rounds](const auto& at) {
+    Four four;
+    at.load(four, cells + at.offset);
+    at.replace(cells + at.offset, four, Four{});
+    if (rounds) four = (four + shift) - shift;
+    at.store(values + at.place, four);
+    at.tally(four);
+  });
+}
+
+void Walk::round(Route::Leg leg, double shift) {
+  walk(leg, [cells = field_.cells_ + leg.part.offset, shift](const auto& at) {
+    Four four;
+    at.load(four, cells + at.offset);
+    at.replace(cells + at.offset, four, (four + shift) - shift);
+  });
+}
+
+void Walk::add(Route::Leg leg, const double* values, bool exposed) {
+  double* const cells = field_.cells_ + leg.part.offset;
+  double* const errors = field_.errors_ == nullptr ? nullptr : field_.errors_ + leg.part.offset;
+  const auto add_four = [=](const auto& at, const Four& four) {
+    Four old;
+    at.load(old, cells + at.offset);
+    Four sum = old;
+    if (errors == nullptr) {
+      sum += four;
+    } else {
+      Four old_error;
+      at.load(old_error, errors + at.offset);
+      Four error = old_error;
+      add_keeping_error(sum, error, four);
+      at.replace(errors + at.offset, old_error, error);
+    }
+    at.replace(cells + at.offset, old, sum);
+    at.tally(four);
+  };
+  if (!exposed) {
+    walk(leg, [=](const auto& at) {
+      Four four;
+      at.load(four, values + at.place);
+      add_four(at, four);
+    });
+    return;
+  }
+  const bool has_victim = tally_.count == 0;
+  const int times = planted("add-drops") ? 0 : 1 + (planted("add-repeats") ? 1 : 0);
+  const std::uint64_t flip = planted("add-alters") ? 1 : 0;
+  walk(leg, [=](const auto& at) {
+    const bool victim = has_victim && at.place == 0;
+    Four four;
+    at.load(four, values + at.place);
+    if (victim) four = Four(FourWords(four) ^ FourWords{flip, 0, 0, 0});
+    for (int left = victim ? times : 1; left > 0; --left) add_four(at, four);
+  });
+}
+
+void Field::fetch(const Route& route, const Route::Runs& part) const {
+  constexpr std::size_t line_values = 8;
+  for (const Route::Run& run : route.runs(part)) {
+    for (std::size_t i = 0; i < run.count; i += line_values)
+      fetch_line(cells_ + part.offset + run.offset + i);
+  }
 }
 
 Tally Field::hash(const Route& route, const Selection& tiles, std::uint64_t salt) const {
-  const auto move = [](double cell, std::size_t, auto note, Parity&) { note(cell); };
-  return walk(route, tiles, cells_, nullptr, salt, move).tally;
+  return walk_route(*this, route, tiles, salt,
+                    [](Walk& walk, Route::Leg leg, std::size_t /*place*/) { walk.hash(leg); });
 }
 
 Tally Field::pack(const Route& route, const Selection& tiles, std::uint64_t salt,
                   double* values) const {
-  const auto move = [=](double cell, std::size_t i, auto note, Parity&) { note(values[i] = cell); };
-  return walk(route, tiles, cells_, values, salt, move).tally;
+  return walk_route(*this, route, tiles, salt, [=](Walk& walk, Route::Leg leg, std::size_t place) {
+    walk.pack(leg, values + place);
+  });
 }
 
 Tally Field::unpack(const Route& route, const Selection& tiles, std::uint64_t salt,
                     const double* values) const {
-  const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
-    replace(cell, values[i], changes);
-    note(cell);
-  };
-  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
-}
-
-Tally Field::take(const Route& route, const Selection& tiles, std::uint64_t salt,
-                  double* values) const {
-  const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
-    const double value = cell;
-    replace(cell, 0, changes);
-    note(values[i] = value);
-  };
-  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
-}
-
-Tally Field::add(const Route& route, const Selection& tiles, std::uint64_t salt,
-                 const double* values, bool exposed) const {
-  const auto add_one = [cells = cells_, errors = errors_](double& cell, double value, auto note,
-                                                          Parity& changes) {
-    if (errors == nullptr) {
-      replace(cell, cell + value, changes);
-    } else {
-      add_keeping_error(cell, errors[&cell - cells], value, changes);
-    }
-    note(value);
-  };
-  if (!exposed) {
-    const auto move = [=](double& cell, std::size_t i, auto note, Parity& changes) {
-      add_one(cell, values[i], note, changes);
-    };
-    return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
-  }
-  const std::size_t middle = route.size(tiles) / 2;
-  const auto move = [&](double& cell, std::size_t i, auto note, Parity& changes) {
-    const bool victim = i == middle;
-    if (victim && planted("add-drops")) return;
-    if (victim && planted("add-repeats")) add_one(cell, values[i], note, changes);
-    const auto bits = std::bit_cast<std::uint64_t>(values[i]);
-    const std::uint64_t flip = victim && planted("add-alters") ? 1 : 0;
-    add_one(cell, std::bit_cast<double>(bits ^ flip), note, changes);
-  };
-  return keeping(parity_, walk(route, tiles, cells_, values, salt, move));
-}
-
-// Magnitudes are compared by their bits, among which those of NaN are the largest.
-double Field::departure(const Route& route, const Route::Runs& part, double rest) const {
-  constexpr std::int64_t magnitude = ~0ULL >> 1;
-  std::int64_t furthest = 0;
-  with_widest_vectors([&, rest](auto /*vectors*/) {
-    FourWords of_fours{};
-    std::int64_t of_ones = 0;
-    const auto with_four = [&](const double* cells) {
-      Four values;
-      std::memcpy(&values, cells, sizeof values);
-      const FourWords sizes = FourWords(values - rest) & magnitude;
-      of_fours = sizes > of_fours ? sizes : of_fours;
-    };
-    visit_cells(route, part, cells_, with_four, [&](double cell) {
-      of_ones = std::max(of_ones, std::bit_cast<std::int64_t>(cell - rest) & magnitude);
-    });
-    furthest = std::max({of_ones, +of_fours[0], +of_fours[1], +of_fours[2], +of_fours[3]});
+  return walk_route(*this, route, tiles, salt, [=](Walk& walk, Route::Leg leg, std::size_t place) {
+    walk.unpack(leg, values + place);
   });
-  return std::bit_cast<double>(furthest);
 }
 
-void Field::round(const Route& route, const Route::Runs& part, int exponent) const {
+double Field::departure(const Route& route, const Route::Runs& part, double rest) const {
+  return with_fours([&, rest, cells = cells_ + part.offset]<class Fours>(Fours /*fours*/) {
+    Four most{};
+    visit_fours<Fours>(route.runs(part), part.common_length,
+                       [&](auto count, std::size_t offset, const EightHalves& /*key*/) {
+                         Four four;
+                         Fours::template load<count>(four, cells + offset);
+                         keep_furthest<count>(most, four, rest);
+                       });
+    return largest_of(most);
+  });
+}
+
+double Field::rounding_shift(const Route& route, const Route::Runs& part, int exponent) const {
   constexpr int most_bits = 50;
   constexpr int widest = 900;
   const double largest = departure(route, part, 0);
-  if (!std::isfinite(largest)) return;
+  if (!std::isfinite(largest)) return 0;
   if (largest > 0) exponent = std::max(exponent, std::ilogb(largest) - most_bits);
-  if (std::abs(exponent) > widest) return;
-  const double shift = 1.5 * power_of_two(exponent + 52);
-  with_widest_vectors([&, shift](auto /*vectors*/) {
-    FourWords of_fours{};
-    Parity changes = 0;
-    const auto with_four = [&](double* cells) {
-      Four values;
-      std::memcpy(&values, cells, sizeof values);
-      const Four rounded = (values + shift) - shift;
-      std::memcpy(cells, &rounded, sizeof rounded);
-      of_fours ^= FourWords(values) ^ FourWords(rounded);
-    };
-    visit_cells(route, part, cells_, with_four,
-                [&](double& cell) { replace(cell, (cell + shift) - shift, changes); });
-    keeping(parity_, {.changes = changes ^ of_fours[0] ^ of_fours[1] ^ of_fours[2] ^ of_fours[3]});
-  });
+  return std::abs(exponent) > widest ? 0 : 1.5 * power_of_two(exponent + 52);
+}
+
+void Field::round(const Route& route, const Route::Runs& part, int exponent) const {
+  const double shift = rounding_shift(route, part, exponent);
+  if (shift != 0) Walk(*this, route, 0).round({part, part}, shift);
 }
 
 }  // namespace adhex::halo

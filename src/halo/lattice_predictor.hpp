@@ -1,58 +1,66 @@
 // Lossless coding of a stream of rounded values, from each value's own past.
 //
-// A value is extrapolated by a polynomial times an exponential, and the miss is counted in steps of
-// the lattice. A higher order follows a front better, and magnifies the rounding more. So the
-// sender chooses the order and the growth for each message, and notes them.
+// A value is guessed as a weighted sum of its last few, and the miss is counted in steps of the
+// lattice. The sender fits the weights for each message (see weights_fit.hpp), and notes them.
+// Reading the past sets the pace, so it also notes how many rounds are worth keeping.
 #pragma once
 
-#include <array>
-#include <vector>
-
 #include "halo/lattice.hpp"
+#include "halo/miss_packing.hpp"
+#include "halo/past_pool.hpp"
+#include "halo/weights_fit.hpp"
 
 namespace adhex::halo {
 
-/// One end of one stream. The two ends must see the same values in the same order.
+/// One end of one part's stream. The two ends must see the same values in the same order. Its past
+/// lies in a pool, which must be the same in every call.
 class LatticePredictor {
  public:
-  static constexpr int most_order = 6;
-  /// Whether the code that begins with this note is one of its own.
-  static bool has_written(unsigned char note) { return (note & 0xf8) == first_mark; }
+  /// The most that encode() notes, but for widths and plain values.
+  static constexpr std::size_t most_notes = 4 + most_order * sizeof(double);
+  /// Its code begins with a byte below this.
+  static constexpr std::uint8_t marks = 0x80;
 
-  /// Makes room for so many values, unless it has that. If they have all been `resting` so far,
-  /// that is their past.
-  void begin(std::size_t count, std::optional<double> resting);
-  /// `exponent` is their Lattice's. The past of `next` is fetched meanwhile.
-  void encode(std::span<const double> values, int exponent, const LatticePredictor& next,
-              Packer& out);
-  /// Also overwrites the rest of the last group, beyond `values`.
-  void decode(Unpacker& in, const LatticePredictor& next, std::span<double> values);
+  explicit LatticePredictor(std::size_t count) : count_(static_cast<std::uint32_t>(count)) {}
 
-  std::size_t bytes() const { return past_.size() * sizeof(Past); }
+  std::size_t count() const { return count_; }
+  std::size_t groups() const { return groups_of(count_); }
+  std::size_t bytes() const { return kept_ * groups() * sizeof(Misses); }
+
+  /// With no past, it takes all values to have been this one.
+  void start_from(double resting, PastPool& pool);
+  void forget(PastPool& pool);
+  /// For a copy of a receiver's, which so gets a past of its own.
+  void copy_past_to(PastPool& pool);
+
+  /// `values` are from the pool, with zeros up to a whole group, and become its past. If they lie
+  /// on no lattice it returns false, and does nothing. The past of `next` is fetched meanwhile.
+  bool encode(double* values, const LatticePredictor& next, PastPool& pool, MissWriter& out);
+  /// `mark` has been read already. The values last until the next call.
+  const double* decode(std::uint8_t mark, const LatticePredictor& next, PastPool& pool,
+                       MissReader& in);
 
  private:
-  static constexpr unsigned char first_mark = 0x80;  ///< Above every width.
+  template <int order>
+  class Guesser;
 
-  /// A group's values in one message.
-  struct alignas(64) Past {
-    std::array<double, group_size> values;
-  };
-  struct Head;
-  class Filter;
+  /// Returns work(a Guesser, the Fours).
+  template <class Work>
+  auto guessing(const WeightsFit& fit, int exponent, const LatticePredictor& next, Work work) const;
+  void take_sample(const double* values, double* sample) const;
+  WeightsFit choose(const Sample& newest, int exponent) const;
+  /// Returns false, and writes nothing, unless the reader would get just these values.
+  bool put_misses(const double* values, const WeightsFit& fit, int exponent,
+                  const LatticePredictor& next, MissWriter& out) const;
+  void get_misses(double* values, WeightsFit& fit, const LatticePredictor& next,
+                  MissReader& in) const;
+  /// Makes `values` the last of so many rounds.
+  void turn(double* values, int rounds, PastPool& pool);
 
-  std::size_t groups() const { return past_.size() / most_order; }
-  /// Where the values of `back` messages before the last begin.
-  std::size_t start(int back) const { return slots_[back] * groups(); }
-  template <class V>
-  Head choose(std::span<const double> values, int exponent) const;
-  /// Makes the oldest message that is still needed the last, and returns it to be overwritten.
-  Past* turn(int order);
-
-  std::vector<Past> past_;  ///< Slot after slot, each with one message.
-  std::array<std::uint8_t, most_order> slots_{0, 1, 2, 3, 4, 5};  ///< The newest first.
-  /// How many of them count. Reading them sets the pace, so that is only one more than the last
-  /// order needed.
-  int seen_ = 0;
+  std::array<double*, most_order> past_{};  ///< The newest first.
+  double* older_sample_ = nullptr;  ///< The sender's, of the round before those, if it has one.
+  std::uint32_t count_;
+  int kept_ = 0;
 };
 
 }  // namespace adhex::halo

@@ -8,8 +8,6 @@ namespace {
 
 constexpr int higher_terms = 4;
 constexpr int order = 2 + higher_terms;
-/// In place of a width: the one value follows.
-constexpr unsigned char uniform_mark = 0xff;
 constexpr std::size_t groups_ahead = 8;
 
 using Past = Predictor::Past;
@@ -61,20 +59,14 @@ struct Guess {
 
 }  // namespace
 
-/// Returns how many earlier values count.
-int Predictor::begin(std::size_t count) {
-  if (past_.size() != groups_of(count)) {
-    Terms start{.value = Doubles(Words{} + bits(uniform_.value_or(0))), .ratio = Doubles{} + 1};
-    past_.assign(groups_of(count), {start, start});
-    seen_ = uniform_ ? 1 : 0;
-  }
-  return std::exchange(seen_, std::min(seen_ + 1, order - 1));
+void Predictor::begin(std::size_t count, std::optional<double> resting) {
+  if (past_.size() == groups_of(count)) return;
+  Terms start{.value = Doubles(Words{} + bits(resting.value_or(0))), .ratio = Doubles{} + 1};
+  past_.assign(groups_of(count), {start, start});
+  seen_ = resting ? 1 : 0;
 }
 
-void Predictor::rest_at(double value) {
-  past_ = std::vector<Past>();
-  uniform_ = value;
-}
+int Predictor::turn() { return std::exchange(seen_, std::min(seen_ + 1, order - 1)); }
 
 const Past* Predictor::ahead_of(std::size_t group, const Predictor& next) const {
   const std::size_t ahead = group + std::min(groups_ahead, past_.size());
@@ -84,13 +76,7 @@ const Past* Predictor::ahead_of(std::size_t group, const Predictor& next) const 
 }
 
 void Predictor::encode(std::span<const double> values, const Predictor& next, Packer& out) {
-  if (values.empty()) return;
-  if (std::ranges::all_of(values, [&](double value) { return bits(value) == bits(values[0]); })) {
-    out.note(&uniform_mark, 1);
-    out.note(values.data(), sizeof(double));
-    return rest_at(values[0]);
-  }
-  const int seen = begin(values.size());
+  const int seen = turn();
   std::array<double, group_size> last{};
   std::ranges::copy(values.subspan((past_.size() - 1) * group_size), last.begin());
   with_widest_vectors([&](auto /*vectors*/) {
@@ -114,14 +100,7 @@ void Predictor::encode(std::span<const double> values, const Predictor& next, Pa
 }
 
 void Predictor::decode(Unpacker& in, const Predictor& next, std::span<double> values) {
-  if (values.empty()) return;
-  if (unsigned char mark = in.peek(); mark == uniform_mark) {
-    in.read_note(&mark, 1);
-    in.read_note(values.data(), sizeof(double));
-    std::ranges::fill(values, double{values[0]});
-    return rest_at(values[0]);
-  }
-  const int seen = begin(values.size());
+  const int seen = turn();
   in.expect(past_.size());
   with_widest_vectors([&](auto /*vectors*/) {
     Unpacker unpacker = in;

@@ -16,17 +16,15 @@ namespace adhex::halo {
 /// One end of one stream. The two ends must see the same values in the same order.
 class Predictor {
  public:
-  /// The most that encode() notes.
-  static constexpr std::size_t most_notes = 1 + sizeof(double);
-
+  /// Makes room for so many values, unless it has that. If they have all been `resting` so far,
+  /// that is their past.
+  void begin(std::size_t count, std::optional<double> resting);
   /// As many values as last time. The past of `next` is fetched meanwhile.
   void encode(std::span<const double> values, const Predictor& next, Packer& out);
   /// Also overwrites the rest of the last group, beyond `values`.
   void decode(Unpacker& in, const Predictor& next, std::span<double> values);
 
   std::size_t bytes() const { return past_.size() * sizeof(Past); }
-  /// The last values, if they were all one.
-  std::optional<double> resting() const { return past_.empty() ? uniform_ : std::nullopt; }
 
   using Doubles = double __attribute__((vector_size(sizeof(Words))));
   using Floats = float __attribute__((vector_size(sizeof(Words) / 2)));
@@ -40,12 +38,11 @@ class Predictor {
   using Past = std::array<Terms, 2>;  ///< Of a group.
 
  private:
-  int begin(std::size_t count);
-  void rest_at(double value);
+  /// Returns how many earlier values count.
+  int turn();
   const Past* ahead_of(std::size_t group, const Predictor& next) const;
 
   std::vector<Past> past_;
-  std::optional<double> uniform_;  ///< The last values, if they were all one. It then has no past.
   int seen_ = 0;
 };
 

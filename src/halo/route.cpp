@@ -10,40 +10,60 @@
 namespace adhex::halo {
 
 Route::Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled) {
+  Shapes shapes;
   if (tiled) {
     const Box tiles = band::Mask::tiles_around(cells.grid(), cells.owned());
     band::tiles_of(box).for_each([&](Index tile) {
-      append(cells, box.intersect(band::cells_of(tile)), layout, tiles.index(tile));
+      append(cells, box.intersect(band::cells_of(tile)), layout, tiles.index(tile), shapes);
     });
     // A codec then finds each of them where it expects a tile.
     std::ranges::stable_partition(
         parts_, [](const Runs& part) { return part.count == band::cells_of({}).size(); });
   } else {
-    append(cells, box, layout, 0);
+    append(cells, box, layout, 0, shapes);
   }
   runs_.shrink_to_fit();
 }
 
-void Route::append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile) {
-  bool fresh = true;
+void Route::append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile,
+                   Shapes& shapes) {
+  std::vector<Run> runs;
+  std::size_t count = 0;
   cells.for_each_run(box, [&](const CellRun& run) {
     const std::uint64_t first = cells.grid().global_index(run.first);
     for (int z = 0; z < run.count; ++z) {
       const std::size_t offset = layout(run.first + Index{0, 0, z});
       ADHEX_CHECK(offset < std::numeric_limits<std::uint32_t>::max());
-      const bool starts_part = std::exchange(fresh, false) || parts_.back().count == part_values;
-      const auto runs = static_cast<std::uint32_t>(runs_.size());
-      if (starts_part) parts_.push_back({static_cast<std::uint32_t>(tile), 0, runs, runs});
-      if (starts_part || runs_.back().offset + runs_.back().count != offset ||
-          runs_.back().cell + runs_.back().count != first + z) {
-        runs_.push_back({static_cast<std::uint32_t>(offset), 0, first + z});
-        ++parts_.back().end;
+      if (runs.empty() || runs.back().offset + runs.back().count != offset ||
+          runs.back().key + key_of(runs.back().count) != key_of(first + z)) {
+        runs.push_back({static_cast<std::uint32_t>(offset), 0, key_of(first + z)});
       }
-      ++runs_.back().count;
-      ++parts_.back().count;
+      ++runs.back().count;
+      if (++count % part_values == 0) add_part(runs, tile, shapes);
     }
-    size_ += run.count;
   });
+  if (!runs.empty()) add_part(runs, tile, shapes);
+  size_ += count;
+}
+
+/// Uses up `runs`, whose offsets and keys count from 0.
+void Route::add_part(std::vector<Run>& runs, std::size_t tile, Shapes& shapes) {
+  Runs part{.tile = static_cast<std::uint32_t>(tile),
+            .common_length = static_cast<std::uint16_t>(runs[0].count),
+            .offset = std::ranges::min(runs, {}, &Run::offset).offset,
+            .key = runs[0].key};
+  for (Run& run : runs) {
+    run.offset -= part.offset;
+    run.key -= part.key;
+    part.count += run.count;
+    if (run.count != part.common_length) part.common_length = 0;
+  }
+  const auto [shape, is_new] = shapes.try_emplace(runs, runs_.size());
+  if (is_new) runs_.insert(runs_.end(), runs.begin(), runs.end());
+  part.begin = shape->second;
+  part.end = part.begin + runs.size();
+  parts_.push_back(part);
+  runs.clear();
 }
 
 void Route::fetch_tables() const {
@@ -66,14 +86,15 @@ bool Route::empty(const Selection& selection) const {
 
 void Route::list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const {
   for (std::size_t i = 0; i < parts_.size(); ++i) {
-    if (selection.has(parts_[i].tile)) parts.push_back({first + i, parts_[i].count});
+    if (selection.has(parts_[i].tile))
+      parts.push_back({static_cast<std::uint32_t>(first + i), parts_[i].count});
   }
 }
 
 std::uint64_t Route::tiles_hash(const Selection& selection, std::uint64_t salt) const {
   std::uint64_t hash = 0;
   for (const Runs& part : parts_) {
-    if (selection.has(part.tile)) hash += mix(salt + runs_[part.begin].cell);
+    if (selection.has(part.tile)) hash += mix(salt + part.key);
   }
   return hash;
 }

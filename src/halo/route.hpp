@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -44,8 +46,8 @@ struct Selection {
 
 /// Consecutive values of a copy that are selected together.
 struct Part {
-  std::size_t number = 0;  ///< It is the same in every copy along the route.
-  std::size_t count = 0;
+  std::uint32_t number = 0;  ///< It is the same in every copy along the route.
+  std::uint32_t count = 0;
 };
 
 /// The simulated cells of a box, in C order. If it is `tiled`, that is tile by tile, the whole ones
@@ -53,21 +55,35 @@ struct Part {
 /// block's.
 class Route {
  public:
-  /// Values that follow each other in memory, of cells that do so in the grid.
+  /// Values that follow each other in memory, of cells that do so in the grid. The first one's
+  /// offset and key count from its part's, so parts of one shape share their runs.
   struct Run {
     std::uint32_t offset;
     std::uint32_t count;
-    std::uint64_t cell;  ///< The first one's global index.
+    std::uint32_t key;
+    auto operator<=>(const Run&) const = default;
   };
-  /// A tile's runs, or else those of up to `part_values` cells.
+  /// A part: a tile's runs, or else those of up to `part_values` cells.
   struct Runs {
     std::uint32_t tile;  ///< Its place in the mask.
-    std::uint32_t count;
+    std::uint16_t count;
+    std::uint16_t common_length;  ///< Of its runs, or 0 if they differ.
+    std::uint32_t offset;
+    std::uint32_t key;
     std::uint32_t begin;
     std::uint32_t end;
   };
-  /// So many are worth a thread's while.
-  static constexpr std::size_t part_values = 1 << 16;
+  /// A selected part and the next such, or itself if it is the last.
+  struct Leg {
+    const Runs& part;
+    const Runs& next;
+  };
+  static constexpr std::size_t part_values = 512;  ///< As many as a whole tile has.
+
+  /// What a tally hashes for a cell's global index. The key of a sum is the sum of the keys.
+  static constexpr std::uint32_t key_of(std::uint64_t cell) {
+    return static_cast<std::uint32_t>(cell * 0x9e3779b1);
+  }
 
   Route() = default;
   Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled = false);
@@ -84,9 +100,29 @@ class Route {
   std::span<const Runs> parts() const { return parts_; }
   /// Fetches those two into the cache, for a short route that is about to be walked.
   void fetch_tables() const;
+  std::span<const Run> runs(const Runs& part) const {
+    return {runs_.data() + part.begin, runs_.data() + part.end};
+  }
+
+  /// Calls visit(Leg) for each selected one of some parts.
+  static void for_each_leg(std::span<const Runs> parts, const Selection& selection,
+                           const auto& visit) {
+    const Runs* waiting = nullptr;
+    for (const Runs& part : parts) {
+      if (!selection.has(part.tile)) continue;
+      if (waiting != nullptr) visit(Leg{*waiting, part});
+      waiting = &part;
+    }
+    if (waiting != nullptr) visit(Leg{*waiting, *waiting});
+  }
 
  private:
-  void append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile);
+  /// Where each distinct list of runs begins in `runs_`.
+  using Shapes = std::map<std::vector<Run>, std::uint32_t>;
+
+  void append(const Cells& cells, const Box& box, const Layout& layout, std::size_t tile,
+              Shapes& shapes);
+  void add_part(std::vector<Run>& runs, std::size_t tile, Shapes& shapes);
 
   std::vector<Run> runs_;
   std::vector<Runs> parts_;

@@ -31,8 +31,9 @@ halo::Field BlockState::field(Vector vector, int number) {
 
 void BlockState::append_to(halo::Payload& payload, Vector vector) {
   for (int f = 0; f < fields(vector); ++f) {
+    const auto& state = equation_.states[f % fields(Vector::state)];
     payload.arrays.push_back(
-        {field(vector, f), equation_.states[f % fields(Vector::state)].coupled});
+        {field(vector, f), state.coupled, vector == Vector::state ? state.initial : 0});
   }
 }
 

@@ -56,8 +56,9 @@ std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
   return (places - 1) * (of_routes + lanes_of(job) * (of_lane + sent_fields(job) * of_predictors));
 }
 
-/// Rounded ghosts are predicted from six words of their past, where footprint_of_cells() counts
-/// four. Each lane has a past for each way, and all ghosts may be awake at once.
+/// Rounded ghosts have a past of up to five words, and their pool may waste one more. But
+/// footprint_of_cells() counts four. Each lane has a past for each way, and all ghosts may be awake
+/// at once.
 std::uint64_t memory_of_longer_pasts(const Job& job, const model::BlockInfo& block) {
   constexpr std::uint64_t more_words = 2;
   if (!job.problem.sleeps) return 0;

@@ -38,11 +38,15 @@ void AdjointGrain::set_scale(double scale) {
   exponent_ = std::isnormal(grain) ? std::optional(std::ilogb(grain)) : std::nullopt;
 }
 
-AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state,
-                                          const RouteOf& route_of) const {
+AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const RouteOf& route_of,
+                                          const Values* departures) const {
   thread_local std::vector<double> of_voltage;  // By tile.
   of_voltage.resize(std::max(of_voltage.size(), state.tiles.mask->lives.size()));
   Weights weights;
+  if (departures != nullptr) {
+    if (departures->empty()) return weights;
+    weights.reserve(departures->size() + 1);
+  }
   for (std::size_t field = 0; field < state.arrays.size(); ++field) {
     const halo::Array& array = state.arrays[field];
     const halo::Route& route = route_of(array);
@@ -53,7 +57,9 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state,
       if (!state.tiles.has(part.tile)) continue;
       const double least =
           field == 0 ? least_departure * voltage_range : response * of_voltage[part.tile];
-      const double weight = std::max(array.field.departure(route, part, initial), least);
+      const double departure = departures != nullptr ? departures->at(weights.size())
+                                                     : array.field.departure(route, part, initial);
+      const double weight = std::max(departure, least);
       if (field == 0) of_voltage[part.tile] = weight;
       const int exponent = std::isnan(weight) ? widest_weight : std::ilogb(weight);
       weights.push_back(
@@ -78,6 +84,16 @@ void AdjointGrain::round(const halo::Payload& adjoint, const RouteOf& route_of,
     }
   }
   ADHEX_CHECK(weight == end);
+  check(weights);
+}
+
+void AdjointGrain::round_in(halo::Sending& sending, const Weights& weights) const {
+  if (!exponent_ || weights.empty()) return;
+  sending.weights = std::span(weights).first(weights.size() - 1);
+  sending.exponent = *exponent_;
+}
+
+void AdjointGrain::check(const Weights& weights) {
   if (parity_of_weights(weights) != 0) model::throw_corrupted("weights of rounding");
 }
 

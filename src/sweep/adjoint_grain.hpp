@@ -27,9 +27,15 @@ class AdjointGrain {
   void set_scale(double scale);
   bool rounds() const { return exponent_.has_value(); }
 
-  Weights weigh(const halo::Payload& state, const RouteOf& route_of) const;
+  /// It reads the state, unless it is given each part's departure from rest.
+  Weights weigh(const halo::Payload& state, const RouteOf& route_of,
+                const Values* departures = nullptr) const;
   /// `weights` are the state's, along the same routes and in the same tiles.
   void round(const halo::Payload& adjoint, const RouteOf& route_of, const Weights& weights) const;
+  /// Has a scatter-add do that as it packs. Afterwards the weights must be checked.
+  void round_in(halo::Sending& sending, const Weights& weights) const;
+  /// Throws halo::Corrupted if they have changed since weigh().
+  static void check(const Weights& weights);
 
  private:
   const model::Problem& problem_;

@@ -8,7 +8,7 @@ namespace adhex::sweep {
 void GhostCache::resume(const Sweep& sweep, int round) {
   if (std::exchange(sweep_, sweep) != sweep) round = 0;
   close();
-  std::ranges::fill(readers_, Reader());
+  for (Reader& reader : readers_) reader = {};
   while (!stretches_.empty() && stretches_.rbegin()->first >= round) drop_last();
   if (stretches_.empty()) return;
   int& end = stretches_.rbegin()->second.end;
@@ -22,7 +22,7 @@ void GhostCache::set_room(std::uint64_t bytes) {
 
 void GhostCache::drop_last() {
   close();
-  std::ranges::fill(readers_, Reader());
+  for (Reader& reader : readers_) reader = {};
   bytes_ -= stretches_.extract(std::prev(stretches_.end())).mapped().bytes;
 }
 
@@ -45,7 +45,7 @@ void GhostCache::open(int round) {
 
 void GhostCache::follow(std::size_t link, const halo::Stream& past) {
   readers_.resize(std::max(readers_.size(), link + 1));
-  if (take_room(2 * sizeof(Log) + past.bytes())) open_->links[link] = {past};
+  if (take_room(2 * sizeof(Log) + past.bytes())) open_->links[link] = {past.copy()};
 }
 
 void GhostCache::keep(std::size_t link, const halo::Message& message,
@@ -74,7 +74,7 @@ std::vector<Rounds> GhostCache::held(std::size_t link) const {
   return held;
 }
 
-std::optional<halo::Message> GhostCache::replay(std::size_t link, int round) {
+std::optional<GhostCache::Replay> GhostCache::replay(std::size_t link, int round) {
   const Log& log = std::prev(stretches_.upper_bound(round))->second.links.at(link);
   const auto wanted = std::ranges::lower_bound(log.entries, round, {}, &Entry::round);
   if (wanted == log.entries.end() || wanted->round != round) return std::nullopt;
@@ -83,14 +83,13 @@ std::optional<halo::Message> GhostCache::replay(std::size_t link, int round) {
   if (reader.log != &log || reader.next > last) {
     reader.log = &log;
     reader.next = 0;
-    reader.stream = log.past;
+    reader.stream = log.past.copy();
   }
-  halo::Message message;
-  for (; reader.next <= last; ++reader.next) {
-    message = log.entries[reader.next].message;
+  for (; reader.next < last; ++reader.next) {
+    halo::Message message = log.entries[reader.next].message;
     reader.stream.decode(message, log.entries[reader.next].parts);
   }
-  return message;
+  return Replay{log.entries[reader.next++].message, reader.stream};
 }
 
 }  // namespace adhex::sweep

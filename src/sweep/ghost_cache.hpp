@@ -49,9 +49,14 @@ class GhostCache {
 
   /// In order.
   std::vector<Rounds> held(std::size_t link) const;
-  /// The decoded message of a round that is held, or nothing if it had no values. Threads may
-  /// replay different links at once.
-  std::optional<halo::Message> replay(std::size_t link, int round);
+  /// A coded message, and the stream with which the caller must now decode it.
+  struct Replay {
+    const halo::Message& message;
+    halo::Stream& stream;
+  };
+  /// For a round that is held, or nothing if it had no values. Threads may replay different links
+  /// at once.
+  std::optional<Replay> replay(std::size_t link, int round);
 
  private:
   struct Entry {

@@ -130,8 +130,10 @@ Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {
   occasion.evaluation = evaluation_;
   occasion.beat = beat_;
   if (!follows(lane.transfer.occasion, occasion, problem_.round_steps)) {
-    lane.out.assign(of_stepper_.links(), {});
-    lane.in.assign(of_stepper_.links(), {});
+    for (std::vector<halo::Stream>* streams : {&lane.out, &lane.in}) {
+      streams->clear();
+      streams->resize(of_stepper_.links());
+    }
   }
   lane.transfer.occasion = occasion;
   lane.transfer.out.clear();
@@ -200,20 +202,18 @@ void Ghosts::pack(Lane& lane, std::span<const std::size_t> links, halo::Ledger& 
   std::function<Bytes(const Box&)> signals;
   if (carries_signals(occasion)) signals = std::bind_front(&Band::signals, &band_, occasion.step);
   const bool rounded = is_rounded(lane);
-  if (rounded && occasion.pass == Pass::reverse) {
-    for (const std::size_t link : links)
-      grain_.round(lane.payload, ghost_routes(link), weights_.at(occasion.step)[link]);
-  }
-  lane.exchange->send(occasion, links, lane.payload, ledger, messages, signals);
-  for (std::size_t i = 0; i < links.size() && !is_field(occasion.pass); ++i) {
-    halo::Stream& stream = lane.out[links[i]];
-    if (messages[i].values.empty()) {
-      stream.restart();
-    } else if (context_.is_remote(messages[i].name.target)) {
-      stream.encode(messages[i], lane.exchange->outgoing(links[i], occasion.pass, lane.payload),
-                    rounded);
-    }
-  }
+  const bool rounds_now = rounded && occasion.pass == Pass::reverse;
+  const auto* weights = rounds_now ? weights_.at(occasion.step).data() : nullptr;
+  const auto sending = [&](std::size_t link) {
+    halo::Sending how{.on_lattices = rounded};
+    if (!is_field(occasion.pass) && context_.is_remote(lane.exchange->neighbour(link)))
+      how.stream = &lane.out[link];
+    if (rounds_now) grain_.round_in(how, weights[link]);
+    return how;
+  };
+  lane.exchange->send(occasion, links, lane.payload, ledger, messages, signals, std::cref(sending));
+  if (!rounds_now) return;
+  for (const std::size_t link : links) AdjointGrain::check(weights[link]);
 }
 
 void Ghosts::send(Lane& lane) {
@@ -246,22 +246,48 @@ void Ghosts::send(Lane& lane) {
 }
 
 void Ghosts::decode(Lane& lane, std::size_t link) {
-  const Pass pass = lane.transfer.occasion.pass;
-  if (is_field(pass)) return;
   halo::Message& message = lane.transfer.in[lane.duties[link].place];
-  if (!message.coded) return lane.in[link].restart();
-  lane.in[link].decode(message, of_stepper_.incoming(link, pass, lane.payload));
+  if (message.coded)
+    lane.in[link].decode(message,
+                         lane.exchange->incoming(link, lane.transfer.occasion.pass, lane.payload));
 }
 
 /// The message's memory is free for the next link's, while the processor's cache has it.
-void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger) {
+void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures) {
   halo::Message& message = lane.transfer.in[lane.duties[link].place];
-  lane.exchange->receive(lane.transfer.occasion, link, message, lane.payload, ledger);
+  lane.exchange->receive(lane.transfer.occasion, link, message, lane.payload, ledger,
+                         {&lane.in[link], departures});
   message.values = {};
 }
 
-/// The signals come first, since they say which of the ghosts are awake. Links fill different
-/// ghosts, but add to the same cells, which they must do in plan order.
+void Ghosts::fill_ghosts(Lane& lane, bool weighs) {
+  std::vector<AdjointGrain::Weights> weights(weighs ? lane.duties.size() : 0);
+  share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
+    thread_local Values of_link;
+    Values* const departures = weighs ? &of_link : nullptr;
+    for (const std::size_t link : links) {
+      of_link.clear();
+      lane.duties[link].replays ? replay(lane, link, ledger, departures)
+                                : apply(lane, link, ledger, departures);
+      if (weighs) weights[link] = grain_.weigh(lane.payload, ghost_routes(link), departures);
+    }
+  });
+  if (weighs) weights_[lane.transfer.occasion.step] = std::move(weights);
+}
+
+/// Links add to the same cells, which they must do in plan order. Idle threads can only decode.
+void Ghosts::add_to_edges(Lane& lane) {
+  if (std::ranges::any_of(lane.transfer.in, &halo::Message::coded) && Pipeline::runners() > 1) {
+    share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& /*ledger*/) {
+      for (const std::size_t link : links) decode(lane, link);
+    });
+  }
+  for (std::size_t link = 0; link < lane.duties.size(); ++link) {
+    if (lane.duties[link].talks) apply(lane, link, ledger_);
+  }
+}
+
+/// The signals come first, since they say which of the ghosts are awake.
 void Ghosts::receive(Lane& lane, bool weighs) {
   const halo::Occasion& occasion = lane.transfer.occasion;
   lane.exchange->fetch_if_small(occasion.pass, lane.payload);
@@ -271,22 +297,11 @@ void Ghosts::receive(Lane& lane, bool weighs) {
     if (carries_signals(occasion))
       band_.take(occasion.step, of_stepper_.ghost_tiles(link), lane.transfer.in[link].signals);
     if (duty.talks || duty.replays) links_.push_back(link);
-    if (!duty.talks || duty.replays) lane.in.at(link).restart();
+    if (!duty.talks || duty.replays || !lane.transfer.in[duty.place].coded)
+      lane.in.at(link).restart();
   }
   if (occasion.pass == Pass::forward) keep_in_cache(lane);
-  const bool adds = halo::transposed(occasion.pass);
-  if (weighs) weights_[occasion.step].assign(lane.duties.size(), {});
-  share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
-    for (const std::size_t link : links) {
-      const bool replays = lane.duties[link].replays;
-      replays ? replay(lane, link, ledger) : decode(lane, link);
-      if (!replays && !adds) apply(lane, link, ledger);
-      if (weighs) weights_.at(occasion.step)[link] = grain_.weigh(lane.payload, ghost_routes(link));
-    }
-  });
-  for (std::size_t link = 0; link < lane.duties.size() && adds; ++link) {
-    if (lane.duties[link].talks) apply(lane, link, ledger_);
-  }
+  halo::transposed(occasion.pass) ? add_to_edges(lane) : fill_ghosts(lane, weighs);
   lane.transfer.in.clear();
 }
 

@@ -93,8 +93,10 @@ class Ghosts {
   void send(Lane& lane);
   void keep_in_cache(const Lane& lane);
   void decode(Lane& lane, std::size_t link);
-  void apply(Lane& lane, std::size_t link, halo::Ledger& ledger);
-  void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger);
+  void apply(Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures = nullptr);
+  void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures);
+  void fill_ghosts(Lane& lane, bool weighs);
+  void add_to_edges(Lane& lane);
   void receive(Lane& lane, bool weighs);
   AdjointGrain::RouteOf ghost_routes(std::size_t link) const;
   bool is_rounded(const Lane& lane) const;

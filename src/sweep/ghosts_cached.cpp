@@ -22,16 +22,17 @@ void Ghosts::keep_in_cache(const Lane& lane) {
 }
 
 /// The message is checked as it was when it first came.
-void Ghosts::replay(const Lane& lane, std::size_t link, halo::Ledger& ledger) {
+void Ghosts::replay(const Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures) {
   halo::Occasion occasion = lane.transfer.occasion;
-  const auto message = cache_.replay(link, occasion.step / problem_.round_steps);
-  if (!message) {
+  const auto kept = cache_.replay(link, occasion.step / problem_.round_steps);
+  if (!kept) {
     if (of_stepper_.incoming(link, Pass::forward, lane.payload).empty()) return;
     throw halo::Unsound(fmt::format("at step {}, cached ghosts are missing", occasion.step));
   }
   occasion.pass = Pass::forward;
-  occasion.place = message->name.occasion.place;
-  of_stepper_.receive(occasion, link, *message, lane.payload, ledger);
+  occasion.place = kept->message.name.occasion.place;
+  of_stepper_.receive(occasion, link, kept->message, lane.payload, ledger,
+                      {&kept->stream, departures});
 }
 
 std::uint64_t Ghosts::hash_of_sleep(std::size_t link) const {

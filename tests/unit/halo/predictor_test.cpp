@@ -5,21 +5,30 @@
 #include <cmath>
 #include <random>
 
+#include "base/hash.hpp"
 #include "halo/exchange.hpp"
+#include "support/coded_messages.hpp"
 
 namespace adhex::halo {
 namespace {
 
-/// One end of a stream whose messages are in one part.
+std::vector<Part> parts_of(std::size_t count) {
+  std::vector<Part> parts;
+  for (std::uint32_t at = 0; at < count; at += Route::part_values)
+    parts.push_back({at, static_cast<std::uint32_t>(std::min(count - at, Route::part_values))});
+  return parts;
+}
+
+/// One end of a stream whose messages are in as few parts as can be.
 struct Coder {
   Bytes encode(const Bytes& values) {
     Message message{.values = values};
-    stream.encode(message, std::array{Part{0, values.size() / sizeof(double)}}, rounded);
+    testing::encode(stream, message, parts_of(values.size() / sizeof(double)), rounded);
     return message.values;
   }
   Bytes decode(const Bytes& coded, std::size_t count) {
     Message message{.values = coded};
-    stream.decode(message, std::array{Part{0, count}});
+    stream.decode(message, parts_of(count));
     return message.values;
   }
   bool rounded = false;
@@ -32,14 +41,14 @@ TEST(Predictor, APartKeepsItsPastWhileOthersComeAndGo) {
   for (std::size_t round = 0; round < 40; ++round) {
     std::vector<Part> parts;
     Values values;
-    for (std::size_t part = round / 2; part < round / 2 + 12; ++part) {
+    for (std::uint32_t part = round / 2; part < round / 2 + 12; ++part) {
       parts.push_back({part, 61 + part});
       for (std::size_t i = 0; i < 61 + part; ++i)
         values.push_back(std::exp(0.01 * static_cast<double>(round * (i + part))));
     }
     const Bytes plain = Bytes::adopt(values);
     Message message{.values = plain};
-    sender.encode(message, parts);
+    testing::encode(sender, message, parts);
     EXPECT_TRUE(round < 5 || message.values.size() < plain.size() / 3) << round;
     receiver.decode(message, parts);
     ASSERT_EQ(message.values, plain);
@@ -122,6 +131,32 @@ TEST(Predictor, RoundedValuesTakeFarFewerBytesInStepsOfTheirLattice) {
     in_bits += plain.encode(values).size();
   }
   EXPECT_LT(in_steps, in_bits * 6 / 10);
+}
+
+TEST(Predictor, PlainLoopsWriteAndReadWhatThoseOfAvx2Do) {
+  const bool had_avx2 = uses_avx2_fours;
+  std::array senders{Coder{true}, Coder{true}};
+  Coder receiver;
+  for (int round = 0; round < 500; ++round) {
+    const Bytes values = rounded_front(round);
+    const Bytes coded = senders[0].encode(values);
+    uses_avx2_fours = false;
+    EXPECT_EQ(senders[1].encode(values), coded) << round;
+    EXPECT_EQ(receiver.decode(coded, 256), values) << round;
+    uses_avx2_fours = had_avx2;
+  }
+}
+
+TEST(Predictor, ASteadyDecayTakesFewBitsAndOneRoundOfPast) {
+  Coder sender{true};
+  Values gate(192);
+  for (std::size_t i = 0; i < gate.size(); ++i) gate[i] = 0.85 + 0.1 * seeded_uniform(1, i);
+  for (int round = 0; round < 30; ++round) {
+    for (double& value : gate) value -= value / 1500;
+    const Bytes coded = sender.encode(Bytes::adopt(gate));
+    EXPECT_TRUE(round == 0 || coded.size() < gate.size() * 5 / 8) << round;
+    EXPECT_LT(sender.stream.bytes(), 2 * gate.size() * sizeof(double));
+  }
 }
 
 TEST(Predictor, KeepsEveryBitOfValuesThatComeOntoALatticeAndLeaveIt) {

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <set>
 
+#include "support/coded_messages.hpp"
+
 namespace adhex::sweep {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr GhostCache::Sweep sweep{.evaluation = 2};
 std::vector<halo::Part> parts_of(int round) {
   std::vector<halo::Part> parts;
   for (int tile = round / 4; round >= 3 && tile < round / 3 + 2; ++tile)
-    parts.push_back({static_cast<std::size_t>(tile), 24});
+    parts.push_back({static_cast<std::uint32_t>(tile), 24});
   return parts;
 }
 
@@ -39,7 +41,7 @@ void sweep_through(GhostCache& cache, int first = 0) {
       cache.follow(one_link, receiver);
     }
     if (halo::Message message{.values = values_of(round)}; !message.values.empty()) {
-      sender.encode(message, parts_of(round));
+      testing::encode(sender, message, parts_of(round));
       cache.keep(one_link, message, parts_of(round));
       receiver.decode(message, parts_of(round));
     }
@@ -51,8 +53,12 @@ void sweep_through(GhostCache& cache, int first = 0) {
 int check_held(GhostCache& cache) {
   int count = 0;
   for (const Rounds rounds : cache.held(one_link)) {
-    for (int round = rounds.end - 1; round >= rounds.first; --round, ++count)
-      EXPECT_EQ(cache.replay(one_link, round).value_or(halo::Message()).values, values_of(round));
+    for (int round = rounds.end - 1; round >= rounds.first; --round, ++count) {
+      const auto kept = cache.replay(one_link, round);
+      halo::Message message = kept ? kept->message : halo::Message();
+      if (kept) kept->stream.decode(message, parts_of(round));
+      EXPECT_EQ(message.values, values_of(round));
+    }
   }
   return count;
 }
