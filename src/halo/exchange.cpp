@@ -131,7 +131,7 @@ Tally Exchange::pack(const Routes& link, const Occasion& occasion, const Payload
         ADHEX_CHECK(weight != how.weights.end());
         walk.take(leg, values, how.exponent - *weight++);
       }
-      packed(walk.upcoming(leg.after_next));
+      packed();
     });
     tally.add(walk.tally());
   }
@@ -149,7 +149,7 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Payloa
     if (route.part_count() == 0) continue;
     Walk walk(array.field, route, salt(occasion, link.direction, s));
     Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
-      const double* const values = values_of(leg.part.count, walk.upcoming(trial & 2 ? leg.after_next : leg.next));
+      const double* const values = values_of(leg.part.count);
       if (transposed(occasion.pass)) {
         walk.add(leg, values, exposed);
       } else if (how.departures != nullptr) {
@@ -192,12 +192,12 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
       message.values = Bytes(room, unused.data(), count * sizeof(double));
       message.tally = pack(
           link, occasion, payload, how, [&](std::size_t size) { return take_part(unused, size); },
-          [](Upcoming) {});
+          [] {});
     } else {
       Stream::Encoder encoder(*how.stream, side.parts(payload), how.on_lattices);
       message.tally = pack(
           link, occasion, payload, how, [&](std::size_t) { return encoder.room(); },
-          [&](Upcoming cells) { encoder.put(cells); });
+          [&] { encoder.put(); });
       message.values = encoder.finish();
       message.coded = true;
     }
@@ -222,7 +222,7 @@ void Exchange::receive(const Occasion& occasion, std::size_t link, const Message
   if (message.coded && how.stream != nullptr) {
     Stream::Decoder decoder(*how.stream, side.parts(payload), message.values);
     applied =
-        apply(links_[link], occasion, payload, how, [&](std::size_t, Upcoming cells) { return decoder.get(cells); });
+        apply(links_[link], occasion, payload, how, [&](std::size_t) { return decoder.get(); });
     decoder.finish();
   } else if (message.values.size() != count * sizeof(double)) {
     unsound(name, "has the wrong size");
@@ -232,7 +232,7 @@ void Exchange::receive(const Occasion& occasion, std::size_t link, const Message
     const Values copy = aligned ? Values() : bytes.to_vector<double>();
     std::span values(aligned ? std::bit_cast<const double*>(bytes.data()) : copy.data(), count);
     applied = apply(links_[link], occasion, payload, how,
-                    [&](std::size_t size, Upcoming) { return take_part(values, size); });
+                    [&](std::size_t size) { return take_part(values, size); });
   }
   if (applied != message.tally) unsound(name, "was not applied as it was sent");
   ledger.applied.add(applied);

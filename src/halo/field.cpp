@@ -125,12 +125,11 @@ Tally walk_route(const Field& field, const Route& route, const Selection& select
 template <class Move>
 double Walk::walk(Route::Leg leg, Move move) {
   const Route::Runs& part = leg.part;
-  const Route::Runs& next = trial & 2 ? leg.after_next : leg.next;
-  const bool alike = next.begin == part.begin;
-  if (!alike) field_.fetch(route_, next);
+  const bool alike = leg.next.begin == part.begin;
+  if (!alike) field_.fetch(route_, leg.next);
   return with_fours([&]<class Fours>(Fours /*fours*/) {
     const Move own = move;
-    const double* const ahead = field_.cells_ + (alike && !(trial & 4) ? next : part).offset;
+    const double* const ahead = field_.cells_ + (alike ? leg.next : part).offset;
     const EightHalves first_keys = EightHalves(FourWords{} + salt_) + part.key +
                                    EightHalves{0, 0, 1, 1, 2, 2, 3, 3} * Route::key_of(1);
     Moved moved;
@@ -298,7 +297,7 @@ double Field::rounding_shift(const Route& route, const Route::Runs& part, int ex
 
 void Field::round(const Route& route, const Route::Runs& part, int exponent) const {
   const double shift = rounding_shift(route, part, exponent);
-  if (shift != 0) Walk(*this, route, 0).round({part, part, part}, shift);
+  if (shift != 0) Walk(*this, route, 0).round({part, part}, shift);
 }
 
 }  // namespace adhex::halo

@@ -67,8 +67,6 @@ class Walk {
   /// cells = (cells + shift) - shift, which is not tallied.
   void round(Route::Leg leg, double shift);
 
-  /// Those that no call with this leg fetches yet.
-  Upcoming upcoming(const Route::Runs& part) const { return trial & 1 ? Upcoming{field_.cells_ + part.offset, route_.runs(part)} : Upcoming{}; }
   const Tally& tally() const { return tally_; }
 
  private:

@@ -36,8 +36,8 @@ template <int order>
 class LatticePredictor::Guesser {
  public:
   Guesser(const WeightsFit& fit, int exponent, const LatticePredictor& own,
-          const Ahead& next)
-      : past_(own.past_), next_(next.part.past_), next_rounds_(next.part.kept_), next_count_(next.part.count_), upcoming_(next.cells) {
+          const LatticePredictor& next)
+      : past_(own.past_), next_(next.past_), next_rounds_(next.kept_), next_count_(next.count_) {
 #pragma GCC unroll 8
     for (int back = 0; back < order; ++back)
       weights_[back] = fit.weights[back] * power_of_two(-exponent);
@@ -47,10 +47,6 @@ class LatticePredictor::Guesser {
   /// of the next part's past.
   template <class Fours>
   void guess(std::size_t at, Misses& guesses, Fours /*fours*/) const {
-    if (at / 4 + 4 <= upcoming_.runs.size()) {
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < 4; ++i) fetch_line(upcoming_.cells + upcoming_.runs[at / 4 + i].offset);
-    }
 #pragma GCC unroll 8
     for (int back = 0; back < most_order; ++back) {
       if (back == next_rounds_ || at >= next_count_) break;
@@ -78,11 +74,10 @@ class LatticePredictor::Guesser {
   std::array<double*, most_order> next_;
   int next_rounds_;
   std::size_t next_count_;
-  Upcoming upcoming_;
 };
 
 template <class Work>
-auto LatticePredictor::guessing(const WeightsFit& fit, int exponent, const Ahead& next,
+auto LatticePredictor::guessing(const WeightsFit& fit, int exponent, const LatticePredictor& next,
                                 Work work) const {
   const auto run = [&](auto order) {
     return with_fours(
@@ -144,7 +139,7 @@ WeightsFit LatticePredictor::choose(const Sample& newest, int exponent) const {
 }
 
 bool LatticePredictor::put_misses(const double* values, const WeightsFit& fit, int exponent,
-                                  const Ahead& next, MissWriter& out) const {
+                                  const LatticePredictor& next, MissWriter& out) const {
   return guessing(fit, exponent, next, [&](const auto& guesser, auto fours) {
     MissWriter writer = out;
     const std::uint8_t mark = mark_of(fit.order, fit.rounds_to_keep);
@@ -183,11 +178,11 @@ bool LatticePredictor::put_misses(const double* values, const WeightsFit& fit, i
 }
 
 // The sample nearly always shows the lattice, and all values are searched only if that fails.
-bool LatticePredictor::encode(double* values, const Ahead& next, PastPool& pool,
+bool LatticePredictor::encode(double* values, const LatticePredictor& next, PastPool& pool,
                               MissWriter& out) {
-  if (next.part.older_sample_ != nullptr) {
-    fetch_line(next.part.older_sample_);
-    fetch_line(next.part.older_sample_ + lane_count);
+  if (next.older_sample_ != nullptr) {
+    fetch_line(next.older_sample_);
+    fetch_line(next.older_sample_ + lane_count);
   }
   alignas(64) Sample sample;
   with_fours([&](auto /*fours*/) { take_sample(values, sample.data()); });
@@ -216,7 +211,7 @@ bool LatticePredictor::encode(double* values, const Ahead& next, PastPool& pool,
   return true;
 }
 
-const double* LatticePredictor::decode(std::uint8_t mark, const Ahead& next,
+const double* LatticePredictor::decode(std::uint8_t mark, const LatticePredictor& next,
                                        PastPool& pool, MissReader& in) {
   WeightsFit fit{.order = mark % 8, .rounds_to_keep = mark / 8};
   if (fit.rounds_to_keep < 1 || fit.rounds_to_keep > std::min(kept_ + 1, most_order))
@@ -232,7 +227,7 @@ const double* LatticePredictor::decode(std::uint8_t mark, const Ahead& next,
   return values;
 }
 
-void LatticePredictor::get_misses(double* values, WeightsFit& fit, const Ahead& next,
+void LatticePredictor::get_misses(double* values, WeightsFit& fit, const LatticePredictor& next,
                                   MissReader& in) const {
   const auto head = in.read<GuessHead>();
   if (fit.order > kept_ || std::abs(head.exponent) > Lattice::widest_exponent ||

@@ -8,7 +8,6 @@
 #include "halo/lattice.hpp"
 #include "halo/miss_packing.hpp"
 #include "halo/past_pool.hpp"
-#include "halo/route.hpp"
 #include "halo/weights_fit.hpp"
 
 namespace adhex::halo {
@@ -21,12 +20,6 @@ class LatticePredictor {
   static constexpr std::size_t most_notes = 4 + most_order * sizeof(double);
   /// Its code begins with a byte below this.
   static constexpr std::uint8_t marks = 0x80;
-
-  /// What is fetched into the cache while a part is coded.
-  struct Ahead {
-    const LatticePredictor& part;
-    Upcoming cells;
-  };
 
   explicit LatticePredictor(std::size_t count) : count_(static_cast<std::uint32_t>(count)) {}
 
@@ -41,10 +34,10 @@ class LatticePredictor {
   void copy_past_to(PastPool& pool);
 
   /// `values` are from the pool, with zeros up to a whole group, and become its past. If they lie
-  /// on no lattice it returns false, and does nothing.
-  bool encode(double* values, const Ahead& next, PastPool& pool, MissWriter& out);
+  /// on no lattice it returns false, and does nothing. The past of `next` is fetched meanwhile.
+  bool encode(double* values, const LatticePredictor& next, PastPool& pool, MissWriter& out);
   /// `mark` has been read already. The values last until the next call.
-  const double* decode(std::uint8_t mark, const Ahead& next, PastPool& pool,
+  const double* decode(std::uint8_t mark, const LatticePredictor& next, PastPool& pool,
                        MissReader& in);
 
  private:
@@ -53,13 +46,13 @@ class LatticePredictor {
 
   /// Returns work(a Guesser, the Fours).
   template <class Work>
-  auto guessing(const WeightsFit& fit, int exponent, const Ahead& next, Work work) const;
+  auto guessing(const WeightsFit& fit, int exponent, const LatticePredictor& next, Work work) const;
   void take_sample(const double* values, double* sample) const;
   WeightsFit choose(const Sample& newest, int exponent) const;
   /// Returns false, and writes nothing, unless the reader would get just these values.
   bool put_misses(const double* values, const WeightsFit& fit, int exponent,
-                  const Ahead& next, MissWriter& out) const;
-  void get_misses(double* values, WeightsFit& fit, const Ahead& next,
+                  const LatticePredictor& next, MissWriter& out) const;
+  void get_misses(double* values, WeightsFit& fit, const LatticePredictor& next,
                   MissReader& in) const;
   /// Makes `values` the last of so many rounds.
   void turn(double* values, int rounds, PastPool& pool);

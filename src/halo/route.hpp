@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "band/mask.hpp"
@@ -74,11 +73,10 @@ class Route {
     std::uint32_t begin;
     std::uint32_t end;
   };
-  /// A selected part and the next two such. The last one stands in for those beyond it.
+  /// A selected part and the next such, or itself if it is the last.
   struct Leg {
     const Runs& part;
     const Runs& next;
-    const Runs& after_next;
   };
   static constexpr std::size_t part_values = 512;  ///< As many as a whole tile has.
 
@@ -109,15 +107,13 @@ class Route {
   /// Calls visit(Leg) for each selected one of some parts.
   static void for_each_leg(std::span<const Runs> parts, const Selection& selection,
                            const auto& visit) {
-    const Runs* first = nullptr;
-    const Runs* second = nullptr;
+    const Runs* waiting = nullptr;
     for (const Runs& part : parts) {
       if (!selection.has(part.tile)) continue;
-      if (first != nullptr) visit(Leg{*first, *second, part});
-      first = std::exchange(second, &part);
+      if (waiting != nullptr) visit(Leg{*waiting, part});
+      waiting = &part;
     }
-    if (first != nullptr) visit(Leg{*first, *second, *second});
-    if (second != nullptr) visit(Leg{*second, *second, *second});
+    if (waiting != nullptr) visit(Leg{*waiting, *waiting});
   }
 
  private:
@@ -131,13 +127,6 @@ class Route {
   std::vector<Run> runs_;
   std::vector<Runs> parts_;
   std::size_t size_ = 0;
-};
-
-inline const int trial = getenv("TRIAL") ? atoi(getenv("TRIAL")) : 0;
-/// Cells that are soon to be moved. A codec fetches them a few at a time while it computes.
-struct Upcoming {
-  const double* cells = nullptr;
-  std::span<const Route::Run> runs;
 };
 
 }  // namespace adhex::halo

@@ -129,7 +129,7 @@ bool Stream::Encoder::put_uniform(Followed& part, std::span<const double> values
   return true;
 }
 
-void Stream::Encoder::put(Upcoming cells) {
+void Stream::Encoder::put() {
   Followed& part = stream_.parts_[next_++];
   const std::span values(room_, part.on_lattice.count());
   const std::size_t groups = part.on_lattice.groups();
@@ -137,7 +137,7 @@ void Stream::Encoder::put(Upcoming cells) {
   const Followed& next = stream_.after(next_ - 1);
   std::fill(room_ + values.size(), room_ + groups * group_size, 0);
   if (rounded_) stream_.turn_to_lattice(part);
-  if (rounded_ && part.on_lattice.encode(room_, {next.on_lattice, cells}, stream_.pool_, out_)) {
+  if (rounded_ && part.on_lattice.encode(room_, next.on_lattice, stream_.pool_, out_)) {
     part.predictor = {};
   } else {
     const Mark mark = off_lattice;
@@ -159,7 +159,7 @@ Stream::Decoder::Decoder(Stream& stream, std::span<const Part> parts, const Byte
   if (!unrounded_code_.empty()) unrounded_.emplace(unrounded_code_);
 }
 
-const double* Stream::Decoder::get(Upcoming cells) {
+const double* Stream::Decoder::get() {
   Followed& part = stream_.parts_[next_++];
   const std::span own(values_.data(), part.on_lattice.count());
   const auto mark = in_.read<std::uint8_t>();
@@ -175,7 +175,7 @@ const double* Stream::Decoder::get(Upcoming cells) {
   const double* values = own.data();
   if (mark < LatticePredictor::marks) {
     stream_.turn_to_lattice(part);
-    values = part.on_lattice.decode(mark, {next.on_lattice, cells}, stream_.pool_, in_);
+    values = part.on_lattice.decode(mark, next.on_lattice, stream_.pool_, in_);
     part.predictor = {};
   } else {
     if (mark != off_lattice || !unrounded_) throw_malformed();

@@ -60,7 +60,7 @@ class Stream::Encoder {
 
   /// For each part in turn: write its values to room(), and then put() them.
   double* room() { return room_ = stream_.pool_.take(stream_.parts_[next_].on_lattice.groups()); }
-  void put(Upcoming cells = {});
+  void put();
   Bytes finish();
 
  private:
@@ -81,7 +81,7 @@ class Stream::Decoder {
   Decoder(Stream& stream, std::span<const Part> parts, const Bytes& code);
 
   /// Each part's values in turn. They last until the next call.
-  const double* get(Upcoming cells = {});
+  const double* get();
   void finish() const;
 
  private:
