@@ -120,6 +120,11 @@ void Pages::expect(std::size_t first, std::size_t count) {
   expect_writes(span().subspan(first, count));
 }
 
+void Pages::discard(std::size_t first, std::size_t count) {
+  if (expected_) forget_expected(span().subspan(first, count));
+  madvise(data_ + first, count * sizeof(double), MADV_DONTNEED);
+}
+
 Pages::~Pages() {
   if (expected_) forget_expected(span());
   if (data_ != nullptr) Spares::all().add(data_, size_);

@@ -26,6 +26,9 @@ class Pages {
   /// Says that these doubles will be written later, so that an idle thread may touch them first.
   void expect(std::size_t first, std::size_t count);
 
+  /// Gives these doubles' memory back to the system, and loses their values. They are whole pages.
+  void discard(std::size_t first, std::size_t count);
+
   double* data() { return data_; }
   const double* data() const { return data_; }
   std::size_t size() const { return size_; }

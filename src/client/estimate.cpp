@@ -34,13 +34,14 @@ double slowdown_on(const Job& job, std::size_t nodes, const Capacity& node) {
   if (job.kind == JobKind::forward) return 1;
   const std::vector<Footprint> blocks = footprints(job);
   Footprint needs;
-  std::uint64_t count = 0;
-  for (std::size_t block = 0; block < blocks.size(); block += nodes, ++count)
-    needs += blocks[block];
+  std::vector<std::size_t> places;
+  for (std::size_t block = 0; block < blocks.size(); block += nodes)
+    needs += blocks[places.emplace_back(block)];
   const std::uint64_t memory =
       std::min({node.memory, needs.ample, job.resources.memory_per_node.value_or(node.memory)});
-  return slowdown(preferred_segments(job), save_every_rounds(job),
-                  {budget_of(job, needs, memory, std::min<std::uint64_t>(node.threads, count))});
+  auto budget = budget_of(job, needs, memory, std::min<std::uint64_t>(node.threads, places.size()));
+  budget.savings = savings_of(job, guess_awake(job), blocks, places);
+  return slowdown(preferred_segments(job), save_every_rounds(job), {budget});
 }
 
 }  // namespace

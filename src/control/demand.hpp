@@ -8,13 +8,14 @@
 #include "protocol/footprint.hpp"
 #include "protocol/lasting_bytes.hpp"
 #include "protocol/piece.hpp"
+#include "schedule/choose_shape.hpp"
 
 namespace adhex::control {
 
 struct Weight : MemoryNeeds {
   double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
   std::uint64_t cells = 0;
-  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared)
+  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, between_folds)
 
   void operator+=(const Weight& other) {
     MemoryNeeds::operator+=(other);
@@ -39,8 +40,9 @@ struct Demand {
   schedule::Segments segments;  ///< With ample memory.
   int save_every = 0;           ///< In rounds.
   LastingBytes lasting;
+  schedule::Savings savings;  ///< Of the mean block.
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
-               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting)
+               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting, savings)
 
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }

@@ -1,6 +1,7 @@
 #include "model/tape.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/pipeline.hpp"
@@ -31,39 +32,65 @@ std::uint64_t Tape::bytes_of_round(std::size_t slot_size) {
   return std::max<std::size_t>(slot_size, 1) * sizeof(double);
 }
 
-void Tape::reserve(std::size_t rounds) {
-  recorded_.clear();
-  free_.clear();
-  if (rounds != rounds_) {
-    pages_ = {};
-    rounds_ = expected_ = 0;  // In case there is no memory for the new one.
-    pages_ = Pages::for_overwrite(rounds * slot_size_);
-    rounds_ = rounds;
-    if (use_ == Use::all) touch_on_all_threads(pages_.span());
-  }
-  for (std::size_t slot = 0; slot < rounds; ++slot)
-    free_.push_back(pages_.data() + slot * slot_size_);
+void Tape::claim(const TapePool::Claim& claim) {
+  pool_->change(claim_, claim);
+  claim_ = claim;
 }
 
+void Tape::clear() {
+  pool_->give_back(std::exchange(released_, {}));
+  for (const auto& [step, slot] : std::exchange(recorded_, {})) pool_->give_back(slot.values);
+  claim({.reserved = claim_.reserved});
+}
+
+void Tape::leave_pool() {
+  clear();
+  claim({});
+  rounds_ = 0;
+}
+
+void Tape::draw_on(std::shared_ptr<TapePool> pool) {
+  ADHEX_CHECK(use_ == Use::part);
+  if (pool == pool_) return;
+  leave_pool();
+  pool_ = std::move(pool);
+}
+
+void Tape::reserve(std::size_t rounds) {
+  if (rounds == rounds_) return clear();
+  leave_pool();
+  claim({.reserved = rounds * bytes_of_round(slot_size_)});
+  if (use_ == Use::all) {
+    const std::span all = pool_->take(claim_.reserved / sizeof(double));
+    pool_->give_back(all);
+    touch_on_all_threads(all);
+  }
+  rounds_ = rounds;
+}
+
+void Tape::hold_beside(std::uint64_t bytes) { claim({claim_.reserved, claim_.expected, bytes}); }
+
 void Tape::expect(std::size_t size) {
-  if (std::min(size, slot_size_) <= expected_) return;
-  const std::size_t more = std::min(size + size / 8, slot_size_) - expected_;
-  for (std::size_t slot = 0; slot < rounds_; ++slot)
-    pages_.expect(slot * slot_size_ + expected_, more);
-  expected_ += more;
+  const std::uint64_t bytes = rounds_ * std::min(size, slot_size_) * sizeof(double);
+  if (bytes != claim_.expected) claim({claim_.reserved, bytes, claim_.beside});
 }
 
 Tape::Slot& Tape::record(Round round, std::size_t size) {
-  ADHEX_CHECK(!free_.empty() && size <= slot_size_ && !recorded_.contains(round.first_step));
-  const std::span slot(free_.back(), size);
-  free_.pop_back();
-  return recorded_[round.first_step] = {slot};
+  ADHEX_CHECK(recorded_.size() < rounds_ && size <= slot_size_ &&
+              !recorded_.contains(round.first_step));
+  if (released_.size() != size) {
+    pool_->give_back(std::exchange(released_, {}));
+    released_ = pool_->take(size);
+  }
+  Slot& slot = recorded_[round.first_step];
+  slot.values = std::exchange(released_, {});
+  return slot;
 }
 
 Tape::Slot Tape::release(Round round) {
   const auto entry = recorded_.extract(round.first_step);
   ADHEX_CHECK(!entry.empty());
-  free_.push_back(entry.mapped().values.data());
+  pool_->give_back(std::exchange(released_, entry.mapped().values));
   return entry.mapped();
 }
 

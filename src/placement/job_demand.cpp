@@ -58,6 +58,21 @@ Awake awake_in_teams(const Demand& demand, int teams) {
   return all;
 }
 
+/// A node's blocks are seldom busiest together, so it tends to save more than this.
+schedule::Savings mean_savings(const Job& job, const Awake& awake,
+                               const std::vector<Footprint>& prints) {
+  schedule::Savings sum{0, 0};
+  double weights = 0;
+  for (std::size_t block = 0; block < prints.size(); ++block) {
+    const schedule::Savings own = savings_of(job, awake, prints, {&block, 1});
+    const auto weight = static_cast<double>(job.problem.blocks[block].cells);
+    sum = {sum.tape + weight * own.tape, sum.checkpoint + weight * own.checkpoint,
+           sum.lent + own.lent};
+    weights += weight;
+  }
+  return {sum.tape / weights, sum.checkpoint / weights, sum.lent / prints.size()};
+}
+
 }  // namespace
 
 double evaluations(const Job& job) {
@@ -93,6 +108,7 @@ Demand demand_of(const Job& job, Awake awake) {
     for (Weight& block : demand.blocks) block.seconds = mean;
   }
   price_exchanges(job, demand);
+  demand.savings = mean_savings(job, demand.awake, prints);
   if (job.kind != JobKind::verify) demand.beats = static_cast<int>(problem.beats.size());
   return demand;
 }
@@ -136,8 +152,10 @@ double slowdown(const Demand& demand, const std::vector<Weight>& weights,
   std::vector<schedule::Budget> ample;
   for (std::size_t node = 0; node < weights.size(); ++node) {
     const Weight& weight = weights[node];
-
-    given.push_back({shares[node].memory - weight.fixed, weight.per_slot, weight.per_taped_round});
+    schedule::Savings savings = demand.savings;
+    if (savings.lent > 0) savings.lent = weight.between_folds;
+    given.push_back(
+        {shares[node].memory - weight.fixed, weight.per_slot, weight.per_taped_round, savings});
     ample.push_back({weight.ample - weight.fixed, weight.per_slot, weight.per_taped_round});
   }
   return adhex::slowdown(demand.segments, demand.save_every, std::move(given)) /

@@ -195,7 +195,9 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     print.per_slot = state;
     print.per_taped_round = kernel.taped_round;
     print.disk_of_steps = 2 * reverse_save;
+    const std::uint64_t at_folds = std::max(save, reverse_save - kernel.accumulators);
     save = std::max(save, reverse_save);
+    print.between_folds = 2 * (save - at_folds);
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.disk =

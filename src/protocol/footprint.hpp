@@ -22,6 +22,8 @@ struct MemoryNeeds {
   std::uint64_t ample = 0;
   /// The part of `fixed`, and so of `ample`, that a node holds only once for all its blocks.
   std::uint64_t shared = 0;
+  /// The part of `fixed` that only a save between two folds needs.
+  std::uint64_t between_folds = 0;
 
   /// The least with which it runs at all.
   std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
@@ -32,6 +34,7 @@ struct MemoryNeeds {
     per_slot += other.per_slot;
     per_taped_round += other.per_taped_round;
     ample += other.ample - twice;
+    between_folds += other.between_folds;
   }
 };
 
@@ -50,7 +53,8 @@ struct Footprint : MemoryNeeds {
 std::vector<Footprint> footprints(const Job& job);
 
 /// What a block's coded checkpoints are expected to take at most, on average over a beat, as a
-/// share of `per_slot`. It is 1 unless each tile sleeps through much of the run.
+/// share of `per_slot`. It is 1 unless each tile sleeps through much of the run. savings_of() has a
+/// closer figure, where it can be guessed when the blocks are awake.
 double checkpoint_share(const Job& job);
 
 /// The rounds between the saves that the job asks for, or 0.

@@ -61,7 +61,7 @@ struct Fault {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
     unreadable,   ///< Its copies are as they were written, and can't be decoded.
-    outgrown,     ///< The checkpoints take more memory than was planned.
+    outgrown,     ///< The tape and checkpoints take more memory than was planned.
     unsound,
     refused,
   };

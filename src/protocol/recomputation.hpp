@@ -1,6 +1,9 @@
 // What a gradient loses by having less than ample memory.
 #pragma once
 
+#include <span>
+
+#include "protocol/awake.hpp"
 #include "protocol/footprint.hpp"
 #include "schedule/choose_shape.hpp"
 
@@ -11,8 +14,13 @@ namespace adhex {
 schedule::Budget budget_of(const Job& job, const Footprint& needs, std::uint64_t memory,
                            std::uint64_t at_once);
 
+/// What sleeping tiles should save a node with these blocks, which are places among all teams'.
+/// `prints` are the job's footprints().
+schedule::Savings savings_of(const Job& job, const Awake& awake, std::span<const Footprint> prints,
+                             std::span<const std::size_t> blocks);
+
 /// An evaluation's time within these budgets, over that of one which recomputes each round once.
-/// It is 1 if nothing fits.
+/// It is 1 if nothing fits. Their savings count only where they make it 1.
 double slowdown(const schedule::Segments& preferred, int save_every,
                 std::vector<schedule::Budget> budgets);
 

@@ -97,7 +97,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
       saves_(can_save_ && !assignment.single_machine) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
   Room room = room_of(assignment, saves_);
-  budgets_ = room.limits.budgets;
+  budgets_ = room.budgets;
   largest_state_ = room.largest_state;
   whole_ = {{room.limits.preferred}};
   const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
@@ -111,13 +111,13 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   }
   if (assignment.job.kind == JobKind::forward) return;
   whole_ = plan_with_slack(room, false);
-  const double size = checkpoint_share(assignment.job);
-  if (whole_.work.advances_again && size < 1 && !saved.has_large_checkpoints) {
-    Room banded = room_of(assignment, saves_, size);
+  if (whole_.work.advances_again && problem_.sleeps && !saved.has_large_checkpoints) {
+    Room banded = room_of(assignment, saves_, true);
     const Schedule hopeful = plan_with_slack(banded, true);
     if (samples_the_beat(hopeful.shape) && hopeful.work.rounds < whole_.work.rounds) {
       whole_ = hopeful;
       room = std::move(banded);
+      budgets_ = room.budgets;
     }
   }
   for (auto& [beats, rest] : rests_) {

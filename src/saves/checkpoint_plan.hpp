@@ -1,8 +1,8 @@
 // How an epoch's nodes will get through a beat within their memory and disks. Nothing here changes
 // a bit of the result.
 //
-// Where dense checkpoints would not all fit, it counts on tiles sleeping. A block that then runs
-// out of room ends the epoch, and the job plans for dense ones from there on.
+// Where a dense tape and dense checkpoints would not all fit, it counts on tiles sleeping. A node
+// that then runs out of room ends the epoch, and the job plans for dense ones from there on.
 #pragma once
 
 #include <optional>

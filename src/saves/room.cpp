@@ -21,6 +21,7 @@ struct Load {
   Footprint bytes;
   std::uint64_t blocks = 0;
   std::uint64_t cells = 0;
+  std::vector<std::size_t> places;  ///< Of those that it has now, in the placement.
 
   void add(const Footprint& block) {
     bytes += block;
@@ -33,9 +34,9 @@ std::uint64_t scaled(std::uint64_t bytes, double share) {
 }
 
 schedule::Budget budget_of(const Job& job, const Load& load, std::uint64_t memory, int threads,
-                           double size) {
+                           const schedule::Savings& savings) {
   auto budget = budget_of(job, load.bytes, memory, std::min<std::uint64_t>(threads, load.blocks));
-  budget.per_slot = scaled(budget.per_slot, size);
+  budget.savings = savings;
   return budget;
 }
 
@@ -70,8 +71,10 @@ std::uint64_t checkpoints_on_disk(const Share& share, const Load& load, const Sa
 
 }  // namespace
 
-Room room_of(const Assignment& assignment, bool saves, double size) {
+Room room_of(const Assignment& assignment, bool saves, bool by_the_band) {
   const Job& job = assignment.job;
+  const Awake awake = by_the_band ? guess_awake(job) : Awake();
+  const double size = by_the_band ? checkpoint_share(job) : 1;
   const Placement& placement = assignment.placement;
   std::vector<Load> loads(placement.nodes.size());
   const std::vector<Footprint> prints = footprints(job);
@@ -81,6 +84,7 @@ Room room_of(const Assignment& assignment, bool saves, double size) {
     const Footprint& block = prints[original];
     loads[placement.node_of_block[i]].cells += job.problem.blocks[original].cells;
     loads[placement.node_of_block[i]].add(block);
+    loads[placement.node_of_block[i]].places.push_back(i);
     if (block.least() > largest.least()) largest = block;
   }
   const std::uint64_t most_blocks = std::ranges::max(loads, {}, &Load::blocks).blocks;
@@ -100,12 +104,15 @@ Room room_of(const Assignment& assignment, bool saves, double size) {
       refuse("the blocks on {} need at least {} MiB of memory, and may use {} MiB",
              placement.nodes[i], (load.bytes.least() >> 20) + 1, share.memory >> 20);
     }
-    room.limits.budgets.push_back(budget_of(job, load, share.memory, share.threads, size));
+    const schedule::Savings savings =
+        by_the_band ? savings_of(job, awake, prints, load.places) : schedule::Savings();
+    room.budgets.push_back(budget_of(job, load, share.memory, share.threads, savings));
+    room.limits.budgets.push_back(room.budgets.back().with_savings());
     room.largest_state = std::max(room.largest_state, load.bytes.per_slot);
     if (saves) checkpoints = std::min(checkpoints, checkpoints_on_disk(share, load, saved, size));
     if (heirs == 0 || share.most_memory == 0) continue;
     for (std::uint64_t taken = 0; taken * heirs < most_blocks; ++taken) load.add(largest);
-    crowded.push_back(budget_of(job, load, share.most_memory, share.threads, size));
+    crowded.push_back(budget_of(job, load, share.most_memory, share.threads, savings).with_savings());
   }
   room.limits.most_checkpoints = static_cast<int>(std::max(checkpoints, fewest_checkpoints));
   room.after_a_loss = room.limits;

@@ -10,11 +10,12 @@ struct Room {
   schedule::Limits limits;
   /// What fits these still fits once the other nodes have taken over any one's blocks.
   schedule::Limits after_a_loss;
+  std::vector<schedule::Budget> budgets;  ///< Those of `limits`, before their savings.
   std::uint64_t largest_state = 0;  ///< The bytes of one checkpoint, on the node that has most.
 };
 
-/// If a checkpoint takes `size` of a dense one's bytes. Throws a refusal, with the numbers, if some
+/// With `by_the_band` it counts on tiles sleeping. Throws a refusal, with the numbers, if some
 /// node's blocks can't fit its memory.
-Room room_of(const Assignment& assignment, bool saves, double size = 1);
+Room room_of(const Assignment& assignment, bool saves, bool by_the_band = false);
 
 }  // namespace adhex::saves

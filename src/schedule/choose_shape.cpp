@@ -1,6 +1,7 @@
 #include "schedule/choose_shape.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 #include <utility>
 
@@ -57,6 +58,14 @@ std::optional<Shape> search(const Limits& limits, const Resumption& from) {
 }
 
 }  // namespace
+
+Budget Budget::with_savings() const {
+  const auto scaled = [](std::uint64_t dense, double share) {
+    return static_cast<std::uint64_t>(std::ceil(static_cast<double>(dense) * share));
+  };
+  return {bytes + savings.lent, scaled(per_slot, savings.checkpoint),
+          scaled(per_taped_round, savings.tape)};
+}
 
 /// A resumed beat never computes more than the rest of a new one's schedule.
 std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) {

@@ -10,13 +10,27 @@
 
 namespace adhex::schedule {
 
+/// What a plan expects to gain by tiles sleeping.
+struct Savings {
+  double tape = 1;        ///< The share of its dense size that the tape takes at most.
+  double checkpoint = 1;  ///< The same for the mean checkpoint of a beat, once it is coded.
+  /// The bytes that are otherwise set aside for saves between folds, which are rare.
+  std::uint64_t lent = 0;
+  ADHEX_FIELDS(tape, checkpoint, lent)
+  bool operator==(const Savings&) const = default;
+
+  bool any() const { return *this != Savings(); }
+};
+
 /// The memory that one node can spend.
 struct Budget {
   std::uint64_t bytes;
   std::uint64_t per_slot;
   std::uint64_t per_taped_round;
-  ADHEX_FIELDS(bytes, per_slot, per_taped_round)
+  Savings savings;  ///< The members above leave them out.
+  ADHEX_FIELDS(bytes, per_slot, per_taped_round, savings)
 
+  Budget with_savings() const;
   /// What is left when all its blocks have reserved so many rounds of tape.
   std::uint64_t beside_tape(int rounds) const {
     return bytes - std::min(bytes, rounds * per_taped_round);

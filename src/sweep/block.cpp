@@ -100,6 +100,7 @@ void Block::reset() {
   if (own_problem_) change_problem([&](model::Problem& own) { own.beats = given_problem_->beats; });
   registers_.keep_only(inputs_);
   if (ghosts_) ghosts_->reset();
+  if (passes_) passes_->drop_beat();
 }
 
 Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {

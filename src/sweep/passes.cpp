@@ -101,31 +101,64 @@ void Passes::start_beat(Forward op) {
   ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);
   if (!op_.reversed) return;
   stores_in_reverse_ = schedule::work_of(op_.shape, op_.from).advances_again;
+  reserve_tape();
   share_memory();
   cursor_.emplace(op_.shape, op_.from);
-  stepper_.tape().reserve(op_.shape.segments.length);
+}
+
+void Passes::drop_beat() {
+  beat_.checkpoints.clear();
+  stepper_.tape().clear();
+}
+
+void Passes::reserve_tape() {
+  const int rounds = op_.shape.segments.length;
+  if (problem_.sleeps && !op_.coarse) {
+    const schedule::Budget& node = context_.budget;
+    context_.tape_pool->set_limit({.bytes = node.with_savings().bytes,
+                                   .is_enforced = node.savings.any(),
+                                   .reserved = rounds * node.per_taped_round});
+    stepper_.tape().draw_on(context_.tape_pool);
+  }
+  stepper_.tape().reserve(rounds);
+}
+
+std::uint64_t Passes::stored_bytes() const {
+  std::uint64_t stored = 0;
+  for (const Bytes& checkpoint : beat_.checkpoints) stored += checkpoint.size();
+  return stored;
+}
+
+/// A neighbour's save, which arrives here, is taken to be as large as the block's own.
+void Passes::count_memory() {
+  const std::uint64_t saves = context_.budget.savings.lent > 0 ? 2 * saver_.accumulator_bytes() : 0;
+  stepper_.tape().hold_beside(stored_bytes() + ghosts_.cache().bytes() + saves);
 }
 
 /// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
 /// leaves room for those that are stored there.
 void Passes::share_memory() {
   if (op_.coarse) return;  // A coarse block caches nothing, and its checkpoints are small.
-  const schedule::Budget& node = context_.budget;
-  const schedule::Shape& shape = op_.shape;
-  const std::uint64_t bytes = node.beside_tape(shape.segments.length);
-  const std::uint64_t dense = snapshots_.dense_bytes();
-  const auto room = static_cast<std::uint64_t>(__uint128_t{bytes} * dense / node.per_slot);
-  std::uint64_t stored = 0;
-  for (const Bytes& checkpoint : beat_.checkpoints) stored += checkpoint.size();
   if (!in_reverse_) {
+    const schedule::Budget& node = context_.budget;
+    const schedule::Budget planned = node.with_savings();
+    const schedule::Shape& shape = op_.shape;
+    const std::uint64_t dense = snapshots_.dense_bytes();
+    const auto own_part = [&](std::uint64_t bytes) {
+      return static_cast<std::uint64_t>(__uint128_t{bytes} * dense / node.per_slot);
+    };
+    const std::uint64_t tape = std::max(shape.segments.length * planned.per_taped_round,
+                                        context_.tape_pool->most_expected());
+    const std::uint64_t room = own_part(node.bytes - std::min(node.bytes, tape));
     const int segments = shape.segments.count(0, shape.segments.rounds);
     const int later = op_.from.tick > 0 ? shape.slots : std::max(segments - shape.slots, 1);
-    const std::uint64_t taken =
-        std::min(stored + (stores_in_reverse_ ? later : 1) * dense, shape.slots * dense);
+    std::uint64_t taken =
+        std::min(stored_bytes() + (stores_in_reverse_ ? later : 1) * dense, shape.slots * dense);
+    // The plan is for the node's mean block, so what this one saves may be needed by another.
+    if (node.savings.any()) taken = std::max(taken, own_part(shape.slots * planned.per_slot));
     ghosts_.cache().set_room(room - std::min(room, taken));
   }
-  if (shape.slots * node.per_slot > bytes && stored + ghosts_.cache().bytes() > room)
-    throw Outgrown();
+  count_memory();
 }
 
 Routine Passes::load(int round, Bytes& coded) {
@@ -312,6 +345,7 @@ Routine Passes::reverse_segment() {
       co_await finish_reversal(round);
       std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
       co_await saver_.save_reverse(round, checkpoints);
+      count_memory();
     }
     if (round > segment.first && action_ && action_->kind != Kind::reverse) co_await recompute();
   }
@@ -337,6 +371,7 @@ Routine Passes::reverse(std::vector<Sample> seeds, InTransit& gradient, double s
   co_await ghosts_.finish(Pass::reverse);
   ghosts_.cache().clear();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
+  drop_beat();
   beat_.seeds = std::vector<Sample>();
   gradient = {std::move(beat_.gradient), beat_.gradient_parity};
   // A fold may drop the sign of a zero in a tile that has already been saved for good.

@@ -28,6 +28,8 @@ class Passes {
   /// `scale` is a Reverse's.
   Routine reverse(std::vector<model::Sample> seeds, InTransit& gradient, double scale);
 
+  /// Gives the memory of the tape and the checkpoints to the node's other blocks.
+  void drop_beat();
   /// Between beats, for a coarse grid to use its memory.
   void release_tape() { stepper_.tape().reserve(0); }
 
@@ -40,7 +42,11 @@ class Passes {
 
  private:
   void start_beat(Forward op);
+  void reserve_tape();
   void share_memory();
+  std::uint64_t stored_bytes() const;
+  /// Counts the checkpoints, the cache and the saves against the limit of the node's pool.
+  void count_memory();
   void clear_samples();
   /// Holds a recomputed state to its hash.
   void check_state(int round);

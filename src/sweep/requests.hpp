@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <variant>
@@ -10,6 +11,7 @@
 #include "base/hash.hpp"
 #include "base/routine.hpp"
 #include "halo/message.hpp"
+#include "model/tape_pool.hpp"
 #include "schedule/choose_shape.hpp"
 #include "sweep/saves.hpp"
 #include "sweep/team.hpp"
@@ -69,11 +71,6 @@ struct Save {
 
 using Request = std::variant<Await*, Fetch*, Flush*, Save*>;
 
-/// Thrown if the block's checkpoints do not fit a schedule that counted on their being small.
-struct Outgrown : std::runtime_error {
-  Outgrown() : std::runtime_error("more tiles are awake than the checkpoints had memory for") {}
-};
-
 /// Thrown if the block's piece of a saved item can't be decoded.
 struct Unreadable : std::runtime_error {
   Unreadable(std::string name, const std::string& why)
@@ -100,6 +97,8 @@ struct Context {
   Team team;
   SavePlan save_plan;
   schedule::Budget budget{};  ///< Of all the job's blocks on this node.
+  /// Those blocks share it, where their tiles may sleep.
+  std::shared_ptr<model::TapePool> tape_pool = std::make_shared<model::TapePool>();
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   int tick = 0;

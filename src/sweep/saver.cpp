@@ -68,6 +68,7 @@ void Saver::begin_beat(const Forward& op) {
   op_ = op;
   written_.clear();
   writing_.clear();
+  accumulator_bytes_ = 0;
 }
 
 bool Saver::is_due(int round) const {
@@ -152,6 +153,7 @@ Bytes Saver::adjoint_piece(int round) {
   if (!folded && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
+  accumulator_bytes_ = piece.accumulators.size();
   return encode(piece);
 }
 

@@ -31,6 +31,8 @@ class Saver {
   /// Waits until the last save has been written or given up.
   Routine flush();
   bool is_writing() const { return !writing_.empty(); }
+  /// What the accumulators took in the last save, which is nothing at a fold.
+  std::uint64_t accumulator_bytes() const { return accumulator_bytes_; }
 
   Routine restore_samples();
   /// `next` is the checkpoint that will be restored after it, or 0.
@@ -65,6 +67,7 @@ class Saver {
   Forward op_;
   std::set<Key> written_;
   std::vector<Key> writing_;
+  std::uint64_t accumulator_bytes_ = 0;
 };
 
 }  // namespace adhex::sweep

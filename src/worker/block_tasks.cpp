@@ -24,7 +24,7 @@ std::uint64_t z_order(Index place) {
 
 Fault fault_of(const std::exception& error, const NodeName& node) {
   if (dynamic_cast<const Failure*>(&error) != nullptr) return {Fault::Kind::refused, error.what()};
-  if (dynamic_cast<const sweep::Outgrown*>(&error) != nullptr)
+  if (dynamic_cast<const model::Outgrown*>(&error) != nullptr)
     return {Fault::Kind::outgrown, error.what()};
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
     return {Fault::Kind::unsound, node + " ran out of memory", {}, node};

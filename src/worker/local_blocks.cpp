@@ -46,6 +46,7 @@ LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, 
     here_->at(sweep::id_of(*problem_, index)) = true;
     const auto kept = earlier.find(index);
     (*slots_)[index] = kept == earlier.end() ? std::make_shared<KeptBlock>() : kept->second;
+    if (const auto& block = slots_->at(index)->block) tape_pool_ = block->context().tape_pool;
   }
 }
 
@@ -109,6 +110,7 @@ void LocalBlocks::take_over(std::size_t index) {
     slot->block->reset();
     slot->block->context().job = job_;
     slot->block->context().epoch = epoch_;
+    slot->block->context().tape_pool = tape_pool_;
     if (!setup_.budgets.empty())
       slot->block->context().budget = setup_.budgets.at(setup_.placement.node_of_block[index]);
     slot->block->context().team.count = setup_.placement.teams(problem_->blocks.size());

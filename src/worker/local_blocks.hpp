@@ -73,6 +73,7 @@ class LocalBlocks {
   std::shared_ptr<const model::Problem> problem_;
   std::shared_ptr<Blocks> slots_ = std::make_shared<Blocks>();
   std::shared_ptr<std::vector<bool>> here_ = std::make_shared<std::vector<bool>>();  ///< By id.
+  std::shared_ptr<model::TapePool> tape_pool_ = std::make_shared<model::TapePool>();
   std::shared_ptr<BlockTasks> tasks_;
   Router router_;
   SaveIo save_io_;
