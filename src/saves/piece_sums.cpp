@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "protocol/limits.hpp"
+#include "sweep/saves.hpp"
 
 namespace adhex::saves {
 namespace {
 
 constexpr std::size_t most_blocks_with_long_sums = 1024;
 constexpr std::size_t most_sum_bytes = 3 * limits::mebibyte;
-/// The chunks of both passes, the samples and the adjoint.
-constexpr std::size_t most_items_of_passes = 40;
+/// Beside their chunks: the samples, the adjoint, and a margin.
+constexpr std::size_t other_items_of_passes = 8;
 /// Its times and its traces. A fit's ensemble also keeps both as fitted, and as made-up recordings.
 constexpr std::size_t items_of_beat = 2;
 constexpr std::size_t most_items_of_fitted_beat = 6;
@@ -25,7 +26,7 @@ std::uint8_t sum_length(const Assignment& assignment, int depth) {
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
   const bool fits = assignment.job.kind == JobKind::fit;
   const std::size_t items =
-      depth + most_items_of_passes +
+      depth + sweep::chunk_ends(problem, 2 * problem.rounds()).size() + other_items_of_passes +
       problem.beats.size() * (fits ? most_items_of_fitted_beat : items_of_beat) +
       fields * (fits ? most_items_of_fitted_field : 1);
   const std::size_t blocks = assignment.placement.node_of_block.size();

@@ -25,9 +25,9 @@ class Band {
   halo::Selection carried_to(int step) const {
     return {mask_, step == 0 ? -1 : band::period_of(step - 1), band::period_of(step)};
   }
-  /// Those that wake in the steps [first, end), and are awake at some step from `since` on.
-  halo::Selection waking_in(int first, int end, int since) const {
-    return {mask_, band::period_of(end - 1), band::period_of(since), band::period_of(first)};
+  /// Those that are awake at any of the steps [first, end).
+  halo::Selection awake_in(int first, int end) const {
+    return {mask_, band::period_of(end - 1), band::period_of(first)};
   }
   /// The simulated, owned cells that `step` computes.
   std::uint64_t awake_cells(int step) const;

@@ -102,6 +102,7 @@ void decode_slab(const Bytes& code, std::span<double> values, Strides strides) {
 
 template <class Values>
 Values slab_of(Values values, int number, Strides strides) {
+  if (values.empty()) return values;
   const Values rest = values.subspan(number * slab_size(strides));
   return rest.first(std::min(rest.size(), slab_size(strides)));
 }
@@ -118,16 +119,17 @@ Strides Strides::of(const Box& box) {
   return {row, width >= lane_count ? row * box.extent(1) : row, false};
 }
 
-Bytes encode_field(std::span<const double> values, Strides strides) {
+Bytes encode_field(std::span<const double> values, Strides strides, std::span<const double> guesses) {
+  ADHEX_CHECK(guesses.empty() || (strides.tiled && guesses.size() == values.size()));
   std::vector<Bytes> slabs(count_slabs(values.size(), strides));
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
     const auto slab = slab_of(values, number, strides);
-    slabs[number] = strides.tiled ? encode_tiles(slab) : encode_slab({slab, strides});
+    slabs[number] = strides.tiled ? encode_tiles(slab, slab_of(guesses, number, strides)) : encode_slab({slab, strides});
   });
   return encode(slabs);
 }
 
-void decode_field(const Bytes& coded, std::span<double> values, Strides strides) {
+void decode_field(const Bytes& coded, std::span<double> values, Strides strides, std::span<const double> guesses) {
   std::vector<Bytes> slabs;
   try {
     slabs = decode<std::vector<Bytes>>(coded);
@@ -138,7 +140,7 @@ void decode_field(const Bytes& coded, std::span<double> values, Strides strides)
     throw halo::Unsound("a checkpoint could not be decoded");
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
     const auto slab = slab_of(values, number, strides);
-    strides.tiled ? decode_tiles(slabs[number], slab) : decode_slab(slabs[number], slab, strides);
+    strides.tiled ? decode_tiles(slabs[number], slab, slab_of(guesses, number, strides)) : decode_slab(slabs[number], slab, strides);
   });
 }
 

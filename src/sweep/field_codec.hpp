@@ -21,8 +21,11 @@ struct Strides {
   static Strides of(const Box& box);
 };
 
-Bytes encode_field(std::span<const double> values, Strides strides = {});
+/// Values that come tile after tile may have `guesses`: see tile_codec.hpp.
+Bytes encode_field(std::span<const double> values, Strides strides = {},
+                   std::span<const double> guesses = {});
 /// Throws halo::Unsound unless `coded` holds just that many values.
-void decode_field(const Bytes& coded, std::span<double> values, Strides strides = {});
+void decode_field(const Bytes& coded, std::span<double> values, Strides strides = {},
+                  std::span<const double> guesses = {});
 
 }  // namespace adhex::sweep

@@ -1,6 +1,8 @@
-// Coded parts of a block's padded gradient. A tile's gradient is zero until the reverse pass meets
-// it, and final after the first fold below the round in which it woke. So a save needs only the
-// tiles in between, if each final one has been written once, in a chunk: see saves.hpp.
+// A block's padded gradient, saved as its changes. Only awake tiles change, and most of them only
+// in their last bits, so a change codes far shorter than the values do.
+//
+// The changes that go into chunks (see saves.hpp) form a chain. Each is coded against the sum of
+// those before it, which is called the base.
 #pragma once
 
 #include "sweep/band.hpp"
@@ -9,29 +11,51 @@ namespace adhex::sweep {
 
 class GradientParts {
  public:
-  using Coded = std::map<std::string, Bytes>;
+  /// What turns the base into the gradient as it is once `round` has been reversed.
+  struct Change {
+    int round = 0;
+    int since = 0;  ///< The round of its base. The beat's end stands for a base of zeros.
+    std::map<std::string, Bytes> coded;  ///< By field. With none, it changes nothing.
+    ADHEX_FIELDS(round, since, coded)
+  };
 
   GradientParts(const model::Problem& problem, const Cells& cells, const Band& band)
       : problem_(problem), cells_(cells), band_(band) {}
 
-  /// The tiles of the chunk that ends as `round` is reversed, or else those that are in none by
-  /// then.
-  halo::Selection finished_at(int round) const;
-  halo::Selection unfinished_at(int round) const;
+  void begin_beat();
+  /// Makes the base zero, so the next change depends on no earlier one.
+  void restart_chain();
+  /// The change since the base, which stays as it is.
+  Change read(const Fields& gradient, int round) { return code(gradient, round, false); }
+  /// The next change of the chain. It is empty once the chain has grown too long.
+  Change extend_chain(const Fields& gradient, int round);
 
-  Coded read(Fields& gradient, const halo::Selection& tiles);
-  void write(const Coded& coded, const halo::Selection& tiles, Fields& gradient);
+  /// Sets `gradient`, which is zero, to the sum of the `chain` and of the `rest` from read().
+  void restore(std::span<const Change> chain, const Change& rest, Fields& gradient);
+
+  /// After the fold at `round`: rounds the tiles that it has changed, to about 2^-50 of each
+  /// field's root mean square. Returns the change of their parity.
+  Parity round_off(Fields& gradient, int round);
 
   /// Of all its cells, whatever the sign of a zero.
   static std::uint64_t hash(const Fields& gradient);
 
  private:
   const halo::Route& route();
+  /// Those that are awake in any of the rounds [first, end).
+  halo::Selection tiles_of(int first, int end) const;
+  /// Calls visit(the place in a padded vector, the place among the selected cells, the count).
+  void for_each_run(const halo::Selection& tiles, const auto& visit);
+  Change code(const Fields& gradient, int round, bool extends_chain);
+  void apply(const Change& change, Fields& gradient);
 
   const model::Problem& problem_;
   const Cells& cells_;
   const Band& band_;
   std::optional<halo::Route> route_;  ///< Made when it is first needed.
+  Fields base_;                       ///< Empty while it is zero.
+  int base_round_ = problem_.rounds();
+  std::uint64_t chain_bytes_ = 0;
 };
 
 }  // namespace adhex::sweep

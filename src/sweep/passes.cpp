@@ -329,6 +329,8 @@ void Passes::reverse_round(int round) {
     stepper_.reverse(steps, {from(steps.first_step), from(steps.first_step + steps.steps)});
     if (round % schedule::fold_rounds == 0) beat_.gradient_parity ^= stepper_.fold(beat_.gradient);
   });
+  if (round % schedule::fold_rounds == 0 && round > 0 && !op_.dense && ghosts_.grain().rounds())
+    context_.timed(&Spent::saving, [&] { saver_.round_gradient(round); });
   count(Pass::reverse, round);
   context_.tick = 2 * problem_.rounds() - round;
   ghosts_.begin(Pass::reverse, round);

@@ -8,6 +8,18 @@
 namespace adhex::sweep {
 namespace {
 
+struct SomeSamples {
+  std::uint64_t first = 0;  ///< Its place among the beat's. It replaces all from there on.
+  Bytes coded;
+  ADHEX_FIELDS(first, coded)
+
+  void add_to(std::vector<model::Sample>& samples) const {
+    if (first > samples.size()) bad_input("some samples before it are missing");
+    samples.resize(first);
+    decode_samples(coded, samples);
+  }
+};
+
 struct SamplesPiece {
   std::uint32_t numerics = numerics_version;
   halo::Ledger ledger;                         ///< Not used in reverse.
@@ -22,7 +34,7 @@ struct AdjointPiece {
   std::uint32_t numerics = numerics_version;
   halo::Ledger ledger;
   Bytes adjoint;
-  GradientParts::Coded gradient;    ///< Of the tiles that are in no chunk.
+  GradientParts::Change gradient;    ///< Since the last chunk.
   Bytes accumulators;               ///< Empty if a fold has just left them 0.
   std::uint64_t gradient_hash = 0;  ///< Of all tiles.
   Bytes source_sums;
@@ -68,7 +80,8 @@ void Saver::begin_beat(const Forward& op) {
   op_ = op;
   written_.clear();
   writing_.clear();
-  accumulator_bytes_ = 0;
+  accumulator_bytes_ = samples_in_chunks_ = 0;
+  gradient_parts_.begin_beat();
 }
 
 bool Saver::is_due(int round) const {
@@ -78,6 +91,13 @@ bool Saver::is_due(int round) const {
 Routine Saver::flush() {
   Flush flush;
   co_await context_.port.ask(&flush);
+  // What a chunk held that was given up, the next must hold.
+  for (std::size_t i = flush.written; i < writing_.size(); ++i) {
+    const Item item = Item::named(writing_[i].second);
+    if (item.kind != Item::Kind::chunk) continue;
+    if (item.number < problem_.rounds()) samples_in_chunks_ = 0;
+    gradient_parts_.restart_chain();
+  }
   writing_.resize(std::min(writing_.size(), flush.written));
   written_.insert(writing_.begin(), writing_.end());
   writing_.clear();
@@ -102,10 +122,8 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.read(name)); });
   }
   registers_.check();
-  int first = 0;
   for (const int end : chunk_ends(problem_, context_.tick)) {
-    if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(first, end); });
-    first = end;
+    if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(end); });
   }
   for (const schedule::Checkpoint& checkpoint : checkpoints) {
     if (!checkpoint.tick) continue;
@@ -118,33 +136,34 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
   return save;
 }
 
-Bytes Saver::samples_of(int first, int end) const {
-  const auto from = [&](int round) {
-    return std::ranges::lower_bound(beat_.samples, round * problem_.round_steps, {},
-                                    &model::Sample::step);
-  };
-  return encode_samples({from(first), from(end)});
+Bytes Saver::new_samples() const {
+  const auto samples = std::span(beat_.samples).subspan(samples_in_chunks_);
+  return encode(SomeSamples{samples_in_chunks_, encode_samples(samples)});
 }
 
-/// In a dense beat no tile is ever finished.
-Bytes Saver::chunk(int first, int end) {
-  if (end < problem_.rounds()) return samples_of(first, end);
-  const halo::Selection tiles = gradient_parts_.finished_at(2 * problem_.rounds() - end);
-  return encode(op_.dense ? GradientParts::Coded() : gradient_parts_.read(beat_.gradient, tiles));
+/// In a dense beat every value changes with each fold, so a chain would only take more room.
+Bytes Saver::chunk(int end) {
+  if (end < problem_.rounds()) {
+    Bytes samples = new_samples();
+    samples_in_chunks_ = beat_.samples.size();
+    return samples;
+  }
+  const int round = 2 * problem_.rounds() - context_.tick;
+  return encode(op_.dense ? GradientParts::Change()
+                          : gradient_parts_.extend_chain(beat_.gradient, round));
 }
 
 Bytes Saver::samples_piece(const halo::Ledger& ledger) {
-  const std::vector<int> ends = chunk_ends(problem_, std::min(context_.tick, problem_.rounds()));
   return encode(
       SamplesPiece{.ledger = ledger,
-                   .samples = samples_of(ends.empty() ? 0 : ends.back(), problem_.rounds()),
+                   .samples = new_samples(),
                    .band = band_.save(beat_.samples),
                    .hashes = snapshots_.hashes().pack()});
 }
 
 Bytes Saver::adjoint_piece(int round) {
   AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
-  piece.gradient = gradient_parts_.read(beat_.gradient, gradient_parts_.unfinished_at(round));
+  piece.gradient = gradient_parts_.read(beat_.gradient, round);
   piece.gradient_hash = GradientParts::hash(beat_.gradient);
   const std::span<const double> sums = stepper_.source_sums();
   piece.source_sums = Bytes::adopt(Values(sums.begin(), sums.end()));
@@ -196,8 +215,10 @@ Routine Saver::restore_samples() {
   co_await context_.port.ask(&request);
   auto piece = decode_piece<SamplesPiece>(samples_item, request.pieces.back());
   request.pieces.back() = piece.samples;
-  for (std::size_t i = 0; i < request.pieces.size(); ++i)
-    reading(request.names[i], [&] { decode_samples(request.pieces[i], beat_.samples); });
+  for (std::size_t i = 0; i < request.pieces.size(); ++i) {
+    samples_in_chunks_ = beat_.samples.size();
+    reading(request.names[i], [&] { decode<SomeSamples>(request.pieces[i]).add_to(beat_.samples); });
+  }
   beat_.samples_parity = beat_.guarded_samples().actual_parity();
   ledger_ = piece.ledger;
   reading(samples_item, [&] {
@@ -226,12 +247,10 @@ Routine Saver::restore_adjoint() {
   if (!planted("restore-forgets-ledger")) ledger_ = piece.ledger;
   const int round = 2 * rounds - op_.from.tick;
   snapshots_.write_adjoint(round, piece.adjoint);
-  for (std::size_t i = 0; i < ends.size(); ++i) {
-    const auto coded = [&] { return decode<GradientParts::Coded>(request.pieces[i]); };
-    gradient_parts_.write(reading(request.names[i], coded),
-                          gradient_parts_.finished_at(2 * rounds - ends[i]), beat_.gradient);
-  }
-  gradient_parts_.write(piece.gradient, gradient_parts_.unfinished_at(round), beat_.gradient);
+  std::vector<GradientParts::Change> chain(ends.size());
+  for (std::size_t i = 0; i < ends.size(); ++i)
+    reading(request.names[i], [&] { chain[i] = decode<GradientParts::Change>(request.pieces[i]); });
+  gradient_parts_.restore(chain, piece.gradient, beat_.gradient);
   if (GradientParts::hash(beat_.gradient) != piece.gradient_hash)
     throw halo::Unsound("the partial gradient is not what was saved");
   const Values sums = piece.source_sums.to_vector<double>();

@@ -31,6 +31,10 @@ class Saver {
   /// Waits until the last save has been written or given up.
   Routine flush();
   bool is_writing() const { return !writing_.empty(); }
+  /// Takes the bits that no result needs out of the gradient, after the fold at `round`.
+  void round_gradient(int round) {
+    beat_.gradient_parity ^= gradient_parts_.round_off(beat_.gradient, round);
+  }
   /// What the accumulators took in the last save, which is nothing at a fold.
   std::uint64_t accumulator_bytes() const { return accumulator_bytes_; }
 
@@ -47,9 +51,9 @@ class Saver {
   Save start_save(const Checkpoints& checkpoints);
   /// Checks the block, which `save` was packed from, and only then hands it over.
   Routine hand_over(Save& save);
-  /// Those of the rounds [first, end), coded.
-  Bytes samples_of(int first, int end) const;
-  Bytes chunk(int first, int end);
+  /// Those that are in no chunk.
+  Bytes new_samples() const;
+  Bytes chunk(int end);
   Bytes samples_piece(const halo::Ledger& ledger);
   Bytes adjoint_piece(int round);
   Routine fetch(std::string item, Bytes& piece, Names later = {});
@@ -67,6 +71,7 @@ class Saver {
   Forward op_;
   std::set<Key> written_;
   std::vector<Key> writing_;
+  std::size_t samples_in_chunks_ = 0;
   std::uint64_t accumulator_bytes_ = 0;
 };
 

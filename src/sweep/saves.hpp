@@ -6,9 +6,10 @@
 //                 adjoint_item: the adjoint, the partial gradient and the ledger, as one
 //
 // Both also hold the registers carried over from earlier beats, and a chunk_item() for each of
-// chunk_ends(). Those of the forward pass are samples, and samples_item has the ones since, with
-// the mask and the ledger. Those of the reverse pass are the gradient of tiles that it has finished
-// with, and adjoint_item has that of the others.
+// chunk_ends(). A chunk has what is new since the chunks before it, up to the save that writes it:
+// samples in the forward pass, and the gradient's change in reverse. If a save writes several, the
+// first has it all. What is newer than the last chunk is in samples_item, with the mask and the
+// ledger, and in adjoint_item.
 //
 // An item has the number of the first save that can hold it: that of tick 0 if it is carried, and
 // else that of its own tick. It is written once, with the first save that does hold it.
@@ -25,18 +26,17 @@
 
 namespace adhex::sweep {
 
-/// The rounds of a chunk of the gradient, which ends at a fold.
-inline int gradient_chunk_rounds(int rounds) {
-  return schedule::fold_rounds * std::max(rounds / (15 * schedule::fold_rounds), 1);
-}
-/// The ticks at which a chunk has ended by `tick`, in order. They depend on the job alone.
+/// The ticks by `tick` from which on a save holds one more chunk, in order. They are folds, and
+/// depend on the job alone. Each piece is a file to sync, so small blocks have fewer.
 inline std::vector<int> chunk_ends(const model::Problem& problem, int tick) {
+  constexpr std::size_t cells_for_a_chunk = 4096;
   const int rounds = problem.rounds();
-  const int length = std::max(rounds / 8, 32);
+  const auto most = static_cast<int>(
+      std::clamp<std::size_t>(problem.partition().box(0).size() / cells_for_a_chunk, 12, 32));
+  const int length = schedule::fold_rounds * ((rounds - 1) / (most * schedule::fold_rounds) + 1);
   std::vector<int> ends;
   for (int end = length; end < rounds && end <= tick; end += length) ends.push_back(end);
-  const int back = gradient_chunk_rounds(rounds);
-  for (int round = (rounds - 1) / back * back; problem.sleeps && round > 0; round -= back) {
+  for (int round = (rounds - 1) / length * length; problem.sleeps && round > 0; round -= length) {
     if (2 * rounds - round <= tick) ends.push_back(2 * rounds - round);
   }
   return ends;

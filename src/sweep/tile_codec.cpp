@@ -23,15 +23,10 @@ struct [[gnu::packed]] TileHead {
 template <class V>
 class TileCoder {
  public:
-  void encode(std::span<const double> values, std::optional<int> exponent, halo::Packer& out) {
+  void encode(std::span<const double> values, std::span<const double> guesses, std::optional<int> exponent, halo::Packer& out) {
     head_ = {static_cast<std::int16_t>(exponent.value_or(as_bits)), {0, 0}};
-    const double scale = halo::power_of_two(-exponent.value_or(0));
-    for (std::size_t i = 0; i < count; ++i) {
-      typename V::Doubles some;
-      halo::load(some, values, i * V::lanes);
-      words_[i] = Words(some);
-      if (exponent) halo::to_integers(words_[i], some * scale);
-    }
+    for_each_integer(values, [](Words& word, const Words& value) { word = value; });
+    for_each_integer(guesses, [](Words& word, const Words& guess) { word -= guess; });
     for (std::array pays{true, true}; pays[0] || pays[1];) {
       for (const int axis : {0, 1}) {
         pays[axis] = pays[axis] && difference_pays(axis);
@@ -49,7 +44,7 @@ class TileCoder {
     out = packer;
   }
 
-  void decode(halo::Unpacker& in, std::span<double> values) {
+  void decode(halo::Unpacker& in, std::span<double> values, std::span<const double> guesses) {
     in.read_note(&head_, sizeof head_);
     const bool in_steps = head_.exponent != as_bits;
     if ((in_steps && std::abs(head_.exponent) > halo::Lattice::widest_exponent) ||
@@ -68,6 +63,7 @@ class TileCoder {
     for (const int axis : {0, 1}) {
       while (head_.orders[axis] > 0) sum(axis);
     }
+    for_each_integer(guesses, [](Words& word, const Words& guess) { word += guess; });
     for (std::size_t i = 0; i < count && in_steps; ++i) {
       typename V::Doubles steps;
       halo::to_doubles(steps, words_[i]);
@@ -80,6 +76,20 @@ class TileCoder {
   using Words = typename V::Words;
   static constexpr std::size_t count = tile_values / V::lanes;
   static constexpr std::int16_t as_bits = std::numeric_limits<std::int16_t>::min();
+
+  /// Calls visit(some of words_, those of the values as integers), unless there are no values.
+  void for_each_integer(std::span<const double> values, const auto& visit) {
+    if (values.empty()) return;
+    const bool in_steps = head_.exponent != as_bits;
+    const double scale = halo::power_of_two(in_steps ? -head_.exponent : 0);
+    for (std::size_t i = 0; i < count; ++i) {
+      typename V::Doubles some;
+      halo::load(some, values, i * V::lanes);
+      auto integers = Words(some);
+      if (in_steps) halo::to_integers(integers, some * scale);
+      visit(words_[i], integers);
+    }
+  }
 
   Words* row(int axis, int along, int across) {
     return &words_[V::in_half *
@@ -133,28 +143,29 @@ class TileCoder {
 
 template <class Value>
 std::span<Value> tile_at(std::span<Value> values, std::size_t at) {
+  if (values.empty()) return values;
   return values.subspan(at, std::min(tile_values, values.size() - at));
 }
 
 }  // namespace
 
-Bytes encode_tiles(std::span<const double> values) {
+Bytes encode_tiles(std::span<const double> values, std::span<const double> guesses) {
   halo::Packer out(halo::groups_of(values.size()),
                    (values.size() / tile_values + 1) * sizeof(TileHead));
   halo::with_widest_vectors([&]<class V>(V /*vectors*/) {
     TileCoder<V> coder;
     for (std::size_t at = 0; at < values.size(); at += tile_values)
-      coder.encode(tile_at(values, at), halo::lattice_of(tile_at(values, at)).exponent, out);
+      coder.encode(tile_at(values, at), tile_at(guesses, at), halo::lattice_of(tile_at(values, at)).exponent, out);
   });
   return out.finish();
 }
 
-void decode_tiles(const Bytes& code, std::span<double> values) {
+void decode_tiles(const Bytes& code, std::span<double> values, std::span<const double> guesses) {
   halo::Unpacker in(code);
   halo::with_widest_vectors([&]<class V>(V /*vectors*/) {
     TileCoder<V> coder;
     for (std::size_t at = 0; at < values.size(); at += tile_values)
-      coder.decode(in, tile_at(values, at));
+      coder.decode(in, tile_at(values, at), tile_at(guesses, at));
   });
   in.finish();
 }
