@@ -62,8 +62,8 @@ schedule::Budget budget_of(const Job& job, const Footprint& needs, std::uint64_t
 /// A verification also runs densely. Teams drift apart, so their peaks may fall together.
 schedule::Savings savings_of(const Job& job, const Awake& awake, std::span<const Footprint> prints,
                              std::span<const std::size_t> blocks) {
-  constexpr double margin = 0.04;
-  constexpr double coded_share = 0.4;
+  constexpr double margin = 0.05;
+  constexpr double coded_share = 0.45;
   if (!job.problem.sleeps || job.kind == JobKind::verify) return {};
   schedule::Savings savings{.checkpoint = checkpoint_share(job)};
   if (awake.shares.empty()) return savings;
@@ -89,13 +89,14 @@ schedule::Savings savings_of(const Job& job, const Awake& awake, std::span<const
 
 double slowdown(const schedule::Segments& preferred, int save_every,
                 std::vector<schedule::Budget> budgets) {
-  if (std::ranges::any_of(budgets, &schedule::Savings::any, &schedule::Budget::savings)) {
-    std::vector<schedule::Budget> hopeful;
-    std::ranges::transform(budgets, std::back_inserter(hopeful), &schedule::Budget::with_savings);
-    if (repeats(preferred, save_every, std::move(hopeful)) == 0.0) return 1;
+  double again = repeats(preferred, save_every, budgets).value_or(0);
+  if (again > 0 &&
+      std::ranges::any_of(budgets, &schedule::Savings::any, &schedule::Budget::savings)) {
+    for (schedule::Budget& budget : budgets) budget = budget.with_savings();
+    const double hopeful = repeats(preferred, save_every, std::move(budgets)).value_or(again);
+    if (hopeful <= 1 - least_slots_for_a_segment) again = std::min(again, hopeful);
   }
-  return 1 + repeats(preferred, save_every, std::move(budgets)).value_or(0) /
-                 cost::gradient_in_forward_passes;
+  return 1 + again / cost::gradient_in_forward_passes;
 }
 
 }  // namespace adhex

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/recomputation.hpp"
 #include "saves/job_state.hpp"
 #include "saves/room.hpp"
 #include "sweep/saves.hpp"
@@ -13,9 +14,6 @@ namespace {
 
 /// A beat computes up to this many times the fewest rounds, so that a loss need not add any.
 constexpr double price_of_slack = 1.25;
-
-/// With fewer, those in the slots may all be of the rounds in which a block is awake.
-constexpr double least_slots_for_a_segment = 0.7;
 
 constexpr std::size_t most_left_over_bytes = 2 * limits::mebibyte;
 

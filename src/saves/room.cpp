@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/limits.hpp"
 #include "protocol/recomputation.hpp"
 #include "sweep/saves.hpp"
 #include "sweep/team.hpp"
@@ -69,6 +70,14 @@ std::uint64_t checkpoints_on_disk(const Share& share, const Load& load, const Sa
   return saved.checkpoints + spare * 2 / (5 * scaled(needs.per_slot, mean));
 }
 
+/// Checkpoints that no disk gets are cheap, so a large tape is then cut to half its length.
+schedule::Segments unsaved_segments(const Job& job, std::uint64_t per_taped_round) {
+  constexpr std::uint64_t large_tape = 256 * limits::mebibyte;
+  const schedule::Segments usual = preferred_segments(job);
+  if (!job.problem.sleeps || usual.length * per_taped_round < large_tape) return usual;
+  return schedule::Segments::cut(usual.rounds, save_every_rounds(job), (usual.length + 1) / 2);
+}
+
 }  // namespace
 
 Room room_of(const Assignment& assignment, bool saves, bool by_the_band) {
@@ -91,6 +100,8 @@ Room room_of(const Assignment& assignment, bool saves, bool by_the_band) {
   const std::uint64_t heirs = saves ? loads.size() - 1 : 0;
 
   Room room{{preferred_segments(job), save_every_rounds(job)}};
+  if (!saves && !assignment.archive_period)
+    room.limits.preferred = unsaved_segments(job, loads.front().bytes.per_taped_round);
   const Saved saved(assignment);
   std::vector<schedule::Budget> crowded;
   std::uint64_t checkpoints = saves ? most_checkpoints : job.problem.rounds();
@@ -112,7 +123,8 @@ Room room_of(const Assignment& assignment, bool saves, bool by_the_band) {
     if (saves) checkpoints = std::min(checkpoints, checkpoints_on_disk(share, load, saved, size));
     if (heirs == 0 || share.most_memory == 0) continue;
     for (std::uint64_t taken = 0; taken * heirs < most_blocks; ++taken) load.add(largest);
-    crowded.push_back(budget_of(job, load, share.most_memory, share.threads, savings).with_savings());
+    crowded.push_back(
+        budget_of(job, load, share.most_memory, share.threads, savings).with_savings());
   }
   room.limits.most_checkpoints = static_cast<int>(std::max(checkpoints, fewest_checkpoints));
   room.after_a_loss = room.limits;

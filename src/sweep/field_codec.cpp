@@ -119,17 +119,20 @@ Strides Strides::of(const Box& box) {
   return {row, width >= lane_count ? row * box.extent(1) : row, false};
 }
 
-Bytes encode_field(std::span<const double> values, Strides strides, std::span<const double> guesses) {
+Bytes encode_field(std::span<const double> values, Strides strides,
+                   std::span<const double> guesses) {
   ADHEX_CHECK(guesses.empty() || (strides.tiled && guesses.size() == values.size()));
   std::vector<Bytes> slabs(count_slabs(values.size(), strides));
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
     const auto slab = slab_of(values, number, strides);
-    slabs[number] = strides.tiled ? encode_tiles(slab, slab_of(guesses, number, strides)) : encode_slab({slab, strides});
+    slabs[number] = strides.tiled ? encode_tiles(slab, slab_of(guesses, number, strides))
+                                  : encode_slab({slab, strides});
   });
   return encode(slabs);
 }
 
-void decode_field(const Bytes& coded, std::span<double> values, Strides strides, std::span<const double> guesses) {
+void decode_field(const Bytes& coded, std::span<double> values, Strides strides,
+                  std::span<const double> guesses) {
   std::vector<Bytes> slabs;
   try {
     slabs = decode<std::vector<Bytes>>(coded);
@@ -140,7 +143,8 @@ void decode_field(const Bytes& coded, std::span<double> values, Strides strides,
     throw halo::Unsound("a checkpoint could not be decoded");
   Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
     const auto slab = slab_of(values, number, strides);
-    strides.tiled ? decode_tiles(slabs[number], slab, slab_of(guesses, number, strides)) : decode_slab(slabs[number], slab, strides);
+    strides.tiled ? decode_tiles(slabs[number], slab, slab_of(guesses, number, strides))
+                  : decode_slab(slabs[number], slab, strides);
   });
 }
 

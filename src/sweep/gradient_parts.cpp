@@ -37,7 +37,8 @@ double root_mean_square(std::span<const double> values) {
 /// Most runs are a tile's row, which needs no call of the library.
 void copy_run(const double* from, std::size_t count, double* to) {
   constexpr std::size_t row = band::tile_side;
-  count == row ? std::memcpy(to, from, row * sizeof *to) : std::memcpy(to, from, count * sizeof *to);
+  count == row ? std::memcpy(to, from, row * sizeof *to)
+               : std::memcpy(to, from, count * sizeof *to);
 }
 
 std::uint64_t bytes_of(const GradientParts::Change& change) {
@@ -118,7 +119,8 @@ void GradientParts::apply(const Change& change, Fields& gradient) {
   if (change.coded.empty()) return;
   const halo::Selection tiles = tiles_of(change.round, change.since);
   Values values(route().size(tiles));
-  const auto guesses = std::span(values).first(change.since < problem_.rounds() ? values.size() : 0);
+  const auto guesses =
+      std::span(values).first(change.since < problem_.rounds() ? values.size() : 0);
   for (const auto& [name, bytes] : change.coded) {
     double* field = gradient.at(name).data();
     for_each_run(tiles, [&](std::size_t offset, std::size_t place, std::size_t count) {
@@ -145,7 +147,7 @@ void GradientParts::restore(std::span<const Change> chain, const Change& rest, F
 /// Values too large to be rounded by the shift are multiples of the grain already.
 Parity GradientParts::round_off(Fields& gradient, int round) {
   constexpr int bits = 50;
-  const halo::Selection tiles = 
+  const halo::Selection tiles =
       tiles_of(round, std::min(round + schedule::fold_rounds, problem_.rounds()));
   Parity changes = 0;
   for (auto& [name, field] : gradient) {

@@ -34,7 +34,7 @@ struct AdjointPiece {
   std::uint32_t numerics = numerics_version;
   halo::Ledger ledger;
   Bytes adjoint;
-  GradientParts::Change gradient;    ///< Since the last chunk.
+  GradientParts::Change gradient;   ///< Since the last chunk.
   Bytes accumulators;               ///< Empty if a fold has just left them 0.
   std::uint64_t gradient_hash = 0;  ///< Of all tiles.
   Bytes source_sums;
@@ -154,11 +154,10 @@ Bytes Saver::chunk(int end) {
 }
 
 Bytes Saver::samples_piece(const halo::Ledger& ledger) {
-  return encode(
-      SamplesPiece{.ledger = ledger,
-                   .samples = new_samples(),
-                   .band = band_.save(beat_.samples),
-                   .hashes = snapshots_.hashes().pack()});
+  return encode(SamplesPiece{.ledger = ledger,
+                             .samples = new_samples(),
+                             .band = band_.save(beat_.samples),
+                             .hashes = snapshots_.hashes().pack()});
 }
 
 Bytes Saver::adjoint_piece(int round) {
@@ -217,7 +216,8 @@ Routine Saver::restore_samples() {
   request.pieces.back() = piece.samples;
   for (std::size_t i = 0; i < request.pieces.size(); ++i) {
     samples_in_chunks_ = beat_.samples.size();
-    reading(request.names[i], [&] { decode<SomeSamples>(request.pieces[i]).add_to(beat_.samples); });
+    reading(request.names[i],
+            [&] { decode<SomeSamples>(request.pieces[i]).add_to(beat_.samples); });
   }
   beat_.samples_parity = beat_.guarded_samples().actual_parity();
   ledger_ = piece.ledger;

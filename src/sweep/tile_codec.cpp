@@ -23,7 +23,8 @@ struct [[gnu::packed]] TileHead {
 template <class V>
 class TileCoder {
  public:
-  void encode(std::span<const double> values, std::span<const double> guesses, std::optional<int> exponent, halo::Packer& out) {
+  void encode(std::span<const double> values, std::span<const double> guesses,
+              std::optional<int> exponent, halo::Packer& out) {
     head_ = {static_cast<std::int16_t>(exponent.value_or(as_bits)), {0, 0}};
     for_each_integer(values, [](Words& word, const Words& value) { word = value; });
     for_each_integer(guesses, [](Words& word, const Words& guess) { word -= guess; });
@@ -155,7 +156,8 @@ Bytes encode_tiles(std::span<const double> values, std::span<const double> guess
   halo::with_widest_vectors([&]<class V>(V /*vectors*/) {
     TileCoder<V> coder;
     for (std::size_t at = 0; at < values.size(); at += tile_values)
-      coder.encode(tile_at(values, at), tile_at(guesses, at), halo::lattice_of(tile_at(values, at)).exponent, out);
+      coder.encode(tile_at(values, at), tile_at(guesses, at),
+                   halo::lattice_of(tile_at(values, at)).exponent, out);
   });
   return out.finish();
 }

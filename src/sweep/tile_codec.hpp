@@ -2,7 +2,8 @@
 // steps of their lattice if they have been rounded, and otherwise as their bits. These are
 // differenced along y and x for as long as that makes them smaller.
 //
-// If both ends have a guess of each value, only its miss is coded. Any guesses give the values back.
+// If both ends have a guess of each value, only its miss is coded. Any guesses give the values
+// back.
 #pragma once
 
 #include <span>
@@ -13,6 +14,7 @@ namespace adhex::sweep {
 
 Bytes encode_tiles(std::span<const double> values, std::span<const double> guesses = {});
 /// Throws halo::Unsound unless `code` holds just that many values. `guesses` may be `values`.
-void decode_tiles(const Bytes& code, std::span<double> values, std::span<const double> guesses = {});
+void decode_tiles(const Bytes& code, std::span<double> values,
+                  std::span<const double> guesses = {});
 
 }  // namespace adhex::sweep

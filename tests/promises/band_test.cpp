@@ -101,6 +101,23 @@ TEST(Band, ACrashAfterEverySaveChangesNothing) {
   }
 }
 
+// A chunk is coded against those before it, some of which then never reached a disk.
+TEST(Band, ASaveAfterSomeThatWereGivenUpIsWhole) {
+  Rig rig(cut(bar()), 2);
+  std::set<std::pair<std::uint32_t, int>> turned_away;
+  rig.turns_away = [&](const PieceId& piece) {
+    const auto item = sweep::Item::named(piece.item.name);
+    return item.kind == sweep::Item::Kind::chunk && item.number / schedule::fold_rounds % 4 == 2 &&
+           piece.block % 2 == 0 && turned_away.emplace(piece.block, item.number).second;
+  };
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  EXPECT_GE(turned_away.size(), 40U);
+  EXPECT_TRUE(ends_calmly(rig));
+}
+
 TEST(Band, TheseTestsSeeATileThatWakesWithAStaleState) {
   calm();
   const PlantBug plant("tile-wakes-stale");

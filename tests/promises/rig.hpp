@@ -47,6 +47,7 @@ class Rig : driver::Leadership, store::Pieces {
   Job job;
   std::uint64_t memory = std::uint64_t{1} << 32;
   std::optional<std::uint64_t> room;  ///< For all pieces.
+  std::function<bool(const PieceId&)> turns_away = [](const PieceId&) { return false; };
   std::uint64_t most_memory = 0;
   std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;                ///< For the next assign().

@@ -159,8 +159,8 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
                                     std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
   select(awake_, round);
-  // What is awake now will be recorded later, and a band that grows may soon be recorded larger.
-  if (pass == Pass::forward) tape_.expect(taped_size(awake_) * 9 / 8);
+  // What is awake now will be recorded later.
+  if (pass == Pass::forward) tape_.expect(taped_size(awake_));
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
   const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
   std::vector<StripCrossings> strips;

@@ -54,6 +54,28 @@ TEST(FieldCodec, RoundedTilesKeepEveryBitAndSpendNoneBelowTheirGrain) {
   }
 }
 
+TEST(FieldCodec, AnyGuessesGiveTheValuesBackAndNearOnesSaveBits) {
+  std::mt19937_64 random(2);
+  for (const bool rounded : {false, true}) {
+    Values values(4093);
+    Values near(values.size());
+    Values wild(values.size());
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      const int exponent = rounded ? -40 : static_cast<int>(random() % 200);
+      const auto steps = static_cast<double>(random() >> 12);
+      values[i] = std::ldexp(steps, exponent);
+      near[i] = std::ldexp(steps + static_cast<double>(random() % 4), exponent);
+      wild[i] = i % 9 == 0 ? NAN : std::bit_cast<double>(random());
+    }
+    for (const Values& guesses : {near, wild}) {
+      Values back = guesses;
+      decode_field(encode_field(values, {}, guesses), back, {}, back);
+      EXPECT_EQ(Bytes::adopt(back), Bytes::adopt(values));
+    }
+    EXPECT_LT(encode_field(values, {}, near).size(), encode_field(values).size() / 4);
+  }
+}
+
 TEST(FieldCodec, RefusesEveryCutOffField) {
   Values values(20, 1.5);
   const Bytes coded = encode_field(values);
