@@ -71,7 +71,13 @@ std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy
   } else {
     best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
   }
-  return best ? best : plan(live, occupancy, Occupancy::Scope::up);
+  const auto recomputes = [&](const Plan& on) {
+    return slowdown(live.demand, on.weights, occupancy.shares(live, on, {}));
+  };
+  if (best && recomputes(*best) < cost::worth_waiting) return best;
+  // Part of every node may be the same share of the threads, with far more memory.
+  std::optional<Plan> wide = plan(live, occupancy, Occupancy::Scope::up);
+  return !best || (wide && recomputes(*wide) <= 1) ? wide : best;
 }
 
 /// A pool divides its time evenly, so a newcomer takes more than the gaps. It therefore keeps off

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "model/larchmont.hpp"
+#include "saves/checkpoint_plan.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
@@ -122,6 +124,43 @@ TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
   }
   EXPECT_LE(cluster.stage.starts[id].size(), 4U);
   EXPECT_EQ(cluster.stage.starts[id].back().assignment.shares[1].memory, ample);
+}
+
+/// Four machines' share of the Larchmont run.
+Job larchmont_gradient() {
+  Job job{.kind = JobKind::gradient,
+          .problem = model::larchmont_problem({512, 256, 128}, model::larchmont_steps, 1),
+          .larchmont_seed = 1};
+  job.problem.block_counts = {4, 2, 2};
+  job.problem.round_steps = 4;
+  job.problem.sleeps = true;
+  std::vector<model::BlockInfo> blocks;
+  for (BlockId id = 0; id < 16; ++id) {
+    const Box owned = job.problem.partition().box(id);
+    const Box padded = job.problem.grid.pad(owned, job.problem.round_steps);
+    const std::uint64_t in_whole_lines = padded.size() / padded.extent(2) * (padded.extent(2) + 4);
+    blocks.push_back({id, owned.size(), padded.size(), in_whole_lines});
+  }
+  job.problem.blocks = blocks;
+  return job;
+}
+
+TEST(Sharing, TwoBandedGradientsRecomputeOnceWhereOneDenseTapeFits) {
+  const Job job = larchmont_gradient();
+  const std::uint64_t memory = std::uint64_t{3200} << 20;
+  ASSERT_GT(placement::demand_of(job).blocks[0].ample, memory * 3 / 4);
+  FakeCluster cluster({.nodes = 16, .memory = memory});
+  const JobId first = cluster.submit(alice, job);
+  cluster.start_of(first);
+  const JobId second = cluster.submit(bob, job);
+  cluster.world.run_for(5s);
+  for (const JobId id : {first, second}) {
+    EXPECT_EQ(cluster.status(id).waits_for, "");
+    ASSERT_FALSE(cluster.stage.starts[id].empty());
+    const Assignment& given = cluster.stage.starts[id].back().assignment;
+    const saves::CheckpointPlan plan(given);
+    EXPECT_FALSE(plan.whole().work.advances_again);
+  }
 }
 
 TEST(Sharing, AJobKeepsRoomForALostNodesBlocksOnlyIfNoSpareWouldTakeThem) {
