@@ -63,8 +63,8 @@ void GradientParts::for_each_run(const halo::Selection& tiles, const auto& visit
   std::size_t place = 0;
   for (const halo::Route::Runs& part : all.parts()) {
     if (!tiles.has(part.tile)) continue;
-    for (const halo::Route::Run& run : all.runs().subspan(part.begin, part.end - part.begin)) {
-      visit(run.offset, place, run.count);
+    for (const halo::Route::Run& run : all.runs(part)) {
+      visit(part.offset + run.offset, place, run.count);
       place += run.count;
     }
   }
