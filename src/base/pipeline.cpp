@@ -19,6 +19,8 @@ void Pipeline::set_helpers(Helpers* helpers) { own_helpers = helpers; }
 
 int Pipeline::runners() { return 1 + (own_helpers == nullptr ? 0 : own_helpers->available()); }
 
+int Pipeline::deserved() { return own_helpers == nullptr ? 1 : own_helpers->deserved(); }
+
 Pipeline::Clock::duration Pipeline::borrowed() { return own_borrowed; }
 
 void Pipeline::run(int stages, const Work& work) {
@@ -51,9 +53,8 @@ void Pipeline::finish() {
   }
 }
 
-void Pipeline::follow(int stage, int mark) {
-  if (stage == 0) return;
-  Stage& ahead = stages_[stage - 1];
+void Pipeline::follow(int stage, int mark, int leader) {
+  Stage& ahead = stages_[leader];
   const auto clear = [&] { return ahead.passed >= mark; };
   if (clear()) return;
   const auto start = Clock::now();

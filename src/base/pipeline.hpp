@@ -1,6 +1,6 @@
 // One task's work, cut into stages that idle threads may take over.
 //
-// Legs start in order, and each keeps behind the one before it: it follows that stage to a mark
+// Stages start in order, and each may keep behind an earlier one: it follows that stage to a mark
 // before it works there, and passes the mark afterwards. So a thread waits only for a stage that is
 // already running, and a thread that gets no help runs them one after another and never waits.
 #pragma once
@@ -29,6 +29,8 @@ class Pipeline {
     virtual ~Helpers() = default;
     /// How many a pipeline that began now could count on.
     virtual int available() = 0;
+    /// How many threads the caller's task is worth, itself included, beside the other tasks.
+    virtual int deserved() { return 1 + available(); }
     /// Between these two calls, helpers may take() stages and run_stage() them.
     virtual void offer(Pipeline& pipeline) = 0;
     virtual void withdraw(Pipeline& pipeline) = 0;
@@ -38,6 +40,8 @@ class Pipeline {
   static void set_helpers(Helpers* helpers);
   /// Itself and its available helpers.
   static int runners();
+  /// For cuts that cost something. Some of the runners() have work of their own to finish first.
+  static int deserved();
   /// The time that helpers have worked on its pipelines so far, less the time that it waited for
   /// them.
   static Clock::duration borrowed();
@@ -46,8 +50,12 @@ class Pipeline {
   /// threw.
   static void run(int stages, const Work& work);
 
-  /// Waits until the stage before `stage` has passed `mark`, or has ended.
-  void follow(int stage, int mark);
+  /// Waits until the earlier stage `leader` has passed `mark`, or has ended. A stage has one
+  /// follower at most.
+  void follow(int stage, int mark, int leader);
+  void follow(int stage, int mark) {
+    if (stage > 0) follow(stage, mark, stage - 1);
+  }
   /// A stage's marks are at least 0, and rise.
   void pass(int stage, int mark);
 

@@ -1,8 +1,6 @@
 #include "model/block_state.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -75,19 +73,6 @@ void BlockState::fill(const Box& box, std::span<const double> state) {
     });
   }
   parity(Vector::state) ^= changes;
-}
-
-double BlockState::departure(const Box& box, double rest) const {
-  const double* voltage = values(Vector::state, 0);
-  double most = 0;
-  bool finite = true;
-  cells_.for_each_run(box, [&](const CellRun& run) {
-    for (const double v : std::span(voltage + layout_(run.first), run.count)) {
-      most = std::max(most, std::abs(v - rest));
-      finite &= !std::isnan(v);
-    }
-  });
-  return finite ? most : std::numeric_limits<double>::infinity();
 }
 
 double BlockState::get(Vector vector, int field, Index cell) const {

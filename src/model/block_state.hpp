@@ -34,10 +34,8 @@ class BlockState {
   std::uint64_t unpack(Vector vector, const halo::Route& route, const halo::Selection& tiles,
                        std::span<const double> values);
 
-  /// These two are for an equation whose tiles sleep, and for a box within one tile. The first
-  /// gives its simulated cells one state. The second is a Departure: see band/rule.hpp.
+  /// For an equation whose tiles sleep: gives one state to the simulated cells of a box in a tile.
   void fill(const Box& box, std::span<const double> state);
-  double departure(const Box& box, double rest) const;
 
   /// One simulated, padded cell. They are slow, and serve tests.
   double get(Vector vector, int field, Index cell) const;

@@ -35,6 +35,8 @@ class Stepper {
   /// zero when it wakes, and its adjoint when the reverse pass first meets it. fold() and the
   /// accumulators may leave out tiles that have not been awake since the last fold:
   virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
+  /// For a problem that sleeps: see Departure in band/rule.hpp.
+  virtual double departure(const Box& /*cells*/, double /*rest*/) const { return 0; }
 
   /// With no mask, a stepper may still leave out cells that can change no bit of a beat's results.
   /// If it does, it tells how many simulated, owned cells a step of the chosen beat computes.

@@ -22,6 +22,8 @@ constexpr std::chrono::milliseconds half_life(500);
 /// A thread runs one group's short tasks for this long before it chooses a group again.
 constexpr std::chrono::milliseconds turn(2);
 
+thread_local double share_of_own_task = 0;
+
 void yield_to_event_thread() {
   const pid_t thread = ::gettid();
   ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + extra_niceness);
@@ -137,7 +139,14 @@ void ComputePool::charge(Group& group, Duration spent) {
 /// the other tasks count, unless many more tasks wait for them.
 int ComputePool::available() {
   const int share = std::max(size_ / unfinished_, unfinished_ <= 2 * size_ ? 4 : 1);
-  return std::min(share, size_) - 1;
+  return std::max(std::min(share, size_), deserved()) - 1;
+}
+
+/// A task that is only a little longer than the others would gain less than its cuts cost.
+int ComputePool::deserved() {
+  constexpr double slack = 0.2;
+  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ - slack));
+  return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
 void ComputePool::offer(Pipeline& pipeline) {
@@ -218,6 +227,7 @@ Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
   self.exchange_watch(Watch{task.patience(), std::move(task.overdue), &task.owner});
   const auto start = Clock::now() + Pipeline::borrowed();
   const InJob in_job(task.group);
+  share_of_own_task = task.share;
   task.work();
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
   --unfinished_;  // Before its successor can be added.

@@ -75,6 +75,7 @@ class ComputePool : private Pipeline::Helpers {
   };
 
   int available() override;
+  int deserved() override;
   void offer(Pipeline& pipeline) override;
   void withdraw(Pipeline& pipeline) override;
 

@@ -87,6 +87,8 @@ struct Task {
   /// For a short task whose data may still be in a core's cache: the number of the thread that
   /// should run it, ahead of other threads' lower ranks. An idle thread may take it all the same.
   std::optional<int> thread;
+  /// Its part in its group's recent work, if that is known. It is cut for that part of the threads.
+  double share = 0;
 
   /// So long that no slow or crowded machine comes near it.
   Duration patience() const {

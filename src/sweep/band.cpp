@@ -66,7 +66,7 @@ void Band::wake(int step) {
 }
 
 model::Departure Band::departure() const {
-  return std::bind_front(&model::BlockState::departure, &stepper_.state());
+  return std::bind_front(&model::Stepper::departure, &stepper_);
 }
 
 void Band::note(std::span<const model::Sample> samples) {

@@ -99,6 +99,14 @@ void BlockTasks::Member::account(Duration took) {
   tallies.timed_seconds += std::max(seconds(took) - spent.packing - spent.saving, 0.0);
 }
 
+/// Blocks with short tasks are never cut, and so many that the sum would hold them up.
+void BlockTasks::note_load(Member& member, Duration took) {
+  if (member.thread) return;
+  const std::int64_t change = (took.count() - member.load) / 4;
+  member.load += change;
+  load_ += change;
+}
+
 Task BlockTasks::task_of(Member& member) {
   return {.work = [this, &member] { work(member); },
           .group = job_,
@@ -107,7 +115,9 @@ Task BlockTasks::task_of(Member& member) {
           .overdue = [this, &member] { listeners_.overdue(member.index); },
           .then = [this, &member](Duration took) { return end_task(member, took); },
           .owner = shared_from_this(),
-          .thread = member.thread};
+          .thread = member.thread,
+          .share =
+              member.load == 0 ? 0 : static_cast<double>(member.load) / static_cast<double>(load_)};
 }
 
 void BlockTasks::work(Member& member) const {
@@ -161,6 +171,7 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
 
   std::unique_lock lock(member.mutex);
   member.account(took);
+  note_load(member, took);
   if (await == nullptr || member.closed) {
     member.stop.after_close = member.closed;
     sequel.done = [self = shared_from_this(), &member] {

@@ -7,6 +7,7 @@
 // block itself belongs to its task; between tasks, to whoever ends its wait.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -89,6 +90,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     // These never change.
     std::size_t index = 0;
     double cost = 0;
+    std::int64_t load = 0;      ///< The time that its last few tasks took on average.
     std::optional<int> thread;  ///< For its tasks, if they are short.
     std::uint64_t round_cell_steps = 0;
 
@@ -100,6 +102,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   /// Null if the block is on another node.
   Member* find(BlockId id) const { return id < by_id_.size() ? by_id_[id] : nullptr; }
   void choose_threads(const model::Problem& problem);
+  void note_load(Member& member, Duration took);
   Task task_of(Member& member);
   void work(Member& member) const;
   Sequel end_task(Member& member, Duration took);
@@ -111,7 +114,8 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   const Listeners listeners_;
   std::map<std::size_t, Member> members_;
   std::vector<Member*> by_id_;
-  const bool is_alone_;  ///< The job has no other node.
+  const bool is_alone_;                 ///< The job has no other node.
+  std::atomic<std::int64_t> load_ = 0;  ///< Of all members.
 };
 
 }  // namespace adhex::worker

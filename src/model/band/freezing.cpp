@@ -9,6 +9,7 @@
 
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
+#include "model/band/share_tiles.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
@@ -159,26 +160,35 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
   }
   const Strides strides = strides_in(tiles.around);
   if (band_.least_speed) spread_warnings(period, strides, tiles);
-  std::vector<std::pair<TileRecord*, int>> depths;
-  bool holds = true;
-  tiles.owned.for_each([&](Index at) {
-    TileRecord& tile = tiles[at];
-    if (tile.cells == 0 || tile.uncrossed > 0) return;
+  struct Verdict {
+    int depth;
+    bool holds;
+  };
+  const auto has_crossed = [&](Index at) {
+    return (band_.least_speed || tiles.mask[at].awake(period)) && tiles[at].cells > 0 &&
+           tiles[at].uncrossed == 0;
+  };
+  const auto judge = [&](Index at) {
+    const TileRecord& tile = tiles[at];
     band::Life& life = tiles.mask[at];
-    if (!life.awake(period) && !band_.least_speed) return;
     std::optional<Thickness>& thickness = thicknesses_[tiles.owned.index(at)];
     if (!thickness) thickness = screening_.value().thickness(at, damping(tile));
     const auto [gap, depth] = relaxed(&tile, strides, *thickness);
-    depths.emplace_back(&tile, depth);
+    bool holds = true;
     if (!life.awake(period)) {
-      holds = holds && is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
+      holds = is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
     } else if (may_freeze(at, tile, gap, period, departure)) {
       life.freezes = period + 1;
     } else if (period % look_interval == 0 && damping(tile) > 0 && tile.warned == band::never) {
-      holds = holds && is_above(least_excited(), at, departure);
+      holds = is_above(least_excited(), at, departure);
     }
-  });
-  for (const auto& [tile, depth] : depths) tile->depth = depth;
+    return Verdict{depth, holds};
+  };
+  bool holds = true;
+  for (const auto& [at, verdict] : judge_tiles(tiles.owned, has_crossed, judge)) {
+    tiles[at].depth = verdict.depth;
+    holds = holds && verdict.holds;
+  }
   return holds;
 }
 

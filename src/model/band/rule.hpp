@@ -24,7 +24,7 @@ namespace adhex::model {
 using Signal = std::uint32_t;
 
 /// The largest |v - rest| over the simulated cells of a box within one owned, awake tile, or 0 if
-/// there are none. A NaN counts as infinite.
+/// there are none. A NaN counts as infinite. Several threads may call it at once.
 using Departure = std::function<double(const Box& cells, double rest)>;
 
 class BandRule {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/band/share_tiles.hpp"
+
 namespace adhex::model {
 namespace {
 
@@ -89,10 +91,12 @@ void find_stirred(int period, const Calm& calm, const Departure& departure, cons
   const auto has_left_rest = [&](const Box& box) {
     return departure(box.intersect(cells.owned()), calm.voltage) > floor;
   };
-  tiles.owned.for_each([&](Index at) {
+  const auto is_watched = [&](Index at) {
+    return tiles.mask[at].wakes < period && tiles[at].stirred != all_octants;
+  };
+  const auto stirred_in = [&](Index at) -> Octants {
     const TileRecord& tile = tiles[at];
-    if (tile.stirred == all_octants || tiles.mask[at].wakes >= period) return;
-    if (tile.stirred == 0 && !has_left_rest(band::cells_of(at))) return;
+    if (tile.stirred == 0 && !has_left_rest(band::cells_of(at))) return 0;
     // A crossing ends the search in octants that have no tissue.
     const bool whole = calm.since_stimulus < fast_periods || tile.first_crossing != band::never;
     Octants stirred = whole ? all_octants : tile.stirred;
@@ -101,8 +105,10 @@ void find_stirred(int period, const Calm& calm, const Departure& departure, cons
         stirred |= bit_of(octant);
       }
     });
+    return stirred;
+  };
+  for (const auto& [at, stirred] : judge_tiles(tiles.owned, is_watched, stirred_in))
     stir(at, stirred, period, tiles);
-  });
 }
 
 void wake_those_due(int period, TileTable& tiles) {
@@ -113,16 +119,18 @@ void wake_those_due(int period, TileTable& tiles) {
 
 bool woke_in_time(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   const TileTable& tiles) {
-  double most = 0;
-  tiles.mask.tiles.for_each([&](Index waking) {
-    if (tiles.mask[waking].wakes != period) return;
+  const auto wakes = [&](Index at) { return tiles.mask[at].wakes == period; };
+  const auto is_in_time = [&](Index waking) {
+    double most = 0;
     const Box rim = band::cells_of(waking).grown({1, 1, 1}).intersect(cells.owned());
     band::tiles_of(rim).for_each([&](Index at) {
       if (tiles[at].stirred == 0 || !tiles.mask[at].awake(period)) return;
       most = std::max(most, departure(rim.intersect(band::cells_of(at)), calm.voltage));
     });
-  });
-  return most <= rim_floors * calm.floor;
+    return most <= rim_floors * calm.floor;
+  };
+  return std::ranges::all_of(judge_tiles(tiles.mask.tiles, wakes, is_in_time),
+                             [](const auto& judged) { return judged.second; });
 }
 
 }  // namespace adhex::model

@@ -199,12 +199,16 @@ template <class Model, class N, class Parameters>
     recorded.add_to(slice.parities->tape);
   }
   Progress progress;
-  const InflowKernel kernel = is_dual<N> ? arrays.inflows.tangent : arrays.inflows.forward;
+  const bool whole = slice.portion == Portion::whole;
+  const InflowKernels& kernels = arrays.inflows;
+  const InflowKernel kernel = is_dual<N> ? kernels.tangent
+                              : whole    ? kernels.forward
+                                         : kernels.at_seam;
   for_each_inflow<Model, N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
 
   // Only here are there enough registers for the elements and the cells in one loop.
   if constexpr (one_loop && is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
-    if (slice.forcing == nullptr) {
+    if (whole && slice.forcing == nullptr) {
       with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
         crossings =
             (taped ? advance_in_one_loop<Model, form, true>

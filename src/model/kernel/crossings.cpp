@@ -3,25 +3,34 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/recycling.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 
-StripCrossings::StripCrossings(const Rows& rows, std::size_t most_lines)
-    : rows_(rows),
-      room_(std::allocate_shared_for_overwrite<Crossing[]>(Recycling<Crossing>(),
-                                                           most_lines * line_width)) {}
+Crossing* StripCrossings::room(const Slice& slice) {
+  const std::size_t size = sizeof(Crossing) / sizeof(double) * line_width * slice.live.size();
+  return reinterpret_cast<Crossing*>(scratch(Scratch::crossings, size));
+}
 
-void StripCrossings::keep(int x, int step, const Crossing* end) {
-  const Box& owned = rows_.cells().owned();
-  for (const Crossing* crossing = room(); crossing != end; ++crossing) {
-    const auto [y, z] = std::div(std::int64_t{crossing->place}, std::int64_t{rows_.width()});
-    const Index cell = rows_.cell({x, static_cast<int>(y), static_cast<int>(z)});
+void StripCrossings::keep(const Rows& rows, int x, int step, std::span<const Crossing> crossings) {
+  if (crossings.empty()) return;
+  const Box owned = rows.local(rows.cells().owned());
+  const std::size_t earlier = found_.size();
+  for (const Crossing& crossing : crossings) {
+    const auto [y, z] = std::div(std::int64_t{crossing.place}, std::int64_t{rows.width()});
+    const Index cell{x, static_cast<int>(y), static_cast<int>(z)};
     if (!owned.contains(cell)) continue;
     const auto index = static_cast<std::uint32_t>(owned.index(cell));
-    found_.push_back({{index, step, crossing->before, crossing->after},
-                      {index, step, crossing->before_change, crossing->after_change}});
+    found_.push_back({{index, step, crossing.before, crossing.after},
+                      {index, step, crossing.before_change, crossing.after_change}});
   }
+  if (found_.size() > earlier) ends_.push_back(found_.size());
+}
+
+void StripCrossings::append_to(std::vector<std::span<const Found>>& slices) const {
+  std::size_t first = 0;
+  for (const std::size_t end : ends_)
+    slices.emplace_back(found_.data() + std::exchange(first, end), found_.data() + end);
 }
 
 void FirstCrossings::start(const Box& owned, std::span<const Sample> sampled) {
@@ -47,17 +56,15 @@ Guarded FirstCrossings::guarded() const {
 
 void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
                             std::vector<Sample>* tangents) {
-  std::vector<std::pair<std::uint64_t, const StripCrossings::Found*>> ordered;
-  for (const StripCrossings& strip : strips) {
-    for (const StripCrossings::Found& found : strip.found()) {
-      ordered.emplace_back(std::uint64_t{0U + found.sample.step} << 32 | found.sample.cell, &found);
+  std::vector<std::span<const StripCrossings::Found>> slices;
+  for (const StripCrossings& strip : strips) strip.append_to(slices);
+  std::ranges::sort(slices, {}, [](const auto& slice) { return rank_of(slice.front().sample); });
+  for (const auto& slice : slices) {
+    for (const StripCrossings::Found& found : slice) {
+      if (!note(found.sample.cell)) continue;
+      samples.push_back(found.sample);
+      if (tangents != nullptr) tangents->push_back(found.tangent);
     }
-  }
-  std::ranges::sort(ordered, [](const auto& a, const auto& b) { return a.first < b.first; });
-  for (const auto& [order, found] : ordered) {
-    if (!note(found->sample.cell)) continue;
-    samples.push_back(found->sample);
-    if (tangents != nullptr) tangents->push_back(found->tangent);
   }
 }
 

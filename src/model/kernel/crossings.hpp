@@ -1,7 +1,6 @@
 // The first time that each owned cell's voltage rises through the threshold.
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "model/equation.hpp"
@@ -11,26 +10,29 @@
 
 namespace adhex::model {
 
+/// Samples are sorted by this: by step, and then by cell.
+inline std::uint64_t rank_of(const Sample& sample) {
+  return std::uint64_t{0U + sample.step} << 32 | sample.cell;
+}
+
 /// What one strip finds in a round, so that strips share nothing.
-class StripCrossings {
+class alignas(line_bytes) StripCrossings {
  public:
   struct Found {
     Sample sample;
     Sample tangent;
   };
 
-  StripCrossings(const Rows& rows, std::size_t most_lines);
-
-  /// Where a kernel may write a slice's crossings.
-  Crossing* room() { return room_.get(); }
-  /// Keeps those of owned cells, from room() to `end`.
-  void keep(int x, int step, const Crossing* end);
-  const std::vector<Found>& found() const { return found_; }
+  /// Where a kernel may write a slice's crossings. It lasts until this thread's next call.
+  static Crossing* room(const Slice& slice);
+  /// Keeps those of owned cells, of one slice.
+  void keep(const Rows& rows, int x, int step, std::span<const Crossing> crossings);
+  /// Appends those of each slice that had any. They are in the order of their cells.
+  void append_to(std::vector<std::span<const Found>>& slices) const;
 
  private:
-  const Rows& rows_;
-  std::shared_ptr<Crossing[]> room_;
   std::vector<Found> found_;
+  std::vector<std::size_t> ends_;  ///< Of each slice's.
 };
 
 class FirstCrossings {

@@ -209,9 +209,17 @@ Elements::Folded Elements::fold(const Selection& selection, const TissueValues& 
     merge_into(folded.sensitivities, records.actual_parity());
     spread_in_plane(selection.list(x).all(), plane(x));
   });
-  for (int x = planes.end - 1; x >= planes.begin; --x) {
-    spread(selection.list(x).all(), plane(x), add_to_next, &Corners::next_x);
-  }
+  // Along x the planes depend on each other, so threads share the rows instead.
+  constexpr int height = 16;
+  share_planes({0, (rows_.rows() + height - 1) / height}, lines, [&](int group) {
+    for (int x = planes.end - 1; x >= planes.begin; --x) {
+      const List& list = selection.list(x);
+      const auto start = [&](int n) {
+        return list.lines.data() + list.rows[std::min(n * height, rows_.rows())];
+      };
+      spread({start(group), start(group + 1)}, plane(x), add_to_next, &Corners::next_x);
+    }
+  });
   share_planes(planes, lines, [&](int x) {
     merge_into(folded.gradients,
                pull_back(rows_, selection.tiles(), x, form_, sensitivities,

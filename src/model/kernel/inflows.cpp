@@ -21,17 +21,18 @@ ADHEX_INLINE auto writing_to(double*& inflows) {
   };
 }
 
-template <class N, Form form, bool reverse>
+template <class N, Form form, bool reverse, bool scales = true>
 [[gnu::flatten]] void store_inflows(const Arrays& arrays, const Slice& slice, Range batch,
                                     Progress& progress, double* inflows) {
-  conduct<N, form, reverse>(arrays, slice, batch, progress, writing_to<N>(inflows));
+  conduct<N, form, reverse, scales && !reverse, scales>(arrays, slice, batch, progress,
+                                                        writing_to<N>(inflows));
 }
 
 /// The elements above the live lines have no adjoint at any corner, and so no fluxes.
-template <Form form>
+template <Form form, bool scales = true>
 [[gnu::flatten]] void collect(const Arrays& arrays, const Slice& slice, Range batch,
                               Progress& progress, double* inflows) {
-  Sums<Lanes, form, true> sums(arrays, slice, progress);
+  Sums<Lanes, form, true, false, scales> sums(arrays, slice, progress);
   for (const Line& line : slice.lines_in(batch)) {
     Side<Lanes> sides[line_parts];
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
@@ -42,11 +43,47 @@ template <Form form>
   sums.end_batch();
 }
 
+/// The carries along x are still zero. A sheet has one plane, and so no seams.
+template <Form form, bool reverse>
+void store_from_above(const Arrays& arrays, const Slice& slice) {
+  if constexpr (form != Form::sheet) {
+    Progress progress;
+    const auto in_batches = [&](InflowKernel kernel, int first, int end) {
+      for (; first < end; first += batch_lines) {
+        kernel(arrays, slice, {first, first + batch_lines < end ? first + batch_lines : end},
+               progress, slice.from_above + std::ptrdiff_t{first} * line_width);
+      }
+    };
+    in_batches(store_inflows<Lanes, form, reverse, false>, slice.visited.begin, slice.live.end);
+    if (reverse) in_batches(collect<form, false>, slice.live.end, slice.visited.end);
+  }
+}
+
+/// The addition is that of lower_cell(), so the bits are those of a whole slice.
+[[gnu::flatten]] void join_at_seam(const Arrays& arrays, const Slice& slice, Range batch,
+                                   Progress& /*progress*/, double* inflows) {
+  const double* above = slice.from_above + std::ptrdiff_t{batch.begin} * line_width;
+  const auto* const below = static_cast<const double*>(slice.x_carries);
+  for (const Line& line : slice.lines_in(batch)) {
+    for (int lane = 0; lane < line_width; lane += lane_count) {
+      const std::size_t place = line.place - slice.first_place + lane;
+      const Lanes forcing = slice.forcing == nullptr ? Lanes{} : load(slice.forcing + place);
+      const Lanes sum = load(below + place) + load(above + lane);
+      store(inflows + lane, inflow(forcing, load(arrays.distinct_rates + line.rates + lane), sum));
+    }
+    above += line_width;
+    inflows += line_width;
+  }
+}
+
 template <Form form>
 constexpr InflowKernels kernels_of{.forward = store_inflows<Lanes, form, false>,
                                    .tangent = store_inflows<Tangent<Lanes>, form, false>,
                                    .reverse = store_inflows<Lanes, form, true>,
-                                   .above_live = collect<form>};
+                                   .above_live = collect<form>,
+                                   .forward_elements = store_from_above<form, false>,
+                                   .reverse_elements = store_from_above<form, true>,
+                                   .at_seam = join_at_seam};
 
 }  // namespace
 

@@ -59,6 +59,7 @@ void mark_lanes(const Rows& rows, int x, std::vector<Line>& lines) {
 
 void List::close() {
   rows.push_back(static_cast<int>(lines.size()));
+  used_rows = rise(rows);
   if (lines.empty()) return;
   lines.resize(lines.size() + lines_ahead, lines.back());
   taped.resize(lines.size(), taped.back());
@@ -68,6 +69,7 @@ void List::add_to(Guarded& guarded) const {
   guarded.add(lines);
   guarded.add(taped);
   guarded.add(rows);
+  guarded.add(std::span(&used_rows, 1));
 }
 
 Guarded guarded_lists(const Lists& lists, Parity parity, const Lists& others) {

@@ -6,8 +6,16 @@
 #include <vector>
 
 #include "model/kernel/rates.hpp"
+#include "model/kernel/slice.hpp"
 
 namespace adhex::model {
+
+/// Where a rising list of counts leaves its first value, and reaches its last.
+Range rise(const auto& counts) {
+  const int end = std::ranges::lower_bound(counts, counts.back()) - counts.begin();
+  const int begin = std::ranges::upper_bound(counts, counts.front()) - counts.begin() - 1;
+  return {std::min(begin, end), end};
+}
 
 /// Some lines of a plane, by y and then z.
 struct List {
@@ -15,6 +23,7 @@ struct List {
   /// Where each is on the tape, which packs the lists of all planes in their order.
   std::vector<Corners> taped;
   std::vector<int> rows;  ///< Each row's first line, and the end.
+  Range used_rows;        ///< From the first that has a line to the last.
 
   int size() const { return rows.back(); }
   std::span<const Line> all() const { return {lines.data(), lines.data() + size()}; }

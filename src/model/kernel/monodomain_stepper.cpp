@@ -162,24 +162,26 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   // What is awake now will be recorded later.
   if (pass == Pass::forward) tape_.expect(taped_size(awake_));
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
-  const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states());
-  std::vector<StripCrossings> strips;
-  for (int i = 0; i < wavefront.strips(); ++i) strips.emplace_back(rows_, awake_.longest_list());
+  const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states(),
+                            !is_sampled(round));
+  std::vector<StripCrossings> strips(wavefront.strips());
   std::vector<Parities> parities(wavefront.strips());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   const bool takes_signals = potentials_ && samples != nullptr;
   if (takes_signals) potentials_->begin(round, awake_, *samples, pass == Pass::tangent);
   wavefront.for_each([&](Slice& slice) {
+    if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
     if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
     stimuli_.force(slice, step, pass == Pass::tangent);
     slice.rounds_voltage = mask_ != nullptr && rounds_voltage_after(step);
     slice.parities = &parities[slice.strip];
     if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
-    const Crossing* end = kernel(arrays_, slice, strips[slice.strip].room());
+    Crossing* const first = StripCrossings::room(slice);
+    Crossing* const end = kernel(arrays_, slice, first);
     if (samples == nullptr) return;
     probes_.note(slice);
-    strips[slice.strip].keep(slice.x, step, end);
+    strips[slice.strip].keep(rows_, slice.x, step, {first, end});
   });
   state_.parity(Vector::state) ^= total(parities, &Parities::vector);
   if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
@@ -216,7 +218,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   for (int x = 0; x < rows_.planes(); ++x)
     adjoint_parity ^= filed.add(round.steps, x, {0, rows_.rows()});
   const Wavefront wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form,
-                            states());
+                            states(), !is_sampled(round));
   std::vector<Parities> parities(wavefront.strips());
   const auto enter = [&](Slice& slice) {
     slice.parities = &parities[slice.strip];
@@ -232,6 +234,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   }
   wavefront.for_each([&](Slice& slice) {
     const int step = enter(slice);
+    if (slice.portion == Portion::elements) return arrays_.inflows.reverse_elements(arrays_, slice);
     stimuli_.gather(slice, step, arrays_.adjoint);
     kernels_.reverse(arrays_, slice);
     Parity& seeded = slice.parities->vector.lanes[0];
@@ -241,7 +244,6 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   });
   adjoint_parity ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
-  filed.check();
   slot.check(total(parities, &Parities::tape));
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/pages.hpp"
 #include "model/kernel/crossings.hpp"
+#include "model/kernel/departure.hpp"
 #include "model/kernel/elements.hpp"
 #include "model/kernel/inflows.hpp"
 #include "model/kernel/parameters.hpp"
@@ -37,6 +38,9 @@ class MonodomainStepper final : public Stepper {
   void set_parameters(const Fields& padded) override;
   void set_lead_fields(std::span<const std::span<const double>> fields) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
+  double departure(const Box& cells, double rest) const override {
+    return largest_departure(rows_, stored_, arrays_.state, cells, rest);
+  }
   void choose_beat(int beat) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;

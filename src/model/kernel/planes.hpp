@@ -10,8 +10,8 @@ namespace adhex::model {
 
 /// Calls visit(x) for each plane. They have `lines` in all.
 void share_planes(Range planes, std::ptrdiff_t lines, const auto& visit) {
-  constexpr std::ptrdiff_t least_lines = 8192;
-  constexpr std::ptrdiff_t most_parts = 8;
+  constexpr std::ptrdiff_t least_lines = 4096;
+  constexpr std::ptrdiff_t most_parts = 16;
   const int parts =
       static_cast<int>(std::clamp<std::ptrdiff_t>(lines / least_lines, 1, most_parts));
   Pipeline::run(parts, [&](Pipeline& /*unused*/, int part) {

@@ -104,7 +104,7 @@ struct NoSensitivities {
 };
 
 /// Takes a batch from its fluxes to its inflows. It holds copies, which no store can alias.
-template <class N, Form form, bool reverse, bool may_force = !reverse>
+template <class N, Form form, bool reverse, bool may_force = !reverse, bool scales = true>
 class Sums {
  public:
   ADHEX_INLINE Sums(const Arrays& arrays, const Slice& slice, Progress& progress)
@@ -132,8 +132,9 @@ class Sums {
       });
     }
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      inflows[part] = inflow(inflows[part], load(rates_ + line.rates + part * lane_count),
-                             assembler_.along_z_and_x(sides[part], carries + part));
+      const N sum = assembler_.along_z_and_x(sides[part], carries + part);
+      inflows[part] =
+          scales ? inflow(inflows[part], load(rates_ + line.rates + part * lane_count), sum) : sum;
     });
     take(listed, inflows);
   }
@@ -157,8 +158,8 @@ class Sums {
 };
 
 /// Calls take(a line, the inflow of each of its parts) for each of the batch. `may_force` is false
-/// where the slice is known to have no stimulus.
-template <class N, Form form, bool reverse, bool may_force = !reverse>
+/// where the slice is known to have no stimulus. Unless it `scales`, it gives K v itself.
+template <class N, Form form, bool reverse, bool may_force = !reverse, bool scales = true>
 ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch, Progress& progress,
                           const auto& take) {
   using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
@@ -171,7 +172,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch,
   Accumulator sensitivities(arrays, slice, batch, taped_faces);
   const Source<N> tensors =
       Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start * size);
-  Sums<N, form, reverse, may_force> sums(arrays, slice, progress);
+  Sums<N, form, reverse, may_force, scales> sums(arrays, slice, progress);
 
   const Line* const lines = slice.lines;
   Side<N> sides[one_loop ? 1 : batch_lines][line_parts];

@@ -23,13 +23,6 @@ void append(Line line, const Selection::Place* places, List& list) {
   list.lines.push_back(line);
 }
 
-/// Where a rising list of counts leaves its first value, and reaches its last.
-Range rise(const auto& counts) {
-  const int end = std::ranges::lower_bound(counts, counts.back()) - counts.begin();
-  const int begin = std::ranges::upper_bound(counts, counts.front()) - counts.begin() - 1;
-  return {std::min(begin, end), end};
-}
-
 }  // namespace
 
 Selection::Selection(const Rows& rows, const Lists& stored)
@@ -48,7 +41,7 @@ void Selection::select(TileSet tiles) {
   for (int x = 0; x < rows_.planes(); ++x) {
     if (repeats(x) || !(changed(x) || changed(x + 1))) continue;
     fresh.push_back(x);
-    lines += lists_[x]->size();
+    lines += stored_[x]->size();
   }
   share_planes({0, static_cast<int>(fresh.size())}, lines, [&](int i) { replace_list(fresh[i]); });
   for (int x = 0; x < rows_.planes(); ++x) {
@@ -115,15 +108,21 @@ std::shared_ptr<const List> Selection::make_list(int x) const {
 
 void Selection::count_lines() {
   packed_starts_.assign(1, 0);
-  lines_below_.assign(rows_.rows() + 1, 0);
-  longest_list_ = 0;
-  for (const auto& list : lists_) {
+  for (const auto& list : lists_)
     packed_starts_.push_back(packed_starts_.back() + std::ptrdiff_t{list->size()} * line_width);
-    longest_list_ = std::max(longest_list_, list->size());
-    std::ranges::transform(lines_below_, list->rows, lines_below_.begin(), std::plus{});
-  }
   planes_ = rise(packed_starts_);
-  used_rows_ = rise(lines_below_);
+}
+
+Selection::Extent Selection::extent(Range planes) const {
+  Extent all{{rows_.rows(), 0}};
+  for (int x = planes.begin; x < planes.end; ++x) {
+    const List& list = *lists_[x];
+    if (list.size() == 0) continue;
+    all = {{std::min(all.rows.begin, list.used_rows.begin),
+            std::max(all.rows.end, list.used_rows.end)},
+           std::max(all.longest_list, list.size())};
+  }
+  return all;
 }
 
 }  // namespace adhex::model

@@ -28,12 +28,13 @@ class Selection {
   std::ptrdiff_t packed_start(int x) const { return packed_starts_[x]; }
   std::ptrdiff_t packed_size() const { return packed_starts_.back(); }
 
-  /// The planes and the rows from the first that has a line to the last.
+  /// The planes from the first that has a line to the last.
   Range planes() const { return planes_; }
-  Range rows() const { return used_rows_; }
-  /// The lines of all planes below row y.
-  std::int64_t lines_below(int y) const { return lines_below_[y]; }
-  int longest_list() const { return longest_list_; }
+  struct Extent {
+    Range rows;  ///< From the first that has a line to the last.
+    int longest_list = 0;
+  };
+  Extent extent(Range planes) const;
 
   /// The lists that it has made.
   Guarded guarded() const { return guarded_lists(lists_, parity_, stored_); }
@@ -51,10 +52,7 @@ class Selection {
   Lists lists_;
   Parity parity_ = 0;
   std::vector<std::ptrdiff_t> packed_starts_;
-  std::vector<std::int64_t> lines_below_;
   Range planes_;
-  Range used_rows_;
-  int longest_list_ = 0;
 };
 
 }  // namespace adhex::model

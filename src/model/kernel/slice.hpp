@@ -42,6 +42,11 @@ struct InflowKernels {
   InflowKernel tangent;
   InflowKernel reverse;     ///< It also adds to the sensitivities.
   InflowKernel above_live;  ///< In reverse, for the visited lines after the live ones.
+  /// These two do all of a Portion::elements, and `at_seam` stands in for the first four in a
+  /// Portion::cells.
+  void (*forward_elements)(const Arrays&, const Slice&);
+  void (*reverse_elements)(const Arrays&, const Slice&);
+  InflowKernel at_seam;
 };
 
 /// A block's arrays. Field i of a vector starts at i * stride.
@@ -93,6 +98,10 @@ struct TapePlace {
   std::ptrdiff_t after_next_x = 0;  ///< and in the one after it.
 };
 
+/// Where a slab meets a seam (see cuts.hpp), a slice is visited twice: first for its elements, and
+/// later for its cells.
+enum class Portion : std::uint8_t { whole, elements, cells };
+
 struct Slice {
   int strip;
   int x;
@@ -116,6 +125,9 @@ struct Slice {
   void* y_carries;                 ///< For one full row.
   SpreadParity* x_carries_parity;  ///< A running one. With a tangent it is not kept.
   Lookahead lookahead;
+  Portion portion = Portion::whole;
+  /// Unless it is whole: for each line of the list, what the plane's own elements add to K v.
+  double* from_above = nullptr;
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   TapePlace tape;

@@ -11,8 +11,13 @@ TileSet::TileSet(const Rows& rows, bool full) : shift_(rows.along_axes(rows.cell
 
 TileSet::TileSet(const Rows& rows, const band::Mask& mask, int period) : TileSet(rows, false) {
   const Box padded = band::tiles_of(rows.cells().padded());
-  padded.for_each([&](Index tile) {
-    flags_[tiles_.index(rows.along_axes(tile - padded.lo))] = mask[tile].awake(period) ? 1 : 0;
+  const Box row_starts{padded.lo, {padded.hi[0], padded.hi[1], padded.lo[2] + 1}};
+  const std::size_t stride = tiles_.index(rows.along_axes({0, 0, 1}));
+  const std::size_t length = padded.extent(2);
+  row_starts.for_each([&](Index first) {
+    std::uint8_t* const flags = &flags_[tiles_.index(rows.along_axes(first - padded.lo))];
+    const band::Life* const lives = &mask[first];
+    for (std::size_t i = 0; i < length; ++i) flags[i * stride] = lives[i].awake(period) ? 1 : 0;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <xmmintrin.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
@@ -14,7 +15,6 @@ namespace {
 
 /// Strips of less work, in steps of one state of one cell, are done before a helper has woken up.
 constexpr std::ptrdiff_t least_strip_work = 1 << 17;
-constexpr int most_runners = 8;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
@@ -29,97 +29,141 @@ int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
   return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
 }
 
-/// The fewest strips that fit, or more if that gives each helper as many.
-int strip_count(const Selection& awake, int most_lines, int steps, int states) {
-  const int most = std::max(awake.rows().size() / std::clamp(3 * steps, 4, 12), 1);
-  const int fitting = std::min((awake.longest_list() + most_lines - 1) / most_lines, most);
-  const int worthwhile = static_cast<int>(
-      std::min<std::ptrdiff_t>(most, awake.packed_size() * steps * states / least_strip_work));
-  if (worthwhile <= fitting || awake.planes().size() == 1) return fitting;
-  const int runners = std::min(Pipeline::runners(), most_runners);
-  return std::min((fitting + runners - 1) / runners * runners, worthwhile);
-}
-
 bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; }
 
 }  // namespace
 
+// A tangent only serves `verify`, and has no kernels for seams.
 Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, Form form,
-                     int states)
+                     int states, bool may_split)
     : rows_(rows),
       awake_(awake),
-      numbers_(pass == Pass::tangent ? 2 : 1),
-      cuts_{awake.rows().begin} {
-  if (awake.packed_size() == 0) return;
-  add_stages(pass, steps);
-  cut(strip_count(awake, fitting_lines(pass, steps, form, states, rows.planes()), steps, states));
-  if (strips() > 1)
-    handed_ = scratch(Scratch::wavefront, y_carries_size() * steps * (rows.planes() + steps));
+      pass_(pass),
+      stages_(make_stages(steps)),
+      cuts_(make_cuts(form, states, may_split && pass != Pass::tangent)) {
+  if (strips() <= 1) return;
+  std::size_t size = y_carries_size() * steps * (cuts_.fronts + 1);
+  for (const int x : cuts_.planes) {
+    seam_starts_.push_back(size);
+    size += awake.packed_start(x + steps) - awake.packed_start(x - steps);
+  }
+  handed_ = scratch(Scratch::wavefront, size);
 }
 
-void Wavefront::add_stages(Pass pass, int steps) {
+std::vector<Wavefront::Stage> Wavefront::make_stages(int steps) const {
   const Cells& cells = rows_.cells();
   const auto box = [&](int step) {
     return step > steps ? Box{}
                         : rows_.local(cells.grid().pad(cells.owned(), cells.depth() - step));
   };
+  std::vector<Stage> stages;
   for (int n = 0; n < steps; ++n) {
-    const int step = pass == Pass::reverse ? steps - 1 - n : n;
-    Stage& stage = stages_.emplace_back(Stage{step, box(step), box(step + 1), box(step + 2)});
+    const int step = pass_ == Pass::reverse ? steps - 1 - n : n;
+    Stage& stage = stages.emplace_back(Stage{step, box(step), box(step + 1), box(step + 2)});
     // The uppermost cells are only read, unless they go on the tape or have an adjoint.
-    if (pass == Pass::forward || pass == Pass::tangent) stage.visited.hi = stage.live.hi;
+    if (pass_ == Pass::forward || pass_ == Pass::tangent) stage.visited.hi = stage.live.hi;
     for (int z = 0; z < rows_.width(); z += line_width) {
       const auto below = [&](int end) { return (1U << std::clamp(end - z, 0, line_width)) - 1; };
       stage.live_lanes.push_back(below(stage.live.hi[2]) & ~below(stage.live.lo[2]));
     }
   }
+  return stages;
 }
 
-// The cuts are those of the first stage, and the work is shared evenly at the middle one.
-void Wavefront::cut(int count) {
-  const std::int64_t all = awake_.lines_below(rows_.rows());
-  for (int y = awake_.rows().begin + 1; y < awake_.rows().end; ++y) {
-    if (awake_.lines_below(y) * count >= all * std::ssize(cuts_)) cuts_.push_back(y + stages() / 2);
-  }
-  cuts_.push_back(awake_.rows().end + stages());
+Cuts Wavefront::make_cuts(Form form, int states, bool may_split) const {
+  const std::ptrdiff_t worthwhile = awake_.packed_size() * stages() * states / least_strip_work;
+  const bool shares = worthwhile > 1 && awake_.planes().size() > 1;
+  const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Pipeline::deserved()) : 1;
+  const Box& inner = (pass_ == Pass::reverse ? stages_.front() : stages_.back()).live;
+  return {awake_, stages(), fitting_lines(pass_, stages(), form, states, rows_.planes()),
+          static_cast<int>(threads), may_split ? Range{inner.lo[0], inner.hi[0]} : Range{}};
 }
 
-Wavefront::Strip Wavefront::begin_strip(int number) const {
-  const Range rows{cuts_[number], cuts_[number + 1]};
-  const std::size_t places = static_cast<std::size_t>(rows.size()) * rows_.width();
+Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Strip* next) const {
+  const std::size_t places = static_cast<std::size_t>(strip.rows.size()) * rows_.width();
   const std::size_t x_size = stages_.size() * x_carries_size(places);
   double* room = scratch(Scratch::tile, x_size + y_carries_size());
   std::fill_n(room, x_size, 0);
-  return {number, rows, places, {room, x_size}, room + x_size, {}};
+  return {strip, number, next, places, {room, x_size}, room + x_size, {}};
 }
 
-void Wavefront::for_each(const std::function<void(Slice&)>& visit) const {
-  if (strips() == 0) return;
+void Wavefront::for_each(const Visit& visit) const {
   Parity carried = 0;
-  Pipeline::run(strips(), [&](Pipeline& pipeline, int number) {
-    Strip strip = begin_strip(number);
-    for (int front = awake_.planes().begin; front < awake_.planes().end + stages() - 1; ++front) {
-      pipeline.follow(number, front);
-      for (int n = 0; n < stages(); ++n) visit_slice(strip, front, n, visit);
-      pipeline.pass(number, front);
-      plant_flip("flip-between-planes", strip.x_carries);
-    }
-    merge_into(carried, parity_of(std::as_bytes(std::span(strip.carried.lanes))) ^
-                            parity_of(std::as_bytes(strip.x_carries)));
-    _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
-  });
-  if (carried != 0 && numbers_ == 1) throw_corrupted("carries");
+  int first_number = 0;
+  for (const std::span<const Strip> strips :
+       {std::span(cuts_.of_slabs), std::span(cuts_.of_seams)}) {
+    const auto count = static_cast<int>(strips.size());
+    if (count == 0) break;
+    Pipeline::run(count, [&](Pipeline& pipeline, int i) {
+      const bool goes_on = i + 1 < count && strips[i + 1].below == i;
+      Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr);
+      const Range fronts = run.piece.fronts(stages());
+      for (int front = fronts.begin; front < fronts.end; ++front) {
+        if (run.below) pipeline.follow(i, front, *run.below);
+        visit_front(run, front, visit);
+        pipeline.pass(i, front);
+        plant_flip("flip-between-planes", run.x_carries);
+      }
+      run.note(run.x_carries);
+      merge_into(carried, parity_of(std::as_bytes(std::span(run.carried.lanes))));
+      _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
+    });
+    first_number += count;
+  }
+  if (carried != 0 && pass_ != Pass::tangent) throw_corrupted("carries");
 }
 
-Slice Wavefront::slice(Strip& strip, int n, int x, Range rows) const {
+/// The stages that have a plane here share the fetching of the next one. At the strip's end, each
+/// stage fetches its share of the next strip as it visits the last plane.
+void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
+  const Piece& piece = run.piece;
+  const auto is_idle = [&](int n) { return !piece.planes_at(n).contains(front - n); };
+  Range busy{0, stages()};
+  while (is_idle(busy.begin)) ++busy.begin;
+  while (is_idle(busy.end - 1)) --busy.end;
+  const Lookahead ahead = lookahead(run, front - busy.begin + 1);
+  const bool drains = !piece.upper_cut && front + 1 >= piece.planes.end;
+  const Range sharers = drains ? Range{0, stages()} : busy;
+  const int share = (ahead.share.size() + sharers.size() - 1) / sharers.size();
+
+  for (int n = busy.begin; n < busy.end; ++n) {
+    const Box& box = stages_[n].visited;
+    const int x = front - n;
+    const Range rows{std::max(run.rows.begin - n, box.lo[1]),
+                     std::min(run.rows.end - n, box.hi[1])};
+    if (!has_plane(box, x) || rows.size() <= 0) continue;
+    const bool at_lower_cut = piece.lower_cut && x == piece.planes_at(n).begin;
+    const bool at_upper_cut = piece.upper_cut && x == piece.planes_at(n).end - 1;
+    if (piece.is_seam() && at_lower_cut)
+      pass_x_carries(run, *piece.lower_cut, slice(run, n, x - 1, rows));
+
+    Slice slice = this->slice(run, n, x, rows);
+    if (slice.visited.size() == 0) continue;
+    if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
+      slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
+      slice.from_above = at_seam(*piece.lower_cut, x);
+    }
+    const int first = ahead.share.begin + (n - sharers.begin) * share;
+    const int end = drains && n > busy.begin ? first : std::min(first + share, ahead.share.end);
+    slice.lookahead = {.lines = ahead.lines,
+                       .share = {first, end},
+                       .pace = std::max(slice.live.size() / std::max(share, 1), 1),
+                       .start = ahead.start,
+                       .taped = ahead.taped - awake_.packed_start(x)};
+    visit_slice(run, n, slice, visit);
+    if (!piece.is_seam() && at_upper_cut) pass_x_carries(run, *piece.upper_cut, slice);
+  }
+}
+
+Slice Wavefront::slice(Run& run, int n, int x, Range rows) const {
   const Stage& stage = stages_[n];
   const List& list = awake_.list(x);
   const auto line = [&](int y) { return list.rows[std::clamp(y, rows.begin, rows.end)]; };
   const int high = line(x < stage.live.hi[0] ? stage.live.hi[1] : 0);
   const Box& next = stage.live_next;
   // No carry is kept for rows below the block.
-  const int first_row = std::max(strip.rows.begin - n, 0);
-  return {.strip = strip.number,
+  const int first_row = std::max(run.rows.begin - n, 0);
+  return {.strip = run.number,
           .x = x,
           .step = stage.step,
           .rows = rows,
@@ -131,67 +175,80 @@ Slice Wavefront::slice(Strip& strip, int n, int x, Range rows) const {
           .live_next = has_plane(next, x) ? Range{line(next.lo[1]), line(next.hi[1])} : Range{},
           .live_lanes = stage.live_lanes.data(),
           .first_place = static_cast<std::uint32_t>(first_row) * rows_.width(),
-          .places = static_cast<std::uint32_t>(strip.places),
-          .x_carries = strip.x_carries.data() + n * x_carries_size(strip.places),
-          .y_carries = strip.y_carries,
-          .x_carries_parity = &strip.carried};
+          .places = static_cast<std::uint32_t>(run.places),
+          .x_carries = run.x_carries.data() + n * x_carries_size(run.places),
+          .y_carries = run.y_carries,
+          .x_carries_parity = &run.carried};
 }
 
-void Wavefront::visit_slice(Strip& strip, int front, int n,
-                            const std::function<void(Slice&)>& visit) const {
+void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const {
   const Box& box = stages_[n].visited;
-  const int x = front - n;
-  const Range rows{std::max(strip.rows.begin - n, box.lo[1]),
-                   std::min(strip.rows.end - n, box.hi[1])};
-  if (!has_plane(box, x) || rows.size() <= 0) return;
-  const std::vector<int>& starts = awake_.list(x).rows;
-  if (starts[rows.begin] == starts[rows.end]) return;
-
+  const std::vector<int>& starts = awake_.list(slice.x).rows;
   const auto joined_at = [&](int y) {
     return y > box.lo[1] && y < box.hi[1] && starts[y - 1] < starts[y] && starts[y] < starts[y + 1];
   };
-  Slice slice = this->slice(strip, n, x, rows);
+  const bool takes = joined_at(slice.rows.begin);
+  const bool leaves = joined_at(slice.rows.end);
   const std::size_t size = y_carries_size();
-  if (joined_at(rows.begin) || joined_at(rows.end)) {
+  if (takes || leaves) {
+    const int front = run.fronts_before + slice.x + n - run.piece.planes.begin;
     double* const handed = handed_ + (front * stages_.size() + n) * size;
     slice.y_carries = handed;
     // The next slice's carries follow, and have left the cache since the strip before wrote them.
     for (std::size_t i = size; i < 2 * size; i += line_width) __builtin_prefetch(handed + i, 0, 2);
   }
   const std::span y_carries(static_cast<double*>(slice.y_carries), size);
-  const auto note_y_carries = [&] {
-    strip.carried.lanes[0] ^= parity_of(std::as_bytes(y_carries));
-  };
-  if (joined_at(rows.begin)) {
+  if (takes) {
     plant_flip("flip-between-strips", y_carries);
-    note_y_carries();
+    run.note(y_carries);
   } else {
     std::ranges::fill(y_carries, 0);
   }
-  slice.lookahead = lookahead(strip, slice, n);
+  std::span<double> from_above;
+  if (slice.portion != Portion::whole) {
+    const std::ptrdiff_t end = pass_ == Pass::reverse ? slice.visited.end : slice.live.end;
+    from_above = {slice.from_above + std::ptrdiff_t{slice.visited.begin} * line_width,
+                  slice.from_above + end * line_width};
+  }
+  if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
   visit(slice);
-  if (joined_at(rows.end)) note_y_carries();
+  if (!from_above.empty()) run.note(from_above);
+  if (leaves) run.note(y_carries);
 }
 
-Lookahead Wavefront::lookahead(const Strip& strip, const Slice& slice, int n) const {
-  int x = slice.x + n + 1;
-  Range rows = strip.rows;
-  if (x >= awake_.planes().end) {  // The next strip comes next. A sheet has no other plane.
-    if (strip.number + 1 == strips() || x > awake_.planes().end) return {};
-    x = awake_.planes().begin;
-    rows = {rows.end, cuts_[strip.number + 2]};
+/// `last` is a slab's last plane. Only where that has lines can a carry be other than zero. The
+/// seam notes the carries that it takes as it overwrites them.
+void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
+  double* waiting = at_seam(cut, last.x) + std::ptrdiff_t{last.visited.begin} * line_width;
+  const std::span all(waiting, std::size_t{line_width} * last.visited.size());
+  const bool takes = run.piece.is_seam();
+  for (const Line& line : last.lines_in(last.visited)) {
+    double* const own = static_cast<double*>(last.x_carries) + (line.place - last.first_place);
+    std::memcpy(takes ? own : waiting, takes ? waiting : own, line_bytes);
+    waiting += line_width;
+  }
+  if (!takes) run.note(all);
+}
+
+double* Wavefront::at_seam(int cut, int x) const {
+  const int first = cuts_.planes[cut] - stages();
+  return handed_ + seam_starts_[cut] + (awake_.packed_start(x) - awake_.packed_start(first));
+}
+
+/// All of the strip's lines in plane x.
+Lookahead Wavefront::lookahead(const Run& run, int x) const {
+  Range rows = run.rows;
+  if (x >= std::max(run.piece.planes.end, run.piece.planes_at(stages() - 1).end)) {
+    if (run.next == nullptr) return {};
+    x = run.piece.planes.begin;  // A sheet has no other plane.
+    rows = run.next->rows;
   }
   const List& list = awake_.list(x);
   const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
-  const std::int64_t first = line(rows.begin - (stages() - 1));
-  const std::int64_t count = line(rows.end + 1) - first;
-  const Range share{static_cast<int>(first + count * n / stages()),
-                    static_cast<int>(first + count * (n + 1) / stages())};
   return {.lines = list.lines.data(),
-          .share = share,
-          .pace = std::max(slice.live.size() / std::max(share.size(), 1), 1),
+          .share = {line(rows.begin - (stages() - 1)), line(rows.end + 1)},
           .start = rows_.start(x),
-          .taped = awake_.packed_start(x) - awake_.packed_start(slice.x)};
+          .taped = awake_.packed_start(x)};
 }
 
 }  // namespace adhex::model

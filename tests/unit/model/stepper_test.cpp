@@ -8,6 +8,8 @@
 #include "base/error.hpp"
 #include "base/numerics.hpp"
 #include "base/pipeline.hpp"
+#include "base/planted.hpp"
+#include "halo/unsound.hpp"
 #include "model/kernel/wavefront.hpp"
 #include "model/reference.hpp"
 #include "model/tissue.hpp"
@@ -320,6 +322,56 @@ TEST(Strips, GiveTheSameBitsOnThreadsOfTheirOwn) {
     ASSERT_GT(strips_of(cells, Pass::forward), strips_alone);
     EXPECT_TRUE(all_bits() == alone);
   }
+}
+
+/// Has a block cut for many threads, of which none comes.
+class AbsentHelpers : public Pipeline::Helpers {
+ public:
+  explicit AbsentHelpers(int count) : count_(count) { Pipeline::set_helpers(this); }
+  ~AbsentHelpers() override { Pipeline::set_helpers(nullptr); }
+
+  int available() override { return count_; }
+  void offer(Pipeline& /*pipeline*/) override {}
+  void withdraw(Pipeline& /*pipeline*/) override {}
+
+ private:
+  int count_;
+};
+
+TissueCase case_for_slabs(std::uint64_t seed) {
+  const Grid grid{
+      {seed % 3 == 0 ? 112 : 72, 32, 32}, {0.2, 0.25, 0.3}, {}, {seed == 1, false, false}};
+  TissueCase given(seed, "mitchell-schaeffer", {grid, {seed % 3 == 0 ? 2 : 1, 1, 1}});
+  given.problem.round_steps = seed % 2 == 0 ? 4 : 8;
+  given.problem.steps = 19;
+  return given;
+}
+
+TEST(Slabs, ChangeNoBit) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    TissueCase given = case_for_slabs(seed);
+    if (seed == 2) given.vary_all();
+    if (seed >= 4) given.scatter_lives();
+    const CapVectors cap(seed % 4 < 2 ? "avx2" : "avx512");
+    const auto all_bits = [&] {
+      SteppedBlocks blocks(given);
+      Bits bits = gradient_bits(blocks);
+      append(bits, blocks.trace());
+      return bits;
+    };
+    const Bits alone = all_bits();
+    const AbsentHelpers helpers(static_cast<int>(1 + seed));
+    EXPECT_TRUE(all_bits() == alone);
+  }
+}
+
+TEST(Slabs, FindAFlipInWhatWaitsForASeam) {
+  const TissueCase given = case_for_slabs(1);
+  SteppedBlocks blocks(given);
+  const AbsentHelpers helpers(3);
+  const PlantBug plant("flip-at-a-seam");
+  EXPECT_THROW(blocks.forward(), halo::Corrupted);
 }
 
 TEST(Lines, MayLieInTwoTilesOfWhichOneSleeps) {

@@ -195,6 +195,24 @@ TEST(Helpers, RunLegsSideBySideAndTheTaskIsChargedForThem) {
   EXPECT_GE(spent, 3 * nap);
 }
 
+TEST(Helpers, AreDeservedByATasksShareOfTheWork) {
+  const std::array shares{0.74, 0.14, 0.12, 0.0};
+  std::array<int, 4> deserved{};
+  std::latch all_running(4);
+  std::latch all_asked(5);
+  ComputePool pool(4, [](const Task&, Duration) {});
+  for (std::size_t i = 0; i < shares.size(); ++i) {
+    const auto ask = [&, i] {
+      all_running.arrive_and_wait();
+      deserved[i] = Pipeline::deserved();
+      all_asked.arrive_and_wait();
+    };
+    pool.add({.work = ask, .share = shares[i]});
+  }
+  all_asked.arrive_and_wait();
+  EXPECT_EQ(deserved, (std::array{3, 1, 1, 1}));
+}
+
 TEST(Helpers, KeepEachLegBehindTheOneBefore) {
   constexpr int stages = 9;
   for (const int threads : {1, 4}) {
