@@ -59,3 +59,7 @@ We also cut the 100 ordinary seeds into four tests, and took that back. They tak
 
 The keepers' search for `order-asks-nobody` had become as rare, since their list of saves now mends most of that bug's harm. It took 22 minutes under the sanitizer, and after one more change had not ended after seven without it.
 Its rounds now begin with a restore on one of two nodes that are cut off. Two of 63 seeds then lack a write, as the test demands, and most others break a lesser rule. Without the bug, 60 such seeds hold, and 15 are a new test.
+
+## A test whose disks had room after all
+`AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult` left each disk 200 bytes, while an array's file had 163 or 177. It passed only while repair happened to pack those badly. After a change of the seeded draws all ten files fitted, and the job rightly ended.
+It now leaves 150 bytes, and its checks are unchanged.

@@ -148,10 +148,10 @@ TEST_F(SecondCopies, TheStepThatStaysShownIsNotFreed) {
 
 TEST_F(SecondCopies, AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult) {
   start_job();
-  // Each has room for what is smaller than an array.
+  // Each has room only for what is smaller than an array, whose file has over 160 bytes.
   for (SimNode& node : cluster.nodes()) {
     SimDisk& disk = node.host.disk();
-    disk.capacity = disk.capacity - disk.free_bytes() + 200;
+    disk.capacity = disk.capacity - disk.free_bytes() + 150;
   }
   world.run_for(3min);
   EXPECT_THAT(status().standing.note, HasSubstr("too few disks have room"));
