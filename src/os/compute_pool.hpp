@@ -72,6 +72,7 @@ class ComputePool : private Pipeline::Helpers {
     Pipeline* pipeline;
     const Thread* owner;
     std::uint64_t group;
+    double share;
   };
 
   int available() override;
