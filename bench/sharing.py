@@ -35,15 +35,14 @@ def main() -> None:
     parser.add_argument("--data", type=Path)
     options = parser.parse_args()
     for run in options.runs:
-        job, threads, *knobs = run.split(":"); import os; env = {**os.environ, **dict(("K_"+k).split("=") for k in knobs)}
+        job, threads = run.split(":")
         with tempfile.TemporaryDirectory() as work:
             if job in LARCHMONT:
                 words = ["bench", "larchmont", *LARCHMONT[job].split()]
             else:
                 words = ventricles_command(options.data, Path(work))
-                if "K_R8" in env: p = Path(words[1]); p.write_text(p.read_text().replace("[time]", "[time]\nround_steps = 8"))
             command = [options.adhex, *words, "--threads", threads, "--json"]
-            result = json.loads(subprocess.run(command, capture_output=True, check=True, env=env).stdout)
+            result = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
         parts = [
             f"{name} {s:.2f}"
             for name, s in result.get("pace", {}).get("parts", {}).items()

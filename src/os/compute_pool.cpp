@@ -144,7 +144,7 @@ int ComputePool::available() {
 
 /// A task that is only a little longer than the others would gain less than its cuts cost.
 int ComputePool::deserved() {
-  static const double slack = getenv("K_SLACK") ? atof(getenv("K_SLACK")) : 0.2;
+  constexpr double slack = 0.2;
   const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
@@ -154,9 +154,7 @@ void ComputePool::offer(Pipeline& pipeline) {
   lock_by_polling(lock);
   const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
   owner->shared = true;
-  static const bool prio = getenv("K_PRIO");
-  const auto lighter = [](const Offer& other) { return prio && other.share < share_of_own_task; };
-  offers_.insert(std::ranges::find_if(offers_, lighter), {&pipeline, &*owner, InJob::current(), share_of_own_task});
+  offers_.push_back({&pipeline, &*owner, InJob::current()});
   int untaken = 0;
   for (const Offer& offer : offers_) untaken += offer.pipeline->untaken();
   const int wanted = std::min({pipeline.untaken(), untaken - polling_, size_ - unfinished_});

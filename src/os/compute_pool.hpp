@@ -72,7 +72,6 @@ class ComputePool : private Pipeline::Helpers {
     Pipeline* pipeline;
     const Thread* owner;
     std::uint64_t group;
-    double share;
   };
 
   int available() override;

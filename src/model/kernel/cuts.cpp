@@ -40,9 +40,7 @@ std::vector<int> cut_rows(const Selection& awake, Range planes, int stages, int 
     for (int x = planes.begin; x < planes.end; x += stride)
       std::ranges::transform(below, awake.list(x).rows, below.begin(), std::plus{});
     for (int y = rows.begin + 1; y < rows.end && std::ssize(cuts) < count; ++y) {
-      static const bool taper = getenv("K_TAPER");
-      const std::int64_t left = count - std::ssize(cuts);
-      if (taper && wanted > 1 ? (below.back() - below[y]) * count * (count + 1) <= below.back() * left * (left + 1) : below[y] * count >= below.back() * std::ssize(cuts)) cuts.push_back(y + stages / 2);
+      if (below[y] * count >= below.back() * std::ssize(cuts)) cuts.push_back(y + stages / 2);
     }
   }
   cuts.push_back(rows.end + stages);
@@ -63,7 +61,7 @@ Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Rang
       const int x = piece.planes.begin;
       const Range spanned = piece.is_seam() ? Range{x - stages, x + stages} : piece.planes;
       // With two strips for each thread, a quick one can make up for a slow or late one.
-      const int wanted = (threads > 1 ? (getenv("K_TAPER") ? atoi(getenv("K_TAPER")) : 2) * threads : 1) / static_cast<int>(pieces.size());
+      const int wanted = (threads > 1 ? 2 * threads : 1) / static_cast<int>(pieces.size());
       rows.push_back(cut_rows(awake, spanned, stages, most_lines, wanted));
       most_cuts = std::max(most_cuts, rows.back().size());
       next.push_back({.piece = piece, .fronts_before = all_fronts});

@@ -18,7 +18,7 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { static const int S = getenv("K_SPAN") ? atoi(getenv("K_SPAN")) : 2048; return S << 10; }
+std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
 int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
