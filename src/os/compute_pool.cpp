@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/first_touch.hpp"
 #include "base/numerics.hpp"
@@ -22,7 +23,9 @@ constexpr std::chrono::milliseconds half_life(500);
 /// A thread runs one group's short tasks for this long before it chooses a group again.
 constexpr std::chrono::milliseconds turn(2);
 
+/// Of the task that this thread runs, and of the pool when it chose that task's group.
 thread_local double share_of_own_task = 0;
+thread_local int busy_jobs = 1;
 
 void yield_to_event_thread() {
   const pid_t thread = ::gettid();
@@ -145,7 +148,7 @@ int ComputePool::available() {
 /// A task that is only a little longer than the others would gain less than its cuts cost.
 int ComputePool::deserved() {
   constexpr double slack = 0.2;
-  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ - slack));
+  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ / busy_jobs - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
@@ -209,6 +212,9 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
   std::optional<Task> task = group.waiting.pop(self.number);
   Duration& total = task && task->group == 0 ? in_chores_ : in_job_tasks_;
   ++group.served_by;
+  busy_jobs = 1;
+  for (const auto& [id, other] : groups_)
+    busy_jobs += id != 0 && &other != &group && other.served_by > 0 ? 1 : 0;
   lock.unlock();
   Duration spent{};
   while (task) {
