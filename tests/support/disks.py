@@ -66,13 +66,17 @@ def assert_reverse_is_alive(cluster: LastingCluster) -> None:
     """The latest saves hold an adjoint and a partial gradient that are not zero."""
     adjoint = gradient = 0.0
     for copy in copies(cluster):
-        if copy.item != "adjoint":
+        if copy.item != "adjoint" and not copy.item.startswith("chunk."):
             continue
         try:
-            _, _, values, fields, *_ = msgpack.unpackb(copy.data(), strict_map_key=False)
+            piece = msgpack.unpackb(copy.data(), strict_map_key=False)
         except FileNotFoundError:  # A later save has made it garbage.
             continue
-        adjoint += abs(leading_values(values)).sum()
-        gradient += sum(abs(leading_values(field)).sum() for field in fields.values())
+        if copy.item == "adjoint":
+            _, _, values, piece, *_ = piece
+            adjoint += abs(leading_values(values)).sum()
+        # A change of the gradient ends with its fields. A chunk of samples has none.
+        if isinstance(fields := piece[-1], dict):
+            gradient += sum(abs(leading_values(field)).sum() for field in fields.values())
     assert adjoint > 1e-6
     assert gradient > 1e-6
