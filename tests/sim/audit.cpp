@@ -176,6 +176,7 @@ void Audit::check_run(JobId id, const control::RunRecord& run) {
   expect(run.epoch >= last.epoch, "job {} went back to epoch {}", id, run.epoch);
   const std::optional<Epoch> left = std::exchange(jobs_[id].left_epoch, std::nullopt);
   expect(left != run.epoch || !run.active, "job {} took an old save under a running epoch", id);
+  if (!run.failed_checks.causes.empty()) jobs_[id].last_failed_check = run.epoch;
   if (run.epoch == last.epoch) return;
   work_.begin_epoch({id, run.epoch, jobs_[id].job, run.placement, run.shares, jobs_[id].last_save});
   const std::size_t blocks = jobs_[id].job.problem.blocks.size();
@@ -195,7 +196,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
   // After a failed check, a save may stay shown without its passes.
-  history.saves.emplace_back(saves::before_beat(progress), history.job);
+  history.saves.emplace_back(saves::before_beat(progress), history.job).cut_from = progress.epoch;
   history.saves.emplace_back(progress, history.job);
   if (returns) return;
   if (!history.furthest_saved || is_before(*history.furthest_saved, at)) {
@@ -242,7 +243,8 @@ void Audit::check_shown(JobId id) {
   const Save* save = nullptr;
   if (named.position) {
     const auto is_it = [&](const Save& one) {
-      return is_same(one.position, *named.position) && one.items == named.items;
+      return is_same(one.position, *named.position) && one.items == named.items &&
+             one.cut_from <= history.last_failed_check;
     };
     const auto found = std::find_if(history.saves.rbegin(), history.saves.rend(), is_it);
     if (found == history.saves.rend()) return expect(false, "job {} shows no recorded save", id);

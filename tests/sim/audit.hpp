@@ -56,8 +56,11 @@ class Audit {
     Position position;
     std::vector<ItemId> items;  ///< With those of the beats that it has left over.
     std::vector<PieceId> pieces;
+    /// Set if this is a save less its passes: its epoch, in or after which a check must fail.
+    std::optional<Epoch> cut_from;
   };
   struct History {
+    std::optional<Epoch> last_failed_check;
     control::JobRecord record;
     Job job;
     control::RunRecord run;
