@@ -69,13 +69,19 @@ void Rebalancer::follow_jobs() {
   }
 }
 
-/// Small jobs are neither moved nor counted: they are over before a move would be.
+/// Small jobs are neither moved nor counted: they are over before a move would pay. But they
+/// may outlast a notice, so they do leave a node that drains.
 int Rebalancer::look_around() {
   std::vector<LiveJob*> movable;
   memory_is_wanted_ = false;
   count_walk(live_jobs_, 3);
+  const auto drains = [this](const NodeName& node) {
+    return members_.find(node)->state() == Member::State::draining;
+  };
   for (auto& [id, live] : live_jobs_) {
-    if (live.can_yield() && !live.move.is_asked() && !is_small(live)) movable.push_back(&live);
+    if (live.can_yield() && !live.move.is_asked() &&
+        (!is_small(live) || std::ranges::any_of(live.run.placement.nodes, drains)))
+      movable.push_back(&live);
     memory_is_wanted_ |= live.waiting.want == Waiting::Want::memory;
   }
   if (movable.empty()) return 0;
@@ -91,9 +97,9 @@ int Rebalancer::look_around() {
   const Slice slice;
   for (LiveJob* live : movable) {
     blocks += static_cast<int>(live->demand.blocks.size());
-    occupancy.subtract(*live);
+    if (!is_small(*live)) occupancy.subtract(*live);
     look_at(*live, occupancy, fair);
-    occupancy.add(*live);
+    if (!is_small(*live)) occupancy.add(*live);
     last_looked_at_ = live->id;
     // Two jobs that moved at once would both go for the same nodes.
     if (live->move.is_asked() || slice.is_over()) break;

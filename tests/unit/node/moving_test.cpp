@@ -67,6 +67,14 @@ TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
   EXPECT_EQ(view("n1").members[2].state, Member::State::up);
 }
 
+TEST_F(Moving, EvenASmallJobLeavesANodeThatDrains) {
+  ask(alice, jobs::ChangeJob{id});
+  const JobId small = submit(alice, job_taking(25, {1, 1, 1}));
+  const NodeName node = start_of(small).assignment.placement.nodes.front();
+  ask(admin, jobs::ChangeNode{node, jobs::ChangeNode::Action::drain});
+  EXPECT_NE(start_of(small, 2, 10s).assignment.placement.nodes.front(), node);
+}
+
 TEST_F(Moving, AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord) {
   using Action = jobs::ChangeNode::Action;
   records.replaced = {"n4"};
