@@ -32,6 +32,20 @@ std::vector<Seat> staying(const Roster& roster, const View& view) {
   return seats;
 }
 
+/// Whether two of exactly three zones have one machine each. Then three seats outlast the loss of
+/// any zone, and five don't. While some node has no zone, the zones are still being given out.
+bool has_two_tiny_zones(const View& view) {
+  if (!has_several_zones(view.members)) return false;
+  std::map<std::string_view, std::set<std::string_view>> machines;
+  for (const Member& member : view.members) {
+    if (member.state == Member::State::up || member.state == Member::State::down)
+      machines[member.zone].insert(member.machine);
+  }
+  const auto is_tiny = [](const auto& zone) { return zone.second.size() == 1; };
+  return machines.size() == 3 && !machines.contains("") &&
+         std::ranges::count_if(machines, is_tiny) == 2;
+}
+
 /// Machines that are only down still count, so that an outage does not shrink the roster for good.
 std::size_t wanted(const Roster& roster, const View& view, const Origin& origin) {
   if (view.single_machine) return 1;  // Though its nodes may still have two names for it.
@@ -43,6 +57,7 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
   for (const NodeName& node : origin.keepers) {
     if (!is_leaving(view, node)) machines.insert(machine_of(view, node));
   }
+  if (view.members.size() >= origin.nodes.size() && has_two_tiny_zones(view)) return 3;
   const std::size_t first = origin.keepers.size();
   // Only a cluster that was made with one machine may go down to one disk.
   const std::size_t least = origin.single_machine ? 1 : 2;

@@ -91,6 +91,16 @@ TEST_F(Seats, SpreadOverThreeZonesAndAgainWhenOneReturns) {
   }
 }
 
+TEST_F(Seats, AreThreeIfFiveWouldCrowdOneOfThreeZones) {
+  cluster.emplace(story_seed(), 16, 5);
+  for (int index = 0; index < 16; ++index) node(index).zone = std::to_string(std::max(index, 13));
+  cluster->pass_to_calm(90s);
+  EXPECT_EQ(cluster->keepers().size(), 3U);
+  for (int index = 0; index < 14; ++index) ModelCluster::kill(node(index));
+  EXPECT_TRUE(cluster->takes_a_write(10s));
+  EXPECT_EQ(cluster->wrong_answers, 0);
+}
+
 TEST_F(Seats, AllKeepersMayLeaveAtOnce) {
   cluster.emplace(story_seed(), 10, 5);
   ASSERT_TRUE(cluster->begin());
