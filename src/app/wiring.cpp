@@ -120,15 +120,43 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
   }
 }
 
-void hand_over_and_stop(os::RealHost& host, node::Node& logic, Duration notice) {
-  spdlog::info("it has {} s of notice, and hands over", seconds(notice));
-  const Duration time_to_exit = std::min<Duration>(notice / 4, std::chrono::seconds(2));
-  host.end_process_after_stop(time_to_exit / 2);
-  logic.take_notice([&host] {
-    spdlog::info("it has handed everything over");
-    host.stop();
+/// Ends of two pipes, which close when a notice comes and when it is nearly over.
+struct NoticeClock {
+  Descriptor given;
+  Descriptor over;
+};
+
+/// A thread of its own takes SIGTERM, and ends the process within `notice`. The main thread could
+/// not, since a hung disk can hold it as it starts or logs. Call it before any other thread starts.
+NoticeClock start_notice_clock(Duration notice) {
+  sigset_t term;
+  ::sigemptyset(&term);
+  ::sigaddset(&term, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &term, nullptr);
+  os::Pipe given;
+  os::Pipe over;
+  std::thread([=, ends = NoticeClock{std::move(given.writing), std::move(over.writing)}]() mutable {
+    const Duration time_to_exit = std::min<Duration>(notice / 4, std::chrono::seconds(2));
+    int number = 0;
+    ::sigwait(&term, &number);
+    ends.given = {};
+    std::this_thread::sleep_for(notice - time_to_exit);
+    ends.over = {};
+    std::this_thread::sleep_for(time_to_exit / 2);
+    std::_Exit(EXIT_SUCCESS);
+  }).detach();
+  return {std::move(given.reading), std::move(over.reading)};
+}
+
+void hand_over_on_notice(os::RealHost& host, node::Node& logic, NoticeClock clock) {
+  host.when_closed(std::move(clock.given), [&] {
+    spdlog::info("it has notice, and hands over");
+    logic.take_notice([&host] {
+      spdlog::info("it has handed everything over");
+      host.stop();
+    });
   });
-  host.after(notice - time_to_exit, [&host] {
+  host.when_closed(std::move(clock.over), [&host] {
     spdlog::warn("its notice is over before it has handed everything over, so keep its disk");
     host.stop();
   });
@@ -159,11 +187,12 @@ std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNod
 
 void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const LastingNode& own) {
   const etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
+  std::optional<NoticeClock> clock;
+  if (own.notice > Duration{}) clock = start_notice_clock(own.notice);
   os::RealHost host(cluster, std::move(settings));
   const Callback stop = [&host] { host.stop(); };
-  Callback terminate = stop;
   host.on_signal(SIGINT, stop);
-  host.on_signal(SIGTERM, [&terminate] { terminate(); });
+  if (!clock) host.on_signal(SIGTERM, stop);
   host.end_process_after_stop(std::chrono::seconds(10));
   os::keep_to_folder(place.data);
   claim_data_folder(cluster, host.name(), place.data);
@@ -190,7 +219,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   host.leave_free([&] { return keeper.bytes_to_leave_free(); },
                   [&] { return keeper.bytes_for_records(); });
   node::Node logic(host, keeper, node);
-  if (own.notice > Duration{}) terminate = [&] { hand_over_and_stop(host, logic, own.notice); };
+  if (clock) hand_over_on_notice(host, logic, std::move(*clock));
   host.run();
   spdlog::info("stopping");
 }
