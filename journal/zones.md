@@ -21,10 +21,29 @@ Five keepers stand as 2, 2 and 1, so every majority spans two zones.
 
 If all keepers were leaving, each used to think that it was its turn to tend the roster. Leavers now take turns like the others.
 
+## Records
+A second model tested the above, and found that only arrays were in two zones. One zone has a majority of the keepers whenever only two are up, and in a new cluster whose file lists its machines rack by rack.
+With the other zone's keeper dead, a job was confirmed, and was then lost with the first zone.
+
+| option | verdict |
+|---|---|
+| Seat equal numbers in two zones | Not built. The loss of either zone would stop the cluster, and it does nothing before the seats have spread |
+| Have each commit wait for another zone | Not built. That a zone is down is itself a commit, so its loss would stop the leader for good |
+| Read the others' positions from their reports | Not built. Those come twice a second, and tell what a keeper has heard of, not what it has synced |
+| **Hold what the leader says of jobs until a keeper in another zone has caught up** | Built, in `etcd/witnesses`. News of members does not wait. Nobody is asked unless the leader's zone has a majority |
+
+Orders to delete an earlier save wait too. Otherwise the record in the other zone could name a fit's state that is gone.
+
+Zones of 14, 1 and 1 machines had their five seats as 3, 1 and 1, so the first could not be lost. They now have three, and bear one lost keeper instead of two.
+
 ## Notice
 A node with notice says so in its offer, and the leader shows it as draining. That reuses the drain's moves of blocks, seats and copies, and keeps everything off other nodes with notice. It ends with the process, so nobody must `resume` it.
 
 A drain knows that it is done when its disk is empty. A notice deletes nothing, so it waits until its surveys find no copy lacking, and then counts once more, for writes that were open when the notice came.
+
+Jobs of under 30 core-seconds used never to move. Nodes with 30 s of notice therefore stayed for 17 to 21 s, until such a fit was done, and a shorter notice cut it off. They now leave a node that drains.
+
+The deadline was first a timer on the event thread. A node that hung as it wrote its log, or on its disk as it started, never exited. A thread of its own now takes the signal and keeps the time.
 
 ## Checks
 A model wrote and ran all of this, on one busy host.
@@ -38,5 +57,4 @@ A model wrote and ran all of this, on one busy host.
 Those nodes held a few megabytes, on tmpfs. How much a node can hand on in 30 s over a real network was not measured. The simulator's keepers are fixed, so seats are tested on the model of etcd and on real nodes.
 
 ## Left
-- With two zones, a record may be on a majority that lies in one of them.
 - Jobs are placed with no regard to zones, so ghosts cross them.

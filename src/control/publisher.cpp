@@ -13,7 +13,7 @@ Publisher::Publisher(Host& host, Recorder& recorder, StateUpdate head,
       trigger_(host, [this] { flush(); }) {}
 
 void Publisher::open() {
-  recorder_.then([this] {
+  recorder_.then_in_any_zone([this] {
     ADHEX_CHECK(!is_open_ && head_.version == 0);  // The first update must have all members.
     is_open_ = true;
     flush_soon();
@@ -22,7 +22,7 @@ void Publisher::open() {
 
 void Publisher::tell(const TreeNode& tree_node) {
   slots_ = std::max(slots_, tree_node.slot + 1);
-  recorder_.then([this, tree_node] {
+  recorder_.then_in_any_zone([this, tree_node] {
     nodes_[tree_node.member.name] = tree_node;
     flush_soon();
   });
@@ -37,11 +37,11 @@ void Publisher::tell(const JobNotice& notice) {
 
 void Publisher::set_life(const ClusterLife& life) {
   life_ = life;
-  recorder_.then([this, life] { head_.life = life; });
+  recorder_.then_in_any_zone([this, life] { head_.life = life; });
 }
 
 void Publisher::set_silence(Duration silence) {
-  recorder_.then([this, silence] {
+  recorder_.then_in_any_zone([this, silence] {
     head_.silence = silence;
     flush_soon();
   });

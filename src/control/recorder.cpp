@@ -58,6 +58,12 @@ void Recorder::change(Change change) {
 }
 
 void Recorder::then(Callback confirmed) {
+  then_in_any_zone([this, saved = Callback(askers_.value().bind(std::move(confirmed)))] {
+    records_.once_in_two_zones(saved);
+  });
+}
+
+void Recorder::then_in_any_zone(Callback confirmed) {
   entries_.push_back({{}, std::move(confirmed)});
   begin_soon_.pull();
 }
@@ -84,6 +90,7 @@ void Recorder::step_ahead() {
 }
 
 void Recorder::forget() {
+  askers_.emplace();
   entries_.clear();
   entries_in_flight_ = 0;
 }

@@ -28,8 +28,12 @@ class Recorder {
 
   void change(Change change);
   /// Runs `confirmed` once all earlier changes are recorded, and this node has been shown to lead
-  /// at some moment after this call. Callbacks run in order.
+  /// at some moment after this call. While two zones are up, the changes are in two by then.
+  /// Callbacks run in order.
   void then(Callback confirmed);
+  /// For news of the members, without which no second zone could be seated or given up. It waits
+  /// for none, so it may overtake then().
+  void then_in_any_zone(Callback confirmed);
   /// Writes the parts of a record that a later change will put, one at a time, so that nothing else
   /// waits for more than one. Gives null if it has none, and then `ready` does not run.
   std::shared_ptr<const Ahead> write_ahead(Record record, Callback ready);
@@ -63,6 +67,7 @@ class Recorder {
   bool has_resigned_ = false;
   Duration begun_{};
   Trigger begin_soon_;
+  std::optional<Lifetime> askers_{std::in_place};  ///< It ends with forget().
   Lifetime lifetime_;
 };
 

@@ -112,7 +112,9 @@ Guard::Guard(Host& host, Replica& replica, GuardSettings settings)
                          [this](const NodeName& from, Life life) {
                            if (life == life_.id) end_life("the operator's order on " + from);
                          },
-                     .told_to_await = std::bind_front(&Guard::await_order, this)}),
+                     .told_to_await = std::bind_front(&Guard::await_order, this),
+                     .asked_to_witness = std::bind_front(&Guard::witness, this),
+                     .witnessed = [this](std::uint64_t number) { witnesses_.hear(number); }}),
       holding_(replica.recall()),
       gossiped_at_(host.now()),
       relays_(host, settings_.origin.nodes) {
@@ -136,6 +138,7 @@ RecordsHealth Guard::health() const {
 /// A keeper's member ends with its node, so a view may be the first news of a lost vote.
 void Guard::set_view(const View& view) {
   const View before = std::exchange(view_, view);
+  witnesses_.set_view(view);
   for (const Member& member : view.members) survey_.address_is_known(member.name);
   for (const Seat& seat : life_.launch.roster.seats) {
     const auto was = std::ranges::find(before.members, seat.node, &Member::name);
@@ -151,6 +154,10 @@ void Guard::await(const NodeName& keeper) {
   survey_.forget(keeper);
   life_.awaited.insert(keeper);
   life_.seats_changed = host_.now();
+}
+
+void Guard::witness(Life life, const Callback& answer) const {
+  if (life == life_.id) settings_.catch_up(answer);
 }
 
 /// A keeper that does not serve yet. It is named even while this node's own member fails.

@@ -23,6 +23,7 @@
 #include "etcd/relays.hpp"
 #include "etcd/replica.hpp"
 #include "etcd/survey.hpp"
+#include "etcd/witnesses.hpp"
 #include "protocol/records.hpp"
 
 namespace adhex::etcd {
@@ -31,6 +32,8 @@ struct GuardSettings {
   Origin origin;
   std::string address;
   Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
+  /// Calls back once this node's member has synced all writes so far, and never if that fails.
+  std::function<void(Callback)> catch_up;
 };
 
 class Guard {
@@ -41,6 +44,7 @@ class Guard {
   bool is_keeper() const { return life_.has_served; }
   RecordsHealth health() const;
   void set_view(const View& view);
+  void once_in_two_zones(Callback saved) { witnesses_.then(std::move(saved)); }
   /// Whether the node has read its disk, without which it can judge no order.
   bool is_open() const { return life_.state != Report::State::opening; }
   /// Of its member.
@@ -86,6 +90,7 @@ class Guard {
   void tick(Duration period);
   void tick_after(Duration delay, Duration period);
   void await(const NodeName& keeper);
+  void witness(Life life, const Callback& answer) const;
   std::optional<NodeName> first_awaited() const;
   Duration next_period() const;
   Report report() const;
@@ -137,6 +142,8 @@ class Guard {
   View view_;
   Holding holding_;
   Current life_;
+  Witnesses witnesses_{host_, life_.launch.roster,
+                       std::bind_front(&Survey::ask_to_witness, &survey_)};
   bool has_read_disk_ = false;    ///< Or has tried, and failed.
   std::set<NodeName> strangers_;  ///< They follow rival lines.
   Standoff standoff_;

@@ -51,7 +51,9 @@ struct Keeper::Parts {
         tls(make_tls(cluster.etcd_authority, address)),
         gateway(address, tls),
         replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
-        guard(host, replica, {origin_of(cluster), settings.address, settings.patience}),
+        guard(host, replica,
+              {origin_of(cluster), settings.address, settings.patience,
+               std::bind_front(&Parts::catch_up, this)}),
         allowance(allowance_of(folder)),
         calls(host, calling_threads),
         claim_calls(host, calling_threads) {
@@ -74,6 +76,15 @@ struct Keeper::Parts {
         [done = std::move(done)](auto result, const std::string& failure) {
           if (!result) spdlog::debug("records: a call failed: {}", failure);
           done(std::move(result));
+        });
+  }
+
+  void catch_up(const Callback& synced) {
+    call(
+        claim_calls,
+        [](Table& table, Duration /*left*/) { return table.load(control::keys::leader); },
+        [synced](const auto& loaded) {
+          if (loaded) synced();
         });
   }
 
@@ -185,6 +196,8 @@ void Keeper::commit(Transaction transaction, std::function<void(Committed)> done
         done(committed.value_or(Committed{}));
       });
 }
+
+void Keeper::once_in_two_zones(const Callback& saved) { parts_->guard.once_in_two_zones(saved); }
 
 void Keeper::set_view(const View& view) { parts_->guard.set_view(view); }
 

@@ -40,6 +40,7 @@ class Keeper final : public Records {
   void peek(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override;
   void commit(Transaction transaction, std::function<void(Committed)> done) override;
+  void once_in_two_zones(const Callback& saved) override;
   void set_view(const View& view) override;
   Line line() const override;
   bool follows(const Line& line) const override;

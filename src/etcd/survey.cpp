@@ -41,7 +41,18 @@ struct Await {
   ADHEX_FIELDS(roster)
 };
 
-using Message = std::variant<Question, SurveyAnswer, Launch, End, Await>;
+struct Witness {
+  Life life = 0;
+  std::uint64_t number = 0;
+  ADHEX_FIELDS(life, number)
+};
+
+struct Witnessed {
+  std::uint64_t number = 0;
+  ADHEX_FIELDS(number)
+};
+
+using Message = std::variant<Question, SurveyAnswer, Launch, End, Await, Witness, Witnessed>;
 
 std::set<NodeName> at_least(Duration span, const std::map<NodeName, Duration>& spans) {
   std::set<NodeName> nodes;
@@ -101,6 +112,10 @@ void Survey::tell_to_end(const Seat& seat) {
 
 void Survey::tell_to_await(const NodeName& node, const Roster& roster) {
   host_.send(node, Channel::records, encode(Message(Await{roster})));
+}
+
+void Survey::ask_to_witness(const Seat& seat, std::uint64_t number) {
+  host_.send(seat.node, Channel::records, encode(Message(Witness{seat.life, number})));
 }
 
 void Survey::forget() {
@@ -225,7 +240,15 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
   };
   const auto on_end = [&](const End& end) { hooks_.told_to_end(from, end.life); };
   const auto on_await = [&](const Await& await) { hooks_.told_to_await(await.roster); };
-  std::visit(Overloaded{on_question, on_answer, hooks_.launched, on_end, on_await}, message);
+  const auto on_witness = [&](const Witness& asked) {
+    hooks_.asked_to_witness(asked.life, lifetime_.bind([this, from, asked] {
+      host_.send(from, Channel::records, encode(Message(Witnessed{asked.number})));
+    }));
+  };
+  const auto on_witnessed = [&](const Witnessed& answer) { hooks_.witnessed(answer.number); };
+  std::visit(Overloaded{on_question, on_answer, hooks_.launched, on_end, on_await, on_witness,
+                        on_witnessed},
+             message);
 }
 
 void Survey::take(const NodeName& from, Heard heard) {

@@ -19,6 +19,9 @@ class Survey {
     std::function<void(const Launch&)> launched;
     std::function<void(const NodeName& from, Life life)> told_to_end;
     std::function<void(Roster)> told_to_await;
+    /// See witnesses.hpp.
+    std::function<void(Life life, Callback answer)> asked_to_witness;
+    std::function<void(std::uint64_t number)> witnessed;
   };
   Survey(Host& host, Hooks hooks);
 
@@ -27,6 +30,7 @@ class Survey {
   void tell(const NodeName& node, const Launch& launch);
   void tell_to_end(const Seat& seat);
   void tell_to_await(const NodeName& node, const Roster& roster);
+  void ask_to_witness(const Seat& seat, std::uint64_t number);
   /// Ignores the answers to all questions so far, or only those of `node`.
   void forget();
   void forget(const NodeName& node) { heard_[node] = {host_.now()}; }

@@ -37,6 +37,13 @@ jobs::Result preview_of(const JobSummary& summary, const placement::LiveJob& liv
   return {summary, live.job, std::move(*preview), true, seal};
 }
 
+/// An operator needs these most while nothing can be saved.
+bool is_about_members(const jobs::Request& request) {
+  return std::holds_alternative<jobs::GetView>(request) ||
+         std::holds_alternative<jobs::GetCluster>(request) ||
+         std::holds_alternative<jobs::ChangeNode>(request);
+}
+
 }  // namespace
 
 CallHandler::CallHandler(Parts parts)
@@ -112,10 +119,12 @@ void CallHandler::attempt_now(const Ticket& ticket, const Step& step) {
   const Bytes bytes = jobs::encode_reply(*reply);
   count_coding(bytes);
   count_work(50us);  // To send it.
-  context_.recorder.then([this, ticket, bytes] {
+  const auto answer = [this, ticket, bytes] {
     open_.erase(ticket);
     send(context_.host, ticket.first, control::Answer{ticket.second, bytes});
-  });
+  };
+  if (is_about_members(open->second.request)) return context_.recorder.then_in_any_zone(answer);
+  context_.recorder.then(answer);
 }
 
 JobSeal CallHandler::seal_of(const JobRecord& record) const {
@@ -171,7 +180,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetView& call) {
   if (open.patient && context_.members.count(Member::State::up) < call.nodes_up)
     return std::nullopt;
   open.busy = true;
-  context_.recorder.then([this, ticket = open.ticket] {
+  context_.recorder.then_in_any_zone([this, ticket = open.ticket] {
     context_.publisher.flush();
     attempt(ticket, [this](Open& /*open*/) {
       View view = context_.state.view();

@@ -72,6 +72,9 @@ class Records {
     load(prefix, std::move(done));
   }
   virtual void commit(Transaction transaction, std::function<void(Committed)> done) = 0;
+  /// Runs `saved` once all commits so far are on disks in two zones, or only one zone is up. That
+  /// may be at once, or only after a keeper has been replaced. Callbacks run in order.
+  virtual void once_in_two_zones(const Callback& saved) { saved(); }
   /// Every node passes on each view, by which lost or draining keepers are replaced.
   virtual void set_view(const View& view) = 0;
   /// The line that this keeper serves. Records that can't fork have no marks, and no life.

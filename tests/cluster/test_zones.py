@@ -3,16 +3,18 @@
 ADHEX_FLEETS=FIRST:END gives other seeds, which then get 24 nodes.
 """
 
+import fcntl
 import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import adhex, lasting_cluster, read_result, wait_until, write_job
+from harness import PROGRAM, adhex, finish, lasting_cluster, read_result, wait_until, write_job
 
 SEEDS = range(*map(int, os.environ.get("ADHEX_FLEETS", "0:1").split(":")))
 NODES = 24 if "ADHEX_FLEETS" in os.environ else 6
@@ -71,6 +73,19 @@ def test_a_zone_is_destroyed_and_comes_back(tmp_path, seed):
         assert set(cluster.json("status")["keepers"]) & set(doomed)
 
 
+def test_a_record_is_saved_in_the_zone_that_has_just_lost_its_keeper(tmp_path, job):
+    with lasting_cluster(tmp_path / "cluster", 6, more=("--zones", 2)) as cluster:
+        assert sorted(cluster.json("status")["keepers"]) == ["n0", "n1", "n2"]
+        destroy(cluster, ["n1"])
+        job_id = cluster.submit(job)
+        digest = cluster.result(job_id, tmp_path / "before")["digest"]
+        heir = "n5" if "n5" in cluster.json("status")["keepers"] else "n3"
+        destroy(cluster, ["n0", "n2", "n4"])
+        wait_until(lambda: "keeper" in cluster.run("status", "--timeout", 8, code=1).stderr)
+        cluster.run("records", "accept-loss", "--data", cluster.data(heir))
+        assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_nodes_hand_over_within_their_notice(tmp_path, seed):
     notice = 30 if "ADHEX_FLEETS" in os.environ else 250
@@ -107,6 +122,19 @@ def test_with_nobody_to_take_over_they_exit_and_keep_everything(tmp_path, job):
         adhex("cluster", "up", "--dir", cluster.folder)
         wait_for_calm(cluster)
         assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
+
+
+def test_a_node_that_hangs_on_its_log_still_exits_on_notice(tmp_path):
+    with lasting_cluster(tmp_path / "cluster", 1) as cluster:
+        options = ["--cluster", cluster.file, "--name", "n0", "--data", cluster.data("n0")]
+    reading, writing = os.pipe()
+    with open(reading, "rb"), open(writing, "wb", 0) as log:
+        log.write(bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+        node = subprocess.Popen([PROGRAM, "node", *options, "--notice", "1"], stderr=log, text=True)
+        wait_until(lambda: len(os.listdir(f"/proc/{node.pid}/task")) > 2)
+        time.sleep(0.5)  # It comes to its first line, and has set its handlers by then.
+        node.terminate()
+        finish(node)
 
 
 @pytest.mark.parametrize(
