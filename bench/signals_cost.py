@@ -40,15 +40,15 @@ def write_job(folder: Path, electrodes: int, options: argparse.Namespace) -> Pat
     return path
 
 
-def measure(program: str, job: Path) -> tuple[float, float]:
-    """Processor seconds, and the peak bytes of the largest process."""
+def measure(program: str, job: Path) -> tuple[float, float, float]:
+    """Processor seconds, those without the system's, and the peak bytes of the largest process."""
     with tempfile.TemporaryDirectory() as out:
         command = [program, "run", str(job), "--out", out, "--nodes", "1", "--threads", "1"]
         process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         _, status, usage = os.wait4(process.pid, 0)
     if status != 0:
         raise SystemExit(f"{' '.join(command)} failed")
-    return usage.ru_utime + usage.ru_stime, 1024 * usage.ru_maxrss
+    return usage.ru_utime + usage.ru_stime, usage.ru_utime, 1024 * usage.ru_maxrss
 
 
 def main() -> None:
@@ -64,12 +64,12 @@ def main() -> None:
         counts = [len(NAMES), 256]
         jobs = [write_job(Path(folder), count, options) for count in (0, *counts)]
         for _ in range(options.repeats):
-            (plain_seconds, plain_bytes), *others = pool.map(measure, [options.program] * 3, jobs)
-            line = f"none: {plain_seconds:.2f} s"
-            for count, (seconds, peak) in zip(counts, others, strict=True):
-                more = (peak - plain_bytes) / np.prod(options.shape)
-                longer = seconds / plain_seconds - 1
-                line += f"; {count} electrodes: {longer:+.1%}, {more:+.0f} B a cell"
+            plain, *others = np.array(list(pool.map(measure, [options.program] * 3, jobs)))
+            line = f"none: {plain[0]:.2f} s, user {plain[1]:.2f} s"
+            for count, found in zip(counts, others, strict=True):
+                longer, by_user, _ = found / plain - 1
+                more = (found[2] - plain[2]) / np.prod(options.shape)
+                line += f"; {count}: {longer:+.1%}, user {by_user:+.1%}, {more:+.0f} B a cell"
             print(line, flush=True)
 
 
