@@ -114,6 +114,7 @@ def fit_site(
     result = cluster.run(
         truth.replace(
             kind="fit",
+            tissue={"sigma_l": 1.2 * options.guess, "sigma_t": 0.4 * options.guess},
             beat=[beat | {"stimulus": beat["stimulus"] | {"center": guess}}],
             fit={"parameters": ["scale"], "bounds": {"scale": [0.25, 2]}},
         )
@@ -132,6 +133,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--mask", type=Path, help="for a site: ventricles at 1 mm, in NIfTI")
     parser.add_argument("--fibres", type=Path)
+    parser.add_argument("--guess", type=float, default=1, help="for a site: over the conductivity")
     options = parser.parse_args()
     fit = fit_site if options.what == "site" else fit_sheet
     held = []

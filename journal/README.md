@@ -13,6 +13,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Fewer instructions gave the kernel a tenth at most](kernel-instructions.md)
 - [Running parities: exact checks for flipped bits](parities.md)
 - [The stepper in three parts](stepper-parts.md)
+- [One Observable for each kind of output](observables.md)
 - [Derivatives of a cell model: duals whose type lists their inputs](cell-model-derivatives.md)
 - [Several threads on one block](shared-blocks.md)
 - [A race that changed the gradient, and why no test saw it](fold-race.md)
@@ -32,6 +33,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The step of a job that gives only a duration](default-step.md)
 - [Steps, sources and gains for stencil models](stencil-accuracy.md)
 - [Losses on traces](traces.md)
+- [ECGs and electrograms](signals.md)
 - [Velocities in m/s](velocities.md)
 - [Models as plug-ins](plug-ins.md)
 - [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)

@@ -174,7 +174,8 @@ struct EarlierSource {
 
 struct FitSpec {
   bool bounds_step = false;  ///< Whether the job is no fit, and takes its step from the bounds.
-  bool continues = false;    ///< Whether it goes on from an earlier fit.
+  /// Whether it continues a fit to signals that had reached its last stage of smoothing.
+  bool is_near_signals = false;
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;

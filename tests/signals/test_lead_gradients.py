@@ -7,7 +7,7 @@ import adhex
 import numpy as np
 import pytest
 from archives import ArchivedRun, kill_all
-from harness import adhex_json
+from harness import adhex_json, wait_until
 from lead_jobs import POSITIONS, STIMULUS, sheet
 
 COTANGENT = np.random.default_rng(2).normal(size=(12, 15))
@@ -85,6 +85,17 @@ def test_a_fit_moves_a_site_to_the_recorded_one_and_a_prediction_repeats_it():
     assert again.loss == pytest.approx(result.info["misfit"])
 
 
+def test_a_fit_that_continues_smooths_unless_the_earlier_one_fitted_signals(tmp_path):
+    truth = adhex.run(sheet().replace(tissue={"sigma_l": 0.25}))
+    to_times = sheet("fit", observed=truth.activation())
+    to_signals = sheet("fit", observed_signals=truth.signals())
+    for number, (earlier, smoothing) in enumerate([(to_times, 32), (to_signals, None)]):
+        adhex.run(earlier.replace(fit=FIT | {"iterations": 2})).save(tmp_path / str(number))
+        later = FIT | {"iterations": 12, "continue_from": tmp_path / str(number)}
+        first = adhex.run(to_signals.replace(fit=later)).info["history"][0]
+        assert first.get("signal_smoothing") == smoothing
+
+
 def test_a_site_does_not_leave_the_sheet_to_be_late():
     stimulus = STIMULUS | {"center": [0.5, 0.5, 0]}
     late = adhex.run(sheet(stimulus=stimulus | {"start": 3})).signals()
@@ -92,7 +103,7 @@ def test_a_site_does_not_leave_the_sheet_to_be_late():
     assert min(result.sources()[0]["center"]) >= 0
 
 
-def test_a_fit_goes_on_from_an_archive_in_each_stage_to_the_same_bits(tmp_path):
+def test_a_fit_goes_on_from_an_archive_to_the_same_bits(tmp_path):
     clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
     np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)
     job = sheet("fit", {"positions": POSITIONS.tolist()}, observed_signals="ecg.npy")
@@ -101,10 +112,14 @@ def test_a_fit_goes_on_from_an_archive_in_each_stage_to_the_same_bits(tmp_path):
     calm = adhex_json("run", tmp_path / "job.json", "--out", tmp_path / "calm")
     assert calm["beats"][0]["held_out_signal_rms"] < 0.2
     run = ArchivedRun(tmp_path / "job.json", tmp_path)
-    for evaluations in 2, 10, 20:
-        process = run.start("--archive-every", 0)
-        run.wait_for(process, lambda entry, least=evaluations: entry.evaluations >= least)
+
+    def kill_after(evaluations):
+        process = run.start("--archive-every", 0, out=tmp_path / f"killed{evaluations}")
+        wait_until(lambda: any(e.is_result or e.evaluations >= evaluations for e in run.entries()))
         kill_all(process)
+
+    for evaluations in 2, 10, 20:
+        kill_after(evaluations)
     result, said = run.finish(nodes=3)
     assert "taken from the archive" in said
     assert result["digest"] == calm["digest"]

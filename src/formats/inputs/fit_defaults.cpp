@@ -57,11 +57,10 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
   }
 }
 
-/// Each is at least twice what some beat has anyway. A fit that goes on from another is taken to be
-/// near its recordings, and a very short one has no iterations to spare.
+/// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
 Values smoothings_of(const JobFile& file, const Job& job) {
   constexpr int fewest_iterations = 12;
-  if (!job.problem.signals || file.fit.continues || job.fit.iterations < fewest_iterations)
+  if (!job.problem.signals || file.fit.is_near_signals || job.fit.iterations < fewest_iterations)
     return {};
   double least = INFINITY;
   for (const model::Beat& beat : job.problem.beats)

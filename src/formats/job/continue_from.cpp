@@ -54,12 +54,18 @@ Hash hash_of_taken(const EarlierResult& earlier,
   return checksum(taken.dump());
 }
 
+bool has_fitted_sharp_signals(const EarlierResult& earlier) {
+  const Json& history = earlier.at("/history");
+  return history.is_array() && !history.empty() && history.back().contains("signal_rms") &&
+         !history.back().contains("signal_smoothing");
+}
+
 }  // namespace
 
 void continue_from(const Section& table, JobFile& job) {
-  job.fit.continues = true;
   const Names kept = read_kept(table["keep_own"], job);
   const EarlierResult earlier(table["continue_from"], job.arrays);
+  job.fit.is_near_signals = has_fitted_sharp_signals(earlier);
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
   if (job.purpose == Purpose::step) return;
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);
