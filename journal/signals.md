@@ -44,6 +44,7 @@ The kernel's side is written for an awake set that only grows, but has never run
 Free sites left the sheet by 2 to 3 mm and stayed there, since a front that enters from outside is late at no cost. I guessed that their first steps were too long, and built the unit from the recording (9712f7e3) along with the bound.
 The bound alone did all of it, so the unit is a constant again. It is 16 times that of a fit to times, from the width of the first stage. No other constant was tried.
 
-SITES
+In the real ventricles at 1 mm, with twelve leads and a site 15 mm off, seeds 100 to 109 ended 1.4, 0.2, 0.1, 3.7, 0.1, 0.4, 0.2, 0.2, 0.3 and 0.5 mm from the truth, after 53 to 59 gradients. The conductivities were fitted too, but began at the truth.
+From 0.7 of the true conductivities, seed 110 ended 5.8 mm off, with a gain of 1.55 and a residual as low as the noise.
 
 The regulariser's weight is that of [fits to traces](trace-weight.md), and was not tuned. Trust comes from probes, as for waves, with all tissue counting as near. Its median is 1 under the electrograms and 0 in the ventricles under twelve leads. It has not been calibrated on signals, nor have error bars.
