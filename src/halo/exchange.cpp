@@ -123,16 +123,15 @@ Tally Exchange::pack(const Routes& link, const Occasion& occasion, const Payload
     Walk walk(payload.arrays[s].field, route, salt(occasion, -link.direction, s));
     Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
       double* const values = room_for(leg.part.count);
-      std::optional<int> grain;
       if (!transposed(occasion.pass)) {
         walk.pack(leg, values);
       } else if (how.weights.empty()) {
         walk.take(leg, values);
       } else {
         ADHEX_CHECK(weight != how.weights.end());
-        grain = walk.take(leg, values, how.exponent - *weight++);
+        walk.take(leg, values, how.exponent - *weight++);
       }
-      packed(grain);
+      packed();
     });
     tally.add(walk.tally());
   }
@@ -193,12 +192,12 @@ void Exchange::send(const Occasion& occasion, std::span<const std::size_t> links
       message.values = Bytes(room, unused.data(), count * sizeof(double));
       message.tally = pack(
           link, occasion, payload, how, [&](std::size_t size) { return take_part(unused, size); },
-          [](std::optional<int> /*grain*/) {});
+          [] {});
     } else {
       Stream::Encoder encoder(*how.stream, side.parts(payload), how.on_lattices);
       message.tally = pack(
           link, occasion, payload, how, [&](std::size_t) { return encoder.room(); },
-          [&](std::optional<int> grain) { encoder.put(grain); });
+          [&] { encoder.put(); });
       message.values = encoder.finish();
       message.coded = true;
     }
@@ -213,17 +212,15 @@ void Exchange::receive(const Occasion& occasion, std::size_t link, const Message
                        const Payload& payload, Ledger& ledger, const Receiving& how) const {
   const Name name = name_from(link, occasion);
   const Side& side = links_[link].incoming(occasion.pass);
-  const bool decodes = message.coded && how.stream != nullptr;
-  const std::span<const Part> parts = decodes ? side.parts(payload) : std::span<const Part>();
-  const std::size_t count = decodes ? values_in(parts) : side.size(payload);
+  const std::size_t count = side.size(payload);
   ledger.expected_applied += count;
   if (message.name != name) unsound(name, "has another name");
   if (message.mask_hash != side.mask_hash(name, payload, message.signals)) {
     unsound(name, "has other tiles awake");
   }
   Tally applied;
-  if (decodes) {
-    Stream::Decoder decoder(*how.stream, parts, message.values);
+  if (message.coded && how.stream != nullptr) {
+    Stream::Decoder decoder(*how.stream, side.parts(payload), message.values);
     applied =
         apply(links_[link], occasion, payload, how, [&](std::size_t) { return decoder.get(); });
     decoder.finish();

@@ -45,9 +45,6 @@ void keep_furthest(Four& furthest, const Four& values, double rest) {
   furthest = sizes > furthest ? sizes : furthest;
 }
 
-/// Adding this and taking it off again rounds a value to a multiple of 2^exponent.
-double shift_for(int exponent) { return 1.5 * power_of_two(exponent + 52); }
-
 double largest_of(const Four& four) {
   return std::max(std::max(+four[0], +four[1]), std::max(+four[2], +four[3]));
 }
@@ -189,10 +186,9 @@ double Walk::unpack(Route::Leg leg, const double* values, std::optional<double> 
   });
 }
 
-std::optional<int> Walk::take(Route::Leg leg, double* values, std::optional<int> exponent) {
-  if (exponent) exponent = field_.grain_for(route_, leg.part, *exponent);
-  const bool rounds = exponent.has_value();
-  const double shift = shift_for(exponent.value_or(0));
+void Walk::take(Route::Leg leg, double* values, std::optional<int> exponent) {
+  const double shift = exponent ? field_.rounding_shift(route_, leg.part, *exponent) : 0;
+  const bool rounds = shift != 0;
   walk(leg, [cells = field_.cells_ + leg.part.offset, values, shift, rounds](const auto& at) {
     Four four;
     at.load(four, cells + at.offset);
@@ -201,7 +197,6 @@ std::optional<int> Walk::take(Route::Leg leg, double* values, std::optional<int>
     at.store(values + at.place, four);
     at.tally(four);
   });
-  return exponent;
 }
 
 void Walk::round(Route::Leg leg, double shift) {
@@ -291,19 +286,18 @@ double Field::departure(const Route& route, const Route::Runs& part, double rest
   });
 }
 
-std::optional<int> Field::grain_for(const Route& route, const Route::Runs& part,
-                                    int exponent) const {
+double Field::rounding_shift(const Route& route, const Route::Runs& part, int exponent) const {
   constexpr int most_bits = 50;
   constexpr int widest = 900;
   const double largest = departure(route, part, 0);
-  if (!std::isfinite(largest)) return {};
+  if (!std::isfinite(largest)) return 0;
   if (largest > 0) exponent = std::max(exponent, std::ilogb(largest) - most_bits);
-  return std::abs(exponent) > widest ? std::nullopt : std::optional(exponent);
+  return std::abs(exponent) > widest ? 0 : 1.5 * power_of_two(exponent + 52);
 }
 
 void Field::round(const Route& route, const Route::Runs& part, int exponent) const {
-  if (const auto grain = grain_for(route, part, exponent))
-    Walk(*this, route, 0).round({part, part}, shift_for(*grain));
+  const double shift = rounding_shift(route, part, exponent);
+  if (shift != 0) Walk(*this, route, 0).round({part, part}, shift);
 }
 
 }  // namespace adhex::halo

@@ -33,8 +33,8 @@ class Field {
  private:
   friend class Walk;
 
-  /// The exponent that round() uses, unless they are to stay as they are.
-  std::optional<int> grain_for(const Route& route, const Route::Runs& part, int exponent) const;
+  /// Adding this and taking it off again is round(). It is 0 if they are to stay as they are.
+  double rounding_shift(const Route& route, const Route::Runs& part, int exponent) const;
 
   double* cells_;
   double* errors_;
@@ -60,8 +60,8 @@ class Walk {
   /// cells = values. Returns their Field::departure() from `rest`, if that is given.
   double unpack(Route::Leg leg, const double* values, std::optional<double> rest = {});
   /// values = cells, cells = 0: the transpose of unpack(). With an exponent, the values are rounded
-  /// as by Field::round(). It returns the exponent that they were rounded to, if any.
-  std::optional<int> take(Route::Leg leg, double* values, std::optional<int> exponent = {});
+  /// as by Field::round().
+  void take(Route::Leg leg, double* values, std::optional<int> exponent = {});
   /// cells += values: the transpose of pack(). Tests can plant a bug in it where `exposed`.
   void add(Route::Leg leg, const double* values, bool exposed);
   /// cells = (cells + shift) - shift, which is not tallied.

@@ -178,8 +178,8 @@ bool LatticePredictor::put_misses(const double* values, const WeightsFit& fit, i
 }
 
 // The sample nearly always shows the lattice, and all values are searched only if that fails.
-bool LatticePredictor::encode(double* values, std::optional<int> likely,
-                              const LatticePredictor& next, PastPool& pool, MissWriter& out) {
+bool LatticePredictor::encode(double* values, const LatticePredictor& next, PastPool& pool,
+                              MissWriter& out) {
   if (next.older_sample_ != nullptr) {
     fetch_line(next.older_sample_);
     fetch_line(next.older_sample_ + lane_count);
@@ -190,12 +190,9 @@ bool LatticePredictor::encode(double* values, std::optional<int> likely,
   const auto is_put = [&](int exponent) {
     return put_misses(values, fit = choose(sample, exponent), exponent, next, out);
   };
-  if (!likely) {
-    const Lattice sampled = lattice_of(sample);
-    if (!sampled.exponent) return false;
-    if (!sampled.uniform && kept_ > 0) likely = sampled.exponent;
-  }
-  if (!likely || std::abs(*likely) > Lattice::widest_exponent || !is_put(*likely)) {
+  const Lattice likely = lattice_of(sample);
+  if (!likely.exponent) return false;
+  if (likely.uniform || kept_ == 0 || !is_put(*likely.exponent)) {
     const std::optional<int> exponent = lattice_of({values, count_}).exponent;
     if (!exponent) return false;
     if (!is_put(*exponent)) {

@@ -34,10 +34,8 @@ class LatticePredictor {
   void copy_past_to(PastPool& pool);
 
   /// `values` are from the pool, with zeros up to a whole group, and become its past. If they lie
-  /// on no lattice it returns false, and does nothing. The past of `next` is fetched meanwhile. The
-  /// exponent that is `likely` is tried first.
-  bool encode(double* values, std::optional<int> likely, const LatticePredictor& next,
-              PastPool& pool, MissWriter& out);
+  /// on no lattice it returns false, and does nothing. The past of `next` is fetched meanwhile.
+  bool encode(double* values, const LatticePredictor& next, PastPool& pool, MissWriter& out);
   /// `mark` has been read already. The values last until the next call.
   const double* decode(std::uint8_t mark, const LatticePredictor& next, PastPool& pool,
                        MissReader& in);

@@ -50,12 +50,6 @@ struct Part {
   std::uint32_t count = 0;
 };
 
-inline std::size_t values_in(std::span<const Part> parts) {
-  std::size_t count = 0;
-  for (const Part& part : parts) count += part.count;
-  return count;
-}
-
 /// The simulated cells of a box, in C order. If it is `tiled`, that is tile by tile, the whole ones
 /// first, and in C order within each. Only then may a Selection have a mask, which must be the
 /// block's.

@@ -98,7 +98,9 @@ void Stream::leave_lattice(Followed& part) {
 }
 
 void Stream::decode(Message& message, std::span<const Part> parts) {
-  auto [bytes, values] = Bytes::allocate<double>(values_in(parts));
+  std::size_t count = 0;
+  for (const Part& part : parts) count += part.count;
+  auto [bytes, values] = Bytes::allocate<double>(count);
   Decoder decoder(*this, parts, message.values);
   for (const Part& part : parts) values = std::copy_n(decoder.get(), part.count, values);
   decoder.finish();
@@ -127,7 +129,7 @@ bool Stream::Encoder::put_uniform(Followed& part, std::span<const double> values
   return true;
 }
 
-void Stream::Encoder::put(std::optional<int> grain) {
+void Stream::Encoder::put() {
   Followed& part = stream_.parts_[next_++];
   const std::span values(room_, part.on_lattice.count());
   const std::size_t groups = part.on_lattice.groups();
@@ -135,7 +137,7 @@ void Stream::Encoder::put(std::optional<int> grain) {
   const Followed& next = stream_.after(next_ - 1);
   std::fill(room_ + values.size(), room_ + groups * group_size, 0);
   if (rounded_) stream_.turn_to_lattice(part);
-  if (rounded_ && part.on_lattice.encode(room_, grain, next.on_lattice, stream_.pool_, out_)) {
+  if (rounded_ && part.on_lattice.encode(room_, next.on_lattice, stream_.pool_, out_)) {
     part.predictor = {};
   } else {
     const Mark mark = off_lattice;

@@ -58,10 +58,9 @@ class Stream::Encoder {
  public:
   Encoder(Stream& stream, std::span<const Part> parts, bool rounded);
 
-  /// For each part in turn: write its values to room(), and then put() them. If they have just been
-  /// rounded to multiples of 2^grain, that saves looking for their lattice.
+  /// For each part in turn: write its values to room(), and then put() them.
   double* room() { return room_ = stream_.pool_.take(stream_.parts_[next_].on_lattice.groups()); }
-  void put(std::optional<int> grain = {});
+  void put();
   Bytes finish();
 
  private:
