@@ -119,7 +119,7 @@ Tally Exchange::pack(const Routes& link, const Occasion& occasion, const Payload
   auto weight = how.weights.begin();
   for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
     const Route& route = link.outgoing(occasion.pass).of(payload.arrays[s]);
-    if (route.part_count() == 0) continue;
+    if (route.parts(payload.tiles).empty()) continue;
     Walk walk(payload.arrays[s].field, route, salt(occasion, -link.direction, s));
     Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
       double* const values = room_for(leg.part.count);
@@ -146,7 +146,7 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Payloa
   for (std::size_t s = 0; s < payload.arrays.size(); ++s) {
     const Array& array = payload.arrays[s];
     const Route& route = link.incoming(occasion.pass).of(array);
-    if (route.part_count() == 0) continue;
+    if (route.parts(payload.tiles).empty()) continue;
     Walk walk(array.field, route, salt(occasion, link.direction, s));
     Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
       const double* const values = values_of(leg.part.count);

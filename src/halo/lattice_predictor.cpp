@@ -135,7 +135,7 @@ WeightsFit LatticePredictor::choose(const Sample& newest, int exponent) const {
     for (int back = 0; back < kept_; ++back) take_sample(past_[back], samples[count++].data());
     if (older_sample_ != nullptr) copy_sample(older_sample_, samples[count++].data());
   });
-  return fit_weights({samples.data(), count}, kept_, power_of_two(exponent));
+  return fit_weights({samples.data(), count}, kept_, power_of_two(exponent), count_);
 }
 
 bool LatticePredictor::put_misses(const double* values, const WeightsFit& fit, int exponent,

@@ -9,7 +9,28 @@
 
 namespace adhex::halo {
 
-Route::Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled) {
+void Selection::find_bounds() {
+  if (mask == nullptr) return;
+  const Box all = mask->tiles;
+  Box found{all.hi, all.lo};
+  std::size_t first = 0;
+  for (int x = all.lo[0]; x < all.hi[0]; ++x) {
+    for (int y = all.lo[1]; y < all.hi[1]; ++y, first += all.extent(2)) {
+      int begin = 0;
+      int end = all.extent(2);
+      while (begin < end && !has(first + begin)) ++begin;
+      if (begin == end) continue;
+      while (!has(first + end - 1)) --end;
+      found.lo = {std::min(found.lo[0], x), std::min(found.lo[1], y),
+                  std::min(found.lo[2], all.lo[2] + begin)};
+      found.hi = {x + 1, std::max(found.hi[1], y + 1), std::max(found.hi[2], all.lo[2] + end)};
+    }
+  }
+  bounds = found;
+}
+
+Route::Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled)
+    : tiles_(tiled ? band::tiles_of(box) : Box()) {
   Shapes shapes;
   if (tiled) {
     const Box tiles = band::Mask::tiles_around(cells.grid(), cells.owned());
@@ -76,16 +97,17 @@ void Route::fetch_tables() const {
 std::size_t Route::size(const Selection& selection) const {
   if (selection.mask == nullptr) return size_;
   std::size_t size = 0;
-  for (const Runs& part : parts_) size += selection.has(part.tile) ? part.count : 0;
+  for (const Runs& part : parts(selection)) size += selection.has(part.tile) ? part.count : 0;
   return size;
 }
 
 bool Route::empty(const Selection& selection) const {
-  return std::ranges::none_of(parts_, [&](const Runs& part) { return selection.has(part.tile); });
+  return std::ranges::none_of(parts(selection),
+                              [&](const Runs& part) { return selection.has(part.tile); });
 }
 
 void Route::list(const Selection& selection, std::size_t first, std::vector<Part>& parts) const {
-  for (std::size_t i = 0; i < parts_.size(); ++i) {
+  for (std::size_t i = 0, end = this->parts(selection).size(); i < end; ++i) {
     if (selection.has(parts_[i].tile))
       parts.push_back({static_cast<std::uint32_t>(first + i), parts_[i].count});
   }
@@ -93,7 +115,7 @@ void Route::list(const Selection& selection, std::size_t first, std::vector<Part
 
 std::uint64_t Route::tiles_hash(const Selection& selection, std::uint64_t salt) const {
   std::uint64_t hash = 0;
-  for (const Runs& part : parts_) {
+  for (const Runs& part : parts(selection)) {
     if (selection.has(part.tile)) hash += mix(salt + part.key);
   }
   return hash;

@@ -35,6 +35,8 @@ struct Selection {
   int woken_by = 0;
   int period = 0;  ///< In which they are not yet frozen.
   int woken_from = 0;
+  /// If it is set, it holds all of them, so a route beyond it need not look at its own.
+  std::optional<Box> bounds;
 
   static Selection awake(const band::Mask* mask, int period) { return {mask, period, period}; }
   bool has(std::size_t tile) const {
@@ -42,6 +44,8 @@ struct Selection {
     const band::Life& life = mask->lives[tile];
     return woken_from <= life.wakes && life.wakes <= woken_by && period < life.freezes;
   }
+  /// Sets `bounds`, which hold until the mask next changes.
+  void find_bounds();
 };
 
 /// Consecutive values of a copy that are selected together.
@@ -100,6 +104,11 @@ class Route {
   std::span<const Runs> parts() const { return parts_; }
   /// Fetches those two into the cache, for a short route that is about to be walked.
   void fetch_tables() const;
+  /// All, or none if it is plain that none is selected.
+  std::span<const Runs> parts(const Selection& selection) const {
+    const bool beyond = selection.bounds && selection.bounds->intersect(tiles_).empty();
+    return beyond ? std::span<const Runs>() : parts_;
+  }
   std::span<const Run> runs(const Runs& part) const {
     return {runs_.data() + part.begin, runs_.data() + part.end};
   }
@@ -127,6 +136,7 @@ class Route {
   std::vector<Run> runs_;
   std::vector<Runs> parts_;
   std::size_t size_ = 0;
+  Box tiles_;
 };
 
 }  // namespace adhex::halo

@@ -10,8 +10,11 @@ namespace {
 /// Factors on the sum of the squared misses, in which 4 is one bit for each value. A weight must
 /// pay for its bytes, and for fitting the sample better than the rest. A round that is kept must
 /// pay for its way through memory at both ends.
-constexpr double price_of_weight = 2;
 constexpr double price_of_round = 16;
+double price_of_weight(std::size_t count) {
+  const double root = 1 + 16 / static_cast<double>(count);  // To the fourth, about 40 bits in all.
+  return 1.5 * (root * root) * (root * root);
+}
 
 double dot_of(const Sample& left, const Sample& right) {
   Four products[4];
@@ -52,8 +55,8 @@ void shorten_weights(WeightsFit& fit, double gain) {
 
 // Modified Gram-Schmidt, since the rounds are nearly parallel. Each step gives the next order's
 // fit.
-WeightsFit fit_weights(std::span<Sample> samples, int kept, double step) {
-  return with_fours([=](auto /*fours*/) {
+WeightsFit fit_weights(std::span<Sample> samples, int kept, double step, std::size_t count) {
+  return with_fours([=, of_weight = price_of_weight(count)](auto /*fours*/) {
     Sample& miss = samples[0];
     const std::span<Sample> basis = samples.subspan(1);
     const double noise = 4 * step * step;
@@ -78,7 +81,7 @@ WeightsFit fit_weights(std::span<Sample> samples, int kept, double step) {
       project(miss, weights.data(), 1);
       for (int i = j + 1; i < std::ssize(basis); ++i) project(basis[i], in_rounds[i], -1);
       const double left = dot_of(miss, miss) + noise;
-      if (const double cost = left * (prices[0] *= price_of_weight); j < kept && cost < least[0]) {
+      if (const double cost = left * (prices[0] *= of_weight); j < kept && cost < least[0]) {
         least[0] = cost;
         missed = left;
         fit.order = j + 1;

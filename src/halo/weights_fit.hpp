@@ -22,7 +22,8 @@ struct WeightsFit {
 };
 
 /// `samples` are this round's, and then the earlier ones', and are used up. Only `kept` of those
-/// rounds can serve a guess now; one more tells whether to keep more. `step` is the lattice's.
-WeightsFit fit_weights(std::span<Sample> samples, int kept, double step);
+/// rounds can serve a guess now; one more tells whether to keep more. `step` is the lattice's, and
+/// `count` the part's.
+WeightsFit fit_weights(std::span<Sample> samples, int kept, double step, std::size_t count);
 
 }  // namespace adhex::halo

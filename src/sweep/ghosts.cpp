@@ -219,6 +219,7 @@ void Ghosts::pack(Lane& lane, std::span<const std::size_t> links, halo::Ledger& 
 void Ghosts::send(Lane& lane) {
   const halo::Exchange& exchange = *lane.exchange;
   Transfer& transfer = lane.transfer;
+  lane.payload.tiles.find_bounds();
   lane.duties.clear();
   links_.clear();
   for (std::size_t link = 0; link < exchange.links(); ++link) {
@@ -300,6 +301,7 @@ void Ghosts::receive(Lane& lane, bool weighs) {
     if (!duty.talks || duty.replays || !lane.transfer.in[duty.place].coded)
       lane.in.at(link).restart();
   }
+  if (carries_signals(occasion)) lane.payload.tiles.find_bounds();
   if (occasion.pass == Pass::forward) keep_in_cache(lane);
   halo::transposed(occasion.pass) ? add_to_edges(lane) : fill_ghosts(lane, weighs);
   lane.transfer.in.clear();
