@@ -98,7 +98,7 @@ std::vector<const Route*> Exchange::routes() const {
 
 void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
   constexpr std::size_t most_ghosts = 2048;
-  if (ghosts_ > most_ghosts) return;
+  if (ghosts_ > most_ghosts || payload.tiles.is_known_empty()) return;
   for (const Routes& link : links_) {
     for (const Side* side : {&link.ghost, &link.edge}) {
       side->deep.fetch_tables();
@@ -108,7 +108,8 @@ void Exchange::fetch_if_small(Pass pass, const Payload& payload) const {
   for (const Routes& link : links_) {
     for (const Array& array : payload.arrays) {
       const Route& route = link.incoming(pass).of(array);
-      for (const Route::Runs& part : route.parts()) array.field.fetch(route, part);
+      Route::for_each_leg(route.parts(), payload.tiles,
+                          [&](Route::Leg leg) { array.field.fetch(route, leg.part); });
     }
   }
 }

@@ -126,6 +126,7 @@ template <class Move>
 double Walk::walk(Route::Leg leg, Move move) {
   const Route::Runs& part = leg.part;
   const bool alike = leg.next.begin == part.begin;
+  if (!std::exchange(has_begun_, true)) field_.fetch(route_, part);
   if (!alike) field_.fetch(route_, leg.next);
   return with_fours([&]<class Fours>(Fours /*fours*/) {
     const Move own = move;

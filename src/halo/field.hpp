@@ -78,6 +78,7 @@ class Walk {
   std::uint64_t salt_;
   Tally tally_;
   Parity changes_ = 0;
+  bool has_begun_ = false;
 };
 
 }  // namespace adhex::halo

@@ -35,8 +35,11 @@ template <int count = 4>
   if constexpr (count % 2 == 1) to[count - 1] = from[count - 1];
 }
 
-/// Into the second-level cache, which can wait for more lines at once than the first.
-[[gnu::always_inline]] inline void fetch_line(const void* line) { __builtin_prefetch(line, 0, 2); }
+/// Into the second-level cache, which can wait for more lines at once than the first. With the
+/// builtin, GCC would drop the calls of a function that only fetches.
+[[gnu::always_inline]] inline void fetch_line(const void* line) {
+  asm volatile("prefetcht1 %a0" : : "p"(line));
+}
 
 /// The operations for which GCC does not find the instruction.
 struct PlainFours {

@@ -46,6 +46,7 @@ struct Selection {
   }
   /// Sets `bounds`, which hold until the mask next changes.
   void find_bounds();
+  bool is_known_empty() const { return bounds && bounds->empty(); }
 };
 
 /// Consecutive values of a copy that are selected together.
@@ -106,7 +107,8 @@ class Route {
   void fetch_tables() const;
   /// All, or none if it is plain that none is selected.
   std::span<const Runs> parts(const Selection& selection) const {
-    const bool beyond = selection.bounds && selection.bounds->intersect(tiles_).empty();
+    const bool beyond = selection.is_known_empty() ||
+                        (selection.bounds && selection.bounds->intersect(tiles_).empty());
     return beyond ? std::span<const Runs>() : parts_;
   }
   std::span<const Run> runs(const Runs& part) const {
