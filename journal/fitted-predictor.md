@@ -29,3 +29,17 @@ The sender adds a price for each round to the bits that it expects. Replayed on 
 | at most six | 9.24; 2.13 | 9.40; 1.95 | 9.66; 1.82 |
 
 Letting a past shrink by only one round at a time changed nothing.
+
+## What was built
+At most five rounds, at a price of 2 bits. The sender keeps the sample of one more round, which tells it whether a longer past would pay. Each weight is sent with only as many bytes as it gains.
+The lattice is taken from the sample too. The loop that codes a tile also rebuilds it, and only if that differs are all its values searched.
+
+| ghosts, MB | before | now |
+|---|---|---|
+| `--shape 512 256 128 --blocks 4 2 2`, on four nodes | 5,000 | 4,737 |
+| `--shape 256 128 128 --blocks 2 2 2 --steps 1400` | 944 | 858 |
+| `--shape 75 61 43 --seed 7`, in rounds of 8 | 90.0 | 81.6 |
+| the real ventricles at 0.25 mm, forward, 2,000 steps in 6 x 6 x 5 blocks | 227 | **233** |
+
+So real tissue lost 3%. We guessed that its small parts could not pay for their weights, and priced a weight by the part's size. That changed nothing, and the cause was not traced. The shorter past is the other suspect.
+The time is in [the entry on packing](packing.md).
