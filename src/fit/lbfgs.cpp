@@ -171,6 +171,7 @@ class Lbfgs final : public Descent {
     const Iteration& last = history().back();
     if (settings_.timed_beats > 0)
       return objective().whole_curvature(last.evaluated) / state_.cells;
+    if (last.gradient_norm == 0) return 1;  // A stage that ends so is followed by a move of 0.
     return last.gradient_norm * last.gradient_norm / std::abs(last.loss);
   }
 

@@ -63,6 +63,19 @@ def test_a_fit_narrows_its_smoothing_down_to_the_jobs_own(own, stages):
     assert result.info["beats"][0]["signal_gain"] == pytest.approx(3, rel=0.02)
 
 
+@pytest.mark.parametrize("guess", [1, 0.8])
+def test_a_stage_with_no_slope_is_followed_by_the_others(guess):
+    """The guess is the truth, or its one region starts on the bound that is nearest to that."""
+    job = sheet("fit", observed_signals=adhex.run(sheet()).signals())
+    fit = FIT | {"pinned": True, "bounds": {"scale": [0.3, 1]}}
+    if guess < 1:
+        fit["regions"] = np.ones((24, 20), int)
+    tissue = {"sigma_l": 0.3 * guess, "sigma_t": 0.15 * guess}
+    info = adhex.run(job.replace(tissue=tissue, fit=fit)).info
+    assert "the gradient is zero" in info["verdict"]
+    assert "signal_smoothing" not in info["history"][-1]
+
+
 def test_a_quarter_of_the_samples_give_about_the_same_weight_to_the_regulariser():
     """The residual is smooth, so the samples between say next to nothing."""
     fine = {"time": {"trace_interval": 0.05}}
