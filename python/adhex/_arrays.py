@@ -157,6 +157,8 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         )
         if is_frame and not axes and (numbers := _tables.row_numbers(value)):
             axes, levels = _tables.axes_of_table(columns), [numbers]
+        if is_frame and not axes and _tables.states_rate(value):
+            axes = _tables.axes_of_table(columns)
         if not axes:
             return Table(columns)
         attributes = _metadata.attributes_of(value)

@@ -18,6 +18,7 @@ from ._metadata import (
 )
 
 Column = tuple[str, list[float] | list[str]]
+_RATES = {"fs", "Fs", "sfreq", "sample_rate", "sampling_rate", "sampling_frequency"}
 
 
 def columns_of(value: Any) -> list[Column]:
@@ -88,6 +89,10 @@ def axes_of_table(columns: list[Column]) -> list[Axis]:
     return [Axis(""), Axis("", labels=[heading for heading, _ in columns])]
 
 
+def states_rate(frame: Any) -> bool:
+    return not _RATES.isdisjoint(attributes_of(frame))
+
+
 def row_numbers(frame: Any) -> Axis | None:
     """An index of numbers that is no clock may still tell receivers or a map's rows apart."""
     index = frame.index
@@ -109,7 +114,7 @@ def _as_clock(axis: Axis) -> Axis:
 def _stated_unit(table: Any) -> str:
     attributes = attributes_of(table)
     units = {key: found[2] for key, found in attributes.items() if key.lower() in {"unit", "units"}}
-    if others := sorted({*attributes} - {*units, "NAME", "spacing_mm", "origin_mm"}):
+    if others := sorted({*attributes} - {*units, *_RATES, "NAME", "spacing_mm", "origin_mm"}):
         raise BadInputError(f"a table's attributes can give only its unit, not {others}")
     return next(iter(units.values()), "")
 

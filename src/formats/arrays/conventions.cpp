@@ -315,6 +315,12 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 
 }  // namespace
 
+bool names_sampling_rate(const std::string& attribute) {
+  static const std::set<std::string> names{"fs", "sfreq", "sample_rate", "sampling_rate",
+                                           "sampling_frequency"};
+  return names.contains(lowercase(attribute));
+}
+
 std::string text_in(const Attributes& attributes, const char* name) {
   return attributes.contains(name) ? attributes.at(name).text : "";
 }
@@ -390,6 +396,11 @@ Array decoded(Array array, Metadata metadata) {
   }
   for (const StoredAxis& other : metadata.others) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
+  }
+  for (const auto& [name, attribute] : metadata.attributes) {
+    if (names_sampling_rate(name) && attribute.numbers.size() == 1 &&
+        std::ranges::count(description.scalars, name, &Axis::name) == 0)
+      description.scalars.push_back({name, attribute.numbers});
   }
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;

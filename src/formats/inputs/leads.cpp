@@ -7,6 +7,7 @@
 #include <set>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/traces.hpp"
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
@@ -47,6 +48,19 @@ std::string some_names(const std::vector<std::string>& names) {
   return fmt::format("{}{}", fmt::join(shown, ", "), names.size() > most ? ", ..." : "");
 }
 
+/// New names may replace a table's own, but must not hand those round.
+void refuse_exchanged_names(const NameList& own, const std::vector<std::string>& given) {
+  if (holds_numbers(own)) return;
+  for (std::size_t i = 0; i < std::min(own.names.size(), given.size()); ++i) {
+    const auto found = std::ranges::find(own.names, given[i]);
+    if (own.names[i] == given[i] || found == own.names.end()) continue;
+    bad_input(
+        R"(signals.names calls electrode {} "{}", but in signals.positions that is electrode {}; )"
+        "remove the names from one of the two",
+        i + 1, excerpt(given[i]), found - own.names.begin() + 1);
+  }
+}
+
 }  // namespace
 
 LeadCutter::LeadCutter(const SignalsSpec& spec, ArrayShelf& shelf, const model::Problem& problem)
@@ -74,6 +88,7 @@ void LeadCutter::name_electrodes(const SignalsSpec& spec) {
   const auto own = std::ranges::find_if(electrodes_.columns, &NameList::main);
   if (own != electrodes_.columns.end()) names_ = own->names;
   while (names_.size() < count) names_.push_back(std::to_string(names_.size() + 1));
+  if (spec.names && own != electrodes_.columns.end()) refuse_exchanged_names(*own, *spec.names);
   if (spec.names) names_ = *spec.names;
   if (names_.size() != count) {
     bad_input("signals.names has {} names, but needs one for each of the {} electrodes",

@@ -9,6 +9,7 @@
 #include "formats/arrays/unit.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/recording_header.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
@@ -71,6 +72,7 @@ Array as_recording(Array array, const Use& use, const JobFile& file, const Repor
   const std::string& unit = array.description.unit;
   const bool millivolts =
       use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
+  if (millivolts && unit.empty()) array.description.unit = voltage_unit_in_text(array);
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
   if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
   return array;
@@ -161,6 +163,8 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
 
 ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
                   const Reporter& reporter) {
+  const std::optional<double> interval = use.interval ? use.interval : file.time.dt;
+  if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
   weigh_gaps(use, array, file, reporter);
   if (use.kind == Use::times) {
     array = as_times(without_flagged(std::move(array)));
@@ -180,7 +184,6 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     bad_input("it has the shape {}, where (x, y, z{}) is needed", to_string(array.view.shape),
               use.kind == Use::fibres ? ", 3" : "");
   }
-  const std::optional<double> interval = use.interval ? use.interval : file.time.dt;
   switch (use.kind) {
     case Use::mask:
     case Use::labels:
@@ -201,6 +204,8 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
       return in_order_of_axes(std::make_shared<Array>(in_unit(std::move(array), "mm")));
     case Use::recording:
       weigh_square(array, reporter);
+      if (use.unit == "mV") settle_clock(array, interval);  // Signals often have 1 kHz.
+      if (interval) refuse_other_rate(array, *interval);
       array = as_recording(std::move(array), use, file, reporter);
       return with_time_last(std::move(array), interval, "time.trace_interval");
     case Use::wavelet:

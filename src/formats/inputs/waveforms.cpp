@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include <map>
-#include "formats/arrays/spellings.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/lead_signs.hpp"
 #include "formats/limits.hpp"
-#include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -20,34 +18,6 @@ ArrayPtr without_padding(const ArrayPtr& array, std::int64_t receivers) {
   const Shape& tight = array->trimmed->view.shape;
   const bool fits = tight == Shape{receivers, whole[1]} || tight == Shape{whole[0], receivers};
   return fits ? array->trimmed : array;
-}
-
-/// Names match apart from their punctuation, but "-aVR" is not "aVR", nor "A+B" "A-B".
-void refuse_other_signs(const Array& table, const ListedReceivers& leads) {
-  const auto signs_of = [](const std::string& name) {
-    return std::pair(
-        name.starts_with('-') || name.starts_with("\u2212") || name.starts_with("\u2013"),
-        std::ranges::count(name, '+'));
-  };
-  std::multimap<Words, std::string> by_words;
-  for (const NameList& list : leads.columns) {
-    for (const std::string& name : list.main ? list.names : Words())
-      by_words.emplace(words_of_name(lowercase(name)), name);
-  }
-  for (std::size_t axis = 0; axis < table.view.shape.size(); ++axis) {
-    for (const NameList& list : lists_along(table, axis)) {
-      for (const std::string& label : list.names) {
-        const auto [first, end] = by_words.equal_range(words_of_name(lowercase(label)));
-        const auto is_meant = [&](const auto& lead) {
-          return signs_of(lead.second) == signs_of(label);
-        };
-        if (first == end || std::any_of(first, end, is_meant)) continue;
-        bad_input(
-            R"(it has "{}" where the job has the lead "{}"; change its sign and its name, or the lead)",
-            excerpt(label), excerpt(first->second));
-      }
-    }
-  }
 }
 
 }  // namespace
@@ -81,7 +51,9 @@ Waveforms Waveforms::read(const FieldSpec& spec, ArrayShelf& shelf, const Listed
       blaming(matched, [&] { return table ? rows_of_receivers(table, listed) : table; });
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", found.name);
   const auto wanted = fmt::format(
-      "a row or a column for each of the {} {}s, and no other, not even of times", rows, nouns.row);
+      "a row or a column for each of the {} {}s, and no other, not even of times unless it is "
+      "headed \"time\" and evenly spaced",
+      rows, nouns.row);
   found.values = blaming(found.name, [&] { return read_rows(array, rows, wanted); });
   found.columns = found.values.size() / rows;
   const auto starts_empty = [&](auto row) { return std::isnan(found.values[row * found.columns]); };

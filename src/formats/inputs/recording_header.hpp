@@ -1,0 +1,23 @@
+// What a recording's headings, title and attributes say of its clock and its unit.
+#pragma once
+
+#include "formats/array.hpp"
+
+namespace adhex::formats {
+
+/// A table's evenly spaced column headed as a time becomes its axis "time".
+Array with_clock_as_axis(Array array, std::optional<double> interval);
+
+/// Times with no unit are in ms, or in s if that makes them `interval` ms apart. So 0, 1, 2, ...
+/// is a clock of 1 kHz, and no count of samples. Fractions that label the rows are such times.
+void settle_clock(Array& array, std::optional<double> interval);
+
+/// The unit of voltage that all its names have, as in "V1_uV", or that its title gives, as in
+/// "units: uV". Empty if there is none.
+std::string voltage_unit_in_text(const Array& array);
+
+/// Refuses a stated sampling rate whose samples are not `interval` ms apart. An axis of times
+/// holds against it, since an attribute may be from before the values were resampled.
+void refuse_other_rate(const Array& array, double interval);
+
+}  // namespace adhex::formats
