@@ -17,3 +17,5 @@ A column of times was refused, though most exports have one. Users would have dr
 Left as they were: `I_V` has no unit, since `V_` is documented as a mere prefix. pandas' row numbers from 3 on, after cutting out a beat, are no clock.
 
 A fit whose first stage had no slope ended with "the loss is not finite". The first curvature was 0/0, and spoilt the move of 0 that begins the next stage.
+
+Headings in capitals, as `I (UV)`, were taken as they stood, with a note. The case of a voltage no longer counts.

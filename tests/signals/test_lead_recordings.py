@@ -37,7 +37,7 @@ def test_a_pair_of_words_is_not_taken_for_its_opposite(headings):
         sheet(signals=pairs, observed_signals=pd.DataFrame(0.5, TIMES, headings)).check()
 
 
-@pytest.mark.parametrize("form", ["Lead {}", "Lead - {}", "{}_mV", "{} (-)"])
+@pytest.mark.parametrize("form", ["Lead {}", "Lead - {}", "{}_mV", "{} (-)", "{} (MV)"])
 def test_a_sign_counts_beside_what_all_headings_share(run, ecg, form):
     assert run(sheet(observed_signals=ecg.rename(columns=form.format))).loss == 0
     for negated in "-aVR", "aVR-", "(-)aVR":
@@ -46,7 +46,9 @@ def test_a_sign_counts_beside_what_all_headings_share(run, ecg, form):
             sheet(observed_signals=table).check()
 
 
-@pytest.mark.parametrize("form", ["{}_uV", "{} uV", "{}/\u00b5V", "uV_{}", "{}_microvolts"])
+@pytest.mark.parametrize(
+    "form", ["{}_uV", "{} uV", "{}/\u00b5V", "uV_{}", "{}_microvolts", "{} (UV)"]
+)
 def test_a_unit_in_all_headings_needs_no_brackets(run, ecg, saved, form):
     table = (1000 * ecg).rename(columns=form.format)
     for recorded in table, table.T, saved(table):
@@ -102,6 +104,14 @@ def test_a_row_of_units_may_have_the_clocks(run, ecg, saved):
     header = ",".join([*ecg, "Elapsed time"]) + "\n" + "uV," * 12 + "s\n"
     file = saved((1000 * ecg).assign(time=TIMES / 1000), header, header=False)
     assert run(sheet(observed_signals=file)).loss < 1e-30
+
+
+def test_empty_rows_and_columns_beside_a_clock_are_padding(run, ecg, saved):
+    file = saved(ecg.assign(**{"time (ms)": TIMES}))
+    lines = file.read_text().splitlines()
+    for padded in [line + "," for line in lines], [*lines[:5], "," * 12, *lines[5:]]:
+        file.write_text("\n".join(padded) + "\n")
+        assert run(sheet(observed_signals=file)).loss == 0
 
 
 def test_a_lead_may_be_called_t(run):

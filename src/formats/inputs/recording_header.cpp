@@ -81,10 +81,8 @@ std::optional<Axis> clock_beside_rows(const Array& array) {
   return clock;
 }
 
-}  // namespace
-
-Array with_clock_as_axis(Array array, std::optional<double> interval) {
-  if (array.electrodes || array.headings.size() < 2 || has_time_axis(array)) return array;
+Array with_column_as_clock(Array array) {
+  if (array.headings.size() < 2) return array;
   Words headings = headings_with_units(array);
   const auto heading = std::ranges::find(headings, "time", axis_meaning);
   if (heading == headings.end()) return array;
@@ -108,8 +106,21 @@ Array with_clock_as_axis(Array array, std::optional<double> interval) {
   if (!std::exchange(array.gaps.mixed_units, {}).empty()) take_unit(headings, array);
   array.description.axes = {std::move(clock), {.labels = headings}};
   array.headings = std::move(headings);
-  settle_clock(array, interval);
   return array;
+}
+
+}  // namespace
+
+Array with_clock_as_axis(Array array, std::optional<double> interval) {
+  if (array.electrodes || has_time_axis(array)) return array;
+  Array timed = with_column_as_clock(array);
+  // Beside a clock that has no gap, empty rows are no time that passed.
+  if (!has_time_axis(timed) && array.trimmed) timed = with_column_as_clock(*array.trimmed);
+  if (!has_time_axis(timed)) return array;
+  if (!array.description.unit.empty()) timed.description.unit = array.description.unit;
+  timed.gaps.cut_off = array.gaps.cut_off;
+  settle_clock(timed, interval);
+  return timed;
 }
 
 void settle_clock(Array& array, std::optional<double> interval) {
@@ -125,14 +136,20 @@ void settle_clock(Array& array, std::optional<double> interval) {
   }
 }
 
-std::string voltage_unit_in_text(const Array& array) {
+std::string voltage_unit_of(const Array& array) {
   // A bare "V" in a name is a chest lead or the quantity.
   static const std::string prefixed = "(?:[umn]|\u00b5|\u03bc)v|(?:micro|milli|nano)?volts?";
-  static const std::regex in_name("(?:^|[ _/])(" + prefixed + ")(?:$|[ _])", std::regex::icase);
+  static const std::regex in_name("(?:^|[ _/(\\[])(" + prefixed + ")(?:$|[ _)\\]])",
+                                  std::regex::icase);
   static const std::regex in_title(
       "\\b(?:units?|(?:value|amplitude|signal|voltage|potential|data|ecg)s? in)[ :=(\\[]+(" +
           prefixed + "|v)\\b",
       std::regex::icase);
+  if (const std::string& stated = array.description.unit; !stated.empty()) {
+    static const std::regex alone("^(" + prefixed + "|v)$", std::regex::icase);
+    const std::string unit = voltage_unit_at(alone, stated);
+    return unit.empty() ? stated : unit;
+  }
   const auto unit_of = [](const std::string& name) {
     return voltage_unit_at(in_name, replaced(name, "MV", "mitral valve"));
   };

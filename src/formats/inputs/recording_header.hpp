@@ -12,9 +12,10 @@ Array with_clock_as_axis(Array array, std::optional<double> interval);
 /// is a clock of 1 kHz, and no count of samples. Fractions that label the rows are such times.
 void settle_clock(Array& array, std::optional<double> interval);
 
-/// The unit of voltage that all its names have, as in "V1_uV", or that its title gives, as in
-/// "units: uV". Empty if there is none.
-std::string voltage_unit_in_text(const Array& array);
+/// Its stated unit. Or else the one that all its names have, as in "V1_uV", or that its title
+/// gives, as in "units: uV". Case does not count, since no heart gives megavolts. Empty if there is
+/// none.
+std::string voltage_unit_of(const Array& array);
 
 /// Refuses a stated sampling rate whose samples are not `interval` ms apart. An axis of times
 /// holds against it, since an attribute may be from before the values were resampled.

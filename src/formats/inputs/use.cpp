@@ -72,7 +72,7 @@ Array as_recording(Array array, const Use& use, const JobFile& file, const Repor
   const std::string& unit = array.description.unit;
   const bool millivolts =
       use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
-  if (millivolts && unit.empty()) array.description.unit = voltage_unit_in_text(array);
+  if (millivolts) array.description.unit = voltage_unit_of(array);
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
   if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
   return array;
