@@ -24,6 +24,7 @@ class Field {
   Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int components = 1);
 
   const std::string& name() const { return name_; }
+  const Grid& grid() const { return grid_; }
   int components() const { return components_; }
   /// Null unless it is an image whose voxels are not the grid's cells.
   const Image* resampled() const { return image_ && !coincides_ ? &*image_ : nullptr; }

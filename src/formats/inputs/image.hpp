@@ -44,6 +44,7 @@ class Image {
       : volume_(std::move(volume)), frame_(affine, volume_.box().shape()) {}
 
   const ImageFrame& frame() const { return frame_; }
+  const Volume& volume() const { return volume_; }
 
   /// False, with `out` untouched, for a point outside the image.
   bool read(const Point& position, double* out) const;

@@ -7,9 +7,11 @@
 #include <set>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/blended_image.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/traces.hpp"
 #include "formats/limits.hpp"
+#include "formats/mapping.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -59,6 +61,18 @@ void refuse_exchanged_names(const NameList& own, const std::vector<std::string>&
         "remove the names from one of the two",
         i + 1, excerpt(given[i]), found - own.names.begin() + 1);
   }
+}
+
+Values read_lead_field(const Field& field, const Cells& cells) {
+  const Image* image = field.resampled();
+  if (image == nullptr) return field.read(cells, cells.owned());
+  trim_mappings();
+  Values values;
+  cells.for_each_run(cells.owned(), [&](const CellRun& run) {
+    for (int z = 0; z < run.count; ++z)
+      values.push_back(blended_value(*image, field.grid().position(run.first + Index{0, 0, z})));
+  });
+  return values;
 }
 
 }  // namespace
@@ -170,7 +184,7 @@ std::vector<std::size_t> LeadCutter::flagged() const {
 
 void LeadCutter::cut(const Block& block) const {
   for (int number = 0; const Field& field : fields_) {
-    Values values = field.read(block.cells, block.cells.owned());
+    Values values = read_lead_field(field, block.cells);
     const auto bad = std::ranges::find_if_not(values, [](double z) { return std::isfinite(z); });
     if (bad != values.end()) {
       reject_value(field, block.cells, block.cells.owned(), bad - values.begin(),
