@@ -10,5 +10,5 @@ Each block has the full size, and the network is loopback. The parts are thread-
 | cd8428d2 | 93.2, 91.4, 86.1 | 1,008, 985, 941 | 139, 139, 132 | 36, 33, 35 | 5.0 | 7.6, 7.5, 7.7 |
 
 The medians differ by 1.06, which is inside 0.3.0's own range, so it is no gain yet. [The kernel's gains](kernel-instructions.md) about pay for the checks.
-Ghosts are 0.45 of what they were and saves 0.73, which loopback hardly rewards; no run with a costly network has been made. Saving takes half as long again, which was not traced.
+Ghosts are 0.45 of what they were and saves 0.73, which loopback hardly rewards; no run with a costly network has been made. Saving takes half as long again, for [the checks before each save](saving-changes.md#why-saving-took-longer-than-in-030).
 Packing did not fall with the bytes: [it waits on memory](rounding.md).

@@ -41,6 +41,9 @@ void Tape::clear() {
   pool_->give_back(std::exchange(released_, {}));
   for (const auto& [step, slot] : std::exchange(recorded_, {})) pool_->give_back(slot.values);
   claim({.reserved = claim_.reserved});
+  end_ = TapePool::End::low;
+  last_recorded_ = 0;
+  sizes_vary_ = false;
 }
 
 void Tape::leave_pool() {
@@ -78,9 +81,12 @@ void Tape::expect(std::size_t size) {
 Tape::Slot& Tape::record(Round round, std::size_t size) {
   ADHEX_CHECK(recorded_.size() < rounds_ && size <= slot_size_ &&
               !recorded_.contains(round.first_step));
-  if (released_.size() != size) {
+  const bool begins_segment = round.first_step < std::exchange(last_recorded_, round.first_step);
+  if (begins_segment) end_ = end_ == TapePool::End::low ? TapePool::End::high : TapePool::End::low;
+  sizes_vary_ = sizes_vary_ || (!released_.empty() && released_.size() != size);
+  if (sizes_vary_ || released_.empty()) {
     pool_->give_back(std::exchange(released_, {}));
-    released_ = pool_->take(size);
+    released_ = pool_->take(size, end_);
   }
   Slot& slot = recorded_[round.first_step];
   slot.values = std::exchange(released_, {});

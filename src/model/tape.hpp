@@ -66,8 +66,11 @@ class Tape {
   std::size_t rounds_ = 0;
   std::shared_ptr<TapePool> pool_ = std::make_shared<TapePool>();
   TapePool::Claim claim_;
-  std::span<double> released_;    ///< The last slot that was, until the pool gets it.
-  std::map<int, Slot> recorded_;  ///< By the round's first step.
+  bool sizes_vary_ = false;  ///< If not, it uses its own slots again, so they leave no gaps at all.
+  TapePool::End end_ = TapePool::End::low;  ///< At which the latest segment lies.
+  int last_recorded_ = 0;                   ///< That round's first step.
+  std::span<double> released_;              ///< The last slot that was, until the pool gets it.
+  std::map<int, Slot> recorded_;            ///< By the round's first step.
 };
 
 }  // namespace adhex::model

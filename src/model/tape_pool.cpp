@@ -38,14 +38,15 @@ void TapePool::change(const Claim& from, const Claim& to) {
   if (to.expected > from.expected) touch_expected();
 }
 
-std::span<double> TapePool::take(std::size_t size) {
+std::span<double> TapePool::take(std::size_t size, End end) {
   if (size == 0) return {};
   const std::lock_guard lock(mutex_);
   check_room(size * word);
   std::span<double> slot;
+  if (end == End::high && !arenas_.empty()) slot = cut_high(arenas_.front(), size);
   for (auto arena = arenas_.begin(); slot.empty() && arena != arenas_.end(); ++arena)
-    slot = cut(*arena, size);
-  if (slot.empty()) slot = cut(add_arena(size), size);
+    slot = cut_low(*arena, size);
+  if (slot.empty()) slot = cut_low(add_arena(size), size);
   in_slots_ += slot.size_bytes();
   trim_to(room_for_slots());
   return slot;
@@ -78,13 +79,28 @@ std::uint64_t TapePool::resident() const {
   return resident_;
 }
 
-std::span<double> TapePool::cut(Arena& arena, std::size_t size) {
+std::span<double> TapePool::cut_low(Arena& arena, std::size_t size) {
   const auto gap = std::ranges::find_if(
       arena.gaps, [&](const auto& one) { return one.second - one.first >= size; });
-  if (gap == arena.gaps.end()) return {};
-  const auto [first, end] = *gap;
-  if (first + in_lines(size) < end) arena.gaps[first + in_lines(size)] = end;
-  arena.gaps.erase(gap);
+  return gap == arena.gaps.end() ? std::span<double>() : cut(arena, gap->first, size);
+}
+
+std::span<double> TapePool::cut_high(Arena& arena, std::size_t size) {
+  const std::size_t top = std::max(arena.used, in_lines(most_expected_ / word));
+  for (auto gap = arena.gaps.rbegin(); gap != arena.gaps.rend(); ++gap) {
+    const std::size_t end = std::min(gap->second, top);
+    if (gap->first + size <= end) return cut(arena, end - in_lines(size), size);
+  }
+  return {};
+}
+
+std::span<double> TapePool::cut(Arena& arena, std::size_t first, std::size_t size) {
+  const auto gap = std::prev(arena.gaps.upper_bound(first));
+  const std::size_t end = first + in_lines(size);
+  if (end < gap->second) arena.gaps[end] = gap->second;
+  gap->second = first;
+  if (gap->first == first) arena.gaps.erase(gap);
+  arena.used = std::max(arena.used, end);
   for (std::size_t page = first / huge_page; page * huge_page < first + size; ++page) {
     if (!arena.may_be_resident[page]) resident_ += huge_page * word;
     arena.may_be_resident[page] = true;

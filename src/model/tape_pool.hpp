@@ -1,7 +1,9 @@
 // The memory from which tapes take their slots. The blocks of a job on one node share a pool, so
 // it follows their sum of awake cells at one moment, and not each block's own busiest moment.
 //
-// Slots are cut from the lowest free addresses, so the rest is never touched and costs nothing.
+// A segment's slots come free from its last to its first, while the next segment takes its own. So
+// segments grow in turn from the two ends of the part that is in use, and leave one gap between
+// them. The rest is never touched, and costs nothing.
 // Gaps between slots go back to the system only when the pool would otherwise pass its limit.
 #pragma once
 
@@ -39,12 +41,14 @@ class TapePool {
     std::uint64_t reserved = 0;
   };
 
+  enum class End : bool { low, high };
+
   void set_limit(const Limit& limit);
   /// Replaces a tape's claim. If that is Outgrown, the old one stays.
   void change(const Claim& from, const Claim& to);
 
   /// A slot of so many doubles, aligned to 64 bytes, with any contents.
-  std::span<double> take(std::size_t size);
+  std::span<double> take(std::size_t size, End end = End::low);
   void give_back(std::span<double> slot);
 
   /// The most that the tapes have expected together, since none expected anything.
@@ -58,9 +62,13 @@ class TapePool {
     Pages pages;
     std::map<std::size_t, std::size_t> gaps;  ///< From the first double of each to its end.
     std::vector<bool> may_be_resident;        ///< For each huge page.
+    std::size_t used = 0;                     ///< No slot has ever ended later.
   };
 
-  std::span<double> cut(Arena& arena, std::size_t size);
+  /// Each returns an empty slot if it finds no gap.
+  std::span<double> cut_low(Arena& arena, std::size_t size);
+  std::span<double> cut_high(Arena& arena, std::size_t size);
+  std::span<double> cut(Arena& arena, std::size_t first, std::size_t size);
   Arena& add_arena(std::size_t least);
   void check_room(std::uint64_t more) const;
   std::uint64_t room_for_slots() const;

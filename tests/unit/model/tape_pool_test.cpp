@@ -29,7 +29,8 @@ TEST(TapePool, SlotsKeepTheirValuesWhileGapsGoBackToTheSystem) {
       pool.give_back(*slot);
       slots.erase(slot);
     }
-    std::ranges::fill(slots.emplace_back(pool.take(size)), static_cast<double>(size));
+    const auto end = random() % 2 == 0 ? TapePool::End::low : TapePool::End::high;
+    std::ranges::fill(slots.emplace_back(pool.take(size, end)), static_cast<double>(size));
     held += slots.back().size_bytes();
     // Each end of a slot may share its huge page with a gap.
     ASSERT_LE(pool.resident(), limit + most_slots * (4 << 20));
@@ -54,6 +55,24 @@ TEST(TapePool, OneTapeTakesWhatAnotherHasLeft) {
   EXPECT_THROW(late.record({4, 4}, doubles_in_mebibyte), Outgrown) << "it is still being read";
   early.release({0, 4});
   EXPECT_EQ(late.record({4, 4}, doubles_in_mebibyte).values.data(), second);
+}
+
+TEST(TapePool, ABandThatSwellsAndShrinksLeavesFewGaps) {
+  constexpr int rounds = 320;
+  constexpr int length = 16;
+  const auto size_at = [](int round) { return std::size_t{8} * (200 - std::abs(round - 150)); };
+  Tape tape(2 * size_at(150), Tape::Use::part);
+  tape.reserve(length);
+  for (int round = 0; round < rounds; ++round) tape.expect(size_at(round));
+  std::vector<const double*> starts;
+  for (int first = rounds - length; first >= 0; first -= length) {
+    for (int i = 0; i < length; ++i) {
+      if (first + length < rounds) tape.release({first + 2 * length - 1 - i, 1});
+      starts.push_back(tape.record({first + i, 1}, size_at(first + i)).values.data());
+    }
+  }
+  const auto [lowest, highest] = std::ranges::minmax(starts);
+  EXPECT_LT(static_cast<std::size_t>(highest - lowest), length * size_at(150));
 }
 
 TEST(TapePool, ALimitThatIsNotEnforcedFailsNothing) {
