@@ -14,7 +14,7 @@ Such a block's process peaked at 1,850 to 1,930 MiB, of which about 380 were nei
 
 ## What was built
 
-1. **A pool.** Slots have the size of a round's awake lines, and are cut first-fit from one mapping for all of a job's blocks on the node.
+1. **A pool.** Slots have the size of a round's awake lines, and are cut from one mapping for all of a job's blocks on the node.
 2. **A plan by the band.** Where the dense plan would recompute twice, the driver plans with each node's guessed peak of awake cells for the tape, and their mean for the checkpoints. It also lends out the room for accumulators, which only a save between folds needs.
    The pool counts slots, checkpoints, cached ghosts and such saves against one limit. At the limit it throws, and the job goes on from its save with a dense plan.
 3. **The leader prices memory the same way,** and spreads a second job over all nodes if its fair share of the nodes lacks the memory.
@@ -31,8 +31,18 @@ Runs in turns on a quiet 32-core EPYC guest with AVX2, several side by side, at 
 | with 11 rounds | 5,710 to 5,800 | 296, 285, 224 |
 | with 4: 8 rounds | 4,820 to 4,910 | 299, 286, 241 |
 
-**The pool alone gained nothing here,** against our guess of a third. These four blocks are nearly all awake at the same moment. In those runs it also touched an eighth more than it expected, which it no longer does.
-It can pay only where a node's blocks peak at different times, as in the ventricles, which were not measured.
+**The first pool alone gained nothing,** against our guess of a third. It took the lowest gap that fitted, and touched an eighth more than it expected. On a node with one block it even raised the peak from 1,880 to 2,171 MiB.
+A model of the allocator, with bands that swell and shrink, showed why:
+
+| touched over needed, with 32 rounds of tape | one block | four |
+|---|---|---|
+| first fit | 1.28 | 1.19 |
+| best fit | 1.32 | 1.17 |
+| first fit, sizes in sixteenths | 1.26 | 1.20 |
+| segments from the two ends in turn | 1.00 | 1.14 |
+| **the same, and no slot is used again in place** | 1.00 | 1.08 |
+
+With the last, that block peaks at 1,831 MiB. The other tables here are of first fit (3c27dd59 has it). The pool should pay most where a node's blocks peak at different times, as in the ventricles, which were not measured.
 
 | `--shape 256 256 64 --blocks 4 2 1 --round-steps 4 --nodes 2 --threads 4 --save-every 128` | seconds | recomputing | peak, MiB | ghosts; saves, MB |
 |---|---|---|---|---|
