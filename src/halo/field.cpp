@@ -125,19 +125,17 @@ Tally walk_route(const Field& field, const Route& route, const Selection& select
 template <class Move>
 double Walk::walk(Route::Leg leg, Move move) {
   const Route::Runs& part = leg.part;
-  const bool alike = leg.next.begin == part.begin;
   if (!std::exchange(has_begun_, true)) field_.fetch(route_, part);
-  if (!alike) field_.fetch(route_, leg.next);
+  // In a loop of their own, more of the fetches are under way at once.
+  if (&leg.next != &part) field_.fetch(route_, leg.next);
   return with_fours([&]<class Fours>(Fours /*fours*/) {
     const Move own = move;
-    const double* const ahead = field_.cells_ + (alike ? leg.next : part).offset;
     const EightHalves first_keys = EightHalves(FourWords{} + salt_) + part.key +
                                    EightHalves{0, 0, 1, 1, 2, 2, 3, 3} * Route::key_of(1);
     Moved moved;
     std::size_t place = 0;
     visit_fours<Fours>(route_.runs(part), part.common_length,
                        [&](auto count, std::size_t offset, const EightHalves& key) {
-                         fetch_line(ahead + offset);
                          const EightHalves keys = first_keys + key;
                          own(Stop<count, Fours>{offset, place, keys, moved});
                          place += count;
@@ -249,9 +247,14 @@ void Walk::add(Route::Leg leg, const double* values, bool exposed) {
 
 void Field::fetch(const Route& route, const Route::Runs& part) const {
   constexpr std::size_t line_values = 8;
-  for (const Route::Run& run : route.runs(part)) {
-    for (std::size_t i = 0; i < run.count; i += line_values)
-      fetch_line(cells_ + part.offset + run.offset + i);
+  const double* const cells = cells_ + part.offset;
+  const std::span<const Route::Run> runs = route.runs(part);
+#pragma GCC unroll 4
+  for (const Route::Run& run : runs) fetch_line(cells + run.offset);
+  if (part.count <= runs.size() * line_values) return;
+  for (const Route::Run& run : runs) {
+    for (std::size_t i = line_values; i < run.count; i += line_values)
+      fetch_line(cells + run.offset + i);
   }
 }
 
