@@ -34,7 +34,6 @@ struct Selection {
   const band::Mask* mask = nullptr;  ///< Null for all.
   int woken_by = 0;
   int period = 0;  ///< In which they are not yet frozen.
-  int woken_from = 0;
   /// If it is set, it holds all of them, so a route beyond it need not look at its own.
   std::optional<Box> bounds;
 
@@ -42,7 +41,7 @@ struct Selection {
   bool has(std::size_t tile) const {
     if (mask == nullptr) return true;
     const band::Life& life = mask->lives[tile];
-    return woken_from <= life.wakes && life.wakes <= woken_by && period < life.freezes;
+    return life.wakes <= woken_by && period < life.freezes;
   }
   /// Sets `bounds`, which hold until the mask next changes.
   void find_bounds();
