@@ -45,6 +45,9 @@ Free sites left the sheet by 2 to 3 mm and stayed there, since a front that ente
 The bound alone did all of it, so the unit is a constant again. It is 16 times that of a fit to times, from the width of the first stage. No other constant was tried.
 
 In the real ventricles at 1 mm, with twelve leads and a site 15 mm off, seeds 100 to 109 ended 1.4, 0.2, 0.1, 3.7, 0.1, 0.4, 0.2, 0.2, 0.3 and 0.5 mm from the truth, after 53 to 59 gradients. The conductivities were fitted too, but began at the truth.
-From 0.7 of the true conductivities, seed 110 ended 5.8 mm off, with a gain of 1.55 and a residual as low as the noise.
+From 0.7 and 1.3 of the true conductivities, seeds 110 and 111 ended 5.8 and 13.6 mm off. The first had a gain of 1.55, and a residual as low as the noise.
+
+The first shifts of a whole field took their curvature from the gradient's norm, which is far too stiff for so uneven a slope. With a curvature from the signals' stretch, those two ended 2.4 and 5.2 mm off, and seed 103 at 3.7 mm again.
+The sheets' Dice ranges stayed the same. A heart of half the size, from 0.7, was mixed: 1.8, 0.1, 4.6 and 1.0 mm became 0.7, 0.1, 6.4 and 1.3. The other nine seeds of the ventricles were not run again.
 
 The regulariser's weight is that of [fits to traces](trace-weight.md), and was not tuned. Trust comes from probes, as for waves, with all tissue counting as near. Its median is 1 under the electrograms and 0 in the ventricles under twelve leads. It has not been calibrated on signals, nor have error bars.

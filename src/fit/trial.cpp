@@ -34,6 +34,11 @@ void Trial::scale_shifts_by_loss(double cells) {
   const double loss = std::abs(evaluated.misfit + penalty);
   whole.curvature = cells * record[Record::free_gg] / loss;
   whole.slight_gain = slight_share * loss;
+  if (!evaluated.signal_rms || !(evaluated.pull_on_size > 0)) return;
+  // The slope of signals is far from even, so that would hardly move a field. Speed goes as the
+  // root of the conductivity.
+  const double stretch = evaluated.pull_on_speed / evaluated.pull_on_size / 2;
+  whole.curvature = std::min(whole.curvature, stretch * stretch);
 }
 
 }  // namespace adhex::fit
