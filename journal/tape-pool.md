@@ -42,7 +42,8 @@ A model of the allocator, with bands that swell and shrink, showed why:
 | segments from the two ends in turn | 1.00 | 1.14 |
 | **the same, and no slot is used again in place** | 1.00 | 1.08 |
 
-With the last, that block peaks at 1,831 MiB. The other tables here are of first fit (3c27dd59 has it). The pool should pay most where a node's blocks peak at different times, as in the ventricles, which were not measured.
+With the last, that block peaks at 1,831 MiB, and the four blocks above at 4,616, where 0.3.0 took 7,273. With first fit, a fit of 128 x 128 x 64 cells and 2,400 steps on one machine took 1,521 for 2,105. These are single runs.
+The other tables here are of first fit (3c27dd59 has it). The pool should pay most where a node's blocks peak at different times, as in the ventricles, which were not measured.
 
 | `--shape 256 256 64 --blocks 4 2 1 --round-steps 4 --nodes 2 --threads 4 --save-every 128` | seconds | recomputing | peak, MiB | ghosts; saves, MB |
 |---|---|---|---|---|
