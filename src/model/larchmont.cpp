@@ -104,17 +104,6 @@ class Pattern {
   std::array<Values, 3> waves_;
 };
 
-/// The fibre in each layer. Its angle to x goes from -60 to 60 degrees, linearly in the tangent of
-/// the half angle, which needs no sine.
-std::vector<Point> fibres_by_layer(int layers) {
-  std::vector<Point> fibres;
-  for (int z = 0; z < layers; ++z) {
-    const double t = std::numbers::inv_sqrt3 * (2 * z + 1 - layers) / std::max(layers - 1, 1);
-    fibres.push_back({(1 - t * t) / (1 + t * t), 2 * t / (1 + t * t), 0});
-  }
-  return fibres;
-}
-
 /// The recorded time, along one row of cells, of the front from one site.
 class Arrival {
  public:
@@ -159,6 +148,12 @@ void append_recorded_times(const Problem& problem, const CellRun& run, Values& t
 
 }  // namespace
 
+// The angle grows linearly in the tangent of its half, which needs no sine.
+Point larchmont_fibre(int layer, int layers) {
+  const double t = std::numbers::inv_sqrt3 * (2 * layer + 1 - layers) / std::max(layers - 1, 1);
+  return {(1 - t * t) / (1 + t * t), 2 * t / (1 + t * t), 0};
+}
+
 Problem larchmont_problem(Index shape, int steps, std::uint64_t seed) {
   if (std::ranges::min(shape) < 1 || steps < 1) {
     bad_input("the Larchmont run needs at least one cell along each axis, and one step");
@@ -192,7 +187,9 @@ Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_
   const std::array fibre{&input("fibre_x"), &input("fibre_y"), &input("fibre_z")};
   const Pattern along(cells.owned(), mix(seed + 1));
   const Pattern across(cells.owned(), mix(seed + 2));
-  const std::vector<Point> fibres = fibres_by_layer(problem.grid.shape[2]);
+  std::vector<Point> fibres(problem.grid.shape[2]);
+  for (int z = 0; z < std::ssize(fibres); ++z)
+    fibres[z] = larchmont_fibre(z, problem.grid.shape[2]);
   cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
     sigma_l.push_back(most_sigma * (1 - 0.2 * along(cell)));
     sigma_t.push_back(sigma_l.back() * (0.25 - 0.03 * across(cell)));

@@ -17,6 +17,10 @@ inline constexpr Index larchmont_shape{1024, 1024, 512};
 inline constexpr int larchmont_steps = 4000;
 /// About the mm/ms of its fronts along each axis.
 inline constexpr Point larchmont_front{0.38, 0.31, 0.215};
+inline constexpr double larchmont_front_along = 0.446;  ///< The same along its fibres.
+
+/// The fibre in a layer along z. Its angle to x goes from -60 to 60 degrees.
+Point larchmont_fibre(int layer, int layers);
 
 /// A gradient job, without `blocks`. `block_counts` is set only for larchmont_shape.
 Problem larchmont_problem(Index shape, int steps, std::uint64_t seed);

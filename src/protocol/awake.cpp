@@ -8,7 +8,7 @@
 #include "band/tiles.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
-#include "model/larchmont.hpp"
+#include "protocol/rays.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex {
@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t phases_per_beat = 16;
 constexpr std::size_t most_phases = 64;
 constexpr std::size_t most_shares = 1 << 17;
-constexpr double most_rays = 4e6;
+constexpr double most_looks = 4e6;
 
 /// For how many ms a tile is awake before the front comes, and after. The constants are those of
 /// the default model on tiles of 1 mm, and are scaled as the band's rule scales them.
@@ -65,23 +65,19 @@ class Margins {
 };
 
 /// A front from a point is slow while it is still curved. The delay is that of the built-in tissue.
-double arrival(const model::Stimulus& stimulus, double dt, const Point& speed, const Point& at) {
+double arrival(const model::Stimulus& stimulus, double dt, const Rays& rays, const Point& at) {
   const bool sphere = stimulus.shape == model::Stimulus::Shape::sphere;
-  double squared = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const double nearest = sphere
-                               ? stimulus.center[axis]
-                               : std::min(std::max(at[axis], stimulus.lo[axis]), stimulus.hi[axis]);
-    squared += std::pow((at[axis] - nearest) / speed[axis], 2);
-  }
-  const double head_start = sphere ? stimulus.radius / std::ranges::max(speed) : 0;
-  const double travel = std::max(std::sqrt(squared) - head_start, 0.0);
+  Point nearest = stimulus.center;
+  for (int axis = 0; axis < 3 && !sphere; ++axis)
+    nearest[axis] = std::min(std::max(at[axis], stimulus.lo[axis]), stimulus.hi[axis]);
+  const double head_start = sphere ? stimulus.radius / std::ranges::max(rays.typical_speed()) : 0;
+  const double travel = std::max(rays.travel(nearest, at) - head_start, 0.0);
   return stimulus.first_step * dt + 1 + travel + (sphere ? 2.15 * std::log1p(travel / 4) : 0);
 }
 
 /// The share of `box` that is awake in each phase, from `side` cubed samples.
 std::vector<double> shares_of(const model::Problem& problem, const model::Beat& beat,
-                              const Point& speed, const Margins& margins, const Box& box, int side,
+                              const Rays& rays, const Margins& margins, const Box& box, int side,
                               int phases) {
   const double length = problem.steps * problem.dt / phases;
   std::vector<double> shares(phases);
@@ -91,7 +87,7 @@ std::vector<double> shares_of(const model::Problem& problem, const model::Beat& 
     }
     double time = INFINITY;
     for (const model::Stimulus& stimulus : beat.stimuli) {
-      time = std::min(time, arrival(stimulus, problem.dt, speed, problem.grid.position(cell)));
+      time = std::min(time, arrival(stimulus, problem.dt, rays, problem.grid.position(cell)));
     }
     const double wakes = time - margins.lead();
     const double freezes = time + margins.lag(time);
@@ -122,27 +118,28 @@ int phases_of(const model::Problem& problem) {
 /// Only the nodes see where a stimulus's region lies.
 Awake guess_awake(const Job& job) {
   const model::Problem& problem = job.problem;
-  const Point speed =
-      job.larchmont_seed ? model::larchmont_front : job.provenance.appraisal.front_speed;
-  if (!problem.sleeps || !std::ranges::all_of(speed, [](double v) { return v > 0; })) return {};
-  double rays = 1;
+  if (!problem.sleeps) return {};
+  const Rays rays(job);
+  const Point& speed = rays.typical_speed();
+  if (!std::ranges::all_of(speed, [](double v) { return v > 0; })) return {};
+  double looks = 1;
   for (const model::Beat& beat : problem.beats) {
     const auto region = model::Stimulus::Shape::region;
     if (std::ranges::count(beat.stimuli, region, &model::Stimulus::shape) > 0) return {};
-    rays += static_cast<double>(beat.stimuli.size() * problem.blocks.size());
+    looks += static_cast<double>(rays.looks() * beat.stimuli.size() * problem.blocks.size());
   }
   const int phases = phases_of(problem);
-  const int side = std::min(static_cast<int>(std::cbrt(most_rays / rays)), 4);
+  const int side = std::min(static_cast<int>(std::cbrt(most_looks / looks)), 4);
   if (phases == 0 || side == 0) return {};
   const std::size_t samples = problem.blocks.size() * problem.beats.size();
-  const std::size_t cost = 30 * static_cast<std::size_t>(rays) + 60 * samples;
+  const std::size_t cost = 30 * static_cast<std::size_t>(looks) + 60 * samples;
   count_work(std::chrono::nanoseconds(cost * side * side * side));
   const Margins margins(job, speed);
   Awake awake{phases};
   for (const model::BlockInfo& block : problem.blocks) {
     const Box box = problem.partition().box(block.id);
     for (const model::Beat& beat : problem.beats) {
-      for (const double share : shares_of(problem, beat, speed, margins, box, side, phases)) {
+      for (const double share : shares_of(problem, beat, rays, margins, box, side, phases)) {
         awake.shares.push_back(static_cast<std::uint8_t>(std::lround(255 * share)));
       }
     }

@@ -42,6 +42,17 @@ struct SpeedError {
 /// "is 3% slow along the fibres and is 12% slow across them". Empty if neither is known.
 std::string describe(const SpeedError& error);
 
+/// How fast a plane front travels at one place.
+struct SpeedSample {
+  std::array<double, 3> at{};     ///< In mm.
+  std::array<double, 3> fibre{};  ///< Of any length.
+  double along = 0;               ///< In mm/ms, as is the next.
+  double across = 0;
+  ADHEX_FIELDS(at, fibre, along, across)
+
+  static constexpr std::size_t in_a_job = 256;
+};
+
 /// What the client found of a cardiac job, for its result.
 struct Appraisal {
   SpeedError speed_error;                  ///< For a fit, at its first guess.
@@ -49,7 +60,8 @@ struct Appraisal {
   /// mm/ms along each axis, in typical tissue; 0 if that is not known.
   std::array<double, 3> front_speed{};
   double front_foot = 0;  ///< ms in which the voltage ahead of a front grows e times: D / c^2.
-  ADHEX_FIELDS(speed_error, paced_cells, front_speed, front_foot)
+  std::vector<SpeedSample> speeds;  ///< At random cells of a large job, for its placement.
+  ADHEX_FIELDS(speed_error, paced_cells, front_speed, front_foot, speeds)
 };
 
 }  // namespace adhex

@@ -162,6 +162,10 @@ Appraisal appraise_heart(const JobFile& file, const Job& job, const std::list<Be
     appraisal.speed_error = tissue.speed_error();
     appraisal.front_speed = tissue.axis_speeds();
     appraisal.front_foot = tissue.upstroke();
+    // A smaller job takes few nodes, and the samples would be most of its record.
+    constexpr std::uint64_t large_grid = 1 << 23;
+    if (job.problem.grid.box().size() >= large_grid)
+      appraisal.speeds = tissue.speeds_at(survey.placed_tissue());
   }
   for (const BeatCutter& beat : beats) {
     const std::size_t stimuli = file.beats[appraisal.paced_cells.size()].stimuli.size();

@@ -71,6 +71,12 @@ Survey::Survey(const JobFile& file, const model::Problem& problem,
   }
 }
 
+std::vector<Values> Survey::tissue() const {
+  std::vector<Values> cells;
+  for (auto& [at, values] : placed_tissue()) cells.push_back(std::move(values));
+  return cells;
+}
+
 Values Survey::parameters_at(Index cell, const Cells& cells, const Fields& padded) const {
   return values_of(problem_.parameters, [&](const model::Parameter& parameter) {
     return parameter.uniform ? *parameter.uniform
@@ -81,7 +87,9 @@ Values Survey::parameters_at(Index cell, const Cells& cells, const Fields& padde
 Survey::TissueSketch Survey::sample_tissue(const Cells& cells, const Fields& padded) const {
   TissueSketch sample;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t) {
-    sample.add(problem_.grid.box().index(cell), [&] { return parameters_at(cell, cells, padded); });
+    sample.add(problem_.grid.box().index(cell), [&] {
+      return std::pair(problem_.grid.position(cell), parameters_at(cell, cells, padded));
+    });
   });
   return sample;
 }

@@ -41,14 +41,16 @@ class Survey {
   void add(const Cells& cells, const Fields& padded, const std::map<std::string, Bytes>& pieces);
 
   /// Some cells' values of all parameters, in the equation's order.
-  std::vector<Values> tissue() const { return tissue_.items(); }
+  std::vector<Values> tissue() const;
+  /// The same, each with its place in mm.
+  std::vector<std::pair<Point, Values>> placed_tissue() const { return tissue_.items(); }
   const std::vector<BeatSurvey>& beats() const { return beats_; }
   const std::optional<Anatomy>& anatomy() const { return anatomy_; }
   const std::map<std::string, std::vector<LostScar>>& lost_scar() const { return lost_scar_; }
   bool is_divided() const { return anatomy_ && anatomy_->elements.count() > 1; }
 
  private:
-  using TissueSketch = Sketch<Values, 1024>;
+  using TissueSketch = Sketch<std::pair<Point, Values>, 1024>;
   Values parameters_at(Index cell, const Cells& cells, const Fields& padded) const;
   TissueSketch sample_tissue(const Cells& cells, const Fields& padded) const;
   BeatSurvey sample_beat(int beat, const Cells& cells,

@@ -129,6 +129,21 @@ Point TypicalTissue::axis_speeds() const {
   return speeds;
 }
 
+std::vector<SpeedSample> TypicalTissue::speeds_at(
+    const std::vector<std::pair<Point, Values>>& cells) const {
+  std::vector<SpeedSample> speeds;
+  for (const auto& [at, cell] : cells) {
+    const double along = diffusivity_of(cell, at_sigma_l);
+    if (along < dense_scar * diffusivity_of(parameters_, at_sigma_l)) continue;
+    speeds.push_back({at,
+                      {cell[at_fibre], cell[at_fibre + 1], cell[at_fibre + 2]},
+                      *converged_ * std::sqrt(along),
+                      *converged_ * std::sqrt(diffusivity_of(cell, at_sigma_t))});
+    if (speeds.size() == SpeedSample::in_a_job) break;
+  }
+  return speeds;
+}
+
 double TypicalTissue::error_on(const Course& course, double refined, double dt) const {
   const double error = membrane_.speed_error(*converged_, course.coarseness() / refined, dt);
   return std::round(1000 * error) / 1000 + 0.0;

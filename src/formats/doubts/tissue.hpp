@@ -25,6 +25,8 @@ class TypicalTissue {
   double slowest() const;
   /// The same along each axis, for the mean of the sampled fibres.
   Point axis_speeds() const;
+  /// The same at some of the `cells`. Fronts go round dense scar, so that is left out.
+  std::vector<SpeedSample> speeds_at(const std::vector<std::pair<Point, Values>>& cells) const;
   /// ms: the time scale of a front's upstroke.
   double upstroke() const { return 1 / (*converged_ * *converged_); }
 
