@@ -10,6 +10,7 @@
 #include "base/pages.hpp"
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
+#include "model/speed_trial.hpp"
 #include "node/node.hpp"
 #include "os/archive_folders.hpp"
 #include "os/crash_note.hpp"
@@ -50,7 +51,8 @@ control::NodeSettings node_settings(os::RealHost& host, const os::ClusterConfig&
                                  .volume = memory.volume,
                                  .silence = cluster.silence,
                                  .has_memory = has_memory,
-                                 .open_archive = os::archive_folders(host)};
+                                 .open_archive = os::archive_folders(host),
+                                 .speed_trial = model::run_speed_trial};
   for (const NodeName& keeper : cluster.keepers) {
     settings.seeds.emplace(keeper, cluster.find(keeper)->address);
   }

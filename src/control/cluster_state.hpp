@@ -71,6 +71,7 @@ class ClusterState {
   const LeaderId& leader() const { return head_.leader; }
   std::uint64_t version() const { return head_.version; }
   const ClusterLife& life() const { return head_.life; }
+  bool single_machine() const { return head_.single_machine; }
   Duration silence() const { return head_.silence; }
   const std::vector<TreeNode>& nodes() const { return nodes_; }
   /// Null if there is none of this name.

@@ -19,6 +19,8 @@ class LocalServices {
   /// Fills in the equations, the free disk, and whether all blocks and pieces are handed on.
   virtual void describe(Offer& offer) const = 0;
   virtual void set_view(std::shared_ptr<const View> view) = 0;
+  /// Whether any job runs blocks here.
+  virtual bool has_blocks() const = 0;
   /// Drops all drivers, blocks and fences.
   virtual void forget_jobs() = 0;
   /// Drops the blocks and pieces that `notice` says are of no more use.

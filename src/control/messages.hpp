@@ -212,6 +212,14 @@ struct CopyReport {
   ADHEX_FIELDS(node, incarnation, number, shortfall, hops)
 };
 
+/// It climbs the tree to the leader. See membership/speed_trials.hpp.
+struct SpeedReport {
+  NodeName node;
+  double seconds = 0;  ///< That the trial took on the mean thread.
+  std::uint32_t hops = 0;
+  ADHEX_FIELDS(node, seconds, hops)
+};
+
 /// Another message, with the line of the leader that its sender follows.
 struct InLine {
   Line line;
@@ -248,10 +256,11 @@ struct ArchiveReply {
   ADHEX_FIELDS(id, has_errand, result)
 };
 
-using Message = std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects,
-                             Probe, Assign, Order, Report, Recorded, JobNotice, Call, Answer,
-                             Review, Echo, HealthReport, Resume, Namesake, CopyReport, InLine,
-                             RollCall, Reach, ArchiveOrder, ArchiveReply, TimelineCopy>;
+using Message =
+    std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
+                 Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport,
+                 Resume, Namesake, CopyReport, InLine, RollCall, Reach, ArchiveOrder, ArchiveReply,
+                 TimelineCopy, SpeedReport>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 /// Returns how long it may take over a slow link, where a repeat would only hold it up.

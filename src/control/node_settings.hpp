@@ -46,6 +46,9 @@ struct NodeSettings {
   std::function<bool()> has_memory = [] { return true; };
   std::optional<Crash> crash;
   OpenArchive open_archive;
+  /// The same computation on every node: see membership/speed_trials.hpp. It says whether it ran to
+  /// its end. It may be empty.
+  std::function<bool()> speed_trial;
 };
 
 }  // namespace adhex::control

@@ -133,8 +133,8 @@ void Driver::tick() {
   watch();
   if (!has_ended() && chronicle_.is_copy_due()) leadership_.keep(chronicle_.copy());
   if (!has_ended() && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
-  const bool is_late = yield_by_ && host_.now() > *yield_by_;
-  if (!has_ended() && !recording_ && is_late) end_epoch({yielding_.value()});
+  const bool is_late = departure_ && departure_->is_overdue(host_.now());
+  if (!has_ended() && !recording_ && is_late) end_epoch({departure_->cause()});
 }
 
 void Driver::send_order() {
@@ -160,7 +160,8 @@ void Driver::advance() {
   ADHEX_CHECK(work_ && need_ != nullptr);
   if (!recording_) {
     if (auto progress = work_->saves.next_record()) {
-      record(std::move(*progress), [this] { yielding_ ? end_epoch({*yielding_}) : advance(); });
+      record(std::move(*progress),
+             [this] { departure_ ? end_epoch({departure_->cause()}) : advance(); });
     }
   }
   make_room();
@@ -265,7 +266,7 @@ bool Driver::saves_steps() const {
   // No step can be recorded before what is kept, which must not lose its room to one.
   if (report_.lacks_room) return false;
   const std::optional<Duration>& period = work_->fixed.for_archive_alone();
-  return work_->plan.saves() || (work_->plan.can_save() && yielding_) ||
+  return work_->plan.saves() || (work_->plan.can_save() && departure_) ||
          (period && host_.now() - last_record_ >= *period);
 }
 
@@ -282,12 +283,12 @@ void Driver::fix_saves() {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
   }
   const int rounds = assignment_.job.problem.rounds();
-  const bool saves_by_itself = plan.every != 0 && plan.every < rounds && !yielding_;
+  const bool saves_by_itself = plan.every != 0 && plan.every < rounds && !departure_;
   if (!saves_steps() || saves_by_itself || rounds <= saves::opening_tick || report_.writing) return;
   const bool after_fault = !assignment_.interruptions.empty() && saves.last_number() == 0;
   const Duration unsaved = now - std::max(last_record_, opened_.value_or(started_));
   const bool is_due =
-      yielding_ || (after_fault && !opened_) || work_->fixed.is_overdue(unsaved, report_);
+      departure_ || (after_fault && !opened_) || work_->fixed.is_overdue(unsaved, report_);
   if (!is_due || !saves.has_unsaved_beats() || saves.rest() != nullptr) return;
   plan.owed.push_back(opening_save_ = *first_save + saves::opening_tick);
   pacer_.saved(*(opened_ = now));
@@ -308,12 +309,13 @@ bool Driver::awaits_regular_save() const {
 }
 
 void Driver::pace_saves() {
+  order_.halt = 0;
   if (report_.lacks_room) order_.save_plan = {};
   if (!report_.lacks_room && work_->plan.saves())
     order_.save_plan.every = save_every_rounds(assignment_.job);
   const auto first_save = work_->saves.first_save();
   if (!saves_steps() || !first_save || report_.stage != order_.stage_number) return;
-  if (order_.save_plan.every != 0 && !yielding_) return;
+  if (order_.save_plan.every != 0 && !departure_) return;
   if (last_fixed_save_ > *first_save + report_.slowest_tick && host_.now() - last_record_ < timely)
     pacer_.saved(host_.now());
   sweep::SavePlan& plan = order_.save_plan;
@@ -325,6 +327,7 @@ void Driver::pace_saves() {
   if (last != plan.next && last <= *first_save + report_.fastest_tick) plan.owed.push_back(last);
   std::erase_if(plan.owed,
                 [&](std::uint32_t save) { return save < *first_save + report_.slowest_tick; });
+  if (departure_) order_.halt = departure_->halt(host_.now(), *first_save, plan.next, report_);
 }
 
 void Driver::watch() {
@@ -481,19 +484,19 @@ void Driver::stop_fit() {
 }
 
 void Driver::yield(const std::string& cause) {
-  if (yield_by_) return;
-  yielding_ = cause;
+  if (departure_ && departure_->has_deadline()) return;
   const Duration patience = std::max(yield_patience, 2 * (host_.now() - last_record_));
-  yield_by_ =
-      host_.now() + (loaded_ && assignment_.job.resources.save_every != 0 ? patience : Duration());
+  const bool can_save = loaded_ && assignment_.job.resources.save_every != 0;
+  departure_.emplace(cause, host_.now() + (can_save ? patience : Duration()));
   pacer_.hurry();
 }
 
 /// No saves were fixed as the beat began. If its parts have drifted apart, it has to end first.
 void Driver::start_saving() {
-  if (yielding_) return;
-  yield("a second machine has joined, so it can save");
-  if (loaded_) yield_by_.reset();
+  if (departure_) return;
+  departure_.emplace("a second machine has joined, so it can save",
+                     loaded_ ? std::nullopt : std::optional(host_.now()));
+  pacer_.hurry();
 }
 
 Effort Driver::earlier_effort() const {

@@ -2,6 +2,7 @@
 // recorded, and ends the epoch at the first trouble that the workers can't repair among themselves.
 #pragma once
 
+#include "driver/departure.hpp"
 #include "driver/drivers.hpp"
 #include "driver/program.hpp"
 #include "protocol/branches.hpp"
@@ -106,8 +107,7 @@ class Driver {
   bool stops_fit_ = false;
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;
-  std::optional<std::string> yielding_;
-  std::optional<Duration> yield_by_;
+  std::optional<Departure> departure_;
   Duration beat_ended_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;

@@ -36,6 +36,7 @@ class FailureDetector {
   void receive(const NodeName& from, const control::HealthReport& report) {
     sick_nodes_.receive(from, report);
   }
+  void receive(const control::SpeedReport& report) { sick_nodes_.receive(report); }
   void measure(Rates rates) { sick_nodes_.measure(std::move(rates)); }
   /// A computation hung on the node, and has since ended on others.
   void blame_for_hang(const NodeName& node) { sick_nodes_.blame_for_hang(node); }

@@ -46,11 +46,12 @@ class Joiner {
   void resign() { resigned_ = leader_.name == host_.name(); }
   void receive(const NodeName& from, const control::Seek& seek);
   void receive(const NodeName& from, const control::Challenge& challenge);
+  /// Whether the present leader counts this process as a member that is not down.
+  bool admitted() const;
 
  private:
   void leave_line();
   void tick();
-  bool admitted() const;
   bool offer_changed() const;
   void join_again();
   std::size_t nodes() const;

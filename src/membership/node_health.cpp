@@ -10,15 +10,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The rates of healthy virtual machines swing by a factor of two. The gap between these keeps a
-/// node that is near one of them from changing sides at every measure.
-constexpr double slow_pace = 0.45;
-constexpr double recovered = 0.6;
+/// A node below the first pace lags until it is above the second. The gap keeps a node that is near
+/// one of them from changing sides at every measure.
+constexpr double lagging_pace = 0.7;
+constexpr double recovered = 0.8;
+/// The rates of healthy virtual machines swing so much that only a node below this is called slow.
+constexpr double slow_pace = 0.55;
 /// The weights of a new measure, of which a job gives three a second.
 constexpr double weight_lately = 0.5;
 constexpr double weight_usually = 0.01;
 /// A pace of 1 counts as so many measures.
 constexpr double first_guess_measures = 5;
+/// Trials come every five seconds.
+constexpr double measures_in_a_trial = 15;
 
 }  // namespace
 
@@ -33,15 +37,29 @@ void Finding::confirm(Duration now) {
 }
 
 void NodeHealth::measure(Duration now, double pace, double available) {
-  lately_ += weight_lately * (pace / available - lately_);
-  if (lately_ < (threads_.holds(now) ? recovered : slow_pace)) {
-    threads_.confirm(now);
-    usual_ = 1;
-    measures_ = 1 / weight_usually;  // The first ones after the spell will be low.
-  } else {
-    threads_.lift();
-    usual_ += std::max(weight_usually, 1 / (first_guess_measures + ++measures_)) * (pace - usual_);
-  }
+  lately_ += weight_lately * (pace - lately_);
+  available_ = available;
+  judge_threads(now);
+  if (!threads_.holds(now)) add_to_usual(pace, 1);
+}
+
+void NodeHealth::take_trial(Duration now, double pace) {
+  if (!threads_.holds(now)) return add_to_usual(pace, measures_in_a_trial);
+  lately_ += weight_lately * (pace - lately_);
+  judge_threads(now);
+}
+
+void NodeHealth::judge_threads(Duration now) {
+  if (lately_ >= (threads_.holds(now) ? recovered : lagging_pace)) return threads_.lift();
+  threads_.confirm(now);
+  usual_ = 1;
+  measures_ = 1 / weight_usually;  // The first ones after the spell will be low.
+}
+
+void NodeHealth::add_to_usual(double pace, double measures) {
+  measures_ += measures;
+  usual_ +=
+      measures * std::max(weight_usually, 1 / (first_guess_measures + measures_)) * (pace - usual_);
 }
 
 /// A node that has lost its blocks holds no job back, but would again if it had them.
@@ -61,12 +79,24 @@ double NodeHealth::pace(Duration now) const {
 /// A node that lacks time for its threads is late with its messages too, so that comes first.
 std::string NodeHealth::slowness(Duration now) const {
   std::vector<std::string> parts;
-  if (threads_.holds(now))
-    parts.push_back(fmt::format("runs at {:.0f}% of its speed", 100 * lately_));
+  if (has_slow_threads(now)) parts.push_back(speed_in_words());
   if (stalls(now)) parts.emplace_back("stands still for most of the time");
   if (has_slow_link(now)) parts.emplace_back("has a slow link");
   if (has_slow_disk(now)) parts.emplace_back("has a slow disk");
   return fmt::to_string(fmt::join(parts, " and "));
+}
+
+std::string NodeHealth::lag(Duration now) const {
+  const std::string words = slowness(now);
+  return words.empty() && threads_.holds(now) ? speed_in_words() : words;
+}
+
+bool NodeHealth::has_slow_threads(Duration now) const {
+  return threads_.holds(now) && lately_ < slow_pace * available_;
+}
+
+std::string NodeHealth::speed_in_words() const {
+  return fmt::format("runs at {:.0f}% of its speed", 100 * lately_);
 }
 
 double NodeHealth::usual() const { return std::round(20 * usual_) / 20; }

@@ -1,5 +1,5 @@
-// How a node compares with its fellows. Its pace is its speed in running jobs, where 1 is as it
-// offered.
+// How a node compares with its fellows. Its pace is its speed in running jobs or in trials, where 1
+// is the median node's, for what each has offered.
 #pragma once
 
 #include "protocol/host.hpp"
@@ -24,28 +24,39 @@ class Finding {
 
 class NodeHealth {
  public:
-  /// It is not to blame for having only the `available` part of its threads' time.
+  /// It is not called slow for having only the `available` part of its threads' time.
   void measure(Duration now, double pace, double available);
+  /// A trial is too short to show that a node lags, but it shows whether one still does.
+  void take_trial(Duration now, double pace);
   void blame_disk(Duration now) { disk_.confirm(now); }
   void blame_stalls(Duration now) { stalls_.confirm(now); }
   /// The link holds the node's jobs to this pace.
   void blame_link(Duration now, double pace);
   void acquit_link_if_blamed_after(Duration time);
 
-  /// 1, unless the node's threads are far slower than its fellows', or its link holds it back.
+  /// 1, unless the node's threads lag behind its fellows', or its link holds it back.
   double pace(Duration now) const;
   bool has_slow_disk(Duration now) const { return disk_.holds(now); }
   bool stalls(Duration now) const { return stalls_.holds(now); }
   bool is_link_blamed(Duration now) const { return link_.holds(now); }
-  bool has_slow_link(Duration now) const { return is_link_blamed(now) && !threads_.holds(now); }
+  bool has_slow_link(Duration now) const { return is_link_blamed(now) && !has_slow_threads(now); }
   /// What is slow, in words that can follow the node's name; empty if nothing is.
   std::string slowness(Duration now) const;
-  /// Its pace over the last half minute of measures in any jobs, to a twentieth. A spell in which
-  /// it is found slow voids the earlier ones.
+  /// The same, also for threads that lag too little for `status` to mention.
+  std::string lag(Duration now) const;
+  /// Its pace over the last half minute of measures, to a twentieth. A spell in which it lags
+  /// voids the earlier ones.
   double usual() const;
 
  private:
+  bool has_slow_threads(Duration now) const;
+  void judge_threads(Duration now);
+  /// `pace` counts as so many of a job's measures.
+  void add_to_usual(double pace, double measures);
+  std::string speed_in_words() const;
+
   double lately_ = 1;
+  double available_ = 1;
   double usual_ = 1;
   double measures_ = 0;
   double link_pace_ = 1;

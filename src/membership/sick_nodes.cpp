@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cost_model.hpp"
+
 namespace adhex::membership {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr Duration hangs_last = 5min;
 constexpr int least_witnesses = 2;
 /// Any less, and a job that stalls for another reason would have a slow link count for too much.
 constexpr double least_pace = 0.1;
-/// The part of a core that etcd and its messages take from a keeper. That is no slow machine.
-constexpr double etcd_threads = 0.3;
 
 }  // namespace
 
@@ -31,13 +31,33 @@ void SickNodes::receive(const NodeName& from, const control::HealthReport& repor
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
 }
 
+void SickNodes::receive(const control::SpeedReport& report) {
+  if (!members_.answers(report.node) || !(report.seconds > 0)) return;
+  trials_[report.node] = {1 / report.seconds /
+                          members_.find(report.node)->record.offer.capacity.speed};
+}
+
+/// A node that is busy now counts with its last trial, so that a lone spare has a yardstick.
+void SickNodes::judge_trials() {
+  std::erase_if(trials_, [this](const auto& of) { return !members_.answers(of.first); });
+  if (trials_.size() < 2) return;
+  std::vector<double> rates;
+  for (const auto& [node, trial] : trials_) rates.push_back(trial.rate);
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  for (auto& [node, trial] : trials_) {
+    if (std::exchange(trial.is_new, false))
+      members_.health(node).take_trial(host_.now(), trial.rate / *median);
+  }
+}
+
 void SickNodes::measure(Rates rates) {
   if (rates.size() < 2) return;
   std::ranges::sort(rates);
   const double median = rates[rates.size() / 2].first;
   for (const auto& [rate, node] : rates) {
     const control::Offer& offer = members_.find(*node)->record.offer;
-    const double available = offer.keeper ? 1 - etcd_threads / offer.capacity.threads : 1;
+    const double available = offer.keeper ? 1 - cost::keeper_threads / offer.capacity.threads : 1;
     members_.health(*node).measure(host_.now(), rate / median, available);
   }
 }
@@ -67,6 +87,7 @@ void SickNodes::tick() {
     if (expired) members_.set_defect(of.first, own_finding(of.first));
     return expired;
   });
+  judge_trials();
   const std::set<NodeName> blamed = blamed_links();
   const auto was_blamed = [this](const auto& of) {
     return of.second.health.is_link_blamed(host_.now());

@@ -1,7 +1,7 @@
 // The failure detector's verdicts on nodes that answer: which have a defect, and whose threads,
 // disk or link are slow. A node judges its own disk. It can't judge its own link, since all its
 // peers then look alike to it, so that takes two witnesses. Its threads are judged by its jobs'
-// rates.
+// rates, or by its speed trials while it has no job.
 #pragma once
 
 #include <map>
@@ -27,6 +27,7 @@ class SickNodes {
   SickNodes(Host& host, MemberTable& members, JobLoads loads);
 
   void receive(const NodeName& from, const control::HealthReport& report);
+  void receive(const control::SpeedReport& report);
   void measure(Rates rates);
   /// It holds for some minutes, or until the node is restarted.
   void blame_for_hang(const NodeName& node);
@@ -40,7 +41,12 @@ class SickNodes {
     Duration time;
     std::uint64_t incarnation;
   };
+  struct Trial {
+    double rate = 0;  ///< Trials in a second, over the speed that the node has offered.
+    bool is_new = true;
+  };
   void tick();
+  void judge_trials();
   std::optional<Defect> own_finding(const NodeName& node) const;
   std::set<NodeName> blamed_links() const;
   void judge_links(const std::set<NodeName>& blamed);
@@ -50,6 +56,7 @@ class SickNodes {
   JobLoads loads_;
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Hang> hangs_;
+  std::map<NodeName, Trial> trials_;  ///< Each node's last.
   Lifetime lifetime_;
 };
 

@@ -1,9 +1,11 @@
 // A small gradient with known bits. It shows a faulty processor, a build that fuses or reorders
-// arithmetic, and a change of the arithmetic that forgot to raise numerics_version.
+// arithmetic, and a change of the arithmetic that forgot to raise numerics_version. The speed trial
+// repeats the start of a larger one.
 #include "base/hash.hpp"
 #include "base/numerics.hpp"
 #include "model/numbers/math.hpp"
 #include "model/parameter_names.hpp"
+#include "model/speed_trial.hpp"
 #include "model/stepper.hpp"
 
 namespace adhex::model {
@@ -44,19 +46,23 @@ void add_known_functions(Digest& digest) {
   }
 }
 
+void run_both_ways(const Problem& problem, Stepper& stepper) {
+  const int k = problem.round_steps;
+  stepper.start(0, {});
+  stepper.tape().reserve(problem.rounds());
+  std::vector<std::vector<Sample>> samples(problem.rounds());
+  for (int r = 0; r < problem.rounds(); ++r) stepper.advance({r * k, k}, Taped::yes, &samples[r]);
+  stepper.start_adjoint();
+  for (int r = problem.rounds() - 1; r >= 0; --r) stepper.reverse({r * k, k}, samples[r]);
+}
+
 std::uint64_t digest_of_known_gradient() {
   const Equation& equation = *find_equation("mitchell-schaeffer");
   const Problem problem = known_problem(equation);
-  const int k = problem.round_steps;
-  const Cells cells(problem.grid, problem.grid.box(), k, {});
+  const Cells cells(problem.grid, problem.grid.box(), problem.round_steps, {});
   const auto stepper = equation.stepper(problem, cells);
   stepper->set_parameters(known_fields(problem, cells));
-  stepper->start(0, {});
-  stepper->tape().reserve(problem.rounds());
-  std::vector<std::vector<Sample>> samples(problem.rounds());
-  for (int r = 0; r < problem.rounds(); ++r) stepper->advance({r * k, k}, Taped::yes, &samples[r]);
-  stepper->start_adjoint();
-  for (int r = problem.rounds() - 1; r >= 0; --r) stepper->reverse({r * k, k}, samples[r]);
+  run_both_ways(problem, *stepper);
   Fields gradient;
   stepper->fold(gradient);
 
@@ -73,6 +79,22 @@ std::uint64_t digest_of_known_gradient() {
 bool arithmetic_is_sound() {
   const FlushSubnormals flush;
   return digest_of_known_gradient() == known_digest;
+}
+
+bool run_speed_trial() try {
+  constexpr int repeats = 40;
+  const FlushSubnormals flush;
+  const Equation& equation = *find_equation("mitchell-schaeffer");
+  Problem problem = known_problem(equation);
+  problem.grid.shape = {8, 8, 64};
+  problem.steps = 16;
+  const Cells cells(problem.grid, problem.grid.box(), problem.round_steps, {});
+  const auto stepper = equation.stepper(problem, cells);
+  stepper->set_parameters(known_fields(problem, cells));
+  for (int repeat = 0; repeat < repeats; ++repeat) run_both_ways(problem, *stepper);
+  return true;
+} catch (const std::exception&) {
+  return false;
 }
 
 }  // namespace adhex::model

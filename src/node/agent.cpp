@@ -32,7 +32,9 @@ Agent::Agent(Host& host, Records& records, control::NodeSettings settings,
                    std::bind_front(&Agent::give_way, this)),
       warm_links_(host_, tree_, settings_.expected_nodes),
       copy_reporter_(host_, joiner_, tree_, services,
-                     [this](const control::CopyReport& report) { pass_on(host_.name(), report); }),
+                     [this](const control::CopyReport& report) { pass_up(host_.name(), report); }),
+      speed_trials_(host_, settings_, joiner_, tree_, services,
+                    [this](const control::SpeedReport& report) { pass_up(host_.name(), report); }),
       driver_link_(host_, settings_.silence / heartbeats_per_silence, joiner_, records, services),
       forwarder_(host_, joiner_, records),
       election_(host_, records, {settings_.address, settings_.machine}, settings_.silence,
@@ -61,7 +63,8 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  },
                  [&](const control::Probe& probe) { pass_on(from, probe); },
                  [&](const control::Review& review) { pass_on(from, review); },
-                 [&](const control::CopyReport& report) { pass_on(from, report); },
+                 [&](const control::CopyReport& report) { pass_up(from, report); },
+                 [&](const control::SpeedReport& report) { pass_up(from, report); },
                  [&](const control::RollCall& call) { reach_check_.receive(from, call); },
                  [&](const control::Reach& reach) { reach_check_.receive(from, reach); },
                  [&](const control::Assign& assign) { driver_link_.receive(assign); },
@@ -129,7 +132,8 @@ void Agent::pass_on(const NodeName& from, control::Review review) {
   }
 }
 
-void Agent::pass_on(const NodeName& from, control::CopyReport report) {
+template <class Report>
+void Agent::pass_up(const NodeName& from, Report report) {
   if (leader_) {
     leader_->receive(from, report);
   } else if (++report.hops < longest_path && !tree_.uplink().empty()) {

@@ -12,6 +12,7 @@
 #include "membership/line_host.hpp"
 #include "membership/packet_check.hpp"
 #include "membership/reach_check.hpp"
+#include "membership/speed_trials.hpp"
 #include "membership/warm_links.hpp"
 #include "node/call_forwarder.hpp"
 #include "node/driver_link.hpp"
@@ -42,7 +43,9 @@ class Agent {
   void unwrap(const NodeName& from, const control::InLine& wrapped);
   void pass_on(const NodeName& from, control::Probe probe);
   void pass_on(const NodeName& from, control::Review review);
-  void pass_on(const NodeName& from, control::CopyReport report);
+  /// Takes it one step up the tree, or to the leader here.
+  template <class Report>
+  void pass_up(const NodeName& from, Report report);
   void take_news(const control::StateUpdate& news);
   void obey(const control::JobNotice& notice);
   void hear_of(const control::LeaderId& leader);
@@ -66,6 +69,7 @@ class Agent {
   membership::ReachCheck reach_check_;
   membership::WarmLinks warm_links_;
   membership::CopyReporter copy_reporter_;
+  membership::SpeedTrials speed_trials_;
   DriverLink driver_link_;
   CallForwarder forwarder_;
   membership::Election election_;

@@ -49,8 +49,10 @@ class Node::Parts final : public control::LocalServices {
     const View& view = agent_.view();
     if (view.term == 0 ? made_with_one_machine_ : view.single_machine)
       offer.copies = control::Copies::one;
-    offer.drained = store_.drained() && worker_->jobs().empty();
+    offer.drained = store_.drained() && !has_blocks();
   }
+
+  bool has_blocks() const override { return !worker_->jobs().empty(); }
 
   void set_view(std::shared_ptr<const View> view) override { store_.set_view(std::move(view)); }
 

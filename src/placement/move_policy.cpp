@@ -15,7 +15,7 @@ constexpr double margin = 3;
 /// Nodes that stay free for this long are not just between two jobs.
 constexpr double seconds_to_stay_free = 8;
 /// A node has been slow for about this long before its rate shows it.
-constexpr double seconds_to_notice = 3.5;
+constexpr double seconds_to_notice = 2;
 /// Paces drift and fits end early, so a gain is counted for no more evaluations than this.
 constexpr double trusted_evaluations = 3;
 constexpr int most_wariness = 64;
@@ -97,9 +97,12 @@ bool MovePolicy::advises(const MoveEstimate& estimate) {
   const double rate = progress / lasted;
   const double price = cost(rate / (1 - estimate.gain), estimate.loading);
   const int wary = wariness(evidence_->since);
-  const bool sure = estimate.speculative ? evidence_->seconds_lost >= wary * price
-                                         : lasted >= wary * std::max(price, seconds_to_stay_free);
-  if (!sure || estimate.gain * (1 - furthest_) / rate < margin * price) return false;
+  const double proof = estimate.speculative
+                           ? evidence_->seconds_lost / (wary * price)
+                           : lasted / (wary * std::max(price, seconds_to_stay_free));
+  const bool pays = estimate.gain * (1 - furthest_) / rate >= margin * price;
+  evidence_->nearly_enough = pays && proof >= 0.5;
+  if (!pays || proof < 1) return false;
   note_move(wary, rate);
   return true;
 }

@@ -32,6 +32,8 @@ class MovePolicy {
   void follow(Duration now, Epoch epoch, const Standing& standing);
   /// Takes the latest promise. If it says to move, it takes the move as made.
   bool advises(const MoveEstimate& estimate);
+  /// Whether the last advises() had half of the evidence that it needs, for a move that would pay.
+  bool is_nearly_sure() const { return evidence_ && evidence_->nearly_enough; }
 
   /// True once for each evaluation that follows a whole one in the same epoch.
   bool has_begun_an_evaluation() { return std::exchange(fresh_, false); }
@@ -48,6 +50,7 @@ class MovePolicy {
     Moment since;
     Duration last{};
     double seconds_lost = 0;
+    bool nearly_enough = false;
   };
   struct Move {
     Moment at;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+
+#include "protocol/cost_model.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
@@ -12,11 +14,13 @@ constexpr double small_core_seconds = 30;
 constexpr std::uint64_t headroom_divisor = 10;
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.
 constexpr double speed_noise = 1.3;
-/// Healthy machines fall to half their pace while they write saves or touch fresh memory.
-constexpr double straggling_pace = 0.4;
 /// Jobs that wait for something other than each other would leave time unused, however many came.
 constexpr int most_crowding = 4;
 constexpr double nearly_full = 0.85;
+/// Leading so many nodes leaves only this part of a lone core, so that node gets blocks last of
+/// all.
+constexpr std::size_t large_cluster = 128;
+constexpr double left_by_leading = 0.1;
 
 std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
 
@@ -50,14 +54,18 @@ Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
     : leader_(std::move(leader)) {
   for (const auto& [name, node] : members.nodes()) {
     const double pace = members.pace(node);
-    const bool straggles = pace < (node.slow_link ? 1 : straggling_pace);
-    const double speed = node.record.offer.capacity.speed * (straggles ? pace : 1);
+    const bool straggles = pace < 1;
+    const double speed = node.record.offer.capacity.speed * pace;
     // A quick machine that turns ordinary would hold up the job with the extra blocks.
     const double usual = std::min(node.health.usual(), std::sqrt(node.health.usual()));
-    const double measured = straggles ? 1 : pace < 1 ? pace : usual;
+    const double measured = straggles ? 1 : usual;
     uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles, measured});
   }
   level_speeds();
+  const auto leading = uses_.find(leader_);
+  if (uses_.size() >= large_cluster && leading != uses_.end() &&
+      leading->second.capacity().threads == 1)
+    leading->second.speed *= left_by_leading;
   count_work(uses_.size() * 500ns);
 }
 
@@ -136,11 +144,15 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     }
   }
   // A slow disk is no reason to move, but one to choose another node. Keepers have other work,
-  // and losing the leader together with a driver costs more than either.
+  // and losing the leader together with a driver costs more than either. So those come last, unless
+  // another node is clearly slower.
   std::ranges::stable_sort(candidates, {}, [this](const Candidate& candidate) {
     const membership::MemberEntry& node = *of(candidate.name).node;
+    const control::Offer& offer = node.record.offer;
+    const int duties = candidate.name == leader_ ? 2 : int{offer.keeper};
+    const double left = 1 - duties * cost::keeper_threads / std::min(offer.capacity.threads, 4);
     return std::tuple(node.has(Defect::Kind::disk), node.slow_disk || node.slow_link,
-                      candidate.name == leader_, node.record.offer.keeper, -node.health.usual());
+                      -left * node.health.usual());
   });
   return candidates;
 }

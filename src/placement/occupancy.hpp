@@ -59,7 +59,7 @@ class Occupancy {
   struct Use {
     const membership::MemberEntry* node = nullptr;
     double speed = 1;
-    bool straggles = false;  ///< It is so slow that `speed` heeds it.
+    bool straggles = false;  ///< Its threads lag or its link is slow, and `speed` heeds that.
     double measured = 1;     ///< See Candidate::pace.
     std::map<JobId, JobUse> jobs;
     int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.

@@ -5,6 +5,8 @@
 #include "base/sizes.hpp"
 #include "placement/cuts.hpp"
 #include "placement/disk_room.hpp"
+#include "placement/search.hpp"
+#include "placement/spares.hpp"
 #include "placement/teams.hpp"
 #include "protocol/cost_model.hpp"
 
@@ -14,6 +16,14 @@ namespace {
 /// An evaluation's time with the memory that the plan would get.
 double price_of(const Plan& plan, const LiveJob& live, const Occupancy& others) {
   return plan.seconds * slowdown(live.demand, plan.weights, others.shares(live, plan, {}));
+}
+
+/// `favourite`, unless `other` is quicker by more than `factor`.
+std::optional<Plan> quicker_of(std::optional<Plan> favourite, std::optional<Plan> other,
+                               double factor, const LiveJob& live, const Occupancy& others) {
+  const bool keeps = favourite && (!other || price_of(*favourite, live, others) <=
+                                                 factor * price_of(*other, live, others));
+  return keeps ? std::move(favourite) : std::move(other);
 }
 
 /// The job's own nodes that are up, and `others`.
@@ -39,8 +49,8 @@ std::optional<Plan> Placer::plan(const LiveJob& live, const Occupancy& occupancy
   return plan_on(live, occupancy.candidates(live.job, scope));
 }
 
-std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
-                                    Aim aim) const {
+std::vector<Candidate> Placer::fit_for(const LiveJob& live,
+                                       std::vector<Candidate> candidates) const {
   // A small job would be over before the verdict.
   if (live.run.epoch == 0 && is_small(live)) {
     std::erase_if(candidates, [&](const Candidate& node) { return detector_.suspects(node.name); });
@@ -50,10 +60,15 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
         detector_.stalls(node.name) || std::ranges::count(live.troubles.stuck_on, node.name) > 0;
     return live.avoids(node.name) || (doubtful && !live.waiting.needs_doubtful);
   });
+  return candidates;
+}
+
+std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> candidates,
+                                    Aim aim) const {
   const Placement& previous = live.run.placement;
   const control::Demand& demand = live.demand;
   std::optional<Plan> plan =
-      plan_around(detector_.cuts(), std::move(candidates), [&](const auto& nodes) {
+      plan_around(detector_.cuts(), fit_for(live, std::move(candidates)), [&](const auto& nodes) {
         return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
@@ -101,10 +116,48 @@ std::optional<Plan> Placer::in_gaps(const LiveJob& live, const Occupancy& occupa
   return plan_on(live, std::move(nodes));
 }
 
+std::optional<Plan> Placer::on_spares(const LiveJob& live, const Occupancy& others,
+                                      std::vector<Candidate> candidates) const {
+  const Placement& placement = live.run.placement;
+  const std::set<std::string_view> own(placement.nodes.begin(), placement.nodes.end());
+  std::erase_if(candidates, [&](const Candidate& node) {
+    return !own.contains(node.name) && !others.of(node.name).jobs.empty();
+  });
+  std::optional<Plan> plan =
+      with_spares(live.demand, fit_for(live, std::move(candidates)), placement);
+  if (plan && most_cut(plan->placement, detector_.cuts())) return std::nullopt;
+  return plan;
+}
+
+std::optional<Plan> Placer::relief(const LiveJob& live, const Occupancy& others,
+                                   const std::vector<Candidate>& candidates) const {
+  const auto straggles = [&](const NodeName& node) { return others.of(node).straggles; };
+  if (std::ranges::none_of(live.run.placement.nodes, straggles)) return std::nullopt;
+  std::optional<Plan> plan = on_spares(live, others, candidates);
+  if (!plan) plan = plan_as(live.demand, fit_for(live, candidates), live.run.placement);
+  if (!plan || most_cut(plan->placement, detector_.cuts())) return std::nullopt;
+  // A dense job has no balance over time to keep, so a new deal serves it as well as a search.
+  if (live.demand.awake.shares.empty() || std::ranges::none_of(plan->placement.nodes, straggles))
+    return plan;
+  return lightened(live.demand, std::move(*plan));
+}
+
+std::optional<Plan> Placer::least_change(const LiveJob& live, const Occupancy& others,
+                                         const std::vector<Candidate>& candidates) const {
+  return quicker_of(plan_on(live, candidates, Aim::least_change),
+                    on_spares(live, others, candidates), cost::worth_another_plan, live, others);
+}
+
+std::optional<Plan> Placer::at(const Placement& placement, const LiveJob& live,
+                               const Occupancy& others) const {
+  if (most_cut(placement, detector_.cuts())) return std::nullopt;
+  return plan_as(live.demand, fit_for(live, others.candidates(live.job, Occupancy::Scope::up)),
+                 placement);
+}
+
 std::optional<Plan> Placer::mend(const LiveJob& live, const Occupancy& others) const {
   const std::vector<Candidate> all = others.candidates(live.job, Occupancy::Scope::up);
-  std::optional<Plan> plan =
-      plan_on(live, own_and(others.idle_nodes(), live, others), Aim::least_change);
+  std::optional<Plan> plan = least_change(live, others, own_and(others.idle_nodes(), live, others));
   if (!plan) plan = plan_on(live, all, Aim::least_change);
   if (!plan || cramping(*plan, live, others) < cost::worth_waiting) return plan;
   for (const Aim aim : {Aim::least_change, Aim::speed}) {
@@ -120,7 +173,7 @@ std::optional<Plan> Placer::without(const NodeName& lost, const LiveJob& live,
                                     const Occupancy& others) const {
   std::vector<Candidate> nodes = own_and(others.idle_nodes(), live, others);
   std::erase_if(nodes, [&](const Candidate& node) { return node.name == lost; });
-  return nodes.empty() ? std::nullopt : plan_on(live, std::move(nodes), Aim::least_change);
+  return nodes.empty() ? std::nullopt : least_change(live, others, nodes);
 }
 
 std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double fair) const {
@@ -128,11 +181,10 @@ std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, d
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
-  if (live.move.destination && !most_cut(*live.move.destination, detector_.cuts())) {
-    plan = plan_as(live.demand, others.candidates(live.job, Occupancy::Scope::up),
-                   *live.move.destination);
-  } else if (live.move.is_asked() && std::ranges::all_of(nodes, is_up)) {
-    plan = better(live, others, fair);
+  if (live.move.is_asked() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
+  if (live.move.destination) {
+    plan = quicker_of(at(*live.move.destination, live, others), std::move(plan),
+                      cost::tolerated_lag, live, others);
   }
   if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);
   return plan ? plan : best(live, others, fair);
@@ -151,7 +203,8 @@ std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
       own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
   // One block behind a slow link may hold up a job as much as many.
   std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
-  return plan_on(live, std::move(nodes));
+  return quicker_of(relief(live, others, nodes), plan_on(live, nodes), cost::worth_another_plan,
+                    live, others);
 }
 
 std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,

@@ -31,9 +31,14 @@ class Placer {
   std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
                               double entitled) const;
   /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
-  /// lost ones fit anywhere with room to work. A job that was asked to give way goes to the
-  /// better() place.
+  /// lost ones fit anywhere with room to work. A job that was asked to give way goes to its
+  /// destination, unless by now there is a clearly better() one.
   std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;
+  /// Finds places for the blocks of the nodes that the job can't stay on.
+  std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
+  /// Nothing if the job can no longer run there.
+  std::optional<Plan> at(const Placement& placement, const LiveJob& live,
+                         const Occupancy& others) const;
   /// What next() would most likely give, if `lost` went down.
   std::optional<Plan> without(const NodeName& lost, const LiveJob& live,
                               const Occupancy& others) const;
@@ -42,9 +47,20 @@ class Placer {
 
  private:
   enum class Aim : std::uint8_t { speed, least_change };
+  /// Without those on which the job has failed, or would stall.
+  std::vector<Candidate> fit_for(const LiveJob& live, std::vector<Candidate> candidates) const;
+  /// With wholly idle `candidates` in the places of the job's nodes that are slow, or no
+  /// candidates.
+  std::optional<Plan> on_spares(const LiveJob& live, const Occupancy& others,
+                                std::vector<Candidate> candidates) const;
+  /// Spares take the places of slow nodes, and those that are left give up some blocks.
+  std::optional<Plan> relief(const LiveJob& live, const Occupancy& others,
+                             const std::vector<Candidate>& candidates) const;
+  /// Moves only the blocks of the nodes that are no `candidates`.
+  std::optional<Plan> least_change(const LiveJob& live, const Occupancy& others,
+                                   const std::vector<Candidate>& candidates) const;
   std::optional<Plan> plan_on(const LiveJob& live, std::vector<Candidate> candidates,
                               Aim aim = Aim::speed) const;
-  std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
 
   const membership::FailureDetector& detector_;
   Spread spread_;

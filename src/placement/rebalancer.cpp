@@ -14,24 +14,32 @@ namespace {
 constexpr std::size_t looks_per_tick = 8;
 constexpr Duration least_pause = 500ms;
 
-/// A straggler from which `plan` takes blocks, if there is one.
-std::optional<NodeName> relieved_by(const Plan& plan, const LiveJob& live,
+/// The stragglers from which `plan` takes blocks, by their places in the job's placement.
+std::set<std::uint32_t> relieved_by(const Plan& plan, const LiveJob& live,
                                     const Occupancy& occupancy) {
   const Placement& placement = live.run.placement;
+  std::set<std::uint32_t> relieved;
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
     const NodeName& node = placement.of(block);
     if (block < plan.placement.node_of_block.size() && plan.placement.of(block) == node) continue;
-    if (occupancy.of(node).straggles) return node;
+    if (occupancy.of(node).straggles) relieved.insert(placement.node_of_block[block]);
   }
-  return std::nullopt;
+  return relieved;
 }
 
-/// Relieving a straggler wins back only the time for which the typical node waits.
-double idle_share(const LiveJob& live) {
+/// Relieving stragglers wins back only the time for which the typical node waits for them. One that
+/// seems slow, but is no busier than the others, holds nobody up.
+double share_spent_waiting(const LiveJob& live, const std::set<std::uint32_t>& stragglers,
+                           const Occupancy& occupancy) {
   std::vector<float> busy = live.standing.busy;
-  if (busy.empty()) return 1;
+  if (busy.size() != live.run.placement.nodes.size()) return 1;
+  float busiest = 0;
+  for (const std::uint32_t node : stragglers) {
+    const Occupancy::Use& use = occupancy.of(live.run.placement.nodes[node]);
+    busiest = std::max(busiest, use.node->slow_link || !use.jobs.empty() ? 1 : busy[node]);
+  }
   std::ranges::sort(busy);
-  return 1 - busy[(busy.size() - 1) / 2];
+  return busiest > 0 ? 1 - busy[(busy.size() - 1) / 2] / busiest : 0;
 }
 
 double loading_seconds(const Plan& plan) {
@@ -56,16 +64,18 @@ Rebalancer::Rebalancer(Host& host, const membership::MemberTable& members, LiveJ
 /// Planning takes time in step with the blocks, and must stay a small part of the leader's.
 void Rebalancer::tick() {
   follow_jobs();
-  const Duration pause = std::max<Duration>(least_pause, look_around() * 200us);
+  const Slice looking;
+  const int blocks = look_around();
+  const Duration pause = std::max<Duration>({least_pause, blocks * 200us, 10 * looking.work()});
   host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
 
 void Rebalancer::follow_jobs() {
-  std::erase_if(policies_, [this](const auto& of) { return !live_jobs_.contains(of.first); });
+  std::erase_if(watches_, [this](const auto& of) { return !live_jobs_.contains(of.first); });
   for (const auto& [id, live] : live_jobs_) {
     if (live.run.epoch == 0) continue;
-    MovePolicy& policy = policies_.try_emplace(id, evaluations(live.job)).first->second;
-    policy.follow(host_.now(), live.run.epoch, live.standing);
+    Watch& watch = watches_.try_emplace(id, Watch{MovePolicy(evaluations(live.job))}).first->second;
+    watch.policy.follow(host_.now(), live.run.epoch, live.standing);
   }
 }
 
@@ -117,63 +127,99 @@ double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
   return memory_is_wanted_ ? std::min(factor, 1.0) : factor;
 }
 
+bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
+  for (const NodeName& node : live.run.placement.nodes) {
+    const membership::MemberEntry& member = *members_.find(node);
+    const bool stalls = member.health.stalls(host_.now());
+    if (member.state() != Member::State::draining && !stalls) continue;
+    std::optional<Plan> plan = placer_.mend(live, occupancy);
+    if (!plan) plan = placer_.plan(live, occupancy, Occupancy::Scope::up);
+    if (!plan) return false;
+    const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
+    move(live, fmt::format("{} {}", node, why), settle(live, std::move(*plan), occupancy),
+         moves_.at_a_save);
+    return true;
+  }
+  return false;
+}
+
 bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
-  MovePolicy& policy = policies_.at(live.id);
+  MovePolicy& policy = watches_.at(live.id).policy;
   if (live.job.kind != JobKind::fit || !policy.has_begun_an_evaluation()) return false;
   const std::optional<Plan> present = plan_as(live.demand, nodes, live.run.placement);
   if (!present) return false;
   Plan plan = rearranged(live.demand, *present);
   const double gain = 1 - plan.seconds / present->seconds;
   if (!policy.advises_between_evaluations({gain, true, loading_seconds(plan)})) return false;
-  moves_.after_save(live, "it runs faster with its blocks placed by the last evaluation",
-                    std::move(plan.placement));
+  move(live, "it runs faster with its blocks placed by the last evaluation", std::move(plan),
+       moves_.at_a_save);
   return true;
 }
 
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
   ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
-  for (const NodeName& node : live.run.placement.nodes) {
-    const membership::MemberEntry& member = *members_.find(node);
-    const bool stalls = member.health.stalls(host_.now());
-    if (member.state() != Member::State::draining && !stalls) continue;
-    if (placer_.plan(live, occupancy, Occupancy::Scope::up)) {
-      const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
-      return moves_.after_save(live, fmt::format("{} {}", node, why), {});
-    }
-  }
+  if (leave_unfit_node(live, occupancy)) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   if (rearrange(live, nodes)) return;
-  const std::optional<Plan> plan = placer_.better(live, occupancy, fair);
-  if (!plan) {
-    policies_.at(live.id).advises({});
-    return;
+  Watch& watch = watches_.at(live.id);
+  std::optional<Plan> plan = placer_.better(live, occupancy, fair);
+  // Spells of one node after another are no case for relieving any of them.
+  if (!plan || (watch.suspect && !occupancy.of(*watch.suspect).straggles)) {
+    watch.policy.advises({});
+    watch.suspect.reset();
   }
+  if (!plan) return;
   const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
   const double roomier = gain_by_memory(live, *plan, occupancy);
   // It may get nowhere as it is, so the policy would never see it make progress.
   if (live.waiting.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
-    return moves_.after_save(live, "it gets more memory", {});
+    return move(live, "it gets more memory", settle(live, std::move(*plan), occupancy),
+                moves_.at_a_save);
   }
   double gain = 1 - 1 / (quicker * roomier);
-  const std::optional<NodeName> slow = relieved_by(*plan, live, occupancy);
-  if (slow) gain = std::min(gain, idle_share(live));
-  if (!policies_.at(live.id).advises({gain, slow.has_value(), loading_seconds(*plan)})) return;
-  if (!slow) {
-    moves_.after_save(live,
-                      roomier > quicker ? "it gets more memory"
+  std::string cause = roomier > quicker ? "it gets more memory"
                                         : fmt::format("it runs faster on {} nodes as they are now",
-                                                      plan->placement.nodes.size()),
-                      {});
-    return;
+                                                      plan->placement.nodes.size());
+  const std::set<std::uint32_t> slow = relieved_by(*plan, live, occupancy);
+  bool at_once = false;
+  if (!slow.empty()) {
+    gain = std::min(gain, share_spent_waiting(live, slow, occupancy));
+    const std::vector<NodeName>& names = live.run.placement.nodes;
+    const auto speed_of = [&](std::uint32_t node) { return occupancy.of(names[node]).speed; };
+    const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
+    if (!watch.suspect) watch.suspect = slowest;
+    cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
+    // A save would have to cross a slow link. And going back to a recent save may cost less than
+    // crawling on to the next. If the node is to keep some blocks, the wait tells how many.
+    const bool leaves = std::ranges::count(plan->placement.nodes, slowest) == 0;
+    const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
+    at_once = members_.find(slowest)->slow_link || (leaves && redoing < gain * cost::per_save);
   }
-  const membership::MemberEntry& node = *members_.find(*slow);
-  const std::string cause = *slow + " " + node.health.slowness(host_.now());
-  const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
-  // A save would have to cross the slow link. If the node is to keep some blocks, the wait tells
-  // how many, since its rate may still be falling.
-  const bool leaves = std::ranges::count(plan->placement.nodes, *slow) == 0;
-  const bool at_once = node.slow_link || (leaves && redoing < cost::per_save);
-  at_once ? moves_.now(live, cause) : moves_.after_save(live, cause, {});
+  if (watch.policy.advises({gain, !slow.empty(), loading_seconds(*plan)})) {
+    move(live, cause, settle(live, std::move(*plan), occupancy),
+         at_once ? moves_.now : moves_.at_a_save);
+  } else if (watch.policy.is_nearly_sure()) {
+    moves_.prepare(live, settle(live, std::move(*plan), occupancy));
+  } else {
+    watch.prepared.reset();
+  }
+}
+
+/// Gives the plan to prepare for. It stays the one that the heirs are loading, while that is about
+/// as good as any.
+Plan Rebalancer::settle(const LiveJob& live, Plan plan, const Occupancy& occupancy) {
+  std::optional<Placement>& prepared = watches_.at(live.id).prepared;
+  std::optional<Plan> kept = prepared ? placer_.at(*prepared, live, occupancy) : std::nullopt;
+  if (kept && kept->seconds <= plan.seconds * cost::worth_another_plan) return std::move(*kept);
+  plan = refined(live.demand, std::move(plan), live.run.placement);
+  prepared = plan.placement;
+  return plan;
+}
+
+void Rebalancer::move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end) {
+  watches_.at(live.id).prepared.reset();
+  moves_.prepare(live, plan);
+  end(live, cause, std::move(plan.placement));
 }
 
 }  // namespace adhex::placement

@@ -1,7 +1,10 @@
 // Moves running jobs: off a node that drains or is slow, and onto nodes or memory that have become
-// free. A move is a new epoch, begun right after a save. This finds the better placements, and each
-// job's MovePolicy says whether to go there. As an evaluation begins, a fit's blocks may also
-// change places, for the phases and the paces that the last one showed.
+// free. As an evaluation begins, a fit's blocks may also change places, for the phases and the
+// paces that the last one showed. This finds the better placements, and each job's MovePolicy says
+// whether to go there.
+//
+// A move is planned. The heirs, which are the nodes that will gain blocks, load them while the job
+// still runs. The blocks then stop at a save, and a new epoch goes on from there.
 #pragma once
 
 #include <functional>
@@ -14,29 +17,41 @@ namespace adhex::placement {
 
 class Rebalancer {
  public:
-  /// The ways to end a job's epoch for a move.
   struct Moves {
-    std::function<void(LiveJob&, const std::string& cause, std::optional<Placement>)> after_save;
-    std::function<void(LiveJob&, const std::string& cause)> now;
+    /// Has the heirs load their blocks. It binds nobody.
+    std::function<void(const LiveJob&, const Plan&)> prepare;
+    /// The two ways to end a job's epoch.
+    using End = std::function<void(LiveJob&, const std::string& cause, Placement destination)>;
+    End at_a_save;
+    End now;
   };
   Rebalancer(Host& host, const membership::MemberTable& members, LiveJobs& live_jobs, Moves moves,
              const Placer& placer);
 
  private:
+  struct Watch {
+    MovePolicy policy;
+    /// The slow node against which the policy gathers evidence, if it is one.
+    std::optional<NodeName> suspect;
+    std::optional<Placement> prepared;  ///< For which the heirs are loading.
+  };
   void tick();
   void follow_jobs();
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
   double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
-  void look_at(LiveJob& live, const Occupancy& occupancy, double fair);
+  bool leave_unfit_node(LiveJob& live, const Occupancy& occupancy);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
+  void look_at(LiveJob& live, const Occupancy& occupancy, double fair);
+  Plan settle(const LiveJob& live, Plan plan, const Occupancy& occupancy);
+  void move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end);
 
   Host& host_;
   const membership::MemberTable& members_;
   LiveJobs& live_jobs_;
   Moves moves_;
   const Placer& placer_;
-  std::map<JobId, MovePolicy> policies_;
+  std::map<JobId, Watch> watches_;
   bool memory_is_wanted_ = false;  ///< By a job that waits.
   JobId last_looked_at_ = 0;
   Lifetime lifetime_;

@@ -16,8 +16,11 @@ using control::Weight;
 namespace {
 
 constexpr double tries_per_block = 800;
-/// A search is a hundredth of an evaluation, and no more than this.
-constexpr double most_seconds = 0.3;
+/// A search is a hundredth of an evaluation, and no more than one of these.
+constexpr double thorough_seconds = 0.3;
+constexpr double brief_seconds = 0.03;
+/// Of the blocks that a node has. It must load each, in a fit with its optimiser's vectors.
+constexpr double most_new_in_a_move = 0.25;
 
 /// Many blocks miss the cache.
 double seconds_per_try(const Demand& demand) {
@@ -173,13 +176,11 @@ std::vector<std::uint32_t> moved_blocks(const Placement& placement, const Placem
   return blocks;
 }
 
-/// The first deal has balanced a dense job for nodes of one pace.
-Plan searched(const Demand& one_team, Plan plan, const Placement& staying, double most_new) {
-  const auto [slowest, quickest] = std::ranges::minmax(plan.nodes, {}, &Candidate::pace);
-  const bool even = one_team.awake.shares.empty() && quickest.pace < 1.15 * slowest.pace;
-  if (plan.nodes.size() == 1 || even) return plan;
+/// A block that `movable` names several times is tried so much more often.
+Plan searched(const Demand& one_team, Plan plan, std::vector<std::uint32_t> movable,
+              double most_new, double most_seconds) {
+  if (plan.nodes.size() == 1) return plan;
   const Demand demand = as_placed(one_team, plan.placement);
-  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, staying);
   const auto count = static_cast<double>(movable.size());
   const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
   if (movable.empty() || affordable < 2 * count) return plan;
@@ -193,15 +194,40 @@ Plan searched(const Demand& one_team, Plan plan, const Placement& staying, doubl
   return plan;
 }
 
+/// The first deal has balanced a dense job for nodes of one pace.
+bool is_even(const Demand& demand, const Plan& plan) {
+  const auto [slowest, quickest] = std::ranges::minmax(plan.nodes, {}, &Candidate::pace);
+  return demand.awake.shares.empty() && quickest.pace < 1.15 * slowest.pace;
+}
+
 }  // namespace
 
 Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
-  return searched(one_team, std::move(plan), previous, static_cast<double>(one_team.blocks.size()));
+  if (is_even(one_team, plan)) return plan;
+  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, previous);
+  return searched(one_team, std::move(plan), std::move(movable),
+                  static_cast<double>(one_team.blocks.size()), thorough_seconds);
 }
 
 Plan rearranged(const Demand& one_team, Plan plan) {
-  constexpr double most_new = 0.25;  // Each block brings its optimiser's vectors.
-  return searched(one_team, std::move(plan), {}, most_new);
+  if (is_even(one_team, plan)) return plan;
+  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, {});
+  return searched(one_team, std::move(plan), std::move(movable), most_new_in_a_move,
+                  thorough_seconds);
+}
+
+Plan lightened(const Demand& one_team, Plan plan) {
+  std::vector<Candidate> by_speed = plan.nodes;
+  std::ranges::sort(by_speed, {}, &Candidate::speed);
+  const double usual = by_speed[by_speed.size() / 2].speed;
+  std::vector<std::uint32_t> movable = moved_blocks(plan.placement, {});
+  std::vector<std::uint32_t> on_slow_nodes = movable;
+  std::erase_if(on_slow_nodes, [&](std::uint32_t block) {
+    return plan.nodes[plan.placement.node_of_block[block]].speed >= usual;
+  });
+  for (std::size_t i = 0, blocks = movable.size(); i < blocks && !on_slow_nodes.empty(); ++i)
+    movable.push_back(on_slow_nodes[i % on_slow_nodes.size()]);
+  return searched(one_team, std::move(plan), std::move(movable), most_new_in_a_move, brief_seconds);
 }
 
 }  // namespace adhex::placement

@@ -15,4 +15,8 @@ Plan refined(const control::Demand& one_team, Plan plan, const Placement& previo
 /// quarter as many as it has, or one: it has to load each.
 Plan rearranged(const control::Demand& one_team, Plan plan);
 
+/// As rearranged(), for a plan in which some nodes have a lower speed than most. It looks chiefly
+/// at their blocks, and takes at most 30 ms, so that it can be repeated while their speeds change.
+Plan lightened(const control::Demand& one_team, Plan plan);
+
 }  // namespace adhex::placement

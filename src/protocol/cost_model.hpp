@@ -20,6 +20,8 @@ inline constexpr double gradient_in_forward_passes = 4;
 inline constexpr double short_of_memory = 1.2;
 /// A thread without a block helps with another's. Four make a block about twice as quick.
 inline constexpr double helper_worth = 1.0 / 3;
+/// The part of a core that etcd and its messages take from a keeper. Leading takes as much again.
+inline constexpr double keeper_threads = 0.3;
 
 /// Small virtual machines, and a busy host, take 2 ms. A quiet network takes far less.
 inline constexpr double per_exchange = 5e-4;
@@ -31,10 +33,10 @@ inline constexpr double per_ghost_value = 1.5e-8;
 inline double of_spreading(std::size_t nodes) { return std::min(1 + std::log2(nodes) / 2, 3.0); }
 
 inline constexpr double per_saved_byte = 2e-8;
-/// With 4 million cells on each node, a job is stepping again 1 to 4 s after its epoch has ended.
-inline constexpr double per_cell_moved = 1e-6;
-/// To order a save and write it, which a straggler is slow at too.
-inline constexpr double per_save = 3;
+/// With 4 million cells on each node, a move stops a job for about 2 s.
+inline constexpr double per_cell_moved = 5e-7;
+/// From the order of a save until the blocks have reached it.
+inline constexpr double per_save = 1.5;
 /// The parts of an evaluation that a move computes again. In reverse it records one tape.
 inline constexpr double moving_forward = 0.005;
 inline constexpr double moving_in_reverse = 0.015;

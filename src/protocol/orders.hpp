@@ -51,8 +51,10 @@ struct Order {
   bool dismiss = false;        ///< The epoch is over.
   bool job_over = false;       ///< And no other will follow.
   double clock = 0;            ///< That of the job's timeline, when this was sent.
+  /// If not 0, a block that has handed over this save waits, since the job is to move there.
+  std::uint32_t halt = 0;
   ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
-               clock)
+               clock, halt)
 };
 
 /// Why blocks have stopped.
@@ -153,7 +155,7 @@ struct KeepWarm {
 struct Preload {
   JobId job = 0;
   Epoch epoch = 0;
-  Setup setup;  ///< Its placement gives the node only those blocks.
+  Setup setup;  ///< In its placement, the blocks that the node has already are on a nameless one.
   sweep::Load load;
   ADHEX_FIELDS(job, epoch, setup, load)
 };

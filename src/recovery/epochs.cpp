@@ -106,9 +106,9 @@ void Epochs::start_saving(LiveJob& live) {
   send_order(live);
 }
 
-void Epochs::move_now(LiveJob& live, const std::string& cause) {
+void Epochs::move_now(LiveJob& live, const std::string& cause, Placement destination) {
   ADHEX_CHECK(live.can_yield());
-  live.move = {Move::Step::ordered, cause};
+  live.move = {Move::Step::ordered, cause, std::move(destination)};
   interrupt(live, cause, {});
 }
 

@@ -23,7 +23,7 @@ class Epochs {
   /// The same, but no other job waits for it, so it throws no work away.
   void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.
-  void move_now(placement::LiveJob& live, const std::string& cause);
+  void move_now(placement::LiveJob& live, const std::string& cause, Placement destination);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const placement::LiveJob& live);
   /// Gives a paused driver the cotangents that its job has now.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/codec.hpp"
 #include "placement/search.hpp"
 #include "protocol/orders.hpp"
 #include "protocol/work_meter.hpp"
@@ -16,6 +17,7 @@ namespace {
 
 /// A stall of many nodes must not have the leader plan for each.
 constexpr Duration between_preloads = 1s;
+constexpr Duration between_reminders = 2s;
 constexpr Duration least_pause = 1s;
 
 /// The workers of a job that is finishing have freed theirs.
@@ -43,6 +45,7 @@ Standbys::Standbys(Host& host, const membership::MemberTable& members, queues::J
 void Standbys::tick() {
   std::erase_if(preloaded_at_,
                 [this](const auto& of) { return host_.now() - of.second >= between_preloads; });
+  remind_heirs();
   const Duration pause = std::max<Duration>(least_pause, static_cast<int>(warm_spares()) * 2ms);
   host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
@@ -109,26 +112,67 @@ void Standbys::preload_some() {
   host_.after(slice.rest(), lifetime_.bind([this] { preload_some(); }));
 }
 
-void Standbys::preload(const LiveJob& live, const Placement& next) {
+void Standbys::expect_move(const LiveJob& live, const Plan& plan) {
+  const Placement& now = live.run.placement;
+  const Placement& next = plan.placement;
+  if (next.node_of_block.size() != now.node_of_block.size()) return;
+  const Hash hint = checksum(encode(next).view());
+  if (moves_hinted_.contains(live.id) && moves_hinted_.at(live.id).second == hint) return;
+  moves_hinted_[live.id] = {host_.now(), hint};
+  // Until the epoch ends, a node holds its new blocks beside all that it has.
+  std::map<NodeName, std::uint64_t> memory;
+  for (std::size_t node = 0; node < now.nodes.size(); ++node)
+    memory[now.nodes[node]] = live.run.shares[node].memory;
+  for (std::size_t block = 0; block < now.node_of_block.size(); ++block) {
+    if (next.of(block) != now.of(block))
+      memory[next.of(block)] += live.demand.blocks[block % live.demand.blocks.size()].least();
+  }
+  std::set<NodeName> full;
+  for (const placement::Candidate& node : plan.nodes) {
+    if (memory[node.name] > node.memory) full.insert(node.name);
+  }
+  preload(live, next, full);
+}
+
+/// A node drops what it has preloaded after a few seconds, and a save may take longer to come.
+void Standbys::remind_heirs() {
+  std::erase_if(moves_hinted_, [this](const auto& of) {
+    return host_.now() - of.second.first >= between_reminders;
+  });
+  for (const LiveJob& live : job_table_.started()) {
+    if (!has_blocks(live) || !live.move.destination || moves_hinted_.contains(live.id)) continue;
+    placement::Occupancy others(members_, job_table_.live(), host_.name());
+    others.subtract(live);
+    if (const auto plan = placer_.at(*live.move.destination, live, others))
+      expect_move(live, *plan);
+  }
+}
+
+void Standbys::preload(const LiveJob& live, const Placement& next, const std::set<NodeName>& full) {
   const Placement& now = live.run.placement;
   if (next.node_of_block.size() != now.node_of_block.size()) return;
-  std::map<NodeName, Placement> gains;
+  std::set<std::uint32_t> heirs;
   for (std::size_t block = 0; block < now.node_of_block.size(); ++block) {
-    const NodeName& heir = next.of(block);
-    if (heir == now.of(block)) continue;
-    Placement& gain = gains[heir];
-    gain.nodes = {heir, ""};
-    gain.node_of_block.resize(now.node_of_block.size(), 1);
-    gain.node_of_block[block] = 0;
+    if (next.of(block) != now.of(block) && !full.contains(next.of(block)))
+      heirs.insert(next.node_of_block[block]);
   }
   const Manifest saved = live.progress ? live.progress->manifest : Manifest();
-  for (auto& [heir, gain] : gains) {
+  const Slice slice;
+  for (const std::uint32_t heir : heirs) {
+    const NodeName& name = next.nodes[heir];
+    Placement gain = next;
+    gain.nodes.emplace_back();
+    for (std::size_t block = 0; block < now.node_of_block.size(); ++block) {
+      if (next.node_of_block[block] == heir && now.of(block) == name)
+        gain.node_of_block[block] = static_cast<std::uint32_t>(next.nodes.size());
+    }
     Bytes message = encode_work(Preload{live.id,
                                         live.run.epoch + 1,
                                         {job_as_run(live.job), std::move(gain), saved},
                                         load_op(live.job)});
     count_coding(message);
-    host_.send(heir, Channel::work, std::move(message));
+    host_.send(name, Channel::work, std::move(message));
+    if (slice.is_over()) break;  // The other heirs load when the epoch begins.
   }
 }
 

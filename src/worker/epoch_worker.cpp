@@ -31,7 +31,9 @@ void EpochWorker::obey(const Order& order) {
   clock_.hear(order.clock);
   if (order.stage_number < order_.stage_number && !order.dismiss) return;
   const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
-  const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan;
+  const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan ||
+                    order.halt != order_.halt;
+  order_.halt = order.halt;
   order_.save_plan = order.save_plan;
   order_.recorded = std::max(order_.recorded, order.recorded);
   order_.dismiss = order.dismiss;
@@ -41,6 +43,7 @@ void EpochWorker::obey(const Order& order) {
     order_.stage_number = order.stage_number;
   }
   if (news) pass_order_down();
+  local_.halt_at(order_.halt);
   local_.set_save_plan(order_.save_plan);
   local_.save_io().forget_up_to(order_.recorded);
   if (new_stage) local_.begin(decode<Stage>(order.stage));

@@ -48,6 +48,7 @@ LocalBlocks::LocalBlocks(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, 
     (*slots_)[index] = kept == earlier.end() ? std::make_shared<KeptBlock>() : kept->second;
     if (const auto& block = slots_->at(index)->block) tape_pool_ = block->context().tape_pool;
   }
+  router_.greet_neighbours();
 }
 
 LocalBlocks::~LocalBlocks() {
@@ -81,6 +82,11 @@ BlockTasks::Listeners LocalBlocks::listeners() {
 void LocalBlocks::set_save_plan(const sweep::SavePlan& plan) {
   if (unfinished_ == 0) advanced_ = host_.now();
   if (std::exchange(save_plan_, plan) != plan) tasks_->set_save_plan(plan);
+}
+
+void LocalBlocks::halt_at(std::uint32_t save) {
+  if (std::exchange(halt_, save) == save) return;
+  for (const Callback& go_on : std::exchange(halted_, {})) go_on();
 }
 
 void LocalBlocks::begin(Stage stage) {
@@ -173,7 +179,7 @@ void LocalBlocks::give_up_task() {
 
 void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
   on_disk_.change(host_.now(), 1);
-  const auto go_on = [this, index] {
+  const Callback go_on = [this, index] {
     on_disk_.change(host_.now(), -1);
     resume(index);
   };
@@ -181,8 +187,9 @@ void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
                         [&](sweep::Fetch* fetch) { save_io_.fetch(index, *fetch, go_on); },
                         [&](sweep::Flush* flush) { save_io_.flush(index, *flush, go_on); },
                         [&](sweep::Save* save) {
+                          const bool halts = halt_ != 0 && save->number == halt_ && !save->precious;
                           save_io_.save(index, std::move(*save));
-                          go_on();
+                          halts ? halted_.push_back(go_on) : go_on();
                         }},
              sweep::Request(request));
 }

@@ -32,6 +32,8 @@ class LocalBlocks {
   void begin(Stage stage);
   std::uint32_t stage() const { return stage_; }
   void set_save_plan(const sweep::SavePlan& plan);
+  /// Blocks wait once they have handed over this save, until another number is given.
+  void halt_at(std::uint32_t save);
 
   Router& router() { return router_; }
   SaveIo& save_io() { return save_io_; }
@@ -86,6 +88,8 @@ class LocalBlocks {
   std::uint64_t ops_fingerprint_ = 0;
   std::size_t unfinished_ = 0;
   sweep::SavePlan save_plan_;
+  std::uint32_t halt_ = 0;
+  std::vector<Callback> halted_;  ///< Each lets one block go on.
   sweep::PackedTotals totals_;
   std::optional<Fault> fault_;
 

@@ -48,6 +48,27 @@ void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
   host_.send(to, Channel::ghosts, std::move(bytes));
 }
 
+void Router::greet_neighbours() {
+  const model::Problem& problem = setup_.job.problem;
+  const Placement& placement = setup_.placement;
+  const Box lattice = problem.partition().blocks();
+  std::set<NodeName> neighbours;
+  for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
+    if (placement.of(block) != host_.name()) continue;
+    const BlockId first = sweep::first_id(problem, sweep::team_of(problem, block));
+    const Index place = lattice.cell(sweep::id_of(problem, block) - first);
+    Box{place - Index{1, 1, 1}, place + Index{2, 2, 2}}.for_each([&](Index other) {
+      if (!lattice.contains(other)) return;
+      const std::size_t index = index_of(first + static_cast<BlockId>(lattice.index(other)));
+      if (index < placement.node_of_block.size()) neighbours.insert(placement.of(index));
+    });
+  }
+  for (const NodeName& node : neighbours) {
+    // A list of nothing needs no answer.
+    if (!node.empty() && node != host_.name()) send(node, Query{Query::Kind::these_were_sent});
+  }
+}
+
 void Router::send(std::size_t block, std::vector<halo::Message> messages) {
   std::map<std::pair<std::size_t, std::uint32_t>, Delivery> deliveries;  // By lane and node.
   std::array<Lane, halo::lanes>& lanes = blocks_[block];

@@ -46,6 +46,9 @@ class Router {
   Router(Host& host, JobId job, Epoch epoch, const Setup& setup, const timeline::JobClock& clock,
          BlockTasks& tasks);
 
+  /// Opens the links to the nodes of the blocks that touch this node's. A first packet between two
+  /// machines can take seconds, which then pass while the blocks load.
+  void greet_neighbours();
   /// Those of a block's messages that leave the node.
   void send(std::size_t block, std::vector<halo::Message> messages);
   void hear(const NodeName& from, GhostPacket packet);

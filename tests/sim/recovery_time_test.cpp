@@ -241,6 +241,11 @@ TEST_P(Straggler, AtAQuarterOfItsSpeedCostsAtMostFifteenPercent) {
   expect_at_most_fifteen_percent();
 }
 
+TEST_P(Straggler, AtHalfItsSpeedCostsNoMore) {
+  world.host(bystander()).slowness *= 2;
+  expect_at_most_fifteen_percent();
+}
+
 TEST_P(Straggler, BehindASlowLinkCostsNoMore) {
   world.network.tap = [this, slow = bystander()](const Message& message) {
     if ((message.from == slow) == (message.to == slow)) return true;
@@ -320,6 +325,54 @@ TEST_F(Standby, TheSpareIsWarmedAndHasTheSaveBeforeTheVerdict) {
   world.network.tap = {};
   EXPECT_LT(extra_seconds(), 8);
   EXPECT_THAT(errand.outcome().recoveries, testing::SizeIs(1));
+}
+
+class PlannedMove : public Standby {
+ protected:
+  PlannedMove() {
+    world.run_for(30s);
+    world.call_and_wait(cluster.leader()->name(), Service::jobs, {"root", true},
+                        jobs::encode_request(jobs::ChangeNode{bystander()}));
+  }
+  /// The job's one interruption.
+  Recovery finish_with_one_recovery() {
+    extra_seconds();
+    EXPECT_THAT(errand.outcome().recoveries, testing::SizeIs(1));
+    return errand.outcome().recoveries.at(0);
+  }
+};
+
+TEST_F(PlannedMove, HasTheHeirLoadFirstAndGoesOnFromTheVeryStep) {
+  for (SimNode& node : cluster.nodes()) node.host.disk().latency = 30ms;
+  const Recovery move = finish_with_one_recovery();
+  EXPECT_GT(second_epoch.value() - preloaded.at(spare()), 500ms);
+  EXPECT_EQ(move.saved.phase, Phase::reverse);
+  EXPECT_EQ(move.position.step, move.saved.step);
+}
+
+TEST_F(PlannedMove, HasTheHeirOpenItsLinksFirst) {
+  std::set<NodeName> greeted;
+  world.network.tap = [&, watch = world.network.tap, heir = spare()](Message& message) {
+    if (message.from == heir && message.channel == Channel::ghosts) greeted.insert(message.to);
+    return watch(message);
+  };
+  ASSERT_TRUE(world.run_until([&] { return second_epoch.has_value(); }, 10s));
+  EXPECT_THAT(greeted, testing::SizeIs(7));
+}
+
+TEST_F(PlannedMove, BecomesARecoveryIfTheLeaverDies) {
+  ASSERT_TRUE(world.run_until([&] { return !preloaded.empty(); }, 2s));
+  cluster.kill(node(bystander()));
+  EXPECT_THAT(finish_with_one_recovery().cause, testing::HasSubstr("silent"));
+}
+
+TEST_F(PlannedMove, GoesOnToAnotherSaveIfItsOwnFails) {
+  ASSERT_TRUE(world.run_until([&] { return !preloaded.empty(); }, 2s));
+  for (SimNode& node : cluster.nodes()) node.host.disk().writable = false;
+  world.run_for(3s);
+  EXPECT_FALSE(second_epoch);
+  for (SimNode& node : cluster.nodes()) node.host.disk().writable = true;
+  EXPECT_THAT(finish_with_one_recovery().cause, testing::HasSubstr("drained"));
 }
 
 TEST_F(Standby, APreloadInVainCostsNothing) {

@@ -68,6 +68,7 @@ control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
   for (const NodeName& keeper : quorum_.keepers) settings.seeds[keeper] = keeper + ":1";
   for (std::size_t listed = 0; shape_.lists_all && listed < first_nodes_; ++listed)
     settings.seeds[nodes_[listed].name()] = nodes_[listed].name() + ":1";
+  if (shape_.tries_speeds) settings.speed_trial = [] { return true; };
   if (shape_.archive != nullptr) settings.open_archive = shape_.archive->opener(world_, node.host);
   return settings;
 }

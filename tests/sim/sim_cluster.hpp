@@ -20,6 +20,7 @@ struct ClusterShape {
   SimArchive* archive = nullptr;
   int zones = 0;           ///< The machines are dealt into them.
   bool lists_all = false;  ///< The cluster's file names all first nodes, and not just the keepers.
+  bool tries_speeds = false;  ///< See membership/speed_trials.hpp.
 };
 
 struct SimNode {

@@ -107,7 +107,7 @@ Plan make_plan(const Scenario& scenario) {
   plan.shape.zones = scenario.zones;
   plan.frequent_fault = scenario.frequent_fault;
   if (scenario.moves) {
-    plan.moves = true;
+    plan.moves = plan.shape.tries_speeds = true;
     plan.shape.machines = std::max(plan.shape.machines, 4);
     plan.shape.outside_leader = false;
     plan.trial = Trial::storm;

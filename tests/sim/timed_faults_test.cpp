@@ -293,7 +293,8 @@ TEST(TimedFaults, TheDriverOrTheLeaderLosesPowerAtEachInstantOfTheRelease) {
 TEST(TimedFaults, APausedNodeMayWakeAtAnyInstantOfItsReplacement) {
   int unnoticed = 0;
   int replaced = 0;
-  for (Duration pause = 1400ms; pause < 4s; pause += 100ms) {
+  // The silence begins with the last heartbeat, up to a quarter of a second before the pause.
+  for (Duration pause = 1100ms; pause < 4s; pause += 100ms) {
     SCOPED_TRACE(pause.count());
     Scene scene(1);
     scene.run_to(Pass::reverse, 8);

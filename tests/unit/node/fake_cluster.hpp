@@ -26,6 +26,7 @@ struct Layout {
   std::uint64_t seed = 1;
   bool lasts = true;   ///< If not, one more node leads and computes nothing, as under `adhex run`.
   int late_nodes = 0;  ///< That the cluster's file lists too, and the test may add.
+  bool tries_speeds = false;
 };
 
 class FakeCluster {
@@ -122,6 +123,7 @@ class FakeCluster {
   std::map<NodeName, std::uint64_t> memories;  ///< The same. By default, the layout's.
   std::map<NodeName, std::uint64_t> volumes;   ///< The same. By default, none.
   std::map<NodeName, JobId> crashes;           ///< The note that a node finds at its next start.
+  int speed_trials = 0;                        ///< Counts each thread's.
 
  private:
   struct Running {
@@ -146,6 +148,7 @@ class FakeCluster {
     if (memories.contains(name)) settings.memory = memories.at(name);
     if (const auto crash = crashes.extract(name))
       settings.crash = {crash.mapped(), world.random.next()};
+    if (layout_.tries_speeds) settings.speed_trial = [this] { return ++speed_trials > 0; };
     settings.volume = volumes[name];
     settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };

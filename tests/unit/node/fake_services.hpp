@@ -51,6 +51,7 @@ class FakeServices final : public control::LocalServices {
   FakeServices(sim::World& world, Host& host, Stage& stage);
   ~FakeServices() override;
 
+  bool has_blocks() const override { return !stage_.wants[host_.name()].empty(); }
   void describe(control::Offer& offer) const override;
   void set_view(std::shared_ptr<const View> view) override { view_ = std::move(view); }
   void obey(const control::JobNotice& notice) override { notices[notice.job] = notice; }

@@ -19,11 +19,32 @@ class Moving : public ::testing::Test, public FakeCluster {
 
 TEST_F(Moving, NothingMovesWithoutCause) {
   for (int swing = 0; swing < 20; ++swing) {
-    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 4 : 2;
-    world.run_for(swing % 3 == 0 ? 5s : 20s);
+    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 3 : 1.3;
+    world.run_for(swing % 3 == 0 ? 2s : 20s);
     world.host(name(swing % 4)).slowness = 1;
   }
   EXPECT_EQ(stage.starts[id].size(), 1U);
+}
+
+TEST(Spells, OfOneNodeAfterAnotherCostAJobThatMovesNoMoreThanOneThatStays) {
+  const auto done = [](bool movable) {
+    FakeCluster cluster({.nodes = 4, .keepers = 1});
+    cluster.stage.restart_takes = 2s;
+    Job job = job_taking(60, {4, 4, 4});
+    if (!movable) job.resources.save_every = 0;
+    const JobId id = cluster.submit(alice, job);
+    cluster.start_of(id);
+    for (int swing = 0; swing < 20; ++swing) {
+      double& slowness = cluster.world.host(FakeCluster::name(swing % 4)).slowness;
+      slowness = swing % 3 == 0 ? 4 : 2;
+      cluster.world.run_for(swing % 3 == 0 ? 5s : 20s);
+      slowness = 1;
+    }
+    const JobStatus status = cluster.status(id);
+    fmt::print("{:.4f} done in {} epochs\n", status.standing.fraction_done, status.epoch);
+    return status.standing.fraction_done;
+  };
+  EXPECT_GE(done(true), done(false));
 }
 
 TEST_F(Moving, AJobThatSavesNothingOrIsNearlyDoneStays) {
@@ -91,7 +112,7 @@ TEST_F(Moving, AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord) {
 
 TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
   FakeCluster cluster({.nodes = 4, .keepers = 1});
-  cluster.world.host("n2").slowness = 1.8;
+  cluster.world.host("n2").slowness = 1.35;
   const JobId id = cluster.submit(alice, as_fit(job_taking(10, {4, 4, 2}), 10));
   const Stage::Start first = cluster.start_of(id);
   const Stage::Start second = cluster.start_of(id, 2, 5min);
@@ -151,6 +172,71 @@ TEST(ASlowMachine, CostsAMinutesJobUnderFifteenPercentAndOnlyItsBlockMoves) {
   }
 }
 
+/// A gradient of a minute in 64 blocks of a million cells.
+Job minute_of_large_blocks() {
+  Job job = job_of({4, 4, 4}, {128, 128, 64});
+  job.problem.steps *= 60 / estimated_seconds(job, job.problem.blocks.front());
+  return job;
+}
+
+TEST(ASlowMachine, AtHalfItsSpeedGivesItsPlaceToTheSpare) {
+  for (const Duration when : {5s, 20s, 30s, 40s}) {
+    FakeCluster cluster({.nodes = 17, .threads = 4});
+    cluster.stage.restart_takes = 2s;
+    cluster.stage.save_every = 2s;
+    const JobId id = cluster.submit(alice, minute_of_large_blocks());
+    const Stage::Start first = cluster.start_of(id);
+    const double calm = placement::demand_of(first.assignment.job).core_seconds / 64;
+    const Placement& before = first.assignment.placement;
+    cluster.world.run_for(when);
+    cluster.world.host(before.of(5)).slowness = 2;
+    EXPECT_EQ(cluster.wait(id).epoch, 2U);
+    const double took = seconds(cluster.world.now() - first.time);
+    fmt::print("half after {} s: {:.1f} s against {:.1f} s\n", seconds(when), took, calm);
+    EXPECT_LT(took, 1.15 * calm);
+    const Placement after = cluster.start_of(id, 2).assignment.placement;
+    for (int block = 0; block < 64; ++block)
+      EXPECT_EQ(after.of(block) != before.of(block), before.of(block) == before.of(5)) << block;
+  }
+}
+
+TEST(AFirstJob, LeavesOutOneSlowMachineAndGivesAnotherLess) {
+  FakeCluster cluster({.nodes = 17, .threads = 4, .tries_speeds = true});
+  cluster.world.host("n5").slowness = 3;
+  cluster.world.host("n9").slowness = 2;
+  cluster.world.run_for(10s);
+  const Placement placement =
+      cluster.start_of(cluster.submit(alice, minute_of_large_blocks())).assignment.placement;
+  std::map<NodeName, int> blocks;
+  for (int block = 0; block < 64; ++block) ++blocks[placement.of(block)];
+  EXPECT_EQ(blocks["n5"], 0);
+  EXPECT_LE(blocks["n9"], 2);
+}
+
+TEST(SpeedTrials, AreRareAndStopWhileANodeHasBlocks) {
+  const auto in_a_minute = [](FakeCluster& cluster) {
+    cluster.world.run_for(20s);
+    cluster.speed_trials = 0;
+    cluster.world.run_for(60s);
+    return cluster.speed_trials;
+  };
+  FakeCluster few({.nodes = 4, .tries_speeds = true});
+  EXPECT_NEAR(in_a_minute(few), 4 * 12, 4);
+  few.submit(alice, job_taking(200, {2, 2, 1}));
+  EXPECT_EQ(in_a_minute(few), 0);
+  FakeCluster one({.nodes = 1, .keepers = 1, .tries_speeds = true});
+  EXPECT_EQ(in_a_minute(one), 0);
+  FakeCluster many({.nodes = 300, .tries_speeds = true});
+  EXPECT_LE(in_a_minute(many), 60 * 40);
+}
+
+TEST(AOneCoreLeader, OfALargeClusterGetsNoBlocks) {
+  FakeCluster cluster({.nodes = 130});
+  const JobId id = cluster.submit(alice, job_taking(20, {13, 10, 2}));
+  EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes,
+              testing::Not(testing::Contains(cluster.leader())));
+}
+
 /// A gradient of 47 s whose nodes each hold 4 million cells.
 std::size_t epochs_of_large_blocks(double slowness, Duration spell) {
   FakeCluster cluster({.nodes = 9, .threads = 4});
@@ -165,9 +251,9 @@ std::size_t epochs_of_large_blocks(double slowness, Duration spell) {
   return cluster.wait(id).epoch;
 }
 
-TEST(LargeBlocks, MoveOnlyForAGrossAndLastingStraggler) {
+TEST(LargeBlocks, MoveOnlyForALastingStraggler) {
   EXPECT_EQ(epochs_of_large_blocks(4, 4s), 1U);
-  EXPECT_EQ(epochs_of_large_blocks(2.3, 60s), 1U);
+  EXPECT_EQ(epochs_of_large_blocks(2.3, 60s), 2U);
   EXPECT_EQ(epochs_of_large_blocks(4, 8s), 2U);
 }
 

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "placement/spares.hpp"
+#include "protocol/rays.hpp"
 #include "sim/sim_clock.hpp"
 #include "unit/placement/jobs.hpp"
 
@@ -43,6 +45,17 @@ TEST(Awake, FollowsTheFrontAndIsUnknownForARegion) {
   EXPECT_EQ(awake.mean(7, 8), 0);
   job.problem.beats[0].stimuli[0].shape = model::Stimulus::Shape::region;
   EXPECT_EQ(guess_awake(job).mean(7, 8), 1);
+}
+
+TEST(Rays, FollowTheFibresOfEachPlace) {
+  Job job = with_front(job_of({2, 2, 1}, {64, 64, 128}), 8);  // A cube of 16 mm.
+  EXPECT_NEAR(Rays(job).travel({0, 0, 1}, {3, 4, 1}), 5, 1e-9);
+  job.provenance.appraisal.speeds = {
+      {{8, 8, 4}, {2, 0, 0}, 4, 1}, {{8, 8, 12}, {0, 1, 0}, 4, 1}, {{8, 8, 1}, {}, NAN, 0}};
+  const Rays rays(job);
+  EXPECT_NEAR(rays.travel({0, 0, 1}, {8, 0, 1}), 2, 1e-9);
+  EXPECT_NEAR(rays.travel({0, 0, 15}, {8, 0, 15}), 8, 1e-9);
+  EXPECT_NEAR(rays.travel({0, 0, 15}, {0, 8, 15}), 2, 1e-9);
 }
 
 TEST(Awake, GivesEachTeamItsOwnBeats) {
@@ -112,6 +125,28 @@ TEST_F(AFront, MovesOnlyALostNodesBlocksAndSpreadsThem) {
     if (before.of(block) == "n3") heirs.insert(after.of(block));
   }
   EXPECT_GE(heirs.size(), 3U);
+}
+
+TEST_F(AFront, StaysAsWellPlacedWhenASpareTakesALostNodesPlace) {
+  const Plan before = refined(demand, first_plan(demand, nodes), {});
+  nodes = equal_nodes(9);
+  EXPECT_FALSE(with_spares(demand, nodes, before.placement));
+  nodes.erase(nodes.begin() + 3);
+  const Plan after = with_spares(demand, nodes, before.placement).value();
+  EXPECT_NEAR(after.seconds, before.seconds, 1e-6);
+  for (std::size_t block = 0; block < 32; ++block) {
+    const NodeName& was = before.placement.of(block);
+    EXPECT_EQ(after.placement.of(block), was == "n3" ? "n8" : was);
+  }
+  nodes.erase(nodes.begin());
+  EXPECT_FALSE(with_spares(demand, nodes, before.placement));
+}
+
+TEST_F(AFront, LightensASlowNodeThatNoSpareCanReplace) {
+  const Placement placement = refined(demand, first_plan(demand, nodes), {}).placement;
+  nodes[3].speed = 0.5;
+  const Plan slowed = plan_as(demand, nodes, placement).value();
+  EXPECT_LT(lightened(demand, slowed).seconds, 0.8 * slowed.seconds);
 }
 
 TEST(ADenseJob, KeepsItsBoxesUnlessPacesDiffer) {
