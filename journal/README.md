@@ -84,7 +84,9 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Heartbeats go through a tree, and the leader probes before it blames](heartbeats.md)
 - [A calm cluster of a thousand](calm-cluster.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
+- [A first job is placed by trials of speed and samples of tissue](first-job.md)
 - [A job moves once staying has lost it what a move costs](moves.md)
+- [A move is prepared while the job runs, and is still a new epoch](planned-moves.md)
 - [A user below their share starts at once, on shared nodes](sharing.md)
 - [One TLS connection for each pair, with fragments that take turns](transport.md)
 - [Nodes issue their own certificates](credentials.md)

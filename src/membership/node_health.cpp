@@ -56,10 +56,14 @@ void NodeHealth::judge_threads(Duration now) {
   measures_ = 1 / weight_usually;  // The first ones after the spell will be low.
 }
 
+/// At first it is the mean of all so far. A trial is a brief look, so none outweighs the first
+/// guess.
 void NodeHealth::add_to_usual(double pace, double measures) {
-  measures_ += measures;
-  usual_ +=
-      measures * std::max(weight_usually, 1 / (first_guess_measures + measures_)) * (pace - usual_);
+  const double count = std::min(measures, first_guess_measures);
+  measures_ += count;
+  const double weight =
+      std::max(measures * weight_usually, count / (first_guess_measures + measures_));
+  usual_ += weight * (pace - usual_);
 }
 
 /// A node that has lost its blocks holds no job back, but would again if it had them.

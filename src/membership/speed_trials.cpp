@@ -43,7 +43,9 @@ void SpeedTrials::run_trial() {
   };
   const auto done = [this, failed](Duration spent) {
     spent_ += spent;
-    if (--running_ == 0 && !*failed) send_({host_.name(), seconds(spent_) / host_.threads()});
+    // A process's first trial touches fresh memory, which is far slower on a virtual machine.
+    if (--running_ == 0 && std::exchange(is_warm_, true) && !*failed)
+      send_({host_.name(), seconds(spent_) / host_.threads()});
   };
   spent_ = {};
   running_ = host_.threads();

@@ -30,6 +30,7 @@ class SpeedTrials {
   Duration not_before_{};
   int running_ = 0;  ///< The tasks of the present trial.
   Duration spent_{};
+  bool is_warm_ = false;
   Lifetime lifetime_;
 };
 
