@@ -133,6 +133,11 @@ One slow lane was off by 1.3 times its estimate, and was rerun. So the margin is
 The ventricles at 0.5 mm with a scar of 0.15 and a residual of 2.2 ms run once. In one pair on a busy machine, that took 24.5 s of processor time, and 0.3.0 took 20.4 s; the paths' share was not measured.
 With 0.3 ms of noise they still run twice. For another such noise the histogram's estimate was 1.4 bounds, and the error 0.22. The paths know the true delays, and could replace its cruder terms.
 
+Another model then found two holes, at a weak stimulus and in runs that stay awake: see [numerics-9](bugs/numerics-9.md).
+
+The Larchmont run follows no paths, since it has no mask, scar or coarse cell. In a profile of 128 x 128 x 64 cells they had no sample, and the histogram had 0.3% of them.
+No footprint has a term for the paths, which are dropped before the reverse pass. A masked gradient of 786,000 cells keeps to its least memory, as tests/promises/test_footprint.py measures that.
+
 ## A narrower band
 A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. With 0.3 ms of noise the gradient was off by 1.1e-13, for 0.9e-13, and the mean time by -2.1e-17 ms, for 1.5e-17. The estimate was the same.
 That is one job, and too few to take it: the estimate has no term for a bias, which would grow with the root of the cells, and an earlier prototype with that floor was off by 2e-12 on 17 million cells at 1 ms.

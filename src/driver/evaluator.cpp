@@ -1,6 +1,7 @@
 #include "driver/evaluator.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "driver/follow_paths.hpp"
 #include "driver/measures.hpp"
@@ -214,6 +215,7 @@ bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measu
     const model::Beat& beat = problem_.beats[batch.first + team];
     const double residual = final_residual(beat, sums_of(measured, team));
     const bool fails = measured.bands.at(team).failures > 0 ||
+                       std::isinf(passages[team].amplification) ||
                        model::is_too_near_a_fit(problem_, passages[team], residual);
     if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
   }
@@ -321,6 +323,9 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
     const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
     passages[team] = model::passage_of(problem_, sums, shift);
   }
+  const bool is_bounded = assignment_.job.kind != JobKind::fit || !reverse;
+  for (int team = 0; is_bounded && team < batch.beats; ++team)
+    passages[team].amplification = measured.bands.at(team).amplification;
   return passages;
 }
 

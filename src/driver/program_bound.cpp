@@ -25,7 +25,8 @@ Routine Program::evaluate_within_bound() {
       if (model::may_hide_paths(problem_, gauges.tissue)) evaluator_.follow_paths_of_gradients();
     }
     co_await evaluate(Ops(), true);
-    const auto has_slept = [](const BeatState& beat) { return beat.outcome.computed_share < 1; };
+    // A beat whose tiles all stayed awake counts too, since it has rounded its voltage.
+    const auto has_slept = [](const BeatState& beat) { return !beat.outcome.ran_densely; };
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
     gauges.loss = misfit();
     co_await gauge_beats(gauges);
@@ -42,7 +43,7 @@ Routine Program::evaluate_within_bound() {
 
 Routine Program::gauge_beats(model::Gauges& gauges) {
   for (int beat = 0; beat < std::ssize(beats_); ++beat) {
-    if (beats_[beat].outcome.computed_share == 1) continue;
+    if (beats_[beat].outcome.ran_densely) continue;
     gauges.beats.push_back(
         {beat, beats_[beat].passage, static_cast<double>(beats_[beat].outcome.unactivated)});
     if (problem_.beats[beat].observation != model::Observation::cotangent) continue;

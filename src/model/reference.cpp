@@ -215,12 +215,14 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                     arrivals);
     };
     bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr);
+    if (held && sleep) held = std::isfinite(sleep->rule().amplification());
     if (held && sleep && pass == ReferencePass::gradient) {
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
       const double residual = misfit(&arrivals).summary.rms;
       if (has_passage(problem.beats[beat]))
         passages[beat] = passage_of(problem, arrivals.sums(), 0);
       passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
+      passages[beat].amplification = sleep->rule().amplification();
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
     if (!held) run.forward(beat, pass, nullptr);
@@ -258,7 +260,7 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
                 .cells = static_cast<double>(cells.owned_count()),
                 .tissue = tissue_sizes(problem, cells, inputs)};
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
-    if (result.beats[beat].computed_share == 1) continue;
+    if (result.beats[beat].ran_densely) continue;
     gauges.beats.push_back(
         {beat, passages[beat], static_cast<double>(result.beats[beat].unactivated)});
     if (problem.beats[beat].observation != Observation::cotangent) continue;

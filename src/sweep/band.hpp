@@ -43,6 +43,7 @@ class Band {
 
   /// Whether the rule's premises have held.
   bool holds() const { return mask_ == nullptr || rule_.value().holds(); }
+  double amplification() const { return mask_ == nullptr ? 1 : rule_.value().amplification(); }
 
   /// Between two rounds, which have given these samples so far.
   Bytes save(std::span<const model::Sample> samples);

@@ -366,7 +366,8 @@ struct BandTotals {
   /// The largest conductivity, and the largest inverse of one, if the adjoint may be rounded.
   double conductivity = 0;
   double resistivity = 0;
-  ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity)
+  double amplification = 1;  ///< The largest model::BandRule::amplification().
+  ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -375,6 +376,7 @@ struct BandTotals {
     blown_up += other.blown_up;
     conductivity = std::max(conductivity, other.conductivity);
     resistivity = std::max(resistivity, other.resistivity);
+    amplification = std::max(amplification, other.amplification);
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

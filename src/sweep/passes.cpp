@@ -58,7 +58,8 @@ void Passes::count(Pass pass, int round) {
 BandTotals Passes::band_totals(BlockId block) const {
   const bool planted_here = planted("premise-fails") && planted_place() == op_.beat && !op_.dense;
   BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U,
-                    .blown_up = blew_up_ ? 1U : 0U};
+                    .blown_up = blew_up_ ? 1U : 0U,
+                    .amplification = band_.amplification()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;

@@ -101,6 +101,28 @@ TEST(Band, ACrashAfterEverySaveChangesNothing) {
   }
 }
 
+// The run is so short that following its paths round the hole takes many of its messages.
+TEST(Band, NorDoesACrashAtAnyOtherMoment) {
+  Scene scene = bar({5, 2, 1});
+  scene.steps = 96;
+  Rig whole(cut(scene), 3);
+  int events = 0;
+  whole.run([&] { return ++events < 0; });
+  ASSERT_TRUE(whole.outcome);
+  constexpr int moments = 40;
+  for (int moment = 1; moment < moments; ++moment) {
+    Rig rig(cut(scene), 3);
+    int left = events * moment / moments;
+    rig.run([&] { return --left < 0; });
+    rig.restart(moment % 3);
+    rig.assign();
+    rig.run();
+    ASSERT_TRUE(rig.outcome) << moment;
+    EXPECT_EQ(rig.outcome->digest, whole.outcome->digest) << moment;
+    EXPECT_EQ(rig.outcome->receipt, whole.outcome->receipt) << moment;
+  }
+}
+
 // A chunk is coded against those before it, some of which then never reached a disk.
 TEST(Band, ASaveAfterSomeThatWereGivenUpIsWhole) {
   Rig rig(cut(bar()), 2);

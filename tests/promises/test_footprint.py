@@ -81,6 +81,16 @@ def regions(folder):
     return heart("fit", [32, 32, 4], [4, 2, 1], 100, [beat], fit=fit)
 
 
+def followed_paths(folder):
+    shape = [128, 96, 64]
+    np.save(folder / "mask.npy", np.indices(shape).sum(0) < 280)
+    np.save(folder / "sigma.npy", np.random.default_rng(0).uniform(0.1, 0.2, shape))
+    np.save(folder / "fibres.npy", np.random.default_rng(1).uniform(0.5, 1, [*shape, 3]))
+    tissue = {"sigma_l": "sigma.npy", "sigma_t": "sigma.npy", "fibres": "fibres.npy"}
+    beat = {"stimulus": [SPHERE | {"radius": 35}], "observed": 10.0}
+    return heart("gradient", shape, [1, 1, 1], 48, [beat] * 2, tissue=tissue)
+
+
 def many_leads(folder):
     dice = np.random.default_rng(0)
     np.save(folder / "signals.npy", dice.normal(size=(1024, 400)))
@@ -101,6 +111,7 @@ def many_leads(folder):
         electrodes,
         fitted_electrodes,
         regions,
+        followed_paths,
         many_leads,
     ],
 )

@@ -62,8 +62,9 @@ struct Passage {
   /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
   double pull = 0;
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
+  double amplification = 1;  ///< The largest BandRule::amplification(). Any beat has it.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths)
+               residual, pull, paths, amplification)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

@@ -75,6 +75,7 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
   const double wide = squared(passage.delays) / cells_behind(problem, gauges, passage.delays);
   const double squares = std::max({passage.squared_delays, bunched, wide});
   const double lead =
+      passage.amplification *
       std::hypot(part_of_delays(gauges, array) * walk(problem, squares), flips(passage));
   return lead * std::max(margin_of_sum * passage.delays / size.weighed_sum,
                          margin_of_peak * passage.largest_delay / size.weighed_peak);
@@ -190,7 +191,8 @@ double error_of_slopes(const Problem& problem, const Gauges& gauges, const Sleep
 double error_of_summed_times(const Gauges& gauges) {
   double noise = 0;  // No less than the terms' 2-norm.
   for (const SleepingBeat& beat : gauges.beats)
-    noise += std::sqrt(beat.largest_term) * std::sqrt(beat.cotangent_times);
+    noise +=
+        beat.passage.amplification * std::sqrt(beat.largest_term) * std::sqrt(beat.cotangent_times);
   return noise > 0 ? margin_of_loss * last_bit * noise / std::abs(gauges.loss) : 0;
 }
 
@@ -241,7 +243,8 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
   constexpr double likely_over = 1.5;
   if (!(residual > 0) || passage.delays == 0) return false;
   const double allowed = promised * std::max(least_residual / residual, 1.0);
-  const double lead = std::hypot(walk(problem, passage.squared_delays), flips(passage));
+  const double lead =
+      passage.amplification * std::hypot(walk(problem, passage.squared_delays), flips(passage));
   const double on_paths = margin_of_lead * walk(problem, passage.paths.squared_delays);
   if (std::max(margin_of_loss * lead, on_paths) > allowed * residual) return true;
   if (fails_on_paths(problem, passage, allowed)) return true;
@@ -264,6 +267,7 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
       hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
+      slopes += last_bit * (beat.passage.amplification - 1);
     }
     const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);

@@ -6,6 +6,7 @@
 #include "base/codec.hpp"
 #include "base/fingerprint.hpp"
 #include "model/band/freezing.hpp"
+#include "model/band/lingering.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "model/band/waking.hpp"
@@ -62,7 +63,8 @@ struct Saved {
   Bytes records;
   Bytes lives;
   bool holds = false;
-  ADHEX_FIELDS(records, lives, holds)
+  double amplification = 1;
+  ADHEX_FIELDS(records, lives, holds, amplification)
 };
 
 }  // namespace
@@ -116,6 +118,7 @@ void BandRule::start(int beat) {
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
   s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.problem.rough, s.cells, s.tiles);
+  watch_stimuli(s.problem, s.problem.beats[beat], s.cells, s.tiles);
   wake_those_due(0, s.tiles);
 }
 
@@ -160,24 +163,30 @@ void BandRule::decide(int period, const Departure& departure) {
   if (!woke_in_time(period, s.calm(period), departure, s.cells, s.tiles)) s.holds = false;
   wake_those_due(period + 1, s.tiles);
   if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
+  if (!s.problem.rough)
+    find_lingering(s.problem, period, s.calm(period).voltage, departure, s.cells, s.tiles);
   if (s.constants != s.present_constants()) throw_corrupted("rule for sleeping tiles");
 }
 
 bool BandRule::holds() const { return state_->holds; }
 
+double BandRule::amplification() const { return state_->tiles.amplification; }
+
 Bytes BandRule::save() const {
   const TileTable& tiles = state_->tiles;
-  return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds});
+  return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
+                      tiles.amplification});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
               lives.size() == std::span(tiles.mask.lives).size_bytes());
   tiles.records = records.to_vector<TileRecord>();
   std::ranges::copy(lives.to_vector<band::Life>(), tiles.mask.lives.begin());
   state_->holds = holds;
+  tiles.amplification = amplification;
 }
 
 }  // namespace adhex::model

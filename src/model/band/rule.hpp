@@ -56,6 +56,9 @@ class BandRule {
   void decide(int period, const Departure& departure);
   /// Whether they have held so far. If they fail in any block, the beat is run again densely.
   bool holds() const;
+  /// By how much cells that lingered may have multiplied the usual difference from a dense run. It
+  /// is infinite if even the map could pass its bound. See lingering.hpp.
+  double amplification() const;
 
   /// All that start() and the calls since have left, between two rounds.
   Bytes save() const;

@@ -20,7 +20,17 @@ inline constexpr Box octants{{}, {2, 2, 2}};
 using Octants = std::uint32_t;
 inline constexpr Octants all_octants = 0xff;
 
-/// All times are periods. Only an owned tile has the last four.
+/// What lingering.hpp keeps of a tile.
+struct Lingering {
+  int watched_until = -1;  ///< A little after the end of the last stimulus that covers it.
+  int looked = 0;          ///< The period of the last look,
+  int uncrossed = 0;       ///< the cells that had not crossed then,
+  float height = 0;        ///< and how much of its way the highest of them had come.
+  int periods = 0;         ///< For which it has lingered.
+  int at_stimulus = 0;     ///< 1 if it has not been at rest since it was watched.
+};
+
+/// All times are periods. Only an owned tile has the last five.
 struct TileRecord {
   int due = band::never;  ///< When it must wake, if it has tissue.
   Octants stirred = 0;    ///< Those that have been seen over the floor.
@@ -32,6 +42,7 @@ struct TileRecord {
   int uncrossed = 0;
   int first_crossing = band::never;
   int busy_until = 0;  ///< Its last crossing, or the end of the last stimulus near it.
+  Lingering lingering;
 };
 
 struct TileTable {
@@ -56,6 +67,7 @@ struct TileTable {
   Box around;  ///< With one more layer, beyond walls too.
   band::Mask mask;
   std::vector<TileRecord> records;  ///< For `around`.
+  double amplification = 1;         ///< See BandRule::amplification().
 };
 
 }  // namespace adhex::model
