@@ -30,6 +30,8 @@ Thread-seconds, by samples, on guests of one kind:
 | **packing, as reported** | **145** | **154** | **82** | **85** |
 | ghosts, GB | 11.0 | 5.0 | 4.7 | 4.7 |
 
+Each column is one run, and only the first and the last were on one guest. That is 0.59 of the time and 0.43 of the bytes. The job was not timed again after the last change to the fetching, below.
+
 On a loaded Zen 5, before and after, in single runs: 19.4 and 9.2 to 11.1 s for `--shape 256 128 128 --blocks 2 2 2`, and 8.8 and 5.4 for the ventricles' forward run.
 Run together on one core, a dense job packed for 2.44 and 2.23 s, and 128 tiny blocks for 2.34 and **2.44**. Dense jobs keep their old predictor.
 
