@@ -124,3 +124,8 @@ def test_a_sum_of_times_may_cancel_though_its_gradient_does_not(tmp_path: Path) 
     job["beat"] = [job["beat"][0] | {"cotangent": "cotangent.npy"}]
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert run.info["dense_reruns"] == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="values-11")
+def test_a_rerun_of_beats_that_cancel_keeps_its_bound(tmp_path: Path) -> None:
+    test_a_random_one_keeps_its_bound(9119, tmp_path)
