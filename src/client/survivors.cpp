@@ -66,7 +66,7 @@ void Survivors::check_can_compute() const {
 }
 
 void Survivors::check_any() const {
-  if (ended().size() == nodes_.size()) refuse("every node of the cluster has ended");
+  if (ended().size() == nodes_.size()) throw TooFewNodes("every node of the cluster has ended", "");
 }
 
 }  // namespace adhex::client
