@@ -91,6 +91,7 @@ The first two and the taller strips are in 91e45943, behind macros. The others w
 | batches of 128 or 1,024 lines, against 256 | reverse 0.98, 1.00 |
 | `-mtune=znver3` | 0.98; with AVX2 0.99 |
 | AVX2: batches of 16, 32 or 64 lines, against 8 | 0.99, 0.96, 0.93 |
+| AVX2: no switch, masks or test for crossings in a line that is wholly at rest or excited; a bound, timed later beside the product on one core | 1.04, 1.04, so 1.02 in all |
 | AVX2: a loop each for taped and plain steps | 1.03, but so did the unchanged reverse pass |
 
 Our wrong guesses: that a line's chain of 70 cycles was the limit, which pipelining should then have lifted; and that the list was dear.
@@ -99,7 +100,7 @@ A loop for wholly awake rows would save about 7 index loads of 140 instructions,
 ## What to try next
 1. **Taller strips where few threads run.** A span of 4 MiB for 2 gave 1.02, 1.06, 1.06 and 1.04 on four solid blocks here, and 0.96 on a sheet. One strip for a whole block gave 1.06 over
    that. On the Zen 3 the job above took 45.5, 45.3 and 47.2 s with 4 MiB, but 32 threads of `bench_kernel` took 42.3 to 43.3 ns, against 37.8 to 41.4.
-   So the span must follow the machine's busy threads, which a wavefront does not know yet.
+   So the span must follow the machine's busy threads, which a wavefront does not know yet. [A later trial](slabs.md#wrong-guesses) found no gain on four threads.
 2. **Fewer cell-steps.** The recomputation is a quarter of the kernel. A block of 64 cells that is cut along z computes 9 lines for 8. Either is worth more than what is left in the loops.
 3. **The tensors' misses,** at most 1.11 in all, together with taller strips.
 4. **AVX2's parities of the accumulators.** They are 16 XORs and several spills, of 260 instructions in the elements' reverse loop. Noting only a round's first and last values would

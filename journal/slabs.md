@@ -1,0 +1,78 @@
+# Slabs: threads that share a block without following each other
+
+## The problem
+A front lies in few blocks, and all others wait for those. In a forward job on the real ventricles, 32 threads worked for 4.9 of 12.6 s. The rest was polling and sleep.
+
+Threads shared a block as [a pipeline of strips](shared-blocks.md). By our reading that has three faults:
+
+- A strip can't pass a plane before the strip below it has. Under a slanting band the strips have their work at different planes, so they take turns.
+- Strips lean by a row each step, so a third of a low strip's rows go from core to core, at every plane.
+- A block was cut for four threads, or for the pool's size over its tasks, and for eight at most. Its own weight did not count.
+
+## The options
+| option | verdict |
+|---|---|
+| leaning tiles along both x and y | Not built. They keep the order, and so the turns |
+| strips that shrink and grow in turn | Not built. It reads nothing more twice, but needs two more calls of a kernel for each slice, and makes slices short |
+| slabs that lean forward into the next one | Not built. It reads half as many planes twice as seams do, but under a slanting band a slab's first strip needs its neighbour's last |
+| seams that compute a plane of elements again | Not built. Work is in place, so each step would have to keep a copy of a plane |
+| **slabs that draw back from each cut, and seams that are handed two half sums** | Chosen |
+
+A cell's K v ends in one addition, of what the planes of elements below and above it give. Each slab leaves its half, and the seam adds them. So no element is computed twice, and no bit changes.
+The cost is that 2k - 1 planes at each cut are read from memory again. That is why a block gets only as many slabs as its share of the node's recent work is worth in threads: blocks of equal work on a thread each get none.
+Tangents, and rounds that sample a signal, keep to strips.
+
+## What ran on one thread
+These shares are of the samples of `bench larchmont --shape 256 128 128 --blocks 2 1 2`. They were not timed one by one.
+
+| work | share | now |
+|---|---|---|
+| the band's rule reading voltages | 1.3% | It finds a tile's lines before it reads them, and threads share the tiles. Vectors alone gained nothing: it waits for memory |
+| filing a round's seeds, and searching them for each strip | 0.6% | They are already sorted, so a slice finds its own by bisection. With no copy, they need no parity of their own |
+| sorting crossings | 0.1% | Slices are sorted, and not cells |
+| a fold's sums along x | 0.3% | Threads share the rows |
+
+## What each part gave
+`bench/sharing.py` on idle Zen 3 guests, in seconds. Each column is one guest, and each figure one run unless three are given. Guests differ by a tenth or more, so only a column compares well.
+
+| | first guest | second | third |
+|---|---|---|---|
+| **`lone-4` on one thread** | | 24.3 | |
+| on four: 0.3.0 | 8.5, 8.8, 8.3 | | |
+| before this work | 10.5, 9.2, 9.7 | | |
+| strips alone, without the serial work and with a quicker parity | | 8.5 | |
+| slabs | | 7.8 | |
+| **slabs, and two strips for each thread** | | | 7.9 |
+| three or four for each, the last ones lowest | | | 8.0; 8.8 |
+| a span of 0.5; 8; 6 MiB | | 8.2; 8.1 | 7.9 |
+| **`ventricles` on 32:** 0.3.0 | 11.2, 11.6, 11.9 | | |
+| before this work | 12.8, 12.6, 12.2 | | |
+| slabs; and with `pause` between the yields of polling | | 7.9; 8.2 | |
+| **two strips for each thread** (with `pause` on the second guest) | | 7.6 | 9.1 |
+| rounds of 8, with `pause` | | 7.8 | |
+| helping the heaviest block first; three strips for each, the last ones lowest | | | 8.9; 8.8 |
+| **`corner` on four** | | | 31.5 |
+| a span of 6 MiB; the heaviest first, with three strips for each | | | 31.5; 32.4 |
+
+The trials on the third guest are in aad4bd21.
+
+## Wrong guesses
+- A third of the samples were in `sched_yield`. We thought that this slowed the other thread of each core, but `pause` gained nothing.
+- Taller strips had gained 4% on a loaded Zen 5, so we expected a span that follows the busy threads to pay. On four threads of an idle Zen 3 it gave nothing, and was not built.
+- Finer strips do end the waits at a round's end, but add as much work as they save.
+
+## Where that leaves us
+0.3.0 and 48eab29a took turns on two more Zen 3 guests. The newer one also has the checks for flipped bits, new packing and pooled tapes, so this is not the slabs' gain alone.
+
+| job, threads | 0.3.0 | 48eab29a | speed | aim |
+|---|---|---|---|---|
+| `ventricles`, 32 | 12.3, 11.7, 12.3 | 9.4, 9.2, 9.5 | 1.31 | 2.2 |
+| `lone-4`, 4 | 8.7, 7.9, 8.8 | 8.6, 9.3, 8.3 | 1.02 | |
+| `dense`, 4 | 10.3, 10.3, 11.3 | 10.9, 10.7, 10.6 | 0.97 | |
+| `share`, 4 | 51.2, 55.5, 54.2 | 58.5, 60.2, 52.1 | 0.93 | 1.35 |
+
+On the second guest a lone block got 3.1 of four threads, for an aim of 3.5.
+
+In `share` the kernel is now 90% of the time, so better sharing has little left to give. We did not time it without slabs, and so do not know what their seams cost there.
+In the ventricles a cell-step takes the kernel 17 to 21 ns on 32 threads, which is several times a lone thread's. We take that for the memory's pace, but rounds of 8 hardly helped.
+A seam waits for all slabs, though it needs only two. That is the next thing to try against the polling.
