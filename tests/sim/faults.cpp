@@ -109,25 +109,32 @@ void Faults::provoke_moves() {
   world_.after(2s + random.up_to(8s), [this] { provoke_moves(); });
 }
 
-// Each change names the node's count of them, so that a late copy of the first has no effect.
 void Faults::drain_for_a_while(SimNode& node) {
   using Action = jobs::ChangeNode::Action;
   if (node.gone || std::exchange(node.retiring, true)) return;
   ++draining_;
-  const auto end = [this, &node](jobs::Done) {
-    node.retiring = false;
-    --draining_;
+  spdlog::info("MOVE: {} is drained for a while", node.name());
+  const auto resume = [this, &node] {
+    change_node(node.name(), Action::resume, [this, &node] {
+      node.retiring = false;
+      --draining_;
+    });
   };
-  operator_.ask(jobs::GetCluster{}, [=, this, name = node.name()](const ClusterStatus& status) {
+  change_node(node.name(), Action::drain,
+              [this, resume] { world_.after(world_.random.up_to(6s), resume); });
+}
+
+// It names the node's count of changes, so that a late copy has no effect. A bar is a change too,
+// after which the call is rightly rejected, and the operator asks again.
+void Faults::change_node(const NodeName& name, jobs::ChangeNode::Action action,
+                         const Callback& done) {
+  operator_.ask(jobs::GetCluster{}, [=, this](const ClusterStatus& status) {
     const auto listed = std::ranges::find(
         status.nodes, name, [](const NodeStatus& other) { return other.member.name; });
-    if (listed == status.nodes.end()) return end({});
-    spdlog::info("MOVE: {} is drained for a while", name);
-    const auto resume = [=, this, changes = listed->member.changes + 1] {
-      operator_.ask(jobs::ChangeNode{name, Action::resume, changes}, end);
-    };
-    operator_.ask(jobs::ChangeNode{name, Action::drain, listed->member.changes},
-                  [=, this](jobs::Done) { world_.after(world_.random.up_to(6s), resume); });
+    if (listed == status.nodes.end()) return done();
+    operator_.ask(
+        jobs::ChangeNode{name, action, listed->member.changes}, [done](jobs::Done) { done(); },
+        [=, this] { change_node(name, action, done); });
   });
 }
 

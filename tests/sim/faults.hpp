@@ -40,6 +40,7 @@ class Faults {
   void strike_later();
   void strike();
   void drain_for_a_while(SimNode& node);
+  void change_node(const NodeName& name, jobs::ChangeNode::Action action, const Callback& done);
   SimNode& choose_victim();
   bool is_replaceable(const SimNode& node) const;
 

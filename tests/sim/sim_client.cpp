@@ -9,13 +9,15 @@ namespace adhex::sim {
 using namespace std::chrono_literals;
 
 void SimClient::repeat(Service service, const Bytes& request,
-                       const std::function<bool(const Bytes&)>& take) {
+                       const std::function<bool(const Bytes&)>& take, const Callback& rejected) {
   const auto answered = [=, this](const Answer& answer) {
     try {
       if (answer.failure) throw Failure(*answer.failure);
       if (answer.reply && take(*answer.reply)) return;
-      world().after(world().random.up_to(200ms), [=, this] { repeat(service, request, take); });
+      world().after(world().random.up_to(200ms),
+                    [=, this] { repeat(service, request, take, rejected); });
     } catch (const Failure& failure) {
+      if (rejected) return rejected();
       audit_.expect(false, "{}'s call was rejected: {}", user_.name, failure.what());
     }
   };

@@ -16,12 +16,15 @@ class SimClient {
 
   /// Calls Service::jobs until it is answered. A rejection is a broken promise.
   template <class Call, class Done>
-  void ask(const Call& call, Done done) {
-    repeat(Service::jobs, jobs::encode_request(call), [done](const Bytes& bytes) {
-      const auto reply = jobs::read_reply<Call>(bytes);
-      if (reply) done(*reply);
-      return reply.has_value();
-    });
+  void ask(const Call& call, Done done, const Callback& rejected = {}) {
+    repeat(
+        Service::jobs, jobs::encode_request(call),
+        [done](const Bytes& bytes) {
+          const auto reply = jobs::read_reply<Call>(bytes);
+          if (reply) done(*reply);
+          return reply.has_value();
+        },
+        rejected);
   }
 
   /// Calls Service::pieces until `accept` returns true.
@@ -38,7 +41,8 @@ class SimClient {
   Audit& audit() { return audit_; }
 
  private:
-  void repeat(Service service, const Bytes& request, const std::function<bool(const Bytes&)>& take);
+  void repeat(Service service, const Bytes& request, const std::function<bool(const Bytes&)>& take,
+              const Callback& rejected = {});
 
   SimCluster& cluster_;
   Audit& audit_;
