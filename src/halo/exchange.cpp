@@ -149,10 +149,11 @@ Tally Exchange::apply(const Routes& link, const Occasion& occasion, const Payloa
     const Route& route = link.incoming(occasion.pass).of(array);
     if (route.parts(payload.tiles).empty()) continue;
     Walk walk(array.field, route, salt(occasion, link.direction, s));
+    const auto victim = exposed ? std::optional(route.size(payload.tiles) / 2) : std::nullopt;
     Route::for_each_leg(route.parts(), payload.tiles, [&](Route::Leg leg) {
       const double* const values = values_of(leg.part.count);
       if (transposed(occasion.pass)) {
-        walk.add(leg, values, exposed);
+        walk.add(leg, values, victim);
       } else if (how.departures != nullptr) {
         how.departures->push_back(walk.unpack(leg, values, array.rest));
       } else {

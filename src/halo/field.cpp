@@ -19,7 +19,7 @@ void visit_fours(std::span<const Route::Run> runs, std::uint32_t common_length, 
   const auto visit_runs = [&](const auto& length_of) {
     for (const Route::Run& run : runs) {
       std::size_t offset = run.offset;
-      EightHalves key;
+      FourWords key;
       Fours::spread(key, run.key);
       std::uint32_t left = length_of(run);
 #pragma GCC unroll 2
@@ -50,11 +50,19 @@ double largest_of(const Four& four) {
 }
 
 /// What a loop has moved, and how that has changed the field's parity.
+template <unsigned c>
+void mul(PlainFours, FourWords& w) {
+  w = (w & 0xffffffff) * c;
+}
+template <unsigned c>
+[[gnu::target("avx2")]] void mul(Avx2Fours, FourWords& w) {
+  w = FourWords(_mm256_mul_epu32(__m256i(w), _mm256_set1_epi64x(c)));
+}
 struct Moved {
-  FourWords hash{};
+  FourWords h{};
   FourWords changes{};
   Four furthest{};
-  std::uint64_t count = 0;
+  Tally tally;
 };
 
 /// Up to four cells that a loop has come to.
@@ -62,7 +70,7 @@ template <int count, class Fours>
 struct Stop {
   std::size_t offset;  ///< From the part's first cell.
   std::size_t place;   ///< Among the part's values.
-  const EightHalves& keys;
+  const FourWords& keys;
   Moved& moved;
 
   void load(Four& to, const double* from) const { Fours::template load<count>(to, from); }
@@ -75,15 +83,28 @@ struct Stop {
   void note_departure(const Four& values, double rest) const {
     keep_furthest<count>(moved.furthest, values, rest);
   }
-  /// A term is a word plus the product of its halves, which any one flipped bit changes.
+  /// Calls move(a Stop of one cell) for each.
+  void for_each_cell(const auto& move) const {
+    for (int lane = 0; lane < count; ++lane)
+      move(Stop<1, Fours>{offset + lane, place + lane, keys + Route::key_of(lane), moved});
+  }
+  /// A term is the two halves of a 128-bit product, folded together. A product of 32-bit halves
+  /// would suit vectors, but like changes of a few cells often cancel in a sum of those.
   void tally(const Four& values) const {
+    FourWords words = FourWords(values) ^ keys;
     constexpr std::uint64_t all = ~0ULL;
     constexpr FourWords used{all, count > 1 ? all : 0, count > 2 ? all : 0, count > 3 ? all : 0};
-    const FourWords words = FourWords(values) ^ (FourWords(keys) & used);
-    FourWords products = words;
-    Fours::multiply_halves(products);
-    moved.hash += words + products;
-    moved.count += count;
+    FourWords ll = words, lh = words, hl = words >> 32, hh = hl;
+    mul<0xa0b428db>(Fours(), ll);
+    mul<0xe7037ed1>(Fours(), lh);
+    mul<0xa0b428db>(Fours(), hl);
+    mul<0xe7037ed1>(Fours(), hh);
+    FourWords t = hl + (ll >> 32), u = lh + (t & 0xffffffff);
+    moved.h += ((hh + (t >> 32) + (u >> 32)) ^
+                FourWords(__builtin_shufflevector(EightHalves(ll), EightHalves(u << 32), 0, 9, 2,
+                                                  11, 4, 13, 6, 15))) &
+               used;
+    moved.tally.count += count;
   }
 };
 
@@ -130,17 +151,16 @@ double Walk::walk(Route::Leg leg, Move move) {
   if (&leg.next != &part) field_.fetch(route_, leg.next);
   return with_fours([&]<class Fours>(Fours /*fours*/) {
     const Move own = move;
-    const EightHalves first_keys = EightHalves(FourWords{} + salt_) + part.key +
-                                   EightHalves{0, 0, 1, 1, 2, 2, 3, 3} * Route::key_of(1);
+    const FourWords first_keys = FourWords{0, 1, 2, 3} * Route::key_of(1) + (salt_ + part.key);
     Moved moved;
     std::size_t place = 0;
     visit_fours<Fours>(route_.runs(part), part.common_length,
-                       [&](auto count, std::size_t offset, const EightHalves& key) {
-                         const EightHalves keys = first_keys + key;
+                       [&](auto count, std::size_t offset, const FourWords& key) {
+                         const FourWords keys = first_keys + key;
                          own(Stop<count, Fours>{offset, place, keys, moved});
                          place += count;
                        });
-    tally_.add({moved.count, moved.hash[0] + moved.hash[1] + moved.hash[2] + moved.hash[3]});
+    tally_.add({moved.tally.count, moved.h[0] + moved.h[1] + moved.h[2] + moved.h[3]});
     changes_ ^= moved.changes[0] ^ moved.changes[1] ^ moved.changes[2] ^ moved.changes[3];
     return largest_of(moved.furthest);
   });
@@ -206,7 +226,7 @@ void Walk::round(Route::Leg leg, double shift) {
   });
 }
 
-void Walk::add(Route::Leg leg, const double* values, bool exposed) {
+void Walk::add(Route::Leg leg, const double* values, std::optional<std::size_t> victim) {
   double* const cells = field_.cells_ + leg.part.offset;
   double* const errors = field_.errors_ == nullptr ? nullptr : field_.errors_ + leg.part.offset;
   const auto add_four = [=](const auto& at, const Four& four) {
@@ -225,7 +245,7 @@ void Walk::add(Route::Leg leg, const double* values, bool exposed) {
     at.replace(cells + at.offset, old, sum);
     at.tally(four);
   };
-  if (!exposed) {
+  if (!victim) {
     walk(leg, [=](const auto& at) {
       Four four;
       at.load(four, values + at.place);
@@ -233,15 +253,16 @@ void Walk::add(Route::Leg leg, const double* values, bool exposed) {
     });
     return;
   }
-  const bool has_victim = tally_.count == 0;
   const int times = planted("add-drops") ? 0 : 1 + (planted("add-repeats") ? 1 : 0);
   const std::uint64_t flip = planted("add-alters") ? 1 : 0;
-  walk(leg, [=](const auto& at) {
-    const bool victim = has_victim && at.place == 0;
-    Four four;
-    at.load(four, values + at.place);
-    if (victim) four = Four(FourWords(four) ^ FourWords{flip, 0, 0, 0});
-    for (int left = victim ? times : 1; left > 0; --left) add_four(at, four);
+  walk(leg, [&](const auto& stop) {
+    stop.for_each_cell([&](const auto& at) {
+      const bool strikes = exposed_values_++ == *victim;
+      Four four;
+      at.load(four, values + at.place);
+      if (strikes) four = Four(FourWords(four) ^ FourWords{flip, 0, 0, 0});
+      for (int left = strikes ? times : 1; left > 0; --left) add_four(at, four);
+    });
   });
 }
 
@@ -281,7 +302,7 @@ double Field::departure(const Route& route, const Route::Runs& part, double rest
   return with_fours([&, rest, cells = cells_ + part.offset]<class Fours>(Fours /*fours*/) {
     Four most{};
     visit_fours<Fours>(route.runs(part), part.common_length,
-                       [&](auto count, std::size_t offset, const EightHalves& /*key*/) {
+                       [&](auto count, std::size_t offset, const FourWords& /*key*/) {
                          Four four;
                          Fours::template load<count>(four, cells + offset);
                          keep_furthest<count>(most, four, rest);

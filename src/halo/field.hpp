@@ -62,8 +62,9 @@ class Walk {
   /// values = cells, cells = 0: the transpose of unpack(). With an exponent, the values are rounded
   /// as by Field::round().
   void take(Route::Leg leg, double* values, std::optional<int> exponent = {});
-  /// cells += values: the transpose of pack(). Tests can plant a bug in it where `exposed`.
-  void add(Route::Leg leg, const double* values, bool exposed);
+  /// cells += values: the transpose of pack(). A bug that a test has planted strikes the `victim`,
+  /// which is one value's place among all that the walk adds.
+  void add(Route::Leg leg, const double* values, std::optional<std::size_t> victim = {});
   /// cells = (cells + shift) - shift, which is not tallied.
   void round(Route::Leg leg, double shift);
 
@@ -78,6 +79,7 @@ class Walk {
   std::uint64_t salt_;
   Tally tally_;
   Parity changes_ = 0;
+  std::size_t exposed_values_ = 0;  ///< Those that add() has come to while it had a victim.
   bool has_begun_ = false;
 };
 

@@ -43,7 +43,7 @@ template <int count = 4>
 
 /// The operations for which GCC does not find the instruction.
 struct PlainFours {
-  static void spread(EightHalves& to, std::uint32_t half) { to = EightHalves{} + half; }
+  static void spread(FourWords& to, std::uint64_t word) { to = FourWords{} + word; }
   /// It touches only `count` values. The other lanes are 0.
   template <int count>
   static void load(Four& to, const double* from) {
@@ -55,16 +55,19 @@ struct PlainFours {
     to = __builtin_shufflevector(a, b, high, 2 + high, 8 + high, 10 + high, 4 + high, 6 + high,
                                  12 + high, 14 + high);
   }
-  /// Each word's low half times its high half.
-  static void multiply_halves(FourWords& words) { words = (words & 0xffffffff) * (words >> 32); }
+  /// Each word becomes its low half times `factor`.
+  static void multiply_low_halves(FourWords& words, std::uint32_t factor) {
+    words = (words & 0xffffffff) * factor;
+  }
+  static void swap_halves(FourWords& words) { words = words << 32 | words >> 32; }
   static void round_to_integers(Four& values) {
     for (int lane = 0; lane < 4; ++lane) values[lane] = std::rint(values[lane]);
   }
 };
 
 struct Avx2Fours {
-  [[gnu::target("avx2")]] static void spread(EightHalves& to, std::uint32_t half) {
-    to = EightHalves(_mm256_set1_epi32(static_cast<int>(half)));
+  [[gnu::target("avx2")]] static void spread(FourWords& to, std::uint64_t word) {
+    to = FourWords(_mm256_set1_epi64x(static_cast<std::int64_t>(word)));
   }
   template <int count>
   [[gnu::target("avx2")]] static void load(Four& to, const double* from) {
@@ -77,8 +80,11 @@ struct Avx2Fours {
     constexpr int picked = high == 1 ? 0xdd : 0x88;
     to = EightHalves(_mm256_shuffle_ps(__m256(a), __m256(b), picked));
   }
-  [[gnu::target("avx2")]] static void multiply_halves(FourWords& words) {
-    words = FourWords(_mm256_mul_epu32(__m256i(words), __m256i(words >> 32)));
+  [[gnu::target("avx2")]] static void multiply_low_halves(FourWords& words, std::uint32_t factor) {
+    words = FourWords(_mm256_mul_epu32(__m256i(words), _mm256_set1_epi64x(factor)));
+  }
+  [[gnu::target("avx2")]] static void swap_halves(FourWords& words) {
+    words = FourWords(_mm256_shuffle_epi32(__m256i(words), 0xb1));
   }
   [[gnu::target("avx2")]] static void round_to_integers(Four& values) {
     values = _mm256_round_pd(values, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC);

@@ -70,7 +70,7 @@ void Route::append(const Cells& cells, const Box& box, const Layout& layout, std
 /// Uses up `runs`, whose offsets and keys count from 0.
 void Route::add_part(std::vector<Run>& runs, std::size_t tile, Shapes& shapes) {
   Runs part{.tile = static_cast<std::uint32_t>(tile),
-            .common_length = static_cast<std::uint16_t>(runs[0].count),
+            .common_length = runs[0].count,
             .offset = std::ranges::min(runs, {}, &Run::offset).offset,
             .key = runs[0].key};
   for (Run& run : runs) {

@@ -64,16 +64,16 @@ class Route {
   struct Run {
     std::uint32_t offset;
     std::uint32_t count;
-    std::uint32_t key;
+    std::uint64_t key;
     auto operator<=>(const Run&) const = default;
   };
   /// A part: a tile's runs, or else those of up to `part_values` cells.
   struct Runs {
     std::uint32_t tile;  ///< Its place in the mask.
-    std::uint16_t count;
-    std::uint16_t common_length;  ///< Of its runs, or 0 if they differ.
+    std::uint32_t count;
+    std::uint32_t common_length;  ///< Of its runs, or 0 if they differ.
     std::uint32_t offset;
-    std::uint32_t key;
+    std::uint64_t key;
     std::uint32_t begin;
     std::uint32_t end;
   };
@@ -85,9 +85,7 @@ class Route {
   static constexpr std::size_t part_values = 512;  ///< As many as a whole tile has.
 
   /// What a tally hashes for a cell's global index. The key of a sum is the sum of the keys.
-  static constexpr std::uint32_t key_of(std::uint64_t cell) {
-    return static_cast<std::uint32_t>(cell * 0x9e3779b1);
-  }
+  static constexpr std::uint64_t key_of(std::uint64_t cell) { return cell * 0x9e3779b97f4a7c15; }
 
   Route() = default;
   Route(const Cells& cells, const Box& box, const Layout& layout, bool tiled = false);

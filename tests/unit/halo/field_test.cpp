@@ -59,7 +59,7 @@ Tally take_and_add(std::uint64_t seed) {
     Route::for_each_leg(route.parts(), {}, [&](Route::Leg leg) {
       Values values(leg.part.count);
       taking.take(leg, values.data(), -8);
-      adding.add(leg, values.data(), false);
+      adding.add(leg, values.data());
     });
     EXPECT_EQ(tally = taking.tally(), adding.tally());
   }
