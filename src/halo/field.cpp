@@ -50,19 +50,11 @@ double largest_of(const Four& four) {
 }
 
 /// What a loop has moved, and how that has changed the field's parity.
-template <unsigned c>
-void mul(PlainFours, FourWords& w) {
-  w = (w & 0xffffffff) * c;
-}
-template <unsigned c>
-[[gnu::target("avx2")]] void mul(Avx2Fours, FourWords& w) {
-  w = FourWords(_mm256_mul_epu32(__m256i(w), _mm256_set1_epi64x(c)));
-}
 struct Moved {
-  FourWords h{};
+  FourWords hash{};
   FourWords changes{};
   Four furthest{};
-  Tally tally;
+  std::uint64_t count = 0;
 };
 
 /// Up to four cells that a loop has come to.
@@ -88,23 +80,25 @@ struct Stop {
     for (int lane = 0; lane < count; ++lane)
       move(Stop<1, Fours>{offset + lane, place + lane, keys + Route::key_of(lane), moved});
   }
-  /// A term is the two halves of a 128-bit product, folded together. A product of 32-bit halves
-  /// would suit vectors, but like changes of a few cells often cancel in a sum of those.
+  /// Each round is one to one, since its factor is even, so any change of one value changes the
+  /// sum. With fewer rounds, like changes of several cells would cancel too often.
   void tally(const Four& values) const {
-    FourWords words = FourWords(values) ^ keys;
     constexpr std::uint64_t all = ~0ULL;
     constexpr FourWords used{all, count > 1 ? all : 0, count > 2 ? all : 0, count > 3 ? all : 0};
-    FourWords ll = words, lh = words, hl = words >> 32, hh = hl;
-    mul<0xa0b428db>(Fours(), ll);
-    mul<0xe7037ed1>(Fours(), lh);
-    mul<0xa0b428db>(Fours(), hl);
-    mul<0xe7037ed1>(Fours(), hh);
-    FourWords t = hl + (ll >> 32), u = lh + (t & 0xffffffff);
-    moved.h += ((hh + (t >> 32) + (u >> 32)) ^
-                FourWords(__builtin_shufflevector(EightHalves(ll), EightHalves(u << 32), 0, 9, 2,
-                                                  11, 4, 13, 6, 15))) &
-               used;
-    moved.tally.count += count;
+    FourWords words = FourWords(values) ^ keys;
+    const auto mix_round = [&](std::uint32_t factor) {
+      FourWords products = words;
+      Fours::multiply_low_halves(products, factor);
+      words ^= products;
+    };
+    mix_round(0xa0b428da);
+#pragma GCC unroll 3
+    for (const std::uint32_t factor : {0xe7037ed2, 0x9e3779b6, 0xbf58476e}) {
+      Fours::swap_halves(words);
+      mix_round(factor);
+    }
+    moved.hash += words & used;
+    moved.count += count;
   }
 };
 
@@ -160,7 +154,7 @@ double Walk::walk(Route::Leg leg, Move move) {
                          own(Stop<count, Fours>{offset, place, keys, moved});
                          place += count;
                        });
-    tally_.add({moved.tally.count, moved.h[0] + moved.h[1] + moved.h[2] + moved.h[3]});
+    tally_.add({moved.count, moved.hash[0] + moved.hash[1] + moved.hash[2] + moved.hash[3]});
     changes_ ^= moved.changes[0] ^ moved.changes[1] ^ moved.changes[2] ^ moved.changes[3];
     return largest_of(moved.furthest);
   });
