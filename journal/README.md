@@ -72,6 +72,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Flips in values that are on their way](flips-in-transit.md)
 - [A fitted predictor needs a shorter past](fitted-predictor.md)
 - [Packing one tile at a time](packing.md)
+- [The hash of messages, the ledger and recomputed states](tally-hash.md)
 - [A machine that answers but can't work must find that out itself](sick-machines.md)
 - [Neighbours judge a link, and a node judges its own disk](slow-machines.md)
 - [An error is not a loss](errors-and-loss.md)

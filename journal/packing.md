@@ -15,7 +15,7 @@ Alone, one core of a Zen 5 reads a line in 2 ns in a stream, and in 2.5 to 4 ns 
 2. The tile is packed straight into the predictor's past, where the tile before has just read its oldest round. The receiver stores from its past.
 3. [Fitted weights](fitted-predictor.md) need 1.9 words of past, and misses are packed in lanes of 32 bits.
 4. Tiles of one shape share their table of runs.
-5. The hash is a word plus the product of its halves, which AVX2 can do. Any one flipped bit changes it. The old one needed a scalar product of 128 bits.
+5. The hash became a word plus the product of its halves, which AVX2 can do. It was too weak and [was replaced](tally-hash.md), at some cost, after the times below were taken.
 6. An exchange finds the bounds of the awake tiles, and reads no table of a route beyond them.
 
 No digest changed in any job that was compared. The first five were written together, and only their profile tells them apart.
