@@ -17,7 +17,7 @@ Times are nanoseconds of processor time a value, for packing and unpacking faces
 |---|---|---|---|
 | a word plus the product of its halves | 2^-32 | 0.28, 0.38 | 1.34, 2.40 |
 | 0.3.0's: a product of 128 bits, folded | 2^-36 | 0.93, 0.75 | 1.64, 2.72 |
-| the same from four products in vectors | 2^-36 | 0.65, 0.76 | 1.46, 2.76 |
+| the same from four products in vectors (9b59178f) | 2^-36 | 0.65, 0.76 | 1.46, 2.76 |
 | three rounds | 2^-22 | not timed | not timed |
 | **four rounds** | **none in 2^43 pairs** | **0.49, 0.60** | **1.41, 2.63** |
 
