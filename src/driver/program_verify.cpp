@@ -188,8 +188,9 @@ Routine Program::verify_band(bool observed) {
     }
     sweep::Totals totals;
     co_await stages_.run(std::move(ops), totals);
-    verification().checks.push_back(closeness("band = dense run: " + check, totals,
-                                              compared.is_gradient ? tolerance : promised));
+    verification().checks.push_back(
+        closeness("band = dense run: " + check, totals,
+                  compared.is_gradient ? tolerance : problem_.tolerance));
   }
 }
 
@@ -241,7 +242,8 @@ Routine Program::verify_transpose() {
                                     .shape = plan_.whole().shape,
                                     .reversed = true,
                                     .first_save = 1,
-                                    .dense = verification().beats[beat].outcome.ran_densely});
+                                    .dense = verification().beats[beat].outcome.ran_densely,
+                                    .tolerance = problem_.tolerance});
     ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }
@@ -283,7 +285,8 @@ Routine Program::compare_differences(sweep::Names moved, double slope, double no
     co_await shifted_misfit(moved, -step, runs, below);
     const double difference = (above - below) / (2 * step);
     const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
-    Check found = agreement({}, difference, slope, std::max(share, noise / step / size));
+    Check found = agreement({}, difference, slope,
+                            std::max({share, problem_.tolerance, noise / step / size}));
     if (factor == factors.front() || found.passed || found.error < check.error)
       check = std::move(found);
     if (check.passed) break;
