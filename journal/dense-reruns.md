@@ -157,3 +157,7 @@ None of these was built.
 - **A wider band as the remedy.** The error is not what the band cuts, so only equal bits would end it, and a job that rounds its voltage never has those. [A floor 1,000 times lower changed nothing](sleeping-tiles.md).
 - **A dense forward pass alone,** whose times would correct the residuals of a sleeping reverse pass. It would cost about 1.5 in place of 1.95, and needs no estimate of the lead. It is the best lead that is left, but needs a second map in every save.
 - **A second reverse pass with an even residual,** which gives the delays exactly. It costs about as much as the rerun that it would avoid.
+
+## A looser band for fits, built and held back
+8fea06f6 has `time.tolerance`, and fits that take their trial steps at 1e-6. The commit after it takes that out again, since its last form had not been through the tests.
+At 1e-6, 62 seeds computed 0.44 of their cell-steps, where others at 1e-12 computed 0.60. Four small fits were 1.26 times as fast, and a fifth 1.03 times, in one pair each. No large fit was timed.

@@ -34,20 +34,11 @@ model::ByOutput<double> total_weights(const BeatSums& sums) {
   return weights;
 }
 
-/// A fit's gradients only choose its steps. The jumps of a loose band would spoil a difference.
-double tolerance_of(const Job& job, const Evaluator::Request& request) {
-  if (request.shift != 0) return model::least_tolerance;
-  if (job.kind != JobKind::fit || !request.reverse) return job.problem.tolerance;
-  return std::max(job.problem.tolerance,
-                  job.fit.tolerance.value_or(fit::Settings::default_tolerance));
-}
-
 /// The RMS of the pull over all cells, or 0 if the adjoint is not to be rounded.
 ///
 /// The grain supposes that a voltage depends on a parameter in proportion to its own size. Beyond a
 /// scar it depends more, by up to the conductivities' contrast. So it does at a source's onset,
-/// with no such limit, which only a fit can bear, since that returns no gradient. Likewise only a
-/// fit's grain grows with its tolerance, since a gradient must match the reference's.
+/// with no such limit, which only a fit can bear, since that returns no gradient.
 double adjoint_scale(const Job& job, const model::Problem& problem, int number,
                      const BeatSums& sums, const sweep::BandTotals& band) {
   constexpr double usual_contrast = 16;
@@ -57,10 +48,7 @@ double adjoint_scale(const Job& job, const model::Problem& problem, int number,
   std::uint64_t cells = 0;
   for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
   const double contrast = std::max(band.conductivity * band.resistivity / usual_contrast, 1.0);
-  const double tolerance =
-      job.kind == JobKind::fit ? tolerance_of(job, {.reverse = true}) : model::least_tolerance;
-  return tolerance / model::least_tolerance * final_pull(beat, sums) /
-         std::sqrt(static_cast<double>(cells)) / contrast;
+  return final_pull(beat, sums) / std::sqrt(static_cast<double>(cells)) / contrast;
 }
 
 }  // namespace
@@ -109,7 +97,6 @@ void Evaluator::plan_evaluation(bool reverse) {
 
 Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   const bool reverse = request.reverse;
-  tolerance_ = tolerance_of(assignment_.job, request);
   smoothing_ = request.least_smoothing;
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
@@ -238,7 +225,6 @@ bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measu
 /// Also opens the batch's saves.
 TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
   sweep::Forward forward = saves_.begin_beat(point_(), batch.end(), carried(reverse), reverse);
-  forward.tolerance = tolerance_;
   forward.phases = phases_of(problem_);
   forward.shown = assignment_.pause == Pause::wanted;
   TeamOps ops;

@@ -83,7 +83,6 @@ class Evaluator {
   Awake awake_;
   int beats_at_once_ = 1;
   double smoothing_ = 0;  ///< The present request's least.
-  double tolerance_ = 0;  ///< The present request's.
   bool follows_paths_ = false;
   std::uint64_t planned_ = 0;
   std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.

@@ -188,9 +188,8 @@ Routine Program::verify_band(bool observed) {
     }
     sweep::Totals totals;
     co_await stages_.run(std::move(ops), totals);
-    verification().checks.push_back(
-        closeness("band = dense run: " + check, totals,
-                  compared.is_gradient ? tolerance : problem_.tolerance));
+    verification().checks.push_back(closeness("band = dense run: " + check, totals,
+                                              compared.is_gradient ? tolerance : promised));
   }
 }
 
@@ -242,8 +241,7 @@ Routine Program::verify_transpose() {
                                     .shape = plan_.whole().shape,
                                     .reversed = true,
                                     .first_save = 1,
-                                    .dense = verification().beats[beat].outcome.ran_densely,
-                                    .tolerance = problem_.tolerance});
+                                    .dense = verification().beats[beat].outcome.ran_densely});
     ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }
@@ -285,8 +283,7 @@ Routine Program::compare_differences(sweep::Names moved, double slope, double no
     co_await shifted_misfit(moved, -step, runs, below);
     const double difference = (above - below) / (2 * step);
     const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
-    Check found = agreement({}, difference, slope,
-                            std::max({share, problem_.tolerance, noise / step / size}));
+    Check found = agreement({}, difference, slope, std::max(share, noise / step / size));
     if (factor == factors.front() || found.passed || found.error < check.error)
       check = std::move(found);
     if (check.passed) break;

@@ -97,24 +97,20 @@ struct Settings {
   bool weighs_traces = false;
   /// ms. The least smoothing of signals in each stage of the search but the last. See search.hpp.
   std::vector<double> smoothings;
-  /// Of its gradients, in place of default_tolerance. The job's own counts if that is looser.
-  std::optional<double> tolerance;
-  static constexpr double default_tolerance = 1e-6;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance)
+               weighs_traces, smoothings)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (tolerance) return 0;
-    if (!smoothings.empty()) return 1;
-    if (weighs_traces) return 2;
-    if (!inside.empty()) return 3;
-    if (members > 0 || grain > 0) return 4;
-    if (!sources.empty()) return 6;
-    if (coarse || planted) return 7;
-    return staged || noise ? 9 : (fibre_weight ? 14 : 15);
+    if (!smoothings.empty()) return 0;
+    if (weighs_traces) return 1;
+    if (!inside.empty()) return 2;
+    if (members > 0 || grain > 0) return 3;
+    if (!sources.empty()) return 5;
+    if (coarse || planted) return 6;
+    return staged || noise ? 8 : (fibre_weight ? 13 : 14);
   }
 };
 

@@ -152,8 +152,7 @@ struct TimeSpec {
   std::optional<double> duration;
   std::optional<int> round_steps;
   std::optional<double> trace_interval;  ///< Between a recorded trace's values. By default, dt.
-  double tolerance = model::least_tolerance;
-  bool dense = false;  ///< Whether every cell is computed at every step.
+  bool dense = false;                    ///< Whether every cell is computed at every step.
   /// A job that is no fit and leaves its step open takes this one, if it is stable.
   std::optional<FitStep> of_fit;
 };

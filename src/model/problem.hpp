@@ -227,10 +227,6 @@ constexpr double mean_square(Quadrature quadrature) {
   return quadrature == Quadrature::gauss ? 1.0 / 3 : 1;
 }
 
-/// Of a job that sleeps: see Problem::tolerance.
-inline constexpr double least_tolerance = 1e-12;
-inline constexpr double most_tolerance = 1e-4;
-
 struct Problem {
   Grid grid;
   Index block_counts{1, 1, 1};
@@ -255,19 +251,14 @@ struct Problem {
   Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
   bool tapes_gates = false;  ///< Whether rewindable gates are taped all the same: see claims.hpp.
   std::optional<Signals> signals;
-  /// How far a job that sleeps may be from its dense run. The band's width and the grains follow
-  /// it.
-  double tolerance = least_tolerance;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals,
-               tolerance)
+               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals)
   std::uint32_t unwritten_fields() const {
-    if (tolerance != least_tolerance) return 0;
-    if (signals) return 1;
-    if (tapes_gates) return 2;
-    if (quadrature != Quadrature::gauss) return 3;
-    if (dense) return 4;
-    return upgraded ? 5 : sleeps ? 6 : repeats ? 7 : 8;
+    if (signals) return 0;
+    if (tapes_gates) return 1;
+    if (quadrature != Quadrature::gauss) return 2;
+    if (dense) return 3;
+    return upgraded ? 4 : sleeps ? 5 : repeats ? 6 : 7;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse

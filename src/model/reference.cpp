@@ -43,7 +43,7 @@ class BeatRun {
     std::ranges::fill(crossings_, Crossing{});
     checkpoints_.clear();
     cell_steps_ = 0;
-    if (sleep != nullptr) sleep->start(beat, problem_.tolerance);
+    if (sleep != nullptr) sleep->start(beat);
     State state =
         simulation_.start(problem_.beats[beat], sleep != nullptr ? &sleep->rule() : nullptr);
     for (int step = 0; step < problem_.steps; ++step) {

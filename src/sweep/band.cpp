@@ -26,12 +26,11 @@ void Band::set_parameters(const Fields& padded) {
   if (rule_) rule_->set_parameters(padded);
 }
 
-void Band::start(int beat, bool dense, double tolerance) {
+void Band::start(int beat, bool dense) {
   mask_ = nullptr;
   noted_ = 0;
   if (rule_ && !dense) {
-    rule_->start(beat, tolerance);
-    stepper_.set_tolerance(tolerance);
+    rule_->start(beat);
     mask_ = &rule_->mask();
   }
   stepper_.set_mask(mask_);

@@ -15,7 +15,7 @@ class Band {
   Band(const model::Problem& problem, const Cells& cells, model::Stepper& stepper);
 
   void set_parameters(const Fields& padded);
-  void start(int beat, bool dense, double tolerance);
+  void start(int beat, bool dense);
 
   bool changes_at(int step) const { return mask_ != nullptr && step % band::period_steps == 0; }
   halo::Selection awake_at(int step) const {

@@ -79,9 +79,8 @@ struct Forward {
   int phases = 0;       ///< For BandTotals::shares.
   bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
   bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
-  double tolerance = model::least_tolerance;  ///< In place of the problem's.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, tolerance)
+               shown)
 };
 
 /// Sums: each team's model::BeatSums, in turn.

@@ -92,7 +92,7 @@ void Passes::start_beat(Forward op) {
   ghosts_.forget_weights();
   fold_weights_.clear();
   saver_.begin_beat(op_);
-  band_.start(op_.beat, op_.dense, op_.tolerance);
+  band_.start(op_.beat, op_.dense);
   beat_.checkpoints.assign(op_.shape.slots, {});
   clear_samples();
   beat_.samples.reserve(model::Readout(problem_, op_.beat, cells_).size());
@@ -293,7 +293,7 @@ void Passes::advance(std::vector<Sample>* samples) {
 Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
   ghosts_.set_beat(op.beat);
   guard_.set_reverse(false);
-  band_.start(op.beat, op.dense, problem_.tolerance);
+  band_.start(op.beat, op.dense);
   stepper_.start(op.beat, {});
   stepper_.start_tangent(direction);
   clear_samples();

@@ -16,7 +16,7 @@ struct Scenario {
   /// A kind of fault, by its name in faults.cpp, that makes up half of any storm that may have it.
   std::string frequent_fault;
   bool moves = false;  ///< Jobs run for long enough to be moved, and keep getting cause to.
-  int zones = 0;  ///< With any, storms also take whole zones, and machines leave with notice.
+  int zones = 0;       ///< With any, storms also take whole zones, and machines leave with notice.
 };
 
 struct Verdict {

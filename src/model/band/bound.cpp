@@ -12,8 +12,7 @@
 namespace adhex::model {
 namespace {
 
-/// The errors grow with the tolerance, and no faster. So all is estimated for the least one.
-constexpr double promised = least_tolerance;
+constexpr double promised = 1e-12;
 /// ms. Below this residual, the bound against a dense run widens in proportion.
 constexpr double least_residual = 0.1;
 constexpr double last_bit = 0x1p-53;
@@ -224,10 +223,10 @@ void GradientSize::add(double entry, double parameter) {
 
 double dense_bound(const Problem& problem, double loss) {
   if (std::ranges::count(problem.beats, Observation::cotangent, &Beat::observation) > 0) {
-    return problem.tolerance;
+    return promised;
   }
   const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
-  return std::clamp(problem.tolerance * least_residual / residual, problem.tolerance, 1.0);
+  return std::clamp(promised * least_residual / residual, promised, 1.0);
 }
 
 bool has_passage(const Beat& beat) {
@@ -273,7 +272,7 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
     const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
-  return worst * (problem.tolerance / promised) / dense_bound(problem, gauges.loss);
+  return worst / dense_bound(problem, gauges.loss);
 }
 
 }  // namespace adhex::model

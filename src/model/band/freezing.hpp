@@ -18,7 +18,6 @@ class Freezing {
   Freezing(const Problem& problem, const Cells& cells, const CellBand& band);
 
   void set_parameters(const Fields& padded);
-  void set_lengths(double lengths) { band_.lengths = lengths; }
   void start(const Beat& beat, TileTable& tiles);
 
   /// Freezes from the next period on the owned tiles that may. Returns false if a front has fallen

@@ -1,7 +1,6 @@
 #include "model/band/premises.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "model/band/lone_cell.hpp"
 #include "model/tissue.hpp"
@@ -13,12 +12,6 @@ bool is_all_tissue(const Problem& problem) {
   std::uint64_t cells = 0;
   for (const BlockInfo& block : problem.blocks) cells += block.cells;
   return cells == problem.grid.box().size();
-}
-
-/// Of the powers of e by which a disturbance must fall at the least tolerance. A fifth of those
-/// are a margin, which stays.
-double share_of_decay(double tolerance) {
-  return 1 + 0.8 * std::log(tolerance / least_tolerance) / std::log(least_tolerance);
 }
 
 }  // namespace
@@ -39,15 +32,6 @@ std::optional<CellBand> band_of(const Problem& problem) {
   if (band && !is_all_tissue(problem)) band->least_speed.reset();
   return band;
 }
-
-CellBand narrowed(CellBand band, double tolerance) {
-  band.floor *= tolerance / least_tolerance;
-  band.lengths *= share_of_decay(tolerance);
-  return band;
-}
-
-// A stimulus's voltage first spreads as a Gaussian.
-double share_of_margin(double tolerance) { return std::sqrt(share_of_decay(tolerance)); }
 
 double upstroke_of(const Problem& problem) {
   return std::max(band_of(problem).value().wait / 27, problem.dt);

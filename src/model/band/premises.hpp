@@ -13,11 +13,6 @@ namespace adhex::model {
 /// threshold vary in space.
 std::optional<CellBand> band_of(const Problem& problem);
 
-/// A cell model declares its band for the least tolerance. This is the band for another.
-CellBand narrowed(CellBand band, double tolerance);
-/// By how much the margin that wakes with a stimulus shrinks for it.
-double share_of_margin(double tolerance);
-
 /// ms, of a problem that has a band. Every cell model's wait is about 27 of them.
 double upstroke_of(const Problem& problem);
 

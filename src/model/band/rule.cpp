@@ -89,14 +89,6 @@ struct BandRule::State {
     return resting.at(period)[0] - initial < farthest * (threshold - initial);
   }
 
-  /// A bit that has flipped in the constants is left for their check to find.
-  void set_band(const CellBand& band) {
-    if (constants != present_constants()) return;
-    floor = band.floor;
-    freezing.set_lengths(band.lengths);
-    constants = present_constants();
-  }
-
   Fingerprint present_constants() const {
     return fingerprint(floor, freezing.constants_fingerprint());
   }
@@ -120,14 +112,12 @@ BandRule::~BandRule() = default;
 
 void BandRule::set_parameters(const Fields& padded) { state_->freezing.set_parameters(padded); }
 
-void BandRule::start(int beat, double tolerance) {
+void BandRule::start(int beat) {
   State& s = *state_;
-  s.set_band(narrowed(band_of(s.problem).value(), tolerance));
   s.tiles = s.untouched;
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
-  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.problem.rough, share_of_margin(tolerance),
-                                 s.cells, s.tiles);
+  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.problem.rough, s.cells, s.tiles);
   watch_stimuli(s.problem, s.problem.beats[beat], s.cells, s.tiles);
   wake_those_due(0, s.tiles);
 }

@@ -37,9 +37,8 @@ class BandRule {
 
   /// As Stepper::set_parameters(). Only owned cells are read.
   void set_parameters(const Fields& padded);
-  /// Puts every tile to sleep until the beat's stimuli wake it. A looser tolerance gives a narrower
-  /// band.
-  void start(int beat, double tolerance = least_tolerance);
+  /// Puts every tile to sleep until the beat's stimuli wake it.
+  void start(int beat);
 
   /// It stays in place while the rule lives.
   const band::Mask& mask() const;

@@ -60,15 +60,13 @@ void plan_for(const Stimulus& stimulus, int margin, const Cells& cells, TileTabl
 
 }  // namespace
 
-int plan_stimuli(const Beat& beat, bool rough, double share_of_margin, const Cells& cells,
-                 TileTable& tiles) {
+int plan_stimuli(const Beat& beat, bool rough, const Cells& cells, TileTable& tiles) {
   int last = 0;
   for (const Stimulus& stimulus : beat.stimuli) {
     if (is_ever_on(stimulus)) last = std::max(last, first_period(stimulus));
   }
   for (const Stimulus& stimulus : beat.stimuli) {
-    const auto margin = static_cast<int>(
-        share_of_margin * (first_period(stimulus) < last ? wider_margin : usual_margin));
+    const int margin = first_period(stimulus) < last ? wider_margin : usual_margin;
     if (is_ever_on(stimulus)) plan_for(stimulus, rough ? rough_margin : margin, cells, tiles);
   }
   return rough ? -fast_periods : last;

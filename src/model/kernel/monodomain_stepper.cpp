@@ -64,7 +64,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .states = states(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
-              .voltage_shift = voltage_shift(problem, problem.tolerance),
+              .voltage_shift = voltage_shift(problem),
               .mean_square = mean_square(problem.quadrature),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
@@ -341,12 +341,6 @@ Guarded MonodomainStepper::guarded_coefficients() const {
   Guarded coefficients{"coefficients", coefficients_parity_};
   coefficients.add(forward_.span().subspan(vector_size(), tensors_size()));
   return coefficients;
-}
-
-void MonodomainStepper::set_tolerance(double tolerance) {
-  constants_parity_ ^= guarded_constants().actual_parity();
-  arrays_.voltage_shift = voltage_shift(problem_, tolerance);
-  constants_parity_ ^= guarded_constants().actual_parity();
 }
 
 Guarded MonodomainStepper::guarded_constants() const {

@@ -11,7 +11,7 @@ class Sleep {
   /// For a problem that sleeps. `problem` and `cells`, which own the whole grid, must outlive it.
   Sleep(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs);
 
-  void start(int beat, double tolerance) { rule_.start(beat, tolerance); }
+  void start(int beat) { rule_.start(beat); }
   const BandRule& rule() const { return rule_; }
 
   /// Call it before each step of the forward pass.

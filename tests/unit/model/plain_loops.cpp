@@ -107,7 +107,7 @@ class PlainLoops {
   }
 
   const TissueCase& given_;
-  double shift_ = voltage_shift(given_.problem, given_.problem.tolerance);
+  double shift_ = voltage_shift(given_.problem);
   const Grid& grid_ = given_.problem.grid;
   Index axes_ = kernel_axes(grid_);
   Cells cells_{grid_, grid_.box(), 1, Cells::pack_mask(grid_, grid_.box(), 1, given_.tissue)};
