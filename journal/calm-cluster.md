@@ -66,4 +66,5 @@ limits instead of one. A node that restarts among 1,000 waits up to 5.6 s for it
 - **Sparing the leader in the replicator** was dropped unrun. Repair counts copies at the ring's holders, and would never have been content. It is in the ring's order now.
 - **Relays from 33 nodes on** changed the random draws of `DriftingSpeeds.DearMovesAreSoonGivenUp`, which has 33, and it gave 0.885 against its bound of 0.9.
   They begin at 65 now; 40 real nodes start in 1.6 s without them. That test's margin is thin.
+  It hid no fault of the relays. Over 16 seeds the mean is 0.918 with them and 0.922 without, always in one move, and single seeds range from 0.83 to 1.01.
 - The guards' model first seemed to need 14 to 17 s. Its client tries a random node ten times a second, and finds a keeper among 1,000 by luck.
