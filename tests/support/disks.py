@@ -63,20 +63,20 @@ def leading_values(coded: bytes) -> Any:
 
 
 def assert_reverse_is_alive(cluster: LastingCluster) -> None:
-    """The latest saves hold an adjoint and a partial gradient that are not zero."""
+    """The latest saves hold an adjoint and a partial gradient that are not zero.
+
+    The job must be dense. One that sleeps codes its saves by tiles, which this can't read.
+    """
     adjoint = gradient = 0.0
     for copy in copies(cluster):
-        if copy.item != "adjoint" and not copy.item.startswith("chunk."):
+        if copy.item != "adjoint":
             continue
         try:
-            piece = msgpack.unpackb(copy.data(), strict_map_key=False)
+            _, _, values, change, *_ = msgpack.unpackb(copy.data(), strict_map_key=False)
         except FileNotFoundError:  # A later save has made it garbage.
             continue
-        if copy.item == "adjoint":
-            _, _, values, piece, *_ = piece
-            adjoint += abs(leading_values(values)).sum()
-        # A change of the gradient ends with its fields. A chunk of samples has none.
-        if isinstance(fields := piece[-1], dict):
-            gradient += sum(abs(leading_values(field)).sum() for field in fields.values())
+        *_, fields = change
+        adjoint += abs(leading_values(values)).sum()
+        gradient += sum(abs(leading_values(field)).sum() for field in fields.values())
     assert adjoint > 1e-6
     assert gradient > 1e-6
