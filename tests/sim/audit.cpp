@@ -176,7 +176,10 @@ void Audit::check_run(JobId id, const control::RunRecord& run) {
   expect(run.epoch >= last.epoch, "job {} went back to epoch {}", id, run.epoch);
   const std::optional<Epoch> left = std::exchange(jobs_[id].left_epoch, std::nullopt);
   expect(left != run.epoch || !run.active, "job {} took an old save under a running epoch", id);
-  if (!run.failed_checks.causes.empty()) jobs_[id].last_failed_check = run.epoch;
+  // The causes stay in the record until the beat has been passed.
+  const auto& causes = run.failed_checks.causes;
+  if (!causes.empty() && causes != last.failed_checks.causes)
+    jobs_[id].last_failed_check = run.epoch;
   if (run.epoch == last.epoch) return;
   work_.begin_epoch({id, run.epoch, jobs_[id].job, run.placement, run.shares, jobs_[id].last_save});
   const std::size_t blocks = jobs_[id].job.problem.blocks.size();
