@@ -1,4 +1,4 @@
-"""A trace's sum has a large, slow adjoint beside a fast wave, so its gradient's terms cancel."""
+"""Gradients whose terms cancel, as where a trace's sum has a slow adjoint beside a fast wave."""
 
 import numpy as np
 import pytest
@@ -36,5 +36,25 @@ def test_so_does_that_on_a_ring_whose_adjoint_grows_without_end(blocks, tmp_path
         "time": {"dt": 1e-4, "steps": 50000},
         "model": {"name": "acoustic", "speed": save(tmp_path, "speed", speed)},
         "beat": [{"stimulus": [source], "receivers": [[17.3, 0, 0]], "cotangent": ones}],
+    }
+    assert_matches_reference(tmp_path, job)
+
+
+def test_so_does_that_of_two_long_beats_that_pull_against_each_other(tmp_path):
+    """A hundredth of either's gradient is left, so the reference needs accurate sums too."""
+    stimulus = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 0.5}
+    times = 0.5 * np.indices((48, 4, 1))[0]
+    observed = save(tmp_path, "times", times)
+    job = {
+        "kind": "gradient",
+        "accept": ["clock"],
+        "differentiate": ["sigma_l", "tau_in"],
+        "grid": {"shape": times.shape, "spacing": 0.25},
+        "time": {"dt": 0.002, "steps": 15000},
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.12, "fibres": [3, 1, 0]},
+        "beat": [
+            {"stimulus": [stimulus], "observed": observed, "offset": offset}
+            for offset in (10000, -10100)
+        ],
     }
     assert_matches_reference(tmp_path, job)

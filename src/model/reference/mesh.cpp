@@ -92,4 +92,8 @@ std::vector<Components> Mesh::by_diffusivity() const {
   return sums;
 }
 
+void Mesh::clear_sensitivities() {
+  for (Element& element : elements_) element.sensitivity = {};
+}
+
 }  // namespace adhex::model::reference

@@ -32,6 +32,7 @@ class Mesh {
 
   /// Those sums, as derivatives by each cell's D.
   std::vector<Components> by_diffusivity() const;
+  void clear_sensitivities();
 
  private:
   struct Element {

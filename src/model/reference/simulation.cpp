@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/two_sum.hpp"
 #include "model/grain.hpp"
 
 namespace adhex::model::reference {
 namespace {
+
+/// One plain sum over a long run would be further from the true gradient than the engine is.
+constexpr int steps_in_a_plain_sum = 64;
 
 auto diffusivity_of(const auto& parameter) {
   return diffusivity(parameter(Constant<0>{}), parameter(Constant<1>{}), parameter(Constant<2>{}),
@@ -101,7 +105,9 @@ Simulation::Simulation(const Problem& problem, const Equation& equation, const C
       inputs_(inputs),
       width_(problem.parameters.size()),
       parameters_(parameters_by_cell(problem, cells, inputs)),
-      gradient_(parameters_.size()),
+      recent_(parameters_.size()),
+      total_(recent_.size()),
+      total_error_(recent_.size()),
       mesh_(cells, problem.quadrature, diffusivities()) {
   cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
     rates_.push_back(diffusion_rate(problem.dt, cells.corners(cell)));
@@ -207,13 +213,28 @@ void Simulation::reverse(const State& state, int step, const Values& by_product,
   for (std::size_t i = 0; i < p.size(); ++i) {
     if (!awake_[i]) continue;
     cell_model_.reverse(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
-                        &adjoint[voltage(i)], &gradient_[i * width_ + first_cell_parameter]);
+                        &adjoint[voltage(i)], &recent_[i * width_ + first_cell_parameter]);
     adjoint[voltage(i)] -= kp[i];
   }
+  if (step % steps_in_a_plain_sum == 0) add_recent_to_total();
+}
+
+void Simulation::add_recent_to_total() {
+  const Values table = recent_gradient();
+  for (std::size_t i = 0; i < table.size(); ++i)
+    add_keeping_error(total_[i], total_error_[i], table[i]);
+  std::ranges::fill(recent_, 0);
+  mesh_.clear_sensitivities();
 }
 
 Fields Simulation::gradients() const {
-  Values table = gradient_;
+  Values table = recent_gradient();
+  for (std::size_t i = 0; i < table.size(); ++i) table[i] += total_[i] + total_error_[i];
+  return gradient_fields(problem_, table);
+}
+
+Values Simulation::recent_gradient() const {
+  Values table = recent_;
   const auto order = tissue_order();
   const std::vector<Components> by_d = mesh_.by_diffusivity();
   for (std::size_t i = 0; i < by_d.size(); ++i) {
@@ -221,7 +242,7 @@ Fields Simulation::gradients() const {
     unroll<tissue_parameters>(
         [&](auto p) { table[i * width_ + order[p]] = pull_back<p>(d, by_d[i].data()); });
   }
-  return gradient_fields(problem_, table);
+  return table;
 }
 
 }  // namespace adhex::model::reference

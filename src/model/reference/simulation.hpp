@@ -69,6 +69,8 @@ class Simulation {
   std::vector<Components> diffusivities() const;
   Values voltages(const State& state) const;
   void pull_sources(int step, const State& adjoint);
+  Values recent_gradient() const;
+  void add_recent_to_total();
   void enter(int period);
   void wake(State& state, int period) const;
 
@@ -79,7 +81,10 @@ class Simulation {
   const ReferenceInputs& inputs_;
   std::size_t width_;  ///< The number of parameters.
   Values parameters_;  ///< For each cell, all of them.
-  Values gradient_;    ///< Likewise. The tissue's part is still in the mesh.
+  /// Likewise the gradient of the last few steps. The tissue's part is still in the mesh.
+  Values recent_;
+  Values total_;        ///< That of all other steps.
+  Values total_error_;  ///< What its additions have rounded away.
   Values rates_;
   Mesh mesh_;
   std::vector<Source> sources_;
