@@ -56,7 +56,8 @@ With pretended jobs (`tests/unit/node/moving_test.cpp`), whose moves take 2 s:
 | case | result |
 |---|---|
 | 64 blocks on 16 machines and a spare, one at half its speed from four instants | 67.2 to 67.5 s against 61.9: 9% more |
-| four machines and no spare, each in turn at a half for 20 s or a quarter for 5 s | 1.05 of the work of a job that stays, in two moves |
+| four machines and no spare, each in turn at a half for 20 s or a quarter for 5 s | no move, as before. A first measure gave 1.05 of the work of a job that stays, in two moves, but the finished code does not repeat it |
 
-Three tests held that a node at 43 to 55% is left alone, at least until a fit's next evaluation. They now hold that one at 74 to 77% is, and that
-moving for the old spells does no harm.
+Two tests held that a node at 43 to 55% is left alone, at least until a fit's next evaluation. They now hold that it is relieved, and that one at 71 to 74%
+is left alone. At 43%, the move takes a job of large blocks from 82.1 s to 51.2. `NothingMovesWithoutCause` was given milder swings too, but a model
+that checked the change found that it passes with the old ones, so it has them again.

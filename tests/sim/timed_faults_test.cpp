@@ -55,6 +55,13 @@ class Scene {
     return *std::ranges::find(cluster.nodes(), name, &SimNode::name);
   }
 
+  /// The last node of the job's first placement that does not lead.
+  SimNode& last_worker() {
+    const std::vector<NodeName> nodes = audit.placements().at(0);
+    const auto leads = [&](const NodeName& name) { return name == cluster.leader()->name(); };
+    return node(*std::find_if_not(nodes.rbegin(), nodes.rend(), leads));
+  }
+
   bool holds_a_result() {
     return std::ranges::any_of(cluster.nodes(), [](const SimNode& node) {
       return std::ranges::any_of(node.host.disk().files, [](const auto& file) {
@@ -298,9 +305,7 @@ TEST(TimedFaults, APausedNodeMayWakeAtAnyInstantOfItsReplacement) {
     SCOPED_TRACE(pause.count());
     Scene scene(1);
     scene.run_to(Pass::reverse, 8);
-    const std::vector<NodeName> nodes = scene.audit.placements().at(0);
-    const auto leads = [&](const NodeName& name) { return name == scene.cluster.leader()->name(); };
-    SimHost& stalled = scene.node(*std::find_if_not(nodes.rbegin(), nodes.rend(), leads)).host;
+    SimHost& stalled = scene.last_worker().host;
     stalled.pause();
     scene.world.run_for(pause);
     stalled.resume();
@@ -309,6 +314,24 @@ TEST(TimedFaults, APausedNodeMayWakeAtAnyInstantOfItsReplacement) {
   }
   EXPECT_GT(unnoticed, 0);
   EXPECT_GT(replaced, 0);
+}
+
+/// The limit is 1.5 s of silence, so this pause begins just as the leader hears from the node.
+TEST(TimedFaults, APauseJustShortOfTheLimitEndsNoEpoch) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Scene scene(seed);
+    scene.run_to(Pass::reverse, 8);
+    SimHost& stalled = scene.last_worker().host;
+    const SimHost& leader = scene.cluster.leader()->host;
+    const auto is_heard = [&] { return leader.last_heard(stalled.name()) == leader.now(); };
+    ASSERT_TRUE(scene.world.run_until(is_heard, 1s));
+    stalled.pause();
+    scene.world.run_for(1400ms);
+    stalled.resume();
+    scene.expect_undisturbed_result();
+    EXPECT_THAT(scene.errand->outcome().recoveries, testing::IsEmpty());
+  }
 }
 
 TEST(TimedFaults, FullDisksDelayTheResultAndAreNamed) {

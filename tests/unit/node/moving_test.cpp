@@ -19,32 +19,11 @@ class Moving : public ::testing::Test, public FakeCluster {
 
 TEST_F(Moving, NothingMovesWithoutCause) {
   for (int swing = 0; swing < 20; ++swing) {
-    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 3 : 1.3;
-    world.run_for(swing % 3 == 0 ? 2s : 20s);
+    world.host(name(swing % 4)).slowness = swing % 3 == 0 ? 4 : 2;
+    world.run_for(swing % 3 == 0 ? 5s : 20s);
     world.host(name(swing % 4)).slowness = 1;
   }
   EXPECT_EQ(stage.starts[id].size(), 1U);
-}
-
-TEST(Spells, OfOneNodeAfterAnotherCostAJobThatMovesNoMoreThanOneThatStays) {
-  const auto done = [](bool movable) {
-    FakeCluster cluster({.nodes = 4, .keepers = 1});
-    cluster.stage.restart_takes = 2s;
-    Job job = job_taking(60, {4, 4, 4});
-    if (!movable) job.resources.save_every = 0;
-    const JobId id = cluster.submit(alice, job);
-    cluster.start_of(id);
-    for (int swing = 0; swing < 20; ++swing) {
-      double& slowness = cluster.world.host(FakeCluster::name(swing % 4)).slowness;
-      slowness = swing % 3 == 0 ? 4 : 2;
-      cluster.world.run_for(swing % 3 == 0 ? 5s : 20s);
-      slowness = 1;
-    }
-    const JobStatus status = cluster.status(id);
-    fmt::print("{:.4f} done in {} epochs\n", status.standing.fraction_done, status.epoch);
-    return status.standing.fraction_done;
-  };
-  EXPECT_GE(done(true), done(false));
 }
 
 TEST_F(Moving, AJobThatSavesNothingOrIsNearlyDoneStays) {
@@ -110,13 +89,14 @@ TEST_F(Moving, AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord) {
   EXPECT_EQ(view("n1").members.at(4).state, Member::State::up);
 }
 
-TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
+/// The fit must move once, after so many `evaluations`, and leave most blocks where they are.
+void expect_a_fit_to_give_a_slow_node_less(double slowness, int evaluations) {
   FakeCluster cluster({.nodes = 4, .keepers = 1});
-  cluster.world.host("n2").slowness = 1.35;
+  cluster.world.host("n2").slowness = slowness;
   const JobId id = cluster.submit(alice, as_fit(job_taking(10, {4, 4, 2}), 10));
   const Stage::Start first = cluster.start_of(id);
   const Stage::Start second = cluster.start_of(id, 2, 5min);
-  EXPECT_EQ(second.assignment.progress->position.evaluation, 1);
+  EXPECT_EQ(second.assignment.progress->position.evaluation, evaluations);
   std::map<NodeName, int> arrivals;
   int on_slow = 0;
   for (int block = 0; block < 32; ++block) {
@@ -128,6 +108,14 @@ TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
   for (const auto& [node, count] : arrivals) EXPECT_LE(count, 2) << node;
   cluster.world.run_for(10min);
   EXPECT_EQ(cluster.stage.starts[id].size(), 2U);
+}
+
+TEST(AFit, GivesAMildlySlowNodeLessOnceItsFirstEvaluationIsOver) {
+  expect_a_fit_to_give_a_slow_node_less(1.35, 1);
+}
+
+TEST(AFit, GivesALaggingNodeLessWithinItsFirstEvaluation) {
+  expect_a_fit_to_give_a_slow_node_less(1.8, 0);
 }
 
 TEST(ALoopsNextJob, IsPlacedByWhenTheLastOnesBlocksWereAwake) {
@@ -253,6 +241,7 @@ std::size_t epochs_of_large_blocks(double slowness, Duration spell) {
 
 TEST(LargeBlocks, MoveOnlyForALastingStraggler) {
   EXPECT_EQ(epochs_of_large_blocks(4, 4s), 1U);
+  EXPECT_EQ(epochs_of_large_blocks(1.4, 60s), 1U);
   EXPECT_EQ(epochs_of_large_blocks(2.3, 60s), 2U);
   EXPECT_EQ(epochs_of_large_blocks(4, 8s), 2U);
 }
