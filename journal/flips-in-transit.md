@@ -11,7 +11,7 @@ A flip anywhere between, in a buffer or in a predictor's past, parts the two has
 | the flip hit | why it was missed | now |
 |---|---|---|
 | the wavefront's scratch | a carry waits there for a whole plane, or for the next strip | The carries along x have a running parity in the loop. Those that one strip leaves for the next are XORed as they are left and as they are taken up. In a round it all must cancel |
-| a round's seeds | they are copied from the guarded seeds and sorted | They have the parity of the values as they were computed, and after the round that and their order are checked |
+| a round's seeds | they are copied from the guarded seeds and sorted | They have the parity of the values as they were computed, and after the round that and their order are checked. [Slabs](slabs.md) later did away with that copy. The receivers' seeds are still copied, and had no parity until a model read that change: see `FlippedBits.AreFoundInARoundsCopyOfTheReceiversSeeds` |
 | a padded vector | it waits for the neighbours, outside both the registers and the stepper | It takes over the parity of the register or of the pass that it came from. The exchange keeps that running. A gradient's register is sealed with it at once |
 | the sources' sums | they were read after the pass's last check | They are checked again after that use. So are the samples, which had the same gap |
 | a screening's points | they are filtered, sorted and joined, which no parity follows | A block screens twice, and compares |

@@ -245,6 +245,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   adjoint_parity ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
   slot.check(total(parities, &Parities::tape));
+  probes_.check_seeds();
 }
 
 Parity MonodomainStepper::fold(Fields& padded_gradient) {

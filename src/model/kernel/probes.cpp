@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
+
 namespace adhex::model {
 
 void merge_by_step(Round round, std::size_t sorted, std::vector<Sample>& list) {
@@ -56,10 +58,18 @@ void Probes::finish(Round round, std::vector<Sample>& samples,
 void Probes::take_seeds(std::span<const Sample> seeds) {
   if (receivers_.count() == 0) return;
   seeds_.clear();
+  seeds_parity_ = 0;
   const std::uint64_t first = rows_.cells().owned().size();
   for (const Sample& seed : seeds) {
-    if (seed.cell >= first && seed.cell < first + receivers_.count()) seeds_.push_back(seed);
+    if (seed.cell < first || seed.cell >= first + receivers_.count()) continue;
+    seeds_.push_back(seed);
+    for (const Parity word : std::bit_cast<std::array<Parity, 3>>(seed)) seeds_parity_ ^= word;
   }
+  if (!seeds_.empty()) plant_flip("flip-in-a-receivers-seed", {&seeds_.front().before, 1});
+}
+
+void Probes::check_seeds() const {
+  if (parity_of(std::as_bytes(std::span(seeds_))) != seeds_parity_) throw_corrupted("seeds");
 }
 
 Parity Probes::seed(const Slice& slice, double* adjoint) const {

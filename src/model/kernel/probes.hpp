@@ -29,6 +29,8 @@ class Probes {
   /// Adds those of the voltage before a slice's step, once the slice has been reversed. Returns the
   /// change of the adjoint's parity.
   Parity seed(const Slice& slice, double* adjoint) const;
+  /// After a round's last seed(). Throws halo::Corrupted if the seeds that it kept have changed.
+  void check_seeds() const;
 
   Guarded guarded() const { return receivers_.guarded(); }
 
@@ -42,6 +44,7 @@ class Probes {
   std::array<const double*, 2> fields_{};  ///< The voltage and its tangent.
   std::array<Values, 2> noted_;
   std::vector<Sample> seeds_;
+  Parity seeds_parity_ = 0;  ///< Taken from the originals.
 };
 
 }  // namespace adhex::model

@@ -158,6 +158,32 @@ TEST(FlippedBits, AreFoundInWhatOneStripLeavesForTheNext) {
   EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("carries"));
 }
 
+TEST(FlippedBits, AreFoundInARoundsCopyOfTheReceiversSeeds) {
+  const FlushSubnormals flush;
+  TissueCase given(3, "mitchell-schaeffer", {{{6, 6, 6}, {0.2, 0.25, 0.3}}, {1, 1, 1}});
+  Problem& problem = given.problem;
+  problem.steps = problem.round_steps = 4;
+  problem.beats[0].receivers = {{{2, 2, 2}, {0.5, 0.25, 0}}};
+  problem.beats[0].trace_observation = Observation::none;
+  const Cells cells(problem.grid, problem.grid.box(), problem.round_steps, {});
+  const auto stepper = given.equation->stepper(problem, cells);
+  stepper->set_parameters(given.fields);
+  const auto there_and_back = [&] {
+    stepper->start(0, {});
+    stepper->tape().reserve(1);
+    std::vector<Sample> samples;
+    stepper->advance({0, 4}, Taped{true}, &samples);
+    for (Sample& sample : samples) sample.before = 1;
+    stepper->start_adjoint();
+    stepper->reverse({0, 4}, samples);
+    for (const Guarded& array : stepper->guarded()) array.check();
+    for (const Guarded& array : stepper->guarded_in_reverse()) array.check();
+  };
+  EXPECT_NO_THROW(there_and_back());
+  const PlantBug plant("flip-in-a-receivers-seed");
+  EXPECT_THAT(failure_of(there_and_back), HasSubstr("seeds"));
+}
+
 TEST(FlippedBits, InAListAreStillFoundAfterTheMaskHasReplacedIt) {
   SteppedBlocks blocks(masked_case("mitchell-schaeffer", false));
   blocks.after_round = [&](bool /*reverse*/, int round, const Arrays& arrays) {
