@@ -16,13 +16,13 @@ STUCK = r"""
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-ssize_t read(int fd, void* to, size_t n) {
+ssize_t pread(int fd, void* to, size_t n, off_t at) {
   char path[400] = {0}, link[40], name[200] = {0};
   sprintf(link, "/proc/self/fd/%d", fd);
   if (readlink(link, path, 399) > 0 && strstr(path, "/pieces-1/") &&
       readlink(getenv("STUCK_NAME"), name, 199) > 0 && strstr(path, name))
     FAULT;
-  return syscall(SYS_read, fd, to, n);
+  return syscall(SYS_pread64, fd, to, n, at);
 }
 """
 

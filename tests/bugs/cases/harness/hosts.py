@@ -24,7 +24,7 @@ ADHEX, now = os.environ["ADHEX"], time.monotonic
 KEEP = os.environ.get("KEEP")
 
 # Makes a node's calls on its pieces fail or wait, as the file FAULT_FILE says: "CALL ERRNO PERCENT
-# MILLISECONDS".
+# MILLISECONDS". The call "read" is pread, by which a node reads its files.
 # It also adds the seconds in the file CLOCK_FILE, if that is set, to the wall clock. SKIP_FSYNC
 # plants a bug, for the checker to catch.
 SHIM = r"""
@@ -55,8 +55,8 @@ static int fails(const char* call, int fd) {
     usleep(20000);
   }
 }
-ssize_t read(int fd, void* to, size_t n) {
-  return fails("read", fd) ? -1 : syscall(SYS_read, fd, to, n);
+ssize_t pread(int fd, void* to, size_t n, off_t at) {
+  return fails("read", fd) ? -1 : syscall(SYS_pread64, fd, to, n, at);
 }
 ssize_t write(int fd, const void* from, size_t n) {
   return fails("write", fd) ? -1 : syscall(SYS_write, fd, from, n);
