@@ -76,3 +76,6 @@ On the second guest a lone block got 3.1 of four threads, for an aim of 3.5.
 In `share` the kernel is now 90% of the time, so better sharing has little left to give. We did not time it without slabs, and so do not know what their seams cost there.
 In the ventricles a cell-step takes the kernel 17 to 21 ns on 32 threads, which is several times a lone thread's. We take that for the memory's pace, but rounds of 8 hardly helped.
 A seam waits for all slabs, though it needs only two. That is the next thing to try against the polling.
+
+## One machine's share, again
+On a calmer AVX2 guest, `adhex bench larchmont --shape 256 128 128 --blocks 2 1 2 --threads 4` took 46.7, 47.8 and 45.8 s with 0.3.0, and 49.3, 46.3 and 46.5 s at 056f30fb, in turns. That is no gain, for a target of 1.35. The kernel is 89% of it.
