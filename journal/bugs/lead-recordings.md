@@ -14,8 +14,11 @@ A tester (a model) saved one simulated ECG in about a hundred ways. The clean fi
 Times of 0, 1, 2, ... passed for a count of samples under any `trace_interval`. For signals they are ms now, since 1 kHz is their usual rate.
 A column of times was refused, though most exports have one. Users would have dropped the only evidence of the rate, so it is read and checked.
 
-Left as they were: `I_V` has no unit, since `V_` is documented as a mere prefix. pandas' row numbers from 3 on, after cutting out a beat, are no clock.
+Left as it was: pandas' row numbers from 3 on, after cutting out a beat, are no clock.
 
 A fit whose first stage had no slope ended with "the loss is not finite". The first curvature was 0/0, and spoilt the move of 0 that begins the next stage.
 
 Headings in capitals, as `I (UV)`, were taken as they stood, with a note. The case of a voltage no longer counts.
+
+Three more were mended later. -9999 and -32768 counted as values. They can be true counts or microvolts, so the rule for times, which always drops them, would not do: they are missing only if they stand far from all other values.
+`I_V` was read as mV, and is refused where the values could be volts. A lone `V1` passed for the pair `V1-V2`, since a lone trace need only share words with its receiver.

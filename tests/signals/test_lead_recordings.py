@@ -139,3 +139,49 @@ def test_names_do_not_hand_a_tables_own_round():
         sheet(signals={"positions": table.assign(name=names)}).check()
     with pytest.raises(adhex.BadInputError, match='calls electrode 1 "RA"'):
         sheet(signals={"positions": table.assign(name=NAMES)[::-1]}).check()
+
+
+@pytest.mark.parametrize("mark", [-9999, -32768])
+def test_a_mark_far_from_all_values_is_no_sample(run, ecg, saved, mark, caplog):
+    table = (1000 * ecg).add_suffix(" (uV)")
+    table.iloc[3:6, 2] = table.iloc[:, 5] = mark
+    for recorded in table, saved(table):
+        assert run(sheet(observed_signals=recorded)).loss < 1e-30
+    assert f"18 of its values are exactly {mark}" in caplog.text
+
+
+def test_a_mark_among_values_of_its_size_is_doubted_only_if_it_is_common(run, caplog, request):
+    counts = np.random.default_rng(1).integers(-12000, 12000, (12, 15)).astype(np.int16)
+    counts[0, 3] = -9999
+    run(sheet(observed_signals=counts))
+    assert "-9999" not in caplog.text
+    counts[0, 3:9] = -9999
+    request.getfixturevalue("doubting")
+    with pytest.raises(adhex.BadInputError, match="6 of its values are exactly -9999"):
+        sheet(observed_signals=counts).check()
+
+
+def test_a_bare_v_is_refused_where_it_may_be_the_unit(ecg):
+    table = (ecg / ecg.abs().max(axis=None)).add_suffix("_V")
+    sheet(observed_signals=table).check()
+    with pytest.raises(adhex.BadInputError, match="may be its unit or its quantity"):
+        sheet(observed_signals=table / 1000).check()
+
+
+@pytest.mark.parametrize(
+    ("lead", "right", "wrong"), [(["V1", "V2"], "egm V1-V2", "V1"), ("V1", "Lead-V1", "V1-V2")]
+)
+def test_a_lone_lead_has_the_same_poles(lead, right, wrong):
+    def check(heading):
+        table = pd.DataFrame(0.5, TIMES, [heading])
+        sheet(signals={"leads": [lead]}, observed_signals=table).check()
+
+    check(right)
+    with pytest.raises(adhex.BadInputError, match="other poles"):
+        check(wrong)
+
+
+def test_a_negative_fitted_gain_is_noted(run, ecg, caplog):
+    for sign in 1, -1:
+        run(sheet(observed_signals=sign * ecg, signal_gain="fit"))
+        assert ("upside down" in caplog.text) == (sign < 0)

@@ -95,10 +95,23 @@ std::optional<Doubt> doubt_beat(const Job& job, const BeatOutcome& outcome, std:
   return doubt_silence(outcome, number);
 }
 
+void note_negative_gains(Result& result) {
+  const std::vector<model::Beat>& beats = result.job.problem.beats;
+  for (std::size_t beat = 0; beat < std::min(beats.size(), result.outcome.beats.size()); ++beat) {
+    const std::optional<model::Term>& signals = beats[beat].signals;
+    if (!signals || !signals->fit_gain || result.outcome.beats[beat].signal_gain >= 0) continue;
+    result.notes.push_back(fmt::format(
+        "beat {} has a negative signal_gain, so its simulated leads are upside down; check the "
+        "electrodes' order and the pacing sites",
+        beat));
+  }
+}
+
 }  // namespace
 
 void examine_outcome(Result& result, bool even_if_doubted) {
   const Job& job = result.job;
+  note_negative_gains(result);
   Accepted accepted = accepted_by_environment();
   accepted.insert(accepted.end(), job.accepted.begin(), job.accepted.end());
   if (result.preview || job.kind == JobKind::verify || accepts(accepted, "all")) return;

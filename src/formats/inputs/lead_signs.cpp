@@ -45,11 +45,34 @@ void refuse_other_sign(const std::string& label, const std::string& lead) {
       excerpt(label), excerpt(lead));
 }
 
+/// Whether `pair` joins names with a dash, and has a word that `other` lacks, as "V1-V2" has beside
+/// "V1". Words that only say what was recorded don't count.
+bool has_further_pole(const std::string& pair, const std::string& other) {
+  static const Words general{"lead",     "ecg", "egm",     "ch", "channel", "signal", "uni",
+                             "unipolar", "bip", "bipolar", "mv", "uv",      "wct"};
+  const Words others = words_of_name(lowercase(other));
+  const auto is_further = [&](const std::string& word) {
+    return std::ranges::count(others, word) + std::ranges::count(general, word) == 0;
+  };
+  return pair.find('-') != std::string::npos &&
+         std::ranges::any_of(words_of_name(lowercase(pair)), is_further);
+}
+
+/// A lone trace need only share some words with its receiver, which is not enough for a lead.
+void refuse_other_lone_lead(const std::string& label, const std::string& lead) {
+  if (words_in_common(label, lead).empty()) return;
+  refuse_other_sign(label, lead);
+  const bool is_pair = lead.find('-') != std::string::npos;
+  if (!(is_pair ? has_further_pole(lead, label) : has_further_pole(label, lead))) return;
+  bad_input(R"(it has "{}" where the job has the lead "{}", which has other poles; call the two )"
+            "alike, or change the lead",
+            excerpt(label), excerpt(lead));
+}
+
 void refuse_other_signs(const std::vector<NameList>& labels, const NameList& leads) {
   for (const NameList& list : labels) {
     if (holds_numbers(list) || list.names.size() != leads.names.size()) continue;
-    if (list.names.size() == 1 && !words_in_common(list.names[0], leads.names[0]).empty())
-      refuse_other_sign(list.names[0], leads.names[0]);
+    if (list.names.size() == 1) refuse_other_lone_lead(list.names[0], leads.names[0]);
     for (const NameMatch& match : find_matches({leads}, {list})) {
       for (std::size_t i = 0; i < match.order.size(); ++i)
         refuse_other_sign(list.names[match.order[i]], leads.names[i]);

@@ -17,6 +17,10 @@ void settle_clock(Array& array, std::optional<double> interval);
 /// none.
 std::string voltage_unit_of(const Array& array);
 
+/// Names that all end as "I_V" does may give the unit or the quantity. They are refused if the
+/// values are small enough for volts.
+void refuse_unsure_volts(const Array& array);
+
 /// Refuses a stated sampling rate whose samples are not `interval` ms apart. An axis of times
 /// holds against it, since an attribute may be from before the values were resampled.
 void refuse_other_rate(const Array& array, double interval);

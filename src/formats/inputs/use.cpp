@@ -10,6 +10,7 @@
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/recording_header.hpp"
+#include "formats/inputs/sample_marks.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
@@ -69,10 +70,12 @@ Array as_parameter(Array array, const Use& use) {
 }
 
 Array as_recording(Array array, const Use& use, const JobFile& file, const Reporter& reporter) {
+  array = without_sample_marks(std::move(array), reporter);
   const std::string& unit = array.description.unit;
   const bool millivolts =
       use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
   if (millivolts) array.description.unit = voltage_unit_of(array);
+  if (millivolts && unit.empty()) refuse_unsure_volts(array);
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
   if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
   return array;
