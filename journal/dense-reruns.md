@@ -136,7 +136,9 @@ With 0.3 ms of noise they still run twice. For another such noise the histogram'
 Another model then found two holes, at a weak stimulus and in runs that stay awake: see [numerics-9](bugs/numerics-9.md).
 
 Of 54 new seeds after that, two failed: near fits 9119 and 9124. Both had been rerun, and their maps had the dense job's bits. But a rerun's gradient has other last bits than that of `dense = true`, and these jobs' two beats cancel.
-They were off by 1.2 bounds, and by 0.4% of a gradient of 1e-16. 0.3.0 has the same differences. Equal `round_steps` do not end them, and the cause is not known.
+They were off by 1.2 bounds, and by 0.4% of a gradient of 1e-16. 0.3.0 has the same differences.
+The two jobs were cut differently: one that may sleep has its blocks cut on the tiles, and its round lowered to a divisor of 8, while `dense = true` had even cuts. Both set the order of the adjoint's sums.
+With one block and rounds of 4 the digests were equal. A dense job is now cut like its sleeping twin. The other way round would have had a rerun cut and upload its inputs anew.
 
 The Larchmont run follows no paths, since it has no mask, scar or coarse cell. In a profile of 128 x 128 x 64 cells they had no sample, and the histogram had 0.3% of them.
 No footprint has a term for the paths, which are dropped before the reverse pass. A masked gradient of 786,000 cells keeps to its least memory, as tests/promises/test_footprint.py measures that.

@@ -48,7 +48,7 @@ void cut_into_blocks(model::Problem& problem, const BenchOptions& options) {
   }
   problem.round_steps =
       options.round_steps > 0 ? options.round_steps : formats::default_round_steps(problem);
-  if (!options.dense) formats::sleep_if_sound(problem, problem.block_counts);
+  formats::sleep_if_sound(problem, problem.block_counts, options.dense);
   problem.blocks = formats::solid_blocks(problem);
 }
 

@@ -39,8 +39,7 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   formats::JobFile file = *file_;
   file.grid.blocks = file.grid.blocks.value_or(layout.block_counts);
   file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
-  const bool has_band = model::equation_of(job().problem).scalar_cell() != nullptr;
-  file.time.dense = file.time.dense || (has_band && !layout.sleeps);
+  file.time.cuts_on_tiles = layout.sleeps || layout.kept_awake;
   // The step that velocities get depends a little on their tuning.
   const bool near = std::abs(layout.dt / job().problem.dt - 1) < 0.1;
   if (near && formats::has_velocities(file) && !file.time.dt && !file.time.steps)

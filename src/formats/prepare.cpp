@@ -143,8 +143,8 @@ class Preparation {
     if (tuning_) tuning_->judge(job_.accepted);
     if (file_.signals)
       job_.problem.signals = leads_.emplace(*file_.signals, shelf_, job_.problem).signals();
-    if (!file_.time.dense && !has_receivers() && !leads_)
-      sleep_if_sound(job_.problem, own_blocks());
+    if (file_.time.cuts_on_tiles && !has_receivers() && !leads_)
+      sleep_if_sound(job_.problem, own_blocks(), file_.time.dense);
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, leads_, threads_);

@@ -66,7 +66,8 @@ int default_round_steps(const model::Problem& problem);
 
 /// Sets Problem::sleeps if the problem may, and if `counts` blocks, which are the job's own, are
 /// thick enough. It then lowers k to a divisor of a period. Call it before blocks are found.
-void sleep_if_sound(model::Problem& problem, const Index& counts);
+/// A `dense` job gets Problem::kept_awake instead, and the same k.
+void sleep_if_sound(model::Problem& problem, const Index& counts, bool dense);
 
 /// Problem::blocks for a grid that is all tissue. It needs the grid, block_counts, round_steps and
 /// model, and works out each distinct shape of block once.

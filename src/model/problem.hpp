@@ -227,6 +227,10 @@ constexpr double mean_square(Quadrature quadrature) {
   return quadrature == Quadrature::gauss ? 1.0 / 3 : 1;
 }
 
+/// Of a job that sleeps: see Problem::tolerance.
+inline constexpr double least_tolerance = 1e-12;
+inline constexpr double most_tolerance = 1e-4;
+
 struct Problem {
   Grid grid;
   Index block_counts{1, 1, 1};
@@ -251,14 +255,22 @@ struct Problem {
   Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
   bool tapes_gates = false;  ///< Whether rewindable gates are taped all the same: see claims.hpp.
   std::optional<Signals> signals;
+  /// Whether tiles would sleep, but for `time.dense`. The blocks and k are then as if they did.
+  /// Those order a gradient's sums, so it has the bits of the sleeping job's dense rerun.
+  bool kept_awake = false;
+  /// How far a job that sleeps may be from its dense run.
+  double tolerance = least_tolerance;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
-               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals)
+               blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals,
+               kept_awake, tolerance)
   std::uint32_t unwritten_fields() const {
-    if (signals) return 0;
-    if (tapes_gates) return 1;
-    if (quadrature != Quadrature::gauss) return 2;
-    if (dense) return 3;
-    return upgraded ? 4 : sleeps ? 5 : repeats ? 6 : 7;
+    if (tolerance != least_tolerance) return 0;
+    if (kept_awake) return 1;
+    if (signals) return 2;
+    if (tapes_gates) return 3;
+    if (quadrature != Quadrature::gauss) return 4;
+    if (dense) return 5;
+    return upgraded ? 6 : sleeps ? 7 : repeats ? 8 : 9;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse
@@ -270,7 +282,9 @@ struct Problem {
   std::optional<Problem> folded() const;
   void unfold();
 
-  Partition partition() const { return {grid, block_counts, sleeps ? band::tile_side : 1}; }
+  Partition partition() const {
+    return {grid, block_counts, sleeps || kept_awake ? band::tile_side : 1};
+  }
   int rounds() const { return (steps + round_steps - 1) / round_steps; }
 };
 

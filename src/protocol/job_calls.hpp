@@ -40,7 +40,8 @@ struct Layout {
   int round_steps = 0;
   bool sleeps = false;
   double dt = 0;
-  ADHEX_FIELDS(block_counts, round_steps, sleeps, dt)
+  bool kept_awake = false;
+  ADHEX_FIELDS(block_counts, round_steps, sleeps, dt, kept_awake)
   bool operator==(const Layout&) const = default;
 };
 

@@ -62,7 +62,9 @@ bool is_outdated(const Job& job) {
 }
 
 jobs::Layout layout_of(const Job& job) {
-  return {job.problem.block_counts, job.problem.round_steps, job.problem.sleeps, job.problem.dt};
+  const model::Problem& problem = job.problem;
+  return {problem.block_counts, problem.round_steps, problem.sleeps, problem.dt,
+          problem.kept_awake};
 }
 
 Job upgraded(Job job) {

@@ -382,7 +382,8 @@ void validate(const Job& job) {
   validate_signals(job);
   validate_sources(job, equation.readout);
   const bool suits_tiles = band::period_steps % job.problem.round_steps == 0;
-  if (job.problem.sleeps && !(suits_tiles && model::may_sleep(job.problem))) {
+  const bool has_tiles = job.problem.sleeps || job.problem.kept_awake;
+  if (has_tiles && !(suits_tiles && model::may_sleep(job.problem))) {
     bad_input("the job's tiles may not sleep");
   }
   if (job.kind == JobKind::fit) validate_fit(job);

@@ -126,6 +126,20 @@ def test_a_sum_of_times_may_cancel_though_its_gradient_does_not(tmp_path: Path) 
         assert run.info["dense_reruns"] == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="values-11")
-def test_a_rerun_of_beats_that_cancel_keeps_its_bound(tmp_path: Path) -> None:
-    test_a_random_one_keeps_its_bound(9119, tmp_path)
+@pytest.mark.parametrize("seed", [9119, 9124])
+def test_a_rerun_of_beats_that_cancel_keeps_its_bound(seed: int, tmp_path: Path) -> None:
+    test_a_random_one_keeps_its_bound(seed, tmp_path)
+
+
+@pytest.mark.parametrize(("blocks", "round_steps"), [(3, 4), (1, 3), (2, 6)])
+def test_a_rerun_has_the_bits_of_the_dense_job(
+    blocks: int, round_steps: int, tmp_path: Path
+) -> None:
+    """Tiles suit neither even cuts into these blocks, nor rounds of 3 or 6 steps."""
+    job = with_noise(tmp_path, 1e-9, "map")
+    job["grid"] |= {"blocks": [blocks, 1, 1]}
+    job["time"] |= {"round_steps": round_steps}
+    job["beat"].append(job["beat"][0] | {"offset": 1})
+    job["beat"][0] |= {"offset": -1}
+    rerun, full = Run(tmp_path, job).info, Run(tmp_path, dense(job)).info
+    assert (rerun["dense_reruns"], rerun["digest"]) == (2, full["digest"])

@@ -191,12 +191,13 @@ int default_round_steps(const model::Problem& problem) {
   return std::max(steps, 1);
 }
 
-void sleep_if_sound(model::Problem& problem, const Index& counts) {
+void sleep_if_sound(model::Problem& problem, const Index& counts, bool dense) {
   if (!model::may_sleep(problem)) return;
   for (int axis = 0; axis < 3; ++axis) {
     if (counts[axis] > 1 && problem.grid.shape[axis] / counts[axis] < 2 * band::tile_side) return;
   }
-  problem.sleeps = true;
+  problem.sleeps = !dense;
+  problem.kept_awake = dense;
   const unsigned steps = std::min(problem.round_steps, band::period_steps);
   problem.round_steps = static_cast<int>(std::bit_floor(steps));
 }
