@@ -8,7 +8,15 @@
 So a save now gets a *receipt*: a second write, sent only once the save is committed, which holds its revision. The confirming write follows, and only then the answer. A disk with a receipt proves that most keepers had the save as committed,
 so a restart that lacks it had more bad disks than it bears, and the two are rivals. That costs a change of a job three writes for two, and one local read; it was not timed. To wait for `known` on two keepers would have needed a new message.
 
-**Left.** A lagging keeper may have the save and not its receipt, and still sets it aside. Two other disks then have both. If an election falls between a save and its receipt, and the power is cut before the answer, a fork may be named needlessly.
+**A lagging keeper** may have the save and not its receipt, and then sets it aside. That loses nothing:
+
+- A restart takes the best copy of all the keepers. So it lacks the save only if every disk that has it was swapped for an older one at once, the lagging one too. One that is merely off is waited for, and if it is passed over, the hash of the voters is cleared, so its copy counts as ahead.
+- Most keepers' disks have the receipt, and none of them gives the save up. Once the first returns, the fork is named, or the other side gives way if it has saved nothing.
+- If all of those are destroyed, the lagging keeper still has the save, as a backup in `records/set-aside`. Nothing deletes that, and `status` names it.
+
+`Lines.ASaveOutlivesAKeeperThatHadItWithoutItsReceipt` tells that story.
+
+**Left.** If an election falls between a save and its receipt, and the power is cut before the answer, a fork may be named needlessly.
 
 **Test.** `keepers/model_gives_up_a_last_save`, and `Keeper.ASaveHasItsReceiptWhenItIsConfirmed` on real etcd. The model writes a confirmed save and its receipt as one step.
 

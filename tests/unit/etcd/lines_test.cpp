@@ -1353,6 +1353,36 @@ TEST_F(Lines, TwoDisksOfThreeFromBeforeAFreshStartRestartTheirRecordsAndDropNoth
   EXPECT_THAT(served(), Has(writes));
 }
 
+// All three disks are away at once, and the one that lagged returns first.
+TEST_F(Lines, ASaveOutlivesAKeeperThatHadItWithoutItsReceipt) {
+  begin(3);
+  cluster->is_quiet = true;
+  cluster->set_lucky(true);
+  pass(5s);
+  std::array others{node(0).disk, node(1).disk, node(2).disk};
+  const std::vector save{1'000'000};
+  const Contents confirmed = node(0).replica->write(save[0]).value();
+  kill({0, 1, 2});
+  for (ModelNode& each : cluster->nodes) each.disk.member = confirmed;
+  node(2).disk.member->roster.past.receipts = others[2].member.value().roster.past.receipts;
+  const auto swap_disks = [&](Indices indices) {
+    kill(indices);
+    pass(1s);
+    for (const int index : indices) std::swap(node(index).disk, others.at(index));
+    start(indices);
+    pass(60s);
+  };
+  swap_disks({0, 1, 2});
+  cluster->is_quiet = false;  // A side that has saved nothing would give way.
+  ASSERT_THAT(served(), Not(Has(save)));
+
+  swap_disks({2});
+  EXPECT_THAT(node(2).disk.aside, testing::Contains(testing::Field(&Contents::writes, Has(save))));
+  swap_disks({0});
+  EXPECT_THAT(node(0).disk.copy.value().writes, Has(save));
+  EXPECT_THAT(warning(0), HasSubstr("have forked"));
+}
+
 TEST(Strays, HoldUpNoRestartOfThreeThoughOneWasAboutToLoseItsSeat) {
   Roster roster{{1, 1}, {{"n0", "", 1, 1}, {"n1", "", 2, 2}, {"n2", "", 3, 3}}, {7}, {7}};
   roster.seats.back().doomed = true;
