@@ -13,7 +13,9 @@
 A write that hedges against a slow member has three offers open. So it must count the confirmations by zone too, and not only choose by zone.
 When a second zone comes up, the leader forgets what it knew to be saved, as after a loss, and looks it up again.
 
-The price is that a cluster whose only other zone is full saves nothing. We took that, since the promise is what makes a zone's loss safe.
+At first a cluster whose only other zone was full saved nothing. The simulator's seed 2049 showed what that means: one full disk stopped all jobs for good, where a dead one would have stopped none.
+So once the leader has published that all of those disks are full, and `status` warns of it, a write that they have refused goes to two machines of the zone that has room.
+Repair still counts by zones. Had the full zone simply counted as down, its older copies would have looked like surplus, and been moved out of it.
 
 ## Seats
 A vacancy goes to a zone with the fewest seats. If some zone has two fewer than another, that counts as a vacancy too: a learner joins there, and the fullest zone then loses its latest seat. The number of voters never falls on the way.

@@ -9,18 +9,23 @@ std::vector<std::string> zone_warnings(const membership::MemberTable& members,
   struct Zone {
     std::string_view first_node;
     bool is_up = false;
+    bool has_room = false;
     std::size_t keepers = 0;
   };
   std::map<std::string_view, Zone> zones;
   for (const auto& [name, node] : members.nodes()) {
     if (node.record.left) continue;
     Zone& zone = zones.try_emplace(node.record.offer.zone, Zone{name}).first->second;
-    zone.is_up |= node.state() == Member::State::up && !node.disk_fails();
+    const bool is_up = node.state() == Member::State::up && !node.disk_fails();
+    zone.is_up |= is_up;
+    zone.has_room |= is_up && !node.has(Defect::Kind::disk);
     zone.keepers += std::ranges::count(keepers, name);
   }
   if (zones.size() < 2) return {};
   if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.is_up; }) == 1)
     return {"only one zone is up, so what is saved now would be lost with it"};
+  if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.has_room; }) == 1)
+    return {"only one zone has room on its disks, so what is saved now would be lost with it"};
 
   std::vector<std::string> warnings;
   for (const auto& [name, zone] : zones) {

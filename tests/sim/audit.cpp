@@ -94,7 +94,7 @@ void Audit::count_zones() {
     if (had_one_zone_ || !node.node || node.node->view().term == 0) continue;
     std::set<std::string> up;
     for (const Member& member : node.node->view().members) {
-      if (member.holds_copies()) up.insert(member.machine);
+      if (member.holds_copies() && member.defect != Defect::Kind::disk) up.insert(member.machine);
     }
     const auto zone_of = std::bind_front(&SimCluster::zone_of, &cluster_);
     // With one machine up, nothing is saved at all.

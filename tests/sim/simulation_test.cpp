@@ -43,6 +43,10 @@ TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
 
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
 
+TEST_F(Simulation, AFullDiskStopsNoJobThoughItIsTheOnlyOneInItsZone) {
+  EXPECT_EQ(simulate({.seed = 2049, .zones = 2}).violation, "");
+}
+
 TEST_F(Simulation, KeepsThemWithZonesAndNotices) {
   for (std::uint64_t seed = 100; seed < 140; ++seed) {
     EXPECT_EQ(simulate({.seed = seed, .zones = 3}).violation, "")

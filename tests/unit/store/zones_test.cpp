@@ -39,6 +39,27 @@ TEST(Zones, AWriteFailsRatherThanStayInOneOfTwo) {
   EXPECT_NE(cluster.put(item_piece("n0"), some_bytes(100)).find("in two zones"), std::string::npos);
 }
 
+TEST(Zones, OneServesOnceTheOtherIsKnownToBeFullAndCopiesSpreadWhenThatHasRoom) {
+  ZonedCluster cluster("xxxy");
+  const PieceId earlier = item_piece("n0", 1);
+  const PieceId later = item_piece("n0", 2);
+  ASSERT_EQ(cluster.put(earlier, some_bytes(100), Worth::precious), "");
+  cluster.world.run_for(5s);
+  const auto capacity = std::exchange(cluster.disk("n3").capacity, 0);
+  cluster.view.members[3].defect = Defect::Kind::disk;
+  cluster.announce("n3", Member::State::up);
+  ASSERT_EQ(cluster.put(later, some_bytes(100), Worth::precious), "");
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.zones_with(earlier), "xxy");
+  EXPECT_EQ(cluster.zones_with(later), "xx");
+
+  cluster.disk("n3").capacity = capacity;
+  cluster.view.members[3].defect.reset();
+  cluster.announce("n3", Member::State::up);
+  cluster.world.run_for(15s);
+  EXPECT_EQ(cluster.zones_with(later), "xxy");
+}
+
 TEST(Zones, AFullThirdZoneCostsNoCopy) {
   ZonedCluster cluster("xxyyz");
   cluster.disk("n4").capacity = 0;
