@@ -88,8 +88,8 @@ check_address() {
 check_thread() {
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
   configure build-thread -DADHEX_TESTS=ON -DADHEX_SANITIZE=thread
-  compile build-thread adhex test_{formats,os,etcd,client}
-  run_ctest build-thread -R '^(formats|os|etcd|client)\.' -E '^etcd\.(Guard|ForkFaults)'
+  compile build-thread adhex test_{setup,os,etcd,client}
+  run_ctest build-thread -R '^(setup|os|etcd|client)\.' -E '^etcd\.(Guard|ForkFaults)'
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
   ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models

@@ -13,12 +13,12 @@
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
-#include "formats/inputs/electrodes.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
 #include "model/equation.hpp"
+#include "setup/cutters/electrodes.hpp"
 
 namespace adhex::python {
 namespace {
@@ -168,7 +168,7 @@ py::object read_keys(const std::filesystem::path& path) {
 }
 
 std::vector<std::array<double, 4>> read_points(const std::filesystem::path& path) {
-  return formats::blaming(path, [&] { return formats::timed_points(formats::open_array(path)); });
+  return formats::blaming(path, [&] { return setup::timed_points(formats::open_array(path)); });
 }
 
 std::map<std::string, std::string> parameter_units(const std::optional<std::string>& model) {

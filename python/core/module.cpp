@@ -10,7 +10,7 @@
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
-#include "formats/doubts/doubts.hpp"
+#include "formats/job/accepted.hpp"
 #include "formats/memo.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
@@ -73,8 +73,8 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
   }
   const auto parse = [&] {
     formats::JobFile file =
-        formats::parse_job(json, formats::Syntax::json, found,
-                           use == "misfit" ? formats::Purpose::misfit : formats::Purpose::run);
+        setup::parse_job(json, formats::Syntax::json, found,
+                         use == "misfit" ? formats::Purpose::misfit : formats::Purpose::run);
     file.tuned_along = tuned_along;
     file.from_fit = from_fit;
     for (formats::BeatSpec& beat : file.beats)

@@ -40,16 +40,16 @@ void cut_into_blocks(model::Problem& problem, const BenchOptions& options) {
   if (options.blocks != Index{}) {
     problem.block_counts = options.blocks;
   } else if (options.shape != model::larchmont_shape) {
-    problem.block_counts = formats::default_blocks(options.shape);
+    problem.block_counts = setup::default_blocks(options.shape);
   }
   const Box blocks = problem.partition().blocks();
   if (blocks.intersect(problem.grid.box()) != blocks || blocks.size() > limits::blocks) {
     bad_input("--blocks may exceed neither the shape nor {} in all", limits::blocks);
   }
   problem.round_steps =
-      options.round_steps > 0 ? options.round_steps : formats::default_round_steps(problem);
-  formats::sleep_if_sound(problem, problem.block_counts, options.dense);
-  problem.blocks = formats::solid_blocks(problem);
+      options.round_steps > 0 ? options.round_steps : setup::default_round_steps(problem);
+  setup::sleep_if_sound(problem, problem.block_counts, options.dense);
+  problem.blocks = setup::solid_blocks(problem);
 }
 
 Resources resources_of(const BenchOptions& options) {

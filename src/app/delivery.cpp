@@ -4,9 +4,9 @@
 
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
-#include "formats/doubts/outcome.hpp"
 #include "os/caller.hpp"
 #include "os/process.hpp"
+#include "setup/doubts/outcome.hpp"
 
 namespace adhex::app {
 namespace {
@@ -68,7 +68,7 @@ void deliver_examined(const fs::path& folder,
                       const std::function<void(const fs::path&, bool)>& write) {
   try {
     deliver(folder, [&](const fs::path& place) { write(place, false); });
-  } catch (const formats::Doubted& doubt) {
+  } catch (const setup::Doubted& doubt) {
     const fs::path aside = place_beside(folder, "-doubted");
     try {
       deliver(aside, [&](const fs::path& place) { write(place, true); });

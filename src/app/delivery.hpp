@@ -20,7 +20,7 @@ std::optional<std::string> digest_in(const std::filesystem::path& folder);
 void deliver(const std::filesystem::path& folder,
              const std::function<void(const std::filesystem::path&)>& write);
 
-/// As deliver(), for a `write` that throws formats::Doubted unless its second argument is true. A
+/// As deliver(), for a `write` that throws setup::Doubted unless its second argument is true. A
 /// doubted result goes beside `folder`, and a bad-input Failure gives the doubt and that place.
 void deliver_examined(const std::filesystem::path& folder,
                       const std::function<void(const std::filesystem::path&, bool)>& write);

@@ -44,7 +44,7 @@ struct ResultsOptions : ClientOptions {
 
 void submit(const SubmitOptions& options) {
   os::keep_freed_memory();
-  formats::JobFile file = formats::read_job_file(options.job);
+  formats::JobFile file = setup::read_job_file(options.job);
   client::Client client = connect(options);
   const client::Submission submission = client.prepare(std::move(file));
   print_notes(submission.prepared());

@@ -13,7 +13,7 @@
 namespace adhex::app {
 namespace {
 
-Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWhole& whole) {
+Digest digest_of(const model::ReferenceResult& found, const setup::PreparedWhole& whole) {
   const model::Problem& problem = whole.job.problem;
   const Grid& grid = problem.grid;
   const int depth = equation_of(problem).info().radius * problem.round_steps;
@@ -26,7 +26,7 @@ Digest digest_of(const model::ReferenceResult& found, const formats::PreparedWho
   return digest;
 }
 
-Outcome outcome_of(const model::ReferenceResult& found, const formats::PreparedWhole& whole) {
+Outcome outcome_of(const model::ReferenceResult& found, const setup::PreparedWhole& whole) {
   Outcome outcome{.loss = found.loss,
                   .misfit = found.loss,
                   .digest = digest_of(found, whole),
@@ -68,7 +68,7 @@ formats::Result reference_result(const formats::JobFile& file) {
   if (file.kind == JobKind::fit) bad_input("--reference runs forward and gradient jobs, not fits");
   const auto pass = file.kind == JobKind::forward ? model::ReferencePass::forward
                                                   : model::ReferencePass::gradient;
-  formats::PreparedWhole whole = formats::prepare_whole(file);
+  setup::PreparedWhole whole = setup::prepare_whole(file);
   formats::record(file, whole);
   print_notes(whole);
   const auto start = std::chrono::steady_clock::now();

@@ -9,11 +9,11 @@
 #include "client/archive_folder.hpp"
 #include "client/estimate.hpp"
 #include "client/slurm.hpp"
-#include "formats/doubts/outcome.hpp"
 #include "formats/result/array_file.hpp"
 #include "formats/result/assemble.hpp"
 #include "os/caller.hpp"
 #include "os/tuning.hpp"
+#include "setup/doubts/outcome.hpp"
 
 namespace adhex::app {
 namespace {
@@ -126,7 +126,7 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   formats::Result result;
   deliver_examined(options.output.folder, [&](const std::filesystem::path& place, bool doubted) {
     result = found;
-    formats::examine_outcome(result, doubted);
+    setup::examine_outcome(result, doubted);
     formats::write_result_folder(place, result, options.output.format());
   });
   return result;
@@ -149,7 +149,7 @@ void run(const RunOptions& options) {
     client::slurm::count_machines();  // Outside an allocation, say so before any input is read.
     take_sigterm_as_notice();
   }
-  const formats::JobFile file = formats::read_job_file(options.job);
+  const formats::JobFile file = setup::read_job_file(options.job);
   if (!may_be_repeated(options)) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
   const formats::Result result = runner(options, file);
@@ -178,7 +178,7 @@ Table size_rows(const formats::Prepared& prepared) {
 
 void check(const JobOptions& options) {
   os::keep_freed_memory();
-  formats::JobFile file = formats::read_job_file(options.job);
+  formats::JobFile file = setup::read_job_file(options.job);
   const std::vector<Capacity> nodes = options.capacities();
   // With no machines named, the job may be meant for larger ones than this.
   const bool named = options.nodes > 0 || !options.cluster.empty();
@@ -207,7 +207,7 @@ void verify(const JobOptions& given) {
   // The tests mean more when the exchange crosses processes.
   if (options.is_local() && options.nodes == 0) options.nodes = 2;
   const client::Submission submission =
-      options.prepare(formats::read_job_file(options.job, formats::Purpose::verify));
+      options.prepare(setup::read_job_file(options.job, formats::Purpose::verify));
   print_notes(submission.prepared());
   Session session(options, submission);
   session.wait();

@@ -7,9 +7,9 @@
 #include "client/estimate.hpp"
 #include "client/glances.hpp"
 #include "client/upload.hpp"
-#include "formats/doubts/outcome.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
+#include "setup/doubts/outcome.hpp"
 
 namespace adhex::client {
 namespace {
@@ -225,7 +225,7 @@ void Client::with_result(JobRef job, const Download& download,
     request.seal = record.seal;
     const std::vector<ItemId> items = record.outcome.manifest.items;
     formats::Result result = attach_pieces(std::move(record), request);
-    formats::examine_outcome(result, download.even_if_doubted);
+    setup::examine_outcome(result, download.even_if_doubted);
     link_.refresh_view();
     try {
       return use(result);

@@ -1,7 +1,7 @@
 // What a user can do with a cluster. The command and the Python package both go through here.
 //
 //   Client client(os::read_config("cluster.toml"), patience);
-//   const JobRef job = client.submit(client.prepare(formats::read_job_file("job.toml"))).job();
+//   const JobRef job = client.submit(client.prepare(setup::read_job_file("job.toml"))).job();
 //   client.wait(job);
 //   client.write_result(job, "result");
 #pragma once

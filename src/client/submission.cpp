@@ -3,26 +3,26 @@
 #include <cmath>
 #include <mutex>
 
-#include "formats/inputs/layout.hpp"
-#include "formats/inputs/velocities.hpp"
 #include "formats/job/record.hpp"
 #include "model/equation.hpp"
 #include "protocol/footprint.hpp"
+#include "setup/cutters/layout.hpp"
+#include "setup/velocities/velocities.hpp"
 
 namespace adhex::client {
 
 Submission::Submission(formats::JobFile file, const Patience& patience, std::size_t kept_bytes,
-                       const formats::Vet& vet)
+                       const setup::Vet& vet)
     : file_(std::move(file)) {
   std::mutex mutex;
-  const auto keep = [&](const formats::InputPiece& piece) {
+  const auto keep = [&](const setup::InputPiece& piece) {
     patience.check();
     const std::scoped_lock lock(mutex);
     if (piece.bytes.size() <= kept_bytes && kept_.emplace(piece.content, piece.bytes).second) {
       kept_bytes -= piece.bytes.size();
     }
   };
-  prepared_ = formats::prepare(*file_, keep, 0, vet);
+  prepared_ = setup::prepare(*file_, keep, 0, vet);
   prepared_.job.notes = prepared_.notes;
   formats::record(*file_, prepared_);
   validate(job());
@@ -42,9 +42,9 @@ Job Submission::job_cut_as(const jobs::Layout& layout) const {
   file.time.cuts_on_tiles = layout.sleeps || layout.kept_awake;
   // The step that velocities get depends a little on their tuning.
   const bool near = std::abs(layout.dt / job().problem.dt - 1) < 0.1;
-  if (near && formats::has_velocities(file) && !file.time.dt && !file.time.steps)
+  if (near && setup::has_velocities(file) && !file.time.dt && !file.time.steps)
     file.time.dt = layout.dt;
-  formats::Prepared prepared = formats::prepare(file, {});
+  formats::Prepared prepared = setup::prepare(file, {});
   formats::record(file, prepared);
   return prepared.job;
 }
@@ -66,7 +66,7 @@ void Submission::supply(std::set<Hash> wanted, const Take& take) const {
   }
   if (!file_) fail("the cluster asks for inputs, but the job has none");
   std::mutex mutex;
-  formats::cut_again(*file_, job(), [&](const formats::InputPiece& piece) {
+  setup::cut_again(*file_, job(), [&](const setup::InputPiece& piece) {
     std::unique_lock lock(mutex);
     if (wanted.erase(piece.content) == 0) return;
     lock.unlock();

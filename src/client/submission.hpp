@@ -10,8 +10,8 @@
 #include <span>
 
 #include "client/retry.hpp"
-#include "formats/prepare.hpp"
 #include "protocol/job_calls.hpp"
+#include "setup/prepare.hpp"
 
 namespace adhex::client {
 
@@ -21,7 +21,7 @@ class Submission {
 
   /// Keeps up to `kept_bytes` of pieces. The others are cut from the user's arrays again.
   Submission(formats::JobFile file, const Patience& patience,
-             std::size_t kept_bytes = default_kept_bytes, const formats::Vet& vet = {});
+             std::size_t kept_bytes = default_kept_bytes, const setup::Vet& vet = {});
   using Fetch = std::function<Bytes(const Hash& content)>;
   /// A job whose inputs the nodes make, or have already, or `fetch` gives.
   explicit Submission(Job job, Fetch fetch = {});

@@ -3,11 +3,10 @@
 #include <cmath>
 
 #include "formats/blame.hpp"
-#include "formats/doubts/doubts.hpp"
+#include "formats/job/accepted.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
-#include "formats/mapping.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -85,7 +84,8 @@ Resources read_resources(const Entry& entry) {
 
 }  // namespace
 
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose) {
+JobFile read_job_keys(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose,
+                      ContinueFrom continue_from) {
   const Json document = parse_document(text, syntax);
   const Section root =
       Entry(&document, "")
@@ -105,19 +105,12 @@ JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays, Purpose p
   read_model(root, job);
   read_signals(root, job);
   read_beats(root, job);
-  read_fit(root, job);
+  read_fit(root, job, continue_from);
   if (purpose == Purpose::misfit) job.fit.settings = {};
   if (purpose == Purpose::verify) job.kind = JobKind::verify;
   if (purpose == Purpose::step) job.kind = JobKind::fit;
   job.resources = read_resources(root["resources"]);
   return job;
-}
-
-JobFile read_job_file(const std::filesystem::path& path, Purpose purpose) {
-  return blaming(path, [&] {
-    return parse_job(map_file(path).view(), syntax_of(path), {.folder = path.parent_path()},
-                     purpose);
-  });
 }
 
 Syntax syntax_of(const std::filesystem::path& path) {

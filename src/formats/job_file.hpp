@@ -252,10 +252,13 @@ enum class Syntax : std::uint8_t { toml, json };
 
 Syntax syntax_of(const std::filesystem::path& path);
 
-/// Both throw a bad-input Failure that names the key and the cause.
-JobFile read_job_file(const std::filesystem::path& path, Purpose purpose = Purpose::run);
-JobFile parse_job(std::string_view text, Syntax syntax, Arrays arrays,
-                  Purpose purpose = Purpose::run);
+class Section;
+/// Gives the job all of the earlier fit that this [fit] table names.
+using ContinueFrom = void (*)(const Section& table, JobFile& job);
+
+/// Throws a bad-input Failure that names the key and the cause. See setup/read_job.hpp.
+JobFile read_job_keys(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose,
+                      ContinueFrom continue_from);
 
 /// "2GiB", "500 MB" or "1048576" as bytes; nothing if it is no size.
 std::optional<std::uint64_t> parse_bytes(std::string_view text);

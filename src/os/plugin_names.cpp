@@ -7,11 +7,11 @@
 #include "fit/error_bars.hpp"
 #include "fit/registers.hpp"
 #include "fit/trust.hpp"
-#include "formats/inputs/stimuli.hpp"
 #include "formats/result/names.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 #include "protocol/speed_curve.hpp"
+#include "setup/cutters/stimuli.hpp"
 
 namespace adhex::os {
 namespace {
@@ -47,7 +47,7 @@ bool has_a_stem(const std::string& name) {
       model::gradient_name(""),        fit::guess_name(""),
       sweep::direction_name(""),       stem_of(model::activation_name(0)),
       stem_of(model::traces_name(0)),  stem_of(model::observed_name(0)),
-      stem_of(model::weights_name(0)), stem_of(formats::region_name(0, 0)),
+      stem_of(model::weights_name(0)), stem_of(setup::region_name(0, 0)),
       stem_of(driver::pull_name(0)),   stem_of(driver::change_name(0))};
   static const NameSet before_numbers{
       stem_of(model::pixels_name(0)), stem_of(model::centres_name(0)),

@@ -5,7 +5,7 @@ target_link_libraries(adhex_sim_host PUBLIC adhex_protocol)
 
 add_library(adhex_simulation STATIC audit.cpp disk_faults.cpp faults.cpp flips.cpp sim_client.cpp
             sim_cluster.cpp sim_records.cpp simulation.cpp work_audit.cpp workload.cpp)
-target_link_libraries(adhex_simulation PUBLIC adhex_sim_host adhex_node adhex_formats)
+target_link_libraries(adhex_simulation PUBLIC adhex_sim_host adhex_node adhex_setup)
 
 add_executable(adhex_sim main.cpp)
 target_link_libraries(adhex_sim PRIVATE adhex_simulation)

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "formats/prepare.hpp"
 #include "protocol/footprint.hpp"
+#include "setup/prepare.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -94,12 +94,13 @@ std::string job_text(const Design& design) {
 }
 
 Workload build(const Design& design, Random& random) {
-  const auto file = parse_job(job_text(design), formats::Syntax::toml, arrays(design, random));
+  const auto file =
+      setup::parse_job(job_text(design), formats::Syntax::toml, arrays(design, random));
   Workload workload;
-  const auto keep = [&](const formats::InputPiece& piece) {
+  const auto keep = [&](const setup::InputPiece& piece) {
     workload.inputs[piece.content] = piece.bytes;
   };
-  workload.job = formats::prepare(file, keep, 1).job;
+  workload.job = setup::prepare(file, keep, 1).job;
   return workload;
 }
 

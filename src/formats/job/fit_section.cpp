@@ -179,7 +179,7 @@ int read_members(const Entry& bars, const fit::Settings& settings) {
 
 /// One file may serve as a fit and, with only its kind changed, as a job of another kind. That
 /// takes the fit's step, and all of the fit that it continues.
-void read_for_another_kind(const Section& table, JobFile& job) {
+void read_for_another_kind(const Section& table, JobFile& job, ContinueFrom continue_from) {
   if (job.purpose == Purpose::step) read_bounded_unknowns(table, job);
   job.fit.bounds_step = table["bounds"] || table["parameters"];
   if (table["continue_from"]) continue_from(table, job);
@@ -196,12 +196,12 @@ Names fittable(const JobFile& job) {
   return names;
 }
 
-void read_fit(const Section& root, JobFile& job) {
+void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   const Section table = root["fit"].section(
       {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
        "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
        "keep_own", "coarse", "pinned", "error_bars"});
-  if (job.kind != JobKind::fit) return read_for_another_kind(table, job);
+  if (job.kind != JobKind::fit) return read_for_another_kind(table, job, continue_from);
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
   fit::Settings& settings = job.fit.settings;
@@ -217,7 +217,7 @@ void read_fit(const Section& root, JobFile& job) {
   if (job.purpose == Purpose::verify) {
     job.fit = {.settings = {.weight = settings.weight, .noise = settings.noise},
                .quadratic = job.fit.quadratic};
-    read_for_another_kind(table, job);
+    read_for_another_kind(table, job, continue_from);
     return read_pinned(table, job);
   }
   if (table["regions"]) job.fit.regions = table["regions"].array_name();

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "formats/prepare.hpp"
+#include "formats/job/prepared.hpp"
 
 namespace adhex::formats {
 

@@ -12,9 +12,7 @@ void read_signals(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
 void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat);
 /// It needs the model.
-void read_fit(const Section& root, JobFile& job);
-/// Takes all of the earlier fit that this [fit] table names. A fit's unknowns must have been read.
-void continue_from(const Section& table, JobFile& job);
+void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from);
 
 PositionsSpec read_positions(const Entry& entry, std::size_t most);
 /// The gain of a recording, and whether it is fitted. The key may be missing.

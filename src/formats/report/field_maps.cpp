@@ -5,7 +5,6 @@
 #include <numbers>
 
 #include "fit/trust.hpp"
-#include "formats/inputs/layout.hpp"
 #include "formats/job_file.hpp"
 #include "model/equation.hpp"
 

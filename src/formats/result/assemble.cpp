@@ -7,7 +7,7 @@
 
 #include "fit/error_bars.hpp"
 #include "fit/turn.hpp"
-#include "formats/inputs/layout.hpp"
+#include "formats/inputs/block_cells.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job_file.hpp"
 #include "formats/mapping.hpp"

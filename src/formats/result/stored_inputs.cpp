@@ -8,7 +8,6 @@
 #include <set>
 
 #include "fit/starts.hpp"
-#include "formats/inputs/time_step.hpp"
 #include "formats/job/record.hpp"
 #include "formats/limits.hpp"
 #include "formats/result/assemble.hpp"
@@ -77,7 +76,8 @@ void write_recording(const Draft& draft, const Result& result, int beat, double 
   const model::Problem& problem = result.job.problem;
   const model::Beat& own = problem.beats[beat];
   const std::string name = model::observed_traces_name(own, beat);
-  const int stride = steps_between_values(interval, problem.dt);
+  const auto stride = static_cast<int>(std::lround(interval / problem.dt));
+  ADHEX_CHECK(stride > 0);
   const Index shape{static_cast<int>(own.receivers.size()), (problem.steps - 1) / stride + 1, 1};
   const Canvas canvas = create_array_file(
       draft.path(), name, {{.shape = shape, .spacing = {1, interval, 1}}, 2}, format);

@@ -29,7 +29,7 @@ class SubmissionTest : public testing::Test {
 
   formats::JobFile file() const {
     const auto array = formats::make_array({.data = sigma.data(), .shape = {16, 4, 4}});
-    return formats::parse_job(job_text, formats::Syntax::toml, {.memory = {{"sigma", array}}});
+    return setup::parse_job(job_text, formats::Syntax::toml, {.memory = {{"sigma", array}}});
   }
 
   static std::multiset<Hash> supplied(const Submission& submission, const std::set<Hash>& wanted) {
@@ -73,7 +73,7 @@ observed_traces = "traces"
 stimulus = [{ center = [0, 0, 0], radius = 0.5, duration = 2, amplitude = 0.5 }]
 )";
   const formats::Arrays arrays{.memory = {{"field", field}, {"traces", traces}}};
-  const Submission submission(formats::parse_job(text, formats::Syntax::toml, arrays), {}, 0);
+  const Submission submission(setup::parse_job(text, formats::Syntax::toml, arrays), {}, 0);
   std::set<Hash> all;
   for (const auto& [name, pieces] : submission.job().inputs)
     all.insert(pieces.begin(), pieces.end());

@@ -1,0 +1,26 @@
+// A job that setup/prepare.hpp has settled, with what its record must know of how that was done.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "formats/job_file.hpp"
+#include "protocol/job.hpp"
+
+namespace adhex::formats {
+
+struct Prepared {
+  Job job;
+  double stable_step = 0;          ///< The largest stable dt; for a fit, at its upper bounds.
+  std::vector<std::string> notes;  ///< What the user should know: moved electrodes, doubtful units.
+  std::vector<std::string> arrays;  ///< The names of those that it was made from.
+  std::vector<std::string> turned;  ///< Of those, the ones that plain arrays may be indexed as.
+  std::map<std::string, std::string> hashes;  ///< Of those, once record() has seen them.
+  /// What it takes from the fit that it continues: sources, and the fields that it does not fit.
+  std::set<SourcePlace> continued_sources;
+  std::vector<std::string> continued_fields;
+};
+
+}  // namespace adhex::formats

@@ -1,0 +1,1 @@
+adhex_layer(setup adhex_formats)

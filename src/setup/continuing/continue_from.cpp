@@ -1,0 +1,88 @@
+// fit.continue_from: a job of any kind takes all that an earlier fit found.
+#include "setup/continuing/continue_from.hpp"
+
+#include "formats/blame.hpp"
+#include "formats/job/sections.hpp"
+#include "setup/continuing/earlier_beats.hpp"
+#include "setup/continuing/earlier_fields.hpp"
+#include "setup/continuing/earlier_sites.hpp"
+
+namespace adhex::setup {
+namespace {
+
+const char* const sites_name = "sites";
+
+/// The names in `fit.keep_own`, with conductivities for the velocities and for "scale".
+Names read_kept(const Entry& list, const JobFile& job) {
+  Names choices = fittable(job);
+  choices.emplace_back(sites_name);
+  Names kept;
+  for (const Entry& entry : list.list(choices.size())) {
+    const std::string& name = choices[entry.choice(choices)];
+    kept.push_back(name);
+    for (const auto& [conductivity, velocity] : velocity_names) {
+      if (name == velocity || name == fit::scale_name) kept.push_back(conductivity);
+    }
+  }
+  return kept;
+}
+
+/// Not of the whole result.json, whose dates and times differ when its job is run again. Settled
+/// fits have stored it, so its form for them stays.
+Hash hash_of_taken(const EarlierResult& earlier,
+                   const std::map<SourcePlace, EarlierSource>& sources, const JobFile& job) {
+  const FitSpec& fit = job.fit;
+  const bool had_no_sources = !earlier.at("/beats/0").is_null() && sources.empty();
+  const Grid& grid = earlier.grid().value();
+  Json taken = {grid.spacing, grid.origin, fit.first_defaults,
+                had_no_sources || (fit.quadratic && !fit.settings.weight)};
+  const std::vector<WrittenBeat> before =
+      blaming(earlier.key(), [&] { return written_beats(earlier.at("/keys")); });
+  const std::vector<WrittenBeat> now = written_beats(Json::parse(job.keys));
+  for (const auto& [place, source] : sources) {
+    const auto given_in = [&](const std::vector<WrittenBeat>& beats) {
+      const auto [beat, number] = place;
+      const bool given = beat < beats.size() && number < beats[beat].stimuli.size();
+      return given ? beats[beat].stimuli[number].place : Values();
+    };
+    const bool given_alike = !given_in(before).empty() && given_in(before) == given_in(now);
+    taken.push_back({place, source.first_center, given_alike, source.numbers});
+  }
+  for (const Json& beat : job.kind == JobKind::fit ? Json() : earlier.at("/beats")) {
+    for (const char* key : {"offset", "gain"})
+      taken.push_back(beat.contains(key) ? beat[key] : Json());
+    if (beat.contains("signal_gain")) taken.push_back(beat["signal_gain"]);
+  }
+  return checksum(taken.dump());
+}
+
+bool has_fitted_sharp_signals(const EarlierResult& earlier) {
+  const Json& history = earlier.at("/history");
+  return history.is_array() && !history.empty() && history.back().contains("signal_rms") &&
+         !history.back().contains("signal_smoothing");
+}
+
+}  // namespace
+
+void continue_from(const Section& table, JobFile& job) {
+  const Names kept = read_kept(table["keep_own"], job);
+  const EarlierResult earlier(table["continue_from"], job.arrays);
+  job.fit.is_near_signals = has_fitted_sharp_signals(earlier);
+  if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
+  if (job.purpose == Purpose::step) return;
+  std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);
+  if (job.kind == JobKind::fit && earlier.has_first_defaults()) {
+    job.fit.pinned_as_in = "the fit that it continues";
+    job.fit.first_defaults = !job.fit.settings.noise;
+  }
+  if (earlier.has_json()) {
+    job.arrays.excerpts[earlier.json_name()] = hash_of_taken(earlier, sources, job);
+    const Json& step = earlier.at("/job/dt");
+    if (!job.fits() && step.is_number())
+      job.time.of_fit = {step.get<double>(), earlier.grid().value().spacing};
+  }
+  if (std::ranges::count(kept, sites_name) > 0) sources.clear();
+  take_beats(earlier, sources, table["pinned"] && table["pinned"].boolean(), job);
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,183 @@
+#include "setup/continuing/earlier_beats.hpp"
+
+#include <algorithm>
+#include <functional>
+
+#include "formats/job/record.hpp"
+#include "formats/limits.hpp"
+
+namespace adhex::setup {
+namespace {
+
+WrittenStimulus written_stimulus(const Entry& table) {
+  const auto number = [&](const char* key) {
+    return table.peek(key) ? std::optional(table.peek(key).number()) : std::nullopt;
+  };
+  WrittenStimulus stimulus{
+      {}, number("start").value_or(0), number("radius"), number("duration"), number("amplitude")};
+  for (const char* key : {"center", "lo", "hi"}) {
+    if (table.peek(key))
+      std::ranges::copy(table.peek(key).point(), std::back_inserter(stimulus.place));
+  }
+  return stimulus;
+}
+
+bool is_in_memory(const std::string& name) { return name.starts_with('<'); }
+
+/// Equal marks mean the same recording. A file has its hash, followed by the member and the options
+/// that its name chooses. With `as_memory` it also has the hash that its array has in memory.
+Names marks_of(const Arrays& arrays, const std::string& name, std::string hash, bool as_memory) {
+  Names marks;
+  if (name.empty()) return marks;
+  try {
+    if (hash.empty()) hash = hash_of(arrays, name).hex();
+    if (is_in_memory(name)) return {hash};
+    marks.push_back(hash + name.substr(array_file_of(name).string().size()));
+    if (as_memory && hash == hash_of(arrays, name).hex())
+      marks.push_back(hash_in_memory(open_array(arrays.folder / name)->view).hex());
+  } catch (const Failure& failure) {
+    // The earlier job's file may be gone. This job's own is refused when it is read.
+    if (failure.kind() != FailureKind::bad_input) throw;
+  }
+  return marks;
+}
+
+bool has_recording_in_memory(const std::vector<WrittenBeat>& beats) {
+  return std::ranges::any_of(beats, is_in_memory, &WrittenBeat::recording);
+}
+
+/// What tells one beat from another.
+struct Signs {
+  Names marks;
+  std::vector<WrittenStimulus> stimuli;  ///< Sorted, since their order means nothing.
+};
+
+Signs signs_of(const WrittenBeat& beat, Names marks) {
+  Signs signs{std::move(marks), beat.stimuli};
+  std::ranges::sort(signs.stimuli);
+  return signs;
+}
+
+std::vector<Signs> earlier_signs(const EarlierResult& earlier,
+                                 const std::vector<WrittenBeat>& beats, bool as_memory) {
+  const Json& hashes = earlier.at("/keys/inputs/hashes");
+  const Json& folder = earlier.at("/keys/inputs/folder");
+  const Arrays arrays{.folder = folder.is_string() ? folder.get<std::string>() : ""};
+  std::vector<Signs> signs;
+  for (const WrittenBeat& beat : beats) {
+    const Entry hash = Entry(&hashes, "inputs.hashes").peek(beat.recording);
+    signs.push_back(signs_of(
+        beat, hash.is_text() ? marks_of(arrays, beat.recording, hash.text(), as_memory) : Names()));
+  }
+  return signs;
+}
+
+bool have_one_recording(const Signs& one, const Signs& other) {
+  return std::ranges::find_first_of(one.marks, other.marks) != one.marks.end();
+}
+
+bool have_equal_stimuli(const Signs& one, const Signs& other) {
+  return one.stimuli == other.stimuli;
+}
+
+bool have_equal_places(const Signs& one, const Signs& other) {
+  return std::ranges::equal(one.stimuli, other.stimuli, {}, &WrittenStimulus::place,
+                            &WrittenStimulus::place);
+}
+
+using Likeness = std::function<bool(const Signs&, const Signs&)>;
+
+/// Those of `open` that are like `beat`.
+std::vector<std::size_t> alike(const Signs& beat, const std::vector<Signs>& all,
+                               const std::vector<bool>& open, const Likeness& is_like) {
+  std::vector<std::size_t> found;
+  for (std::size_t number = 0; number < all.size(); ++number) {
+    if (open[number] && is_like(beat, all[number])) found.push_back(number);
+  }
+  return found;
+}
+
+/// Where several beats had the same stimuli, and some have been known by their recordings, a beat
+/// is one of the others only if the job has them all, in their order. If not, this gives them all.
+std::vector<std::size_t> twins_out_of_order(const Likeness& is_like,
+                                            const std::vector<Signs>& before,
+                                            const std::vector<Signs>& now, std::size_t beat,
+                                            const std::vector<bool>& unclaimed) {
+  std::vector<std::size_t> twins =
+      alike(now[beat], before, std::vector(before.size(), true), is_like);
+  const std::vector<std::size_t> peers =
+      alike(now[beat], now, std::vector(now.size(), true), is_like);
+  const bool in_order = peers.size() == twins.size() &&
+                        unclaimed[twins[std::ranges::find(peers, beat) - peers.begin()]];
+  if (in_order) twins.clear();
+  return twins;
+}
+
+/// Matches the beats that are still open on both sides, and closes those.
+void match_by(const Likeness& is_like, const std::vector<Signs>& before,
+              const std::vector<Signs>& now, std::vector<bool>& unclaimed,
+              std::vector<BeatMatch>& matches) {
+  const std::vector<bool> were_unclaimed = unclaimed;
+  std::vector<bool> unmatched;
+  for (const BeatMatch& match : matches) unmatched.push_back(match.candidates.empty());
+  for (std::size_t beat = 0; beat < now.size(); ++beat) {
+    if (!unmatched[beat]) continue;
+    BeatMatch& match = matches[beat];
+    match.candidates = alike(now[beat], before, were_unclaimed, is_like);
+    if (match.candidates.empty()) continue;
+    for (const std::size_t candidate : match.candidates) unclaimed[candidate] = false;
+    const Signs& first = before[match.candidates.front()];
+    match.same_recording = have_one_recording(now[beat], first);
+    if (!match.same_recording) {
+      std::vector twins = twins_out_of_order(is_like, before, now, beat, were_unclaimed);
+      if (!twins.empty()) {
+        match.candidates = std::move(twins);
+        continue;
+      }
+    }
+    const std::vector<std::size_t> rivals = alike(first, now, unmatched, is_like);
+    if (rivals.size() == match.candidates.size())
+      match.in_order = match.candidates[std::ranges::find(rivals, beat) - rivals.begin()];
+  }
+}
+
+}  // namespace
+
+std::vector<WrittenBeat> written_beats(const Json& keys) {
+  std::vector<WrittenBeat> beats;
+  for (const Entry& table : Entry(&keys, "keys").peek("beat").list(limits::beats)) {
+    WrittenBeat& beat = beats.emplace_back();
+    for (const Entry& stimulus : table.peek("stimulus").list(limits::stimuli_per_beat))
+      beat.stimuli.push_back(written_stimulus(stimulus));
+    for (const char* key : {"observed_signals", "observed_traces", "electrodes", "observed"}) {
+      if (table.peek(key).is_text()) beat.recording = table.peek(key).text();
+    }
+    beat.gives_gain = static_cast<bool>(table.peek("gain"));
+  }
+  return beats;
+}
+
+std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
+                                   const std::vector<WrittenBeat>& before,
+                                   const std::vector<WrittenBeat>& now, const Arrays& arrays) {
+  const std::vector<Signs> old_signs = earlier_signs(earlier, before, has_recording_in_memory(now));
+  const bool were_in_memory = has_recording_in_memory(before);
+  std::vector<Signs> signs;
+  signs.reserve(now.size());
+  for (const WrittenBeat& beat : now)
+    signs.push_back(signs_of(beat, marks_of(arrays, beat.recording, "", were_in_memory)));
+  const auto have_all_equal = [](const Signs& one, const Signs& other) {
+    return have_one_recording(one, other) && have_equal_stimuli(one, other);
+  };
+  std::vector<bool> unclaimed(before.size(), true);
+  std::vector<BeatMatch> matches(now.size());
+  match_by(have_all_equal, old_signs, signs, unclaimed, matches);
+  match_by(have_one_recording, old_signs, signs, unclaimed, matches);
+  std::vector<bool> all(before.size(), true);  // Several beats may repeat one recording.
+  match_by(have_one_recording, old_signs, signs, all, matches);
+  match_by(have_equal_stimuli, old_signs, signs, unclaimed, matches);
+  match_by(have_equal_places, old_signs, signs, unclaimed, matches);
+  return matches;
+}
+
+}  // namespace adhex::setup

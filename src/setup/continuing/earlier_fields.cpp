@@ -1,0 +1,143 @@
+#include "setup/continuing/earlier_fields.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "formats/job/sections.hpp"
+#include "setup/cutters/find_grid.hpp"
+#include "setup/velocities/tuner.hpp"
+
+namespace adhex::setup {
+namespace {
+
+/// Whether a fit of 0.3.0 took the field from a fit before it. Its result does not hold that field.
+bool took_without_writing(const EarlierResult& earlier, const std::string& name) {
+  const Json& from = earlier.at("/keys/fit/continue_from");
+  const auto took = [&](const std::string& key) {
+    return std::ranges::any_of(array_names(from, key), [&](const std::string& array) {
+      return earlier.at("/keys/inputs/hashes").contains(array) &&
+             earlier.at("/keys/tissue/" + key) != array &&
+             earlier.at("/keys/model/" + key) != array;
+    });
+  };
+  return from.is_string() &&
+         (took(name) || (velocity_names.contains(name) && took(velocity_names.at(name))));
+}
+
+/// Those of the model's fields that the result holds.
+Names fields_in(const EarlierResult& earlier, const Names& kept, const JobFile& job) {
+  if (earlier.has_json() && earlier.at("/kind") != "fit")
+    bad_input("{} names a result that is no fit's, and so has nothing to take", earlier.key());
+  const Names fields = varying_fields(job);
+  Names held;
+  for (const std::string& name : fields) {
+    if (earlier.has_json() ? std::ranges::count(earlier.at("/outputs"), Json(name)) > 0
+                           : earlier.find(name, job.arrays).has_value()) {
+      held.push_back(name);
+    } else if (took_without_writing(earlier, name) && std::ranges::count(kept, name) == 0) {
+      bad_input(
+          "{0}: that fit took {1} from {2}, and its result lacks it. Give that field in this job, "
+          "and fit.keep_own = [\"{1}\"]",
+          earlier.key(), name, earlier.at("/keys/fit/continue_from").get<std::string>());
+    }
+  }
+  if (held.empty()) {
+    bad_input("{}: there is no {}, nor any other field of {}", earlier.key(),
+              array_names(std::filesystem::path(earlier.json_name()).parent_path(),
+                          fields.empty() ? "field" : fields.front())
+                  .front(),
+              job.model);
+  }
+  return held;
+}
+
+bool is_on_another_spacing(const EarlierResult& earlier, JobFile& job) {
+  if (!earlier.grid()) return false;
+  ArrayShelf shelf(job);
+  const Point spacing = job.grid.spacing ? *job.grid.spacing : find_grid(job, shelf).spacing;
+  if (spacing == earlier.grid()->spacing) return false;
+  job.grid.spacing = spacing;  // An earlier velocity's array must not give it.
+  return true;
+}
+
+FieldSpec placed_field(const EarlierResult& earlier, const std::string& name, JobFile& job) {
+  FieldSpec field = earlier.field(name, job.arrays);
+  if (earlier.grid()) job.arrays.grids[*field.array()] = *earlier.grid();
+  return field;
+}
+
+FieldSpec take_field(const EarlierResult& earlier, const std::string& name,
+                     const std::optional<FieldSpec>& guess, JobFile& job) {
+  FieldSpec field = placed_field(earlier, name, job);
+  job.fit.replaced[*field.array()] = guess;
+  return field;
+}
+
+void take_bounds(const EarlierResult& earlier, const std::string& name, JobFile& job) {
+  if (name == fit::fibres_name || velocity_names.contains(name)) return;
+  const std::vector<Entry> ends =
+      Entry(&earlier.at("/keys/fit/bounds"), earlier.key() + ": bounds").peek(name).list(2);
+  if (ends.size() == 2) job.fit.earlier_bounds[name] = {ends[0].number(), ends[1].number()};
+}
+
+void note_other_model(const EarlierResult& earlier, JobFile& job) {
+  const Json& model = earlier.at("/keys/model/name");
+  if (!model.is_string() || model == job.model) return;
+  job.fit.notes.push_back(
+      fmt::format("{}: that fit's model is {}, so only the fields that {} has too are taken, and "
+                  "the times will differ from that fit's",
+                  earlier.key(), model.get<std::string>(), job.model));
+}
+
+/// A conductivity holds its own grid's error, which only a fit of it can undo. So on another
+/// spacing, a job that gives a velocity and does not fit it takes the earlier velocity.
+void keep_velocities(const EarlierResult& earlier, JobFile& job) {
+  for (const std::string& name : job.fit.unfitted) {
+    if (!velocity_names.contains(name)) continue;
+    FieldSpec& field = job.parameters.at(name);
+    if (!job.fit.replaced.at(*field.array()).value().is_velocity) continue;
+    if (!is_on_another_spacing(earlier, job)) return;
+    job.fit.replaced.erase(*field.array());
+    field = placed_field(earlier, velocity_names.at(name), job);
+    field.is_velocity = true;
+  }
+  // Likewise a fit of "scale" keeps the ratio that its own velocities have on its own grid.
+  const auto across = job.fit.continued.find("sigma_t");
+  if (across == job.fit.continued.end() || !job.parameters.at("sigma_t").is_velocity) return;
+  if (!is_on_another_spacing(earlier, job)) return;
+  job.fit.replaced.erase(*across->second.array());
+  job.fit.continued.erase(across);
+  job.fit.keeps_ratio = true;
+}
+
+}  // namespace
+
+void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) {
+  Names names = fields_in(earlier, kept, job);
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(kept, name) > 0; });
+  for (const std::string& name : names) {
+    const bool is_fibre = name == fit::fibres_name;
+    const fit::Unknown* unknown = unknown_for(job, is_fibre ? fibre_names[0] : name);
+    if (unknown == nullptr) {
+      job.fit.unfitted.push_back(name);
+      take_bounds(earlier, name, job);
+    }
+    if (is_fibre) {
+      job.fibres = take_field(earlier, name, job.fibres, job);
+      for (const std::string& part : fibre_names) job.parameters.erase(part);
+    } else if (unknown != nullptr && unknown->is_factor()) {
+      // A factor keeps the first guess that it multiplies, or its bounds would move.
+      job.fit.continued[name] = take_field(earlier, name, std::nullopt, job);
+    } else {
+      job.parameters[name] = take_field(earlier, name, job.parameters[name], job);
+    }
+  }
+  keep_velocities(earlier, job);
+  note_other_model(earlier, job);
+  if (job.fit.unfitted.empty()) return;
+  job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",
+                                      earlier.key(), fmt::join(job.fit.unfitted, " and ")));
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,50 @@
+// Puts each electrode in an active element: the one that holds it, or else the nearest.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/inputs/field.hpp"
+#include "model/problem.hpp"
+#include "setup/formats.hpp"
+
+namespace adhex::setup {
+
+/// Whether it has the form of a list of x, y, z, time and perhaps weight.
+bool may_be_electrodes(const Array& array);
+
+/// A table's rows of x, y, z and time, which is NaN where there is none.
+std::vector<std::array<double, 4>> timed_points(const ArrayPtr& listed);
+
+/// Where the user put some points, and how far each was moved onto the tissue.
+struct Moves {
+  std::vector<Point> given;
+  Values distances;
+};
+
+struct PlacedElectrodes {
+  std::vector<model::Electrode> electrodes;  ///< Those with a time, in the user's order.
+  std::string note;                          ///< How many were moved, and how far.
+  Moves moves;
+};
+
+/// An electrode that is farther than `reach` from the tissue is bad input.
+PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
+                                  const std::optional<Field>& mask, double reach, int threads);
+
+/// Positions do not wrap, as stimuli don't. One beyond a periodic seam raises "moved-electrodes".
+void weigh_seams(const std::vector<Point>& given, const Grid& grid, const Reporter& reporter);
+
+struct PlacedReceivers {
+  std::vector<model::Receiver> receivers;
+  std::string note;
+  Moves moves;
+  std::vector<NameList> columns;  ///< The further ones of their table.
+};
+
+/// The same for receivers.
+PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid& grid,
+                                const std::optional<Field>& mask, double reach);
+
+}  // namespace adhex::setup

@@ -1,0 +1,109 @@
+#include "setup/cutters/fit_defaults.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace adhex::setup {
+namespace {
+
+/// Fewer times can't fix a clock and the tissue as well.
+constexpr std::uint64_t times_for_a_clock = 4;
+
+/// Of the distance between electrodes. With less, spikes at the electrodes take a scar's contrast.
+constexpr double blur_share = 0.33;
+
+/// From the beat whose points lie closest. Points in neighbouring cells need none.
+double blur(const std::list<BeatCutter>& beats, const Grid& grid) {
+  double apart = INFINITY;
+  for (const BeatCutter& beat : beats) {
+    if (beat.times().count > 1) apart = std::min(apart, beat.points_apart());
+  }
+  double finest = INFINITY;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) finest = std::min(finest, grid.spacing[axis]);
+  }
+  return std::isfinite(apart) && apart > 1.5 * finest ? blur_share * apart : 0;
+}
+
+/// In the mean over the beats that have recorded times, or 0 if none has.
+double cells_per_time(const std::list<BeatCutter>& beats, const model::Problem& problem) {
+  std::uint64_t cells = 0;
+  std::uint64_t times = 0;
+  for (const BeatCutter& beat : beats) {
+    if (beat.recorded_times() == 0) continue;
+    times += beat.recorded_times();
+    for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
+  }
+  return times == 0 ? 0 : static_cast<double>(cells) / static_cast<double>(times);
+}
+
+void settle_fixed_weights(const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
+  const double sparsity = cells_per_time(beats, job.problem);
+  if (!fit::strengthen_defaults(job.fit, sparsity)) return;
+  for (const fit::Unknown& unknown : job.fit.unknowns) {
+    notes.push_back(fmt::format(
+        "with a recorded time for every {:.1f} cells, the regulariser's weight on {} is {:.3g}",
+        sparsity, unknown.name, regulariser_weight(job.fit, unknown)));
+  }
+}
+
+void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job& job) {
+  std::size_t number = 0;
+  for (const BeatCutter& beat : beats) {
+    if (!file.beats[number].offset_given && beat.times().count >= times_for_a_clock) {
+      job.problem.beats[number].fit_offset = true;
+    }
+    ++number;
+  }
+}
+
+/// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
+Values smoothings_of(const JobFile& file, const Job& job) {
+  constexpr int fewest_iterations = 12;
+  if (!job.problem.signals || file.fit.is_near_signals || job.fit.iterations < fewest_iterations)
+    return {};
+  double least = INFINITY;
+  for (const model::Beat& beat : job.problem.beats)
+    least = std::min(least, beat.signals.value().smoothing.value_or(INFINITY));
+  least = std::max(least, job.problem.dt * job.problem.signals->stride);
+  Values stages{32, 8};
+  std::erase_if(stages, [&](double smoothing) { return smoothing < 2 * least; });
+  return stages;
+}
+
+void note_what_goes_on(const FitSpec& fit, Notes& notes) {
+  if (!fit.pinned_as_in.empty()) {
+    notes.push_back(fmt::format("the sites are pinned, as in {}; fit.pinned = false lets them move",
+                                fit.pinned_as_in));
+  }
+}
+
+}  // namespace
+
+void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
+  note_what_goes_on(file.fit, notes);
+  fit::Settings& settings = job.fit;
+  settings.grain = blur(beats, job.problem.grid);
+  settings.smoothings = smoothings_of(file, job);
+  if (file.fit.first_defaults) {
+    notes.emplace_back(
+        "fit.continue_from: that fit had fixed default weights and clocks, and this one keeps its "
+        "objective. A new fit takes them from the data, and finds truer fields");
+    return settle_fixed_weights(beats, job, notes);
+  }
+  settle_clocks(file, beats, job);
+  if (file.fit.quadratic && !settings.weight) return settle_fixed_weights(beats, job, notes);
+  settings.timed_beats = static_cast<int>(
+      std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
+  settings.staged = true;
+  const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
+    return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals();
+  });
+  // A given weight changes nothing else, unless it is 0: then there is no regulariser at all.
+  settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&
+                       settings.weight != 0 && settings.regions == 0;
+  settings.weighs_traces = settings.automatic && traced;
+  if (settings.automatic) settings.blur = settings.grain;
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,15 @@
+// Settles what a fit's job file leaves open, from the times that were recorded. That happens once,
+// as the job is prepared, so a stored job keeps its objective.
+#pragma once
+
+#include <list>
+
+#include "protocol/job.hpp"
+#include "setup/cutters/beats.hpp"
+
+namespace adhex::setup {
+
+/// Once all blocks are cut, and `job` has its beats.
+void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes);
+
+}  // namespace adhex::setup

@@ -1,0 +1,60 @@
+#include "setup/cutters/point_spacing.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fit/fibre.hpp"
+
+namespace adhex::setup {
+namespace {
+
+constexpr std::size_t many_points = 1000;
+
+/// Points in the same place do not count. Infinite if all are there.
+double distance_to_nearest(const Point& from, const std::vector<Point>& points) {
+  double least = INFINITY;
+  for (const Point& to : points) {
+    const Point gap{to[0] - from[0], to[1] - from[1], to[2] - from[2]};
+    if (to != from) least = std::min(least, fit::dot(gap, gap));
+  }
+  return std::sqrt(least);
+}
+
+}  // namespace
+
+std::vector<PointSpacing::Sample> PointSpacing::sample(const std::vector<Point>& points,
+                                                       std::size_t count) {
+  count = std::min(count, points.size());
+  std::vector<Sample> samples;
+  for (std::size_t i = 0; i < count; ++i) {
+    const Point& point = points[(2 * i + 1) * points.size() / (2 * count)];
+    samples.emplace_back(distance_to_nearest(point, points),
+                         static_cast<double>(points.size()) / static_cast<double>(count));
+  }
+  return samples;
+}
+
+void PointSpacing::add(const std::vector<Point>& points) {
+  const bool many = points.size() >= many_points;
+  const std::vector<Sample> samples = sample(points, many ? 15 : 0);
+  const std::lock_guard lock(mutex_);
+  samples_.insert(samples_.end(), samples.begin(), samples.end());
+  if (!many) few_.insert(few_.end(), points.begin(), points.end());
+}
+
+double PointSpacing::median() const {
+  std::vector<Point> few = few_;
+  std::ranges::sort(few);
+  std::vector<Sample> samples = sample(few, 301);
+  samples.insert(samples.end(), samples_.begin(), samples_.end());
+  std::ranges::sort(samples);
+  double left = 0;
+  for (const Sample& each : samples) left += each.second / 2;
+  for (const auto& [distance, points] : samples) {
+    left -= points;
+    if (left <= 0) return std::isinf(distance) ? 0 : distance;
+  }
+  return 0;
+}
+
+}  // namespace adhex::setup

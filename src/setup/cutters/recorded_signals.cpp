@@ -1,0 +1,31 @@
+#include "setup/cutters/recorded_signals.hpp"
+
+#include "formats/blame.hpp"
+
+namespace adhex::setup {
+
+SignalCutter::SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
+                           const LeadCutter& leads)
+    : beat_(beat), rows_(Waveforms::read(spec, shelf, leads.listed(), Waveforms::of_leads)) {
+  if (is_recording()) rows_.blank(blaming("signals.positions", [&] { return leads.flagged(); }));
+}
+
+void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
+  const model::Signals& signals = problem.signals.value();
+  const std::size_t samples = signals.samples_before(problem.steps);
+  holder_ = problem.blocks.front().id;
+  if (is_recording()) {
+    rows_.note_length(problem, signals.stride, notes);
+    rows_.spread_out(1, samples);
+  } else if (rows_.columns != samples) {
+    bad_input("{}: a lead has {} values, but needs one for each of the run's {} samples",
+              rows_.name, rows_.columns, samples);
+  }
+  rows_.check_values(beat_, is_recording());
+}
+
+Bytes SignalCutter::cut(BlockId block) const {
+  return block == holder_ ? Bytes::adopt(rows_.values) : Bytes();
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,30 @@
+// A beat's recorded signals, or their cotangent: a row for each lead.
+#pragma once
+
+#include "setup/cutters/leads.hpp"
+#include "setup/cutters/traces.hpp"
+
+namespace adhex::setup {
+
+class SignalCutter {
+ public:
+  /// Reads them all. `beat` must outlive it.
+  SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
+               const LeadCutter& leads);
+
+  /// Gives each row a value for each sample, once those are known. A recording gets NaN after its
+  /// end.
+  void lay_on_samples(const model::Problem& problem, Notes& notes);
+
+  /// Then: all rows for the problem's first block, and none for the others.
+  Bytes cut(BlockId block) const;
+
+ private:
+  bool is_recording() const { return beat_.has_recorded_signals(); }
+
+  const model::Beat& beat_;
+  Waveforms rows_;
+  BlockId holder_ = 0;
+};
+
+}  // namespace adhex::setup

@@ -1,0 +1,125 @@
+#include "setup/cutters/recorded_times.hpp"
+
+#include <algorithm>
+
+#include "setup/cutters/electrodes.hpp"
+#include "setup/cutters/pixel_centres.hpp"
+
+namespace adhex::setup {
+namespace {
+
+void check_weight(const Field& field, const Cells& cells, const Values& weights, std::size_t i) {
+  if (std::isfinite(weights[i]) && weights[i] >= 0) return;
+  reject_value(field, cells, cells.owned(), i,
+               fmt::format("has {}, but a weight must be finite and 0 or more", weights[i]));
+}
+
+}  // namespace
+
+/// One block's.
+struct RecordedTimes::Part {
+  Spread fitted;
+  Spread held_out;
+  Spread paced;
+  std::vector<std::uint64_t> points;
+  std::vector<Point> places;  ///< Of those that a fit fits.
+  Sample some;
+  FewTimes few;
+};
+
+void RecordedTimes::add(Part& part) {
+  fitted_.add(part.fitted);
+  held_out_.add(part.held_out);
+  paced_.add(part.paced);
+  spacing_.add(part.places);
+  if (!std::ranges::is_sorted(part.points)) std::ranges::sort(part.points);
+  points_ += std::unique(part.points.begin(), part.points.end()) - part.points.begin();
+  const std::lock_guard lock(mutex_);
+  some_.add(part.some);
+  few_.add(part.few);
+}
+
+void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
+                            const std::optional<Field>& mask, const PacedCells& paced,
+                            const Block& block) {
+  const Cells& cells = block.cells;
+  const bool pixelated = beat_.recording && beat_.recording->pixelated;
+  Values times = map.read(cells, cells.owned());
+  Values weight = weights ? weights->read(cells, cells.owned()) : Values();
+  Values pixels = pixelated ? pixels_of(*map.resampled(), cells) : Values();
+  Part part;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    if (!is_missing_time(times[i]) && paced.has(cell)) part.paced.add(std::exchange(times[i], NAN));
+    if (is_missing_time(times[i])) {
+      times[i] = NAN;
+      if (weights) weight[i] = 0;
+      return;
+    }
+    if (weights) check_weight(*weights, cells, weight, i);
+    if (weights && weight[i] < least_weight_) weight[i] = 0;
+    if (beat_.centred() || (weights && weight[i] == 0)) return;
+    const auto pixel =
+        pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
+    const bool held_out = is_held_out(beat_, cells.grid(), pixel);
+    (held_out ? part.held_out : part.fitted).add(times[i]);
+    if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
+    if (beat_.recording) part.points.push_back(pixel);
+    if (held_out) return;
+    part.few.add(cells.grid().box().index(cell), [&] { return times[i]; });
+    if (!samples_) return;
+    part.some.add(cells.grid().box().index(cell), [&] {
+      return TimedPoint{cells.grid().position(cell), times[i], weights ? weight[i] : 1};
+    });
+  });
+  beat_.centred() ? cut_centres(centres_of(map, weights, mask, cells), paced, block) : add(part);
+  block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));
+  if (weights) block.emit(model::weights_name(number_), Bytes::adopt(std::move(weight)));
+  if (pixelated) block.emit(model::pixels_name(number_), Bytes::adopt(std::move(pixels)));
+}
+
+bool RecordedTimes::count(const model::Electrode& electrode, std::uint64_t point, bool held_out,
+                          const PacedCells& paced, const Grid& grid, Part& part) const {
+  part.points.push_back(point);
+  if (paced.has(electrode)) {
+    part.paced.add(electrode.observed);
+    return false;
+  }
+  (held_out ? part.held_out : part.fitted).add(electrode.observed);
+  if (held_out) return true;
+  const TimedPoint timed{position_of(grid, electrode), electrode.observed, electrode.weight};
+  if (beat_.recording) part.places.push_back(timed.position);
+  part.few.add(point, [&] { return electrode.observed; });
+  if (samples_) part.some.add(point, [&] { return timed; });
+  return true;
+}
+
+void RecordedTimes::cut_centres(std::vector<model::Centre> centres, const PacedCells& paced,
+                                const Block& block) {
+  const Grid& grid = block.cells.grid();
+  Part part;
+  std::erase_if(centres, [&](const model::Centre& centre) {
+    if (centre.electrode.weight < least_weight_) return true;
+    const bool held_out = is_held_out(beat_, grid, centre.pixel);
+    return !count(centre.electrode, centre.pixel, held_out, paced, grid, part);
+  });
+  add(part);
+  block.emit(model::centres_name(number_),
+             centres.empty() ? Bytes() : Bytes::adopt(std::move(centres)));
+}
+
+void RecordedTimes::cut_electrodes(std::vector<model::Electrode> electrodes,
+                                   const PacedCells& paced, const Block& block) {
+  const Grid& grid = block.cells.grid();
+  Part part;
+  for (model::Electrode& electrode : electrodes) {
+    if (electrode.weight < least_weight_) electrode.weight = 0;
+    if (electrode.weight == 0) continue;
+    const bool held_out = is_held_out(beat_, grid, electrode);
+    if (!count(electrode, electrode.number, held_out, paced, grid, part)) electrode.weight = 0;
+  }
+  add(part);
+  block.emit(model::observed_name(number_),
+             electrodes.empty() ? Bytes() : Bytes::adopt(std::move(electrodes)));
+}
+
+}  // namespace adhex::setup

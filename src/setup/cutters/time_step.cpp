@@ -1,0 +1,90 @@
+#include "setup/cutters/time_step.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/limits.hpp"
+#include "model/equation.hpp"
+
+namespace adhex::setup {
+namespace {
+
+/// The step that the engine picks, as a share of the stable one.
+constexpr double chosen_share = 0.9;
+
+/// Rounds down to a step that can be typed, and that the limit's last bits rarely move.
+double floor_to_digits(double value, double least_digits) {
+  double unit = 1;
+  while (value / unit >= 10 * least_digits && unit < 1e22) unit *= 10;
+  if (unit > 1) return std::floor(value / unit) * unit;
+  double scale = 1;
+  while (value * scale < least_digits && scale < 1e22) scale *= 10;
+  return std::floor(value * scale) / scale;
+}
+
+bool is_whole_steps(double interval, double dt) {
+  return std::abs(std::nearbyint(interval / dt) * dt - interval) <= 1e-9 * interval;
+}
+
+bool suits(const FitStep& step, const TimeSpec& time, const Grid& grid, double stable_step) {
+  return step.dt > 0 && step.dt <= stable_step &&
+         step.spacing.value_or(grid.spacing) == grid.spacing &&
+         (!time.trace_interval || is_whole_steps(*time.trace_interval, step.dt));
+}
+
+/// An earlier fit chose its step for its own sources and duration, and quicker waves or a longer
+/// run need a shorter one. A heart's step needs no such care, and the job's own bounds have had it.
+bool is_accurate(const FitStep& step, const model::Problem& problem, double accurate_step) {
+  constexpr double leeway = 1.25;  // Fitted speeds move the accurate step a little.
+  return !step.spacing || equation_of(problem).scalar_stencil() == nullptr ||
+         step.dt <= leeway * accurate_step;
+}
+
+double choose_step(const TimeSpec& time, const model::Problem& problem, double stable_step,
+                   double accurate_step) {
+  if (time.of_fit && suits(*time.of_fit, time, problem.grid, stable_step) &&
+      is_accurate(*time.of_fit, problem, accurate_step)) {
+    return time.of_fit->dt;
+  }
+  const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
+  if (!time.trace_interval) return longest;
+  return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
+}
+
+}  // namespace
+
+int steps_in(double duration, double dt) {
+  const double steps = std::ceil(duration / dt * (1 - 1e-12));
+  if (!(steps <= limits::steps)) {
+    bad_input("time.duration = {} ms needs {:.3g} steps of {:.3g} ms, past the limit of {}",
+              duration, steps, dt, limits::steps);
+  }
+  return std::max(static_cast<int>(steps), 1);
+}
+
+int steps_between_values(double trace_interval, double dt) {
+  const double steps = std::nearbyint(trace_interval / dt);
+  if (steps > limits::steps || !is_whole_steps(trace_interval, dt)) {
+    bad_input(
+        "time.trace_interval = {} ms must be a whole number of steps of {} ms, {} at most; give "
+        "time.duration alone to get a dt that suits it",
+        trace_interval, dt, limits::steps);
+  }
+  return static_cast<int>(steps);
+}
+
+void settle_time(const JobFile& file, double stable_step, double accurate_step,
+                 model::Problem& problem) {
+  const TimeSpec& time = file.time;
+  const double duration = time.duration.value_or(0);
+  problem.dt = time.dt.value_or(
+      time.steps ? duration / *time.steps : choose_step(time, problem, stable_step, accurate_step));
+  if (!(problem.dt > 0 && problem.dt <= stable_step)) {
+    bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
+              file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",
+              floor_to_digits(stable_step, 1000));
+  }
+  problem.steps = time.steps ? *time.steps : steps_in(duration, problem.dt);
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,17 @@
+// How far a fit may move its sources, and where a continued one takes them up.
+#pragma once
+
+#include <list>
+
+#include "setup/cutters/beats.hpp"
+
+namespace adhex::setup {
+
+/// Says that the beat does not take that source.
+std::string note_on_site_left(const BeatSpec& beat, const EarlierSource& earlier);
+
+/// Once a fit has its beats and its clocks. Returns the sources that go on from an earlier fit.
+std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
+                                     Job& job, Notes& notes);
+
+}  // namespace adhex::setup
