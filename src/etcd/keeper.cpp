@@ -174,9 +174,14 @@ bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 
 void Keeper::load(const std::string& prefix,
                   std::function<void(std::optional<std::vector<Record>>)> done) {
+  load_all_but(prefix, {}, std::move(done));
+}
+
+void Keeper::load_all_but(const std::string& prefix, const std::string& but,
+                          std::function<void(std::optional<std::vector<Record>>)> done) {
   parts_->call(
       parts_->threads_to_read(prefix),
-      [prefix](Table& table, Duration /*left*/) { return table.load(prefix); }, std::move(done));
+      [=](Table& table, Duration /*left*/) { return table.load(prefix, but); }, std::move(done));
 }
 
 void Keeper::peek(const std::string& prefix,

@@ -37,6 +37,8 @@ class Keeper final : public Records {
   bool is_keeper() const override;
   void load(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override;
+  void load_all_but(const std::string& prefix, const std::string& but,
+                    std::function<void(std::optional<std::vector<Record>>)> done) override;
   void peek(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override;
   void commit(Transaction transaction, std::function<void(Committed)> done) override;

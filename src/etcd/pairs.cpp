@@ -1,6 +1,7 @@
 #include "etcd/pairs.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -76,8 +77,13 @@ void Joiner::flush() {
   }
 }
 
-Pager::Pager(const std::string& prefix)
-    : from_(prefix), end_(end_of(prefix)), to_(end_), limit_(first_page) {}
+Pager::Pager(const std::string& prefix, const std::string& but)
+    : from_(prefix),
+      end_(but.empty() ? end_of(prefix) : prefix + but),
+      to_(end_),
+      limit_(first_page) {
+  if (!but.empty()) rest_.emplace(end_of(prefix + but), end_of(prefix));
+}
 
 Json Pager::request() const {
   return {
@@ -95,6 +101,7 @@ void Pager::go_past(const std::string& last_key, std::size_t bytes) {
 }
 
 void Pager::go_on() {
+  if (to_ == end_ && rest_) std::tie(to_, end_) = *std::exchange(rest_, std::nullopt);
   from_ = std::exchange(to_, end_);
   limit_ = first_page;
   end_short_of_large();

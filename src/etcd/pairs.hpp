@@ -47,7 +47,8 @@ class Joiner {
 /// grow by what the last one held, and start small in each folder, whose records may be far larger.
 class Pager {
  public:
-  explicit Pager(const std::string& prefix);
+  /// It skips the keys that go on from `prefix` with `but`, unless that is empty.
+  explicit Pager(const std::string& prefix, const std::string& but = {});
 
   bool done() const { return from_ == end_; }
   Json request() const;
@@ -68,6 +69,8 @@ class Pager {
   std::string end_;
   std::string to_;
   std::size_t limit_;
+  /// The `from_` and `end_` of the keys after those that it skips.
+  std::optional<std::pair<std::string, std::string>> rest_;
 };
 
 }  // namespace adhex::etcd

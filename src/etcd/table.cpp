@@ -129,13 +129,13 @@ bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 
 }  // namespace
 
-std::vector<Record> Table::load(const std::string& prefix) {
+std::vector<Record> Table::load(const std::string& prefix, const std::string& but) {
   catch_up();
-  Range range = read(records_prefix + prefix, as_held, call_timeout);
+  Range range = read(records_prefix + prefix, as_held, call_timeout, but);
   if (prefix != control::keys::leader) write_receipt();
   confirm(range.header, call_timeout);
   if (!list_checked_) check_list(range.revision);
-  check_against_list(records_prefix + prefix, range);
+  check_against_list(records_prefix + prefix, range, but);
   return records_in(std::move(range));
 }
 
@@ -207,21 +207,27 @@ std::optional<std::uint64_t> Table::digest_at(std::int64_t revision) {
   return decode<std::uint64_t>(range.records.front().value);
 }
 
-std::uint64_t Table::listed_sum(const std::string& prefix, std::int64_t revision) {
+std::uint64_t Table::listed_sum(const std::string& prefix, std::int64_t revision,
+                                const std::string& but) {
   std::uint64_t sum = 0;
-  walk(seals_prefix + prefix, revision, bulk_timeout,
-       [&](const Record& seal) { sum += decode<Listing>(seal.value).seal; });
+  walk(
+      seals_prefix + prefix, revision, bulk_timeout,
+      [&](const Record& seal) { sum += decode<Listing>(seal.value).seal; }, but);
   return sum;
 }
 
 std::map<std::string, std::size_t> Table::large_records(const std::string& prefix,
-                                                        std::int64_t revision) {
+                                                        std::int64_t revision,
+                                                        const std::string& but) {
   constexpr std::size_t least_bytes = 4096;
   std::map<std::string, std::size_t> sizes;
-  walk(seals_prefix + prefix, revision, bulk_timeout, [&](const Record& listed) {
-    const std::size_t bytes = decode<Listing>(listed.value).bytes;
-    if (bytes >= least_bytes) sizes[listed.key.substr(seals_prefix.size())] = bytes;
-  });
+  walk(
+      seals_prefix + prefix, revision, bulk_timeout,
+      [&](const Record& listed) {
+        const std::size_t bytes = decode<Listing>(listed.value).bytes;
+        if (bytes >= least_bytes) sizes[listed.key.substr(seals_prefix.size())] = bytes;
+      },
+      but);
   return sizes;
 }
 
@@ -232,8 +238,9 @@ void Table::check_list(std::int64_t revision) {
   list_checked_ = true;
 }
 
-void Table::check_against_list(const std::string& prefix, const Range& range) {
-  require_sound(sum_of(range.records) == listed_sum(prefix, range.revision));
+void Table::check_against_list(const std::string& prefix, const Range& range,
+                               const std::string& but) {
+  require_sound(sum_of(range.records) == listed_sum(prefix, range.revision, but));
 }
 
 void Table::require_sound(bool sound) {
@@ -348,10 +355,12 @@ std::optional<Copy> Table::dump() {
   return copy;
 }
 
-Table::Range Table::read(const std::string& prefix, std::int64_t revision, Duration timeout) {
+Table::Range Table::read(const std::string& prefix, std::int64_t revision, Duration timeout,
+                         const std::string& but) {
   Range range;
-  range.header = walk(prefix, revision, timeout,
-                      [&](Record record) { range.records.push_back(std::move(record)); });
+  range.header = walk(
+      prefix, revision, timeout, [&](Record record) { range.records.push_back(std::move(record)); },
+      but);
   range.revision = revision > 0 ? revision : number_at(range.header, "revision");
   return range;
 }
@@ -359,10 +368,10 @@ Table::Range Table::read(const std::string& prefix, std::int64_t revision, Durat
 /// Reads page after page as of `revision`, or if that is 0, as of the first page, which alone
 /// needs the leader. Returns that page's header.
 Json Table::walk(const std::string& prefix, std::int64_t revision, Duration timeout,
-                 const std::function<void(Record)>& each) {
+                 const std::function<void(Record)>& each, const std::string& but) {
   Json header;
   Joiner joiner(each);
-  for (Pager pager(prefix); !pager.done();) {
+  for (Pager pager(prefix, but); !pager.done();) {
     Json request = pager.request();
     request["revision"] = std::to_string(std::max<std::int64_t>(revision, 0));
     request["serializable"] = revision != 0;
@@ -378,7 +387,7 @@ Json Table::walk(const std::string& prefix, std::int64_t revision, Duration time
     if (header.is_null()) {
       header = page.at("header");
       if (page.value("more", false) && prefix.starts_with(records_prefix))
-        pager.expect(large_records(prefix, revision));
+        pager.expect(large_records(prefix, revision, but));
     }
     std::size_t bytes = 1;
     for (const Json& pair : page["kvs"]) bytes += joiner.add(pair);

@@ -41,7 +41,8 @@ class Table {
   /// A call fails if the member that answers belongs to another generation.
   Table(Gateway& gateway, std::int64_t generation) : gateway_(gateway), generation_(generation) {}
 
-  std::vector<Record> load(const std::string& prefix);
+  /// Here and below, keys that go on from the prefix with `but` are left out, unless that is empty.
+  std::vector<Record> load(const std::string& prefix, const std::string& but = {});
   /// The one answer that is given without a second write.
   std::vector<Record> peek(const std::string& prefix);
   Committed commit(const Transaction& transaction, Duration timeout);
@@ -77,15 +78,18 @@ class Table {
   /// The digest as this member has it, less the seals of `keys`.
   Digest digest_without(const std::vector<std::string>& keys);
   std::optional<std::uint64_t> digest_at(std::int64_t revision);
-  std::uint64_t listed_sum(const std::string& prefix, std::int64_t revision);
-  std::map<std::string, std::size_t> large_records(const std::string& prefix,
-                                                   std::int64_t revision);
+  std::uint64_t listed_sum(const std::string& prefix, std::int64_t revision,
+                           const std::string& but = {});
+  std::map<std::string, std::size_t> large_records(const std::string& prefix, std::int64_t revision,
+                                                   const std::string& but);
   void check_list(std::int64_t revision);
-  void check_against_list(const std::string& prefix, const Range& range);
+  void check_against_list(const std::string& prefix, const Range& range,
+                          const std::string& but = {});
   void require_sound(bool sound);
-  Range read(const std::string& prefix, std::int64_t revision, Duration timeout);
+  Range read(const std::string& prefix, std::int64_t revision, Duration timeout,
+             const std::string& but = {});
   Json walk(const std::string& prefix, std::int64_t revision, Duration timeout,
-            const std::function<void(Record)>& each);
+            const std::function<void(Record)>& each, const std::string& but = {});
   std::vector<Record> records_in(Range range) const;
   std::optional<VersionedRoster> roster_in(const Range& range) const;
   void write_batch(Json operations, int number, const std::function<bool()>& is_given_up);

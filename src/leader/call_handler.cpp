@@ -239,6 +239,7 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
                     (earlier && control::have_one_source(stored, sent)));
   };
   const JobId id = made.summary.id;
+  if (context_.specs.awaits(id)) return std::nullopt;
   if (!has_ended(made.summary.state)) return compare(context_.job_table.live().at(id).job);
   if (!made.has_result_record()) return take(open, {});
   return load_result(open, id, [=](const ResultRecord& result) { return compare(result.job); });
@@ -264,6 +265,8 @@ const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call)
 jobs::Reply CallHandler::ask_for_inputs(const jobs::Submit& call, const std::string& queue,
                                         std::vector<Hash> missing) {
   if (!call.tie.pauses && call.tie.resumes == 0) {
+    if (context_.specs.awaits_any_of(queue, context_.job_table.last_id()))
+      return jobs::Unavailable{"the new leader is still reading the jobs of this queue"};
     const placement::Occupancy idle(context_.members, context_.host.name());
     if (auto wait = queues::admit_inputs(context_.job_table, call.job, queue, missing, idle))
       return jobs::Unavailable{std::move(*wait)};
@@ -311,6 +314,8 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
       context_.archiver.adopt(record->summary.id);
     }
     context_.named_inputs.add(call.job);
+    queues::FreshBytes& fresh = context_.job_table.fresh_bytes();
+    fresh.add(fresh.end_upload(call.job));
   } else if (!(same_job || record->checksum == checksum_of(call.job)) ||
              record->summary.queue != queue) {
     bad_input("the key was used for job {}, which is another job or in another queue",
@@ -416,6 +421,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
   if (call.action == Action::stop && summary.kind != JobKind::fit) {
     bad_input("job {} is no fit, so it has no iteration to stop at; cancel it instead", call.id);
   }
+  if (context_.specs.awaits(call.id)) return std::nullopt;
   if (!has_ended(summary.state) && call.action == Action::stop) {
     job_table.ask_to_stop(call.id);
     context_.epochs.send_order(job_table.live().at(call.id));

@@ -14,6 +14,7 @@
 #include "protocol/job_calls.hpp"
 #include "queues/attendance.hpp"
 #include "queues/named_inputs.hpp"
+#include "queues/spec_reader.hpp"
 #include "recovery/epochs.hpp"
 
 namespace adhex::leader {
@@ -36,6 +37,7 @@ class CallHandler {
     queues::ResultReader& results;
     queues::LostResults& lost_results;
     archive::Archiver& archiver;
+    queues::SpecReader& specs;
   };
   explicit CallHandler(Parts parts);
 

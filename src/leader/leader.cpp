@@ -26,9 +26,9 @@ constexpr Duration early_lasts = 2s;
 
 class Leader::Parts {
  public:
-  /// `job_table` is loaded.
+  /// `job_table` is loaded, but for what `specs` has yet to read.
   Parts(const Context& context, const control::LeaderId& self, control::Recorder& recorder,
-        control::Publisher& publisher, queues::JobTable& job_table)
+        control::Publisher& publisher, queues::JobTable& job_table, queues::SpecReader& specs)
       : host_(context.host),
         recorder_(recorder),
         state_(context.tree.state()),
@@ -60,7 +60,8 @@ class Leader::Parts {
                    [this] { changed(); }}),
         placer_(detector_,
                 context.settings.computes ? placement::Spread::useful : placement::Spread::all),
-        scheduler_(host_, context.settings, members_, detector_, job_table_, epochs_, placer_),
+        scheduler_(host_, context.settings, members_, detector_, job_table_, specs, epochs_,
+                   placer_),
         rebalancer_(host_, members_, job_table_.live(),
                     {std::bind_front(&recovery::Standbys::expect_move, &standbys_),
                      std::bind_front(&Epochs::yield, &epochs_),
@@ -74,7 +75,7 @@ class Leader::Parts {
                         lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
-                results_, lost_results_, archiver_}) {}
+                results_, lost_results_, archiver_, specs}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, bool inherited, const NodeName& previous) {
@@ -93,7 +94,9 @@ class Leader::Parts {
       live.aged -= std::min(silent, detector_.silence());
       live.contact.heard = host_.now();
     }
-    for (const auto& [id, live] : job_table_.live()) archiver_.adopt(id);
+    for (const auto& [id, live] : job_table_.live()) {
+      if (!job_table_.unread().contains(id)) archiver_.adopt(id);
+    }
     lost_results_.look_at_all_soon();
     changed();
   }
@@ -129,6 +132,12 @@ class Leader::Parts {
                    [](const auto& /*other*/) {},
                },
                message);
+  }
+
+  /// For a job that was read after open().
+  void adopt(JobId id) {
+    if (job_table_.live().contains(id)) archiver_.adopt(id);
+    changed();
   }
 
   void changed() {
@@ -233,21 +242,25 @@ Leader::Leader(Context context, const control::LeaderId& self, NodeName previous
                  [this] {
                    if (parts_) parts_->changed();
                  }),
+      specs_(context_.host, context_.records, job_table_,
+             {[this] { adopt_jobs(); }, std::bind_front(&Leader::adopt, this),
+              std::bind_front(&Leader::end_if_still_leading, this)}),
       opening_(context_.host) {
   load();
 }
 
 Leader::~Leader() = default;
 
+/// Only specs and results have parts outside of keys::state.
 void Leader::load() {
-  control::load_with_parts(context_.records, keys::state,
-                           lifetime_.bind([this](std::optional<std::vector<Record>> found) {
-                             found ? read(std::move(*found))
-                                   : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
-                           }));
+  auto loaded = [this](std::optional<std::vector<Record>> found) {
+    found ? read(std::move(*found)) : context_.host.after(50ms, lifetime_.bind([this] { load(); }));
+  };
+  const std::string specs = std::string(keys::spec).substr(std::string_view(keys::state).size());
+  context_.records.load_all_but(keys::state, specs, lifetime_.bind(std::move(loaded)));
 }
 
-/// Nothing is changed until all records have been read, and no part acts before all jobs are in.
+/// Nothing is changed until these records and the begun jobs' specs have been read.
 void Leader::read(std::vector<Record> records) {
   record_count_ = records.size();
   for (control::Parted& parted : control::group_parts(std::move(records))) {
@@ -264,11 +277,35 @@ void Leader::read(std::vector<Record> records) {
       cluster_records_.push_back(record);
     });
   }
-  open_by([this] {
-    for (const auto& [id, live] : job_table_.live())
-      open_by([this, id = id] { job_table_.adopt(id); });
-    open_by([this] { start_serving(); });
-  });
+  open_by([this] { specs_.start(); });
+}
+
+void Leader::adopt_jobs() {
+  for (const auto& [id, live] : job_table_.live()) {
+    open_by([this, id = id] {
+      job_table_.note_setback(id);
+      if (!job_table_.unread().contains(id)) job_table_.adopt(id);
+    });
+  }
+  open_by([this] { start_serving(); });
+}
+
+void Leader::adopt(JobId id) {
+  if (!parts_) return;  // adopt_jobs() is still to come.
+  job_table_.adopt(id);
+  parts_->adopt(id);
+}
+
+void Leader::end_for(const std::string& obstacle) {
+  opening_.clear();
+  recorder_.forget();
+  parts_.reset();
+  ended_(obstacle);
+}
+
+/// A spec may also be missing because a later leader has ended its job.
+void Leader::end_if_still_leading(const std::string& obstacle) {
+  recorder_.then_in_any_zone([=, this] { opening_.add([=, this] { end_for(obstacle); }); });
 }
 
 void Leader::open_by(Callback step) {
@@ -276,10 +313,7 @@ void Leader::open_by(Callback step) {
     try {
       step();
     } catch (const Failure& failure) {
-      opening_.clear();
-      recorder_.forget();
-      parts_.reset();
-      ended_(failure.what());
+      end_for(failure.what());
     }
   });
 }
@@ -288,9 +322,10 @@ void Leader::start_serving() {
   ADHEX_CHECK(!parts_);
   recorder_.finish_loading();
   job_table_.finish_loading();
-  parts_ = std::make_unique<Parts>(context_, self_, recorder_, publisher_, job_table_);
+  parts_ = std::make_unique<Parts>(context_, self_, recorder_, publisher_, job_table_, specs_);
   parts_->open(cluster_records_, record_count_ > 0, previous_);
   spdlog::info("{} leads in term {}, with {} records", self_.name, self_.term, record_count_);
+  specs_.read_the_rest();
   for (Early& early : std::exchange(early_, {})) {
     opening_.add([this, early = std::move(early)] {
       try {

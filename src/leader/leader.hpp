@@ -11,7 +11,7 @@
 #include "control/node_settings.hpp"
 #include "control/recorder.hpp"
 #include "membership/heartbeat_tree.hpp"
-#include "queues/job_table.hpp"
+#include "queues/spec_reader.hpp"
 #include "timeline/copies.hpp"
 
 namespace adhex::leader {
@@ -48,6 +48,10 @@ class Leader {
   void read(std::vector<Record> records);
   /// If the step fails, so does the term.
   void open_by(Callback step);
+  void end_for(const std::string& obstacle);
+  void end_if_still_leading(const std::string& obstacle);
+  void adopt_jobs();
+  void adopt(JobId id);
   void start_serving();
 
   Context context_;
@@ -57,6 +61,7 @@ class Leader {
   control::Recorder recorder_;
   control::Publisher publisher_;
   queues::JobTable job_table_;
+  queues::SpecReader specs_;
   std::size_t record_count_ = 0;
   std::vector<Record> cluster_records_;  ///< Those that are of no job.
   std::unique_ptr<Parts> parts_;

@@ -62,12 +62,14 @@ bool is_free(const LiveJob& small, const Occupancy& occupancy) {
 Scheduler::Scheduler(Host& host, const control::NodeSettings& settings,
                      const membership::MemberTable& members,
                      const membership::FailureDetector& detector, queues::JobTable& job_table,
-                     recovery::Epochs& epochs, const placement::Placer& placer)
+                     queues::SpecReader& specs, recovery::Epochs& epochs,
+                     const placement::Placer& placer)
     : host_(host),
       settings_(settings),
       members_(members),
       detector_(detector),
       job_table_(job_table),
+      specs_(specs),
       epochs_(epochs),
       placer_(placer),
       began_(host.now()),
@@ -217,6 +219,7 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
     live.waiting.reason = "its archive to be read";
     return;
   }
+  if (awaits_reading(live, pass)) return;
   const Lane lane(live.user, is_small(live));
   const auto stop_at = [&](JobId id) { pass.stopped[lane] = fmt::format("job {} to start", id); };
   const bool is_behind = pass.passed_over.contains(lane);
@@ -241,6 +244,16 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   pass.work_behind_those += planning.work();
   last_recheck_ = std::max(last_recheck_, host_.now() + 1s) + 10 * planning.work();
   live.waiting.wants_nodes_until = last_recheck_;
+}
+
+/// A job must leave room on the disks for those before it in its queue, so it waits until a new
+/// leader has read them all. Its user's large jobs stay behind it.
+bool Scheduler::awaits_reading(LiveJob& live, Pass& pass) {
+  if (job_table_.unread().empty()) return false;
+  if (!specs_.awaits_any_of(job_table_.kept().at(live.id).summary.queue, live.id)) return false;
+  live.waiting.reason = "the new leader to read its queue";
+  pass.stopped.try_emplace({live.user, false}, fmt::format("job {} to start", live.id));
+  return true;
 }
 
 void Scheduler::admit(LiveJob& live, Pass& pass) {

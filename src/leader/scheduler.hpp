@@ -9,6 +9,7 @@
 #include "control/node_settings.hpp"
 #include "placement/placer.hpp"
 #include "protocol/work_meter.hpp"
+#include "queues/spec_reader.hpp"
 #include "recovery/epochs.hpp"
 
 namespace adhex::leader {
@@ -17,7 +18,8 @@ class Scheduler {
  public:
   Scheduler(Host& host, const control::NodeSettings& settings,
             const membership::MemberTable& members, const membership::FailureDetector& detector,
-            queues::JobTable& job_table, recovery::Epochs& epochs, const placement::Placer& placer);
+            queues::JobTable& job_table, queues::SpecReader& specs, recovery::Epochs& epochs,
+            const placement::Placer& placer);
 
   /// Passes are spaced by what they cost: the nodes, and the blocks that were planned in vain.
   void reconsider();
@@ -49,6 +51,7 @@ class Scheduler {
   void avoid_all_it_can(placement::LiveJob& live);
   void admit_in_lane(placement::LiveJob& live, Pass& pass);
   void admit(placement::LiveJob& live, Pass& pass);
+  bool awaits_reading(placement::LiveJob& live, Pass& pass);
   bool awaits_disks(placement::LiveJob& live, Pass& pass);
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
@@ -72,6 +75,7 @@ class Scheduler {
   const membership::MemberTable& members_;
   const membership::FailureDetector& detector_;
   queues::JobTable& job_table_;
+  queues::SpecReader& specs_;
   recovery::Epochs& epochs_;
   const placement::Placer& placer_;
   Duration began_;

@@ -5,6 +5,14 @@
 #include <tuple>
 
 namespace adhex::placement {
+namespace {
+
+/// Of so many. A job that a new leader has yet to read has no blocks, and is taken to use all.
+double threads_it_can_use(const control::Demand& demand, double threads) {
+  return demand.blocks.empty() ? threads : std::min<double>(demand.blocks.size(), threads);
+}
+
+}  // namespace
 
 double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   count_walk(live_jobs);
@@ -21,7 +29,7 @@ std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occu
     if (live.run.epoch > 0) continue;
     double& holding = holdings[live.user];
     turns.emplace_back(holding, id);
-    holding += std::min<double>(live.demand.blocks.size(), threads);
+    holding += threads_it_can_use(live.demand, threads);
   }
   count_walk(live_jobs, 3);
   std::ranges::sort(turns);
@@ -44,7 +52,7 @@ std::map<JobId, Forecast> forecast(const LiveJobs& live_jobs, const Occupancy& o
     const control::Demand& demand = live_jobs.at(id).demand;
     const double start = ends.top();
     ends.pop();
-    ends.push(start + demand.core_seconds / std::min<double>(threads, demand.blocks.size()));
+    ends.push(start + demand.core_seconds / threads_it_can_use(demand, threads));
     forecasts.emplace(id, Forecast{static_cast<std::uint32_t>(forecasts.size() + 1), start});
   }
   return forecasts;

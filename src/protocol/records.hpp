@@ -65,7 +65,16 @@ class Records {
   /// The records whose keys start with `prefix`, sorted by key; nothing if they can't be had now.
   virtual void load(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Record>>)> done) = 0;
-  /// The same at less cost, but it may show a change that is then lost. Act on it only by a commit
+  /// The same without those whose keys go on with `but`, which then cost no time.
+  virtual void load_all_but(const std::string& prefix, const std::string& but,
+                            std::function<void(std::optional<std::vector<Record>>)> done) {
+    load(prefix, [left_out = prefix + but, done = std::move(done)](auto found) {
+      const auto is_left_out = [&](const Record& one) { return one.key.starts_with(left_out); };
+      if (found) std::erase_if(*found, is_left_out);
+      done(std::move(found));
+    });
+  }
+  /// As load() at less cost, but it may show a change that is then lost. Act on it only by a commit
   /// that is conditional on what it showed.
   virtual void peek(const std::string& prefix,
                     std::function<void(std::optional<std::vector<Record>>)> done) {

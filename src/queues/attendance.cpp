@@ -34,7 +34,7 @@ void Attendance::tick() {
   count_walk(jobs, 2);
   std::vector<JobId> abandoned;
   for (const auto& [id, live] : jobs) {
-    if (!job_table_.kept().at(id).attended) continue;
+    if (!job_table_.kept().at(id).attended || job_table_.unread().contains(id)) continue;
     const Duration absent = absent_[id] += period;
     if (seconds(absent) > grace(live, absent, others_wait)) abandoned.push_back(id);
   }

@@ -81,6 +81,23 @@ bool locks_out(const JobTable& job_table, const JobTable::Queue& queue, const Jo
   return false;
 }
 
+std::uint64_t results_of_running(JobTable& job_table) {
+  return claims_of_started(job_table, [](const LiveJob& other) {
+    return holds_nodes(other) * other.demand.lasting.outputs;
+  });
+}
+
+/// A submission is in no queue until its inputs have come, and any of those under way may become
+/// the first. So where that one might lack room, they go in turn.
+bool crowds_other_uploads(JobTable& job_table, const Job& job, std::uint64_t inputs,
+                          std::uint64_t room) {
+  const std::optional<std::uint64_t> of_others = job_table.fresh_bytes().largest_result_to_come();
+  if (!of_others) return false;
+  const std::uint64_t result = std::max(*of_others, lasting_bytes(job).outputs);
+  return inputs + job_table.fresh_bytes().sum() + results_of_running(job_table) + result >
+         at_least(room);
+}
+
 }  // namespace
 
 bool is_behind_others(const JobTable& job_table, const LiveJob& live) {
@@ -133,14 +150,19 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
   const auto found = job_table.queues().find(queue);
   const std::optional<std::uint64_t> room = room_on_disks(occupancy);
   const std::optional<std::uint64_t> size = room_after_removals(occupancy);
+  FreshBytes& fresh = job_table.fresh_bytes();
+  fresh.end_upload(job);
+  if (own > 0 && room && crowds_other_uploads(job_table, job, own, *room)) {
+    return fmt::format(
+        "the disks have no room for its inputs of {} beside those that are being uploaded",
+        format_bytes(own));
+  }
   if (own > 0 && room && size && found != job_table.queues().end() && !found->second.live.empty()) {
     const std::uint64_t sure = at_least(*room);
     const std::uint64_t next = largest_before(job_table, found->second, job_table.last_id() + 1,
                                               std::not_fn(placement::holds_nodes));
-    const std::uint64_t running = claims_of_started(job_table, [](const LiveJob& other) {
-      return holds_nodes(other) * other.demand.lasting.outputs;
-    });
-    const std::uint64_t coming = own + job_table.fresh_bytes().sum();
+    const std::uint64_t running = results_of_running(job_table);
+    const std::uint64_t coming = own + fresh.sum();
     const std::uint64_t claimed = running + largest_with_room(job_table, found->second, *room);
     const bool is_short = coming + running + next > sure;
     const bool harms = claimed > 0 && coming + claimed > sure;
@@ -151,7 +173,7 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
           format_bytes(own));
     }
   }
-  job_table.fresh_bytes().add(own);
+  if (own > 0) fresh.begin_upload(job, own);
   return std::nullopt;
 }
 

@@ -79,10 +79,14 @@ void JobTable::load(const Record& record) {
   const JobId id = keys::id_in(record.key);
   if (is(keys::count)) forgotten_.infer_from(last_id_ = from_record<JobId>(record));
   if (is(keys::job)) index(kept_[id] = from_record<JobRecord>(record));
+  if (is(keys::job) && live_.contains(id)) {
+    unread_.insert(id);
+    queues_.at(kept_.at(id).summary.queue).unread.insert(id);
+  }
   if (is(keys::forgotten)) forgotten_.load(record);
   if (is(setback_prefix)) load_setback(record);
   const bool of_live_job =
-      is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::spec) || is(keys::reserve);
+      is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::reserve);
   if (of_live_job && !live_.contains(id))
     fail("the record '{}' is of no unfinished job", record.key);
   if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);
@@ -91,7 +95,13 @@ void JobTable::load(const Record& record) {
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
   if (is(keys::run) && live_.at(id).run.epoch > 0) started_.insert(id);
   if (is(keys::token)) spend(from_record<Token>(record), id);
-  if (is(keys::spec)) specify(live_.at(id), from_record<SpecRecord>(record));
+}
+
+void JobTable::load_spec(const Record& spec) {
+  const JobId id = keys::id_in(spec.key);
+  specify(live_.at(id), from_record<SpecRecord>(spec));
+  unread_.erase(id);
+  queues_.at(kept_.at(id).summary.queue).unread.erase(id);
 }
 
 /// Nodes still hold the pieces and the fences of what was forgotten, and may still run it, so no id
@@ -372,6 +382,7 @@ void JobTable::abandon(JobId id) {
 
 void JobTable::end(JobRecord& record, JobState state, std::optional<Record> result) {
   const JobId id = record.summary.id;
+  ADHEX_CHECK(!unread_.contains(id));
   check_job(live_.at(id));  // If it has changed, this end is never recorded.
   spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
                record.summary.reason);

@@ -24,12 +24,19 @@ class JobTable {
   JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
            Callback changed);
 
-  /// Takes the records in the order of their keys, and ignores those of others. It changes none.
+  /// Takes the records in the order of their keys, and ignores those of others and the specs. It
+  /// changes none.
   void load(const Record& record);
-  /// Once all records are loaded, for each unfinished job. One of an earlier release begins its
+  /// After all those, and for some jobs long after: see spec_reader.hpp.
+  void load_spec(const Record& spec);
+  /// The unfinished jobs whose specs have not been loaded.
+  const std::set<JobId>& unread() const { return unread_; }
+  /// Before the leader serves, for each unfinished job.
+  void note_setback(JobId id);
+  /// After that and load_spec(). A job of an earlier release begins its
   /// evaluation again in this one's arithmetic. One that nodes can't safely run is refused.
   void adopt(JobId id);
-  /// Once all are adopted.
+  /// After the last note_setback().
   void finish_loading();
 
   /// The job that this user's token made, if it is kept.
@@ -95,6 +102,7 @@ class JobTable {
   struct Queue {
     std::set<JobId> kept;
     std::set<JobId> live;
+    std::set<JobId> unread;
 
     /// All later jobs wait for it. With none, it is the highest id that there can be.
     JobId first_live() const;
@@ -128,7 +136,6 @@ class JobTable {
   static void release_held(placement::LiveJob& live, control::Change& change);
 
   // In job_table_upgrade.cpp.
-  void skip_forgotten(placement::LiveJob& live);
   void drop_evaluation(placement::LiveJob& live);
   void upgrade(placement::LiveJob& live);
 
@@ -140,6 +147,7 @@ class JobTable {
   std::map<JobId, control::JobRecord> kept_;
   placement::LiveJobs live_;
   std::set<JobId> started_;
+  std::set<JobId> unread_;
   std::map<std::string, Queue> queues_;
   std::map<control::Token, JobId> tokens_;
   /// The tokens of removed jobs, oldest first, against a late copy of their submission.
@@ -147,7 +155,7 @@ class JobTable {
   std::map<control::Token, JobId> last_removed_;
   std::set<JobId> spent_ids_;
   Forgotten forgotten_;
-  std::optional<control::Change> setback_;  ///< What records it, once all jobs are adopted.
+  std::optional<control::Change> setback_;  ///< What records it, once all jobs have noted it.
   placement::AwakeHistory awake_history_;
   Room room_;
   FreshBytes fresh_bytes_{host_};

@@ -23,7 +23,6 @@ const char* const cause = "adhex was upgraded";
 
 void JobTable::adopt(JobId id) {
   placement::LiveJob& live = live_.at(id);
-  if (setback_) skip_forgotten(live);
   const bool outdated = is_outdated(live.job);
   if (outdated && live.progress) drop_evaluation(live);
   try {
@@ -34,7 +33,9 @@ void JobTable::adopt(JobId id) {
   }
 }
 
-void JobTable::skip_forgotten(placement::LiveJob& live) {
+void JobTable::note_setback(JobId id) {
+  if (!setback_) return;
+  placement::LiveJob& live = live_.at(id);
   live.run.skipped = std::max(live.run.skipped, forgotten_.skipped(live.id));
   if (live.run.active) {
     end_epoch(live, {"the records were set back", live.standing});

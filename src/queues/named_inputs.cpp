@@ -45,6 +45,7 @@ void NamedInputs::hash(const Job& job, Callback then) {
 }
 
 bool NamedInputs::is_unnamed(const Hash& content) {
+  if (!job_table_.unread().empty()) return false;
   const std::size_t gone = job_table_.gone();
   if (!counting_ && gone_at_count_ != gone && recounting_.due(host_.now())) {
     gone_at_count_ = gone;

@@ -189,6 +189,8 @@ TEST(Keeper, PagesMissNoRecordOfAnyFolder) {
   EXPECT_EQ(cluster.contents(0), expected);
   EXPECT_EQ(cluster.load(0, "").value().size(), expected.size());
   EXPECT_EQ(cluster.load(0, "b/").value().size(), 144 + 145);
+  EXPECT_EQ(cluster.load(0, "", "b/c/").value().size(), expected.size() - 144);
+  EXPECT_EQ(cluster.load(0, "b/", "d/").value().size(), 144);
 }
 
 TEST(Keeper, EtcdRefusesTheCertificatesOfResearchers) {

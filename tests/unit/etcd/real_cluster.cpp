@@ -84,9 +84,10 @@ Committed RealCluster::commit(int index, const Transaction& transaction) {
                         [&](Keeper& keeper, auto done) { keeper.commit(transaction, done); });
 }
 
-std::optional<std::vector<Record>> RealCluster::load(int index, const std::string& prefix) {
+std::optional<std::vector<Record>> RealCluster::load(int index, const std::string& prefix,
+                                                     const std::string& but) {
   return ask<std::optional<std::vector<Record>>>(
-      index, [&](Keeper& keeper, auto done) { keeper.load(prefix, done); });
+      index, [&](Keeper& keeper, auto done) { keeper.load_all_but(prefix, but, done); });
 }
 
 RecordsHealth RealCluster::health(int index) {

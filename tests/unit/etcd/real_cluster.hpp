@@ -45,7 +45,8 @@ class RealCluster {
     return promise->get_future().get();
   }
   Committed commit(int index, const Transaction& transaction);
-  std::optional<std::vector<Record>> load(int index, const std::string& prefix);
+  std::optional<std::vector<Record>> load(int index, const std::string& prefix,
+                                          const std::string& but = {});
   RecordsHealth health(int index);
 
   /// These try until the node answers, and throw if it never does.

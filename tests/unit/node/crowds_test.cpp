@@ -72,6 +72,29 @@ TEST_F(Crowds, ANewLeaderAnswersNothingFromHalfALoad) {
   EXPECT_EQ(status(2000).place_in_line, 2000);
 }
 
+TEST_F(Crowds, ANewLeaderServesLongBeforeItHasReadLongQueues) {
+  lose("n15");
+  Job job = needing_all(job_taking(10, {16, 1, 1}));
+  job.provenance = {.release = "0.2.0", .keys = std::string(50'000, ' ')};
+  job.inputs["map"].assign(16, {1, 1});
+  submit(user_of(1), needing_all(job));
+  records.loaded_bytes_per_second = 1'000'000;
+  restart_with_copies(2000);
+  services("n3").held.inputs = {input_piece(user_of(1).name, {1, 1}).content};
+  const Duration began = world.now();
+  EXPECT_EQ(ask(user_of(0), jobs::GetCluster{}).queues.at(0).queued, 50);
+  const jobs::ChangeJob cancel{1999, jobs::ChangeJob::Action::cancel};
+  EXPECT_EQ(ask(user_of(1999), cancel).state, JobState::cancelled);
+  EXPECT_TRUE(wait(submit(alice, job_taking(1, {1, 1, 1}))).released);
+  restart("n15");
+  EXPECT_EQ(start_of(1).assignment.job.provenance.keys.size(), 50'000U);
+  EXPECT_LT(world.now() - began, 30s);
+  EXPECT_EQ(status(1900).waits_for, "the new leader to read its queue");
+  world.run_for(2min);
+  EXPECT_NE(status(1900).waits_for, "the new leader to read its queue");
+  EXPECT_THAT(services("n3").collected.inputs, SizeIs(0));
+}
+
 TEST_F(Crowds, ThousandsOfWaitersShareOneForecast) {
   lose("n15");
   submit(user_of(1), needing_all(job_of({16, 1, 1})));

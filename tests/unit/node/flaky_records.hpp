@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/memory_records.hpp"
+#include "control/record_parts.hpp"
 #include "sim/sim_host.hpp"
 
 namespace adhex::node {
@@ -16,6 +17,8 @@ struct SharedTable {
   std::map<std::string, int> loads;  ///< By prefix.
   /// If it is set, a commit takes effect only once its bytes have come.
   std::optional<std::int64_t> bytes_per_second;
+  /// If it is set, a load takes as long as its bytes do.
+  std::optional<std::int64_t> loaded_bytes_per_second;
   /// Until then only peeks are answered, as while etcd elects. Waiting commits then race.
   Duration stalled_until{};
   bool lone = false;
@@ -30,26 +33,22 @@ class FlakyRecords final : public Records {
 
   bool is_keeper() const override { return std::ranges::count(shared_.keepers, host_.name()) > 0; }
 
-  void load(const std::string& prefix,
-            std::function<void(std::optional<std::vector<Record>>)> done) override {
+  void load(const std::string& prefix, control::Loaded done) override {
+    load_all_but(prefix, {}, std::move(done));
+  }
+  void load_all_but(const std::string& prefix, const std::string& but,
+                    control::Loaded done) override {
     if (stall() > Duration{}) return host_.after(stall(), [=] { done(std::nullopt); });
-    peek(prefix, std::move(done));
+    read(prefix, but, done);
   }
-  void peek(const std::string& prefix,
-            std::function<void(std::optional<std::vector<Record>>)> done) override {
-    ++shared_.loads[prefix];
-    const auto found = reachable() ? std::optional(shared_.table.load(prefix)) : std::nullopt;
-    host_.after(delay(), [=] { done(found); });
-  }
+  void peek(const std::string& prefix, control::Loaded done) override { read(prefix, {}, done); }
 
   void commit(Transaction transaction, std::function<void(Committed)> done) override {
     ++shared_.commits;
     if (stall() > Duration{})
       return host_.after(stall() + 30 * delay(), [=, this] { take(transaction, done); });
     if (!shared_.bytes_per_second) return take(transaction, done);
-    std::int64_t bytes = 0;
-    for (const Record& put : transaction.puts) bytes += static_cast<std::int64_t>(put.value.size());
-    host_.after(Duration(1s) * bytes / *shared_.bytes_per_second,
+    host_.after(time_for(transaction.puts, *shared_.bytes_per_second),
                 [=, this] { take(transaction, done); });
   }
 
@@ -63,6 +62,21 @@ class FlakyRecords final : public Records {
   }
 
  private:
+  static Duration time_for(const std::vector<Record>& records, std::int64_t bytes_per_second) {
+    std::int64_t bytes = 0;
+    for (const Record& record : records) bytes += static_cast<std::int64_t>(record.value.size());
+    return Duration(1s) * bytes / bytes_per_second;
+  }
+
+  void read(const std::string& prefix, const std::string& but, const control::Loaded& done) {
+    ++shared_.loads[prefix];
+    auto found = reachable() ? std::optional(shared_.table.load(prefix)) : std::nullopt;
+    if (found && !but.empty())
+      std::erase_if(*found, [&](const Record& one) { return one.key.starts_with(prefix + but); });
+    const auto& rate = shared_.loaded_bytes_per_second;
+    host_.after(delay() + (found && rate ? time_for(*found, *rate) : 0s), [=] { done(found); });
+  }
+
   void take(const Transaction& transaction, const std::function<void(Committed)>& done) {
     Committed committed;
     if (reachable() && !world_.random.chance(shared_.unknown)) {

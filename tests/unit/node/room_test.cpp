@@ -309,6 +309,21 @@ TEST_F(FillingDisks, LaterInputsLeaveItToo) {
   EXPECT_TRUE(brings_input("/other"));
 }
 
+TEST_F(FillingDisks, InputsThatComeSideBySideLeaveRoomForTheFirstResult) {
+  const auto is_asked_for_input = [&](std::uint64_t number) {
+    Job job = with_result_of(64);
+    job.inputs["x"] = {{number, 1}};
+    stage.missing_inputs.insert({number, 1});
+    return ask_once("n0", alice, jobs::Submit{std::to_string(number), "", job}).has_value();
+  };
+  std::uint64_t uploads = 0;
+  while (uploads < 40 && is_asked_for_input(uploads + 1)) ++uploads;
+  EXPECT_THAT(uploads, AllOf(Ge(8U), Le(16U)));
+  EXPECT_TRUE(is_asked_for_input(1)) << "a retry counts once";
+  pass(35s);  // Their callers have gone.
+  EXPECT_TRUE(is_asked_for_input(50));
+}
+
 TEST_F(FillingDisks, InputsWaitForNoRemovalUnlessThatCouldNotHelpAfterThem) {
   inputs_ = 50;  // Those of released results.
   pass(12s);
