@@ -106,8 +106,9 @@ void Driver::begin(saves::CheckpointPlan planned) {
   work_.emplace(assignment_, std::move(planned), started_);
   if (stops_fit_) work_->program.stop_fit();
   pacer_.expect(work_->plan.save_seconds());
-  // One fault may be a move, or a machine that is gone for good.
-  if (work_->recoveries.all().size() > 1)
+  // A first fault may be a machine that is gone for good, and a move is no sign of faults at all.
+  if (work_->recoveries.all().size() > 1 &&
+      !std::ranges::all_of(assignment_.interruptions, &Interruption::is_move))
     pacer_.expect_faults(host_.now(), assignment_.interruptions.size() > 1);
   if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;

@@ -34,6 +34,14 @@ std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
   return std::min(memory, job.resources.memory_per_node.value_or(memory));
 }
 
+/// An even part of the free disk, or more for a job that is larger than the node's others. Saves
+/// grow about as the memory that a job needs.
+std::uint64_t disk_for(const control::Weight& weight, const Occupancy::Use& use) {
+  const std::uint64_t free = use.capacity().free_disk;
+  const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
+  return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
+}
+
 }  // namespace
 
 bool is_small(const LiveJob& live) {
@@ -204,8 +212,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     const std::uint64_t most = within_limit(live.job, weight.least() + spare);
-    shares.push_back({std::min(weight.ample, most), capacity.free_disk / (use.jobs.size() + 1),
-                      capacity.threads, most});
+    shares.push_back({std::min(weight.ample, most), disk_for(weight, use), capacity.threads, most});
   }
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save.
   const std::uint64_t largest = std::ranges::max(shares, {}, &Share::memory).memory;

@@ -29,7 +29,8 @@ struct Interruption {
   double seconds_ago = 0;
   bool unused = false;  ///< Holds its place in stored records.
   Epoch epoch = 0;
-  ADHEX_FIELDS(cause, standing, seconds_ago, unused, epoch)
+  bool is_move = false;  ///< The leader asked for it, and nothing has failed.
+  ADHEX_FIELDS(cause, standing, seconds_ago, unused, epoch, is_move)
 };
 
 /// An unfinished job's timeline, as far as it went. See timeline/copies.hpp.

@@ -221,8 +221,11 @@ void Epochs::note_crash(const NodeName& node, JobId job) {
 
 void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool keeps_pass) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  job_table_.end_epoch(
-      live, {.cause = cause, .standing = live.standing, .seconds_ago = seconds(ago)}, keeps_pass);
+  const Interruption interruption{.cause = cause,
+                                  .standing = live.standing,
+                                  .seconds_ago = seconds(ago),
+                                  .is_move = live.move.is_ordered() && cause == live.move.cause};
+  job_table_.end_epoch(live, interruption, keeps_pass);
   live.standing.effort = {};
   live.standing.lack = Lack::none;
   live.standing.stuck.reset();

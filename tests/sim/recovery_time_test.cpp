@@ -360,6 +360,19 @@ TEST_F(PlannedMove, HasTheHeirOpenItsLinksFirst) {
   EXPECT_THAT(greeted, testing::SizeIs(7));
 }
 
+TEST_F(PlannedMove, AndASecondOneMakeSavesNoMoreFrequent) {
+  world.run_for(5s);
+  nodes = audit.placements().at(0);
+  world.call_and_wait(cluster.leader()->name(), Service::jobs, {"root", true},
+                      jobs::encode_request(jobs::ChangeNode{bystander()}));
+  world.run_for(6s);
+  const std::size_t before = audit.saves();
+  world.run_for(15s);
+  EXPECT_LE(audit.saves() - before, 7U);
+  extra_seconds();
+  EXPECT_THAT(errand.outcome().recoveries, testing::SizeIs(2));
+}
+
 TEST_F(PlannedMove, BecomesARecoveryIfTheLeaverDies) {
   ASSERT_TRUE(world.run_until([&] { return !preloaded.empty(); }, 2s));
   cluster.kill(node(bystander()));

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "model/larchmont.hpp"
+#include "saves/checkpoint_plan.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
@@ -199,6 +200,18 @@ TEST(AFirstJob, LeavesOutOneSlowMachineAndGivesAnotherLess) {
   for (int block = 0; block < 64; ++block) ++blocks[placement.of(block)];
   EXPECT_EQ(blocks["n5"], 0);
   EXPECT_LE(blocks["n9"], 2);
+}
+
+TEST(AJobBesideManyTinyOnes, HasTheDiskForAllItsCheckpoints) {
+  FakeCluster cluster({.nodes = 2, .threads = 32, .keepers = 1});
+  const Job job = job_taking(5, {1, 1, 1});
+  for (const char* node : {"n0", "n1"})
+    cluster.services(node).free_disk = 8 * footprints(job)[0].disk;
+  cluster.world.run_for(12s);
+  for (int user = 0; user < 30; ++user)
+    cluster.start_of(cluster.submit({std::to_string(user)}, job_of({1, 1, 1}, {8, 8, 8}, 400'000)));
+  const saves::CheckpointPlan plan(cluster.start_of(cluster.submit(alice, job)).assignment);
+  EXPECT_FALSE(plan.whole().work.advances_again);
 }
 
 TEST(SpeedTrials, AreRareAndStopWhileANodeHasBlocks) {
