@@ -38,6 +38,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Velocities in m/s](velocities.md)
 - [Models as plug-ins](plug-ins.md)
 - [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)
+- [CellML files become plug-ins through a graph of terms](cellml.md)
 
 ## Ghosts, checkpoints and saves
 

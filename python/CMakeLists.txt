@@ -17,9 +17,9 @@ endif()
 
 # build/python holds the package as a wheel has it, so that the tests can import it from there.
 set(package ${CMAKE_CURRENT_BINARY_DIR}/adhex)
-file(MAKE_DIRECTORY ${package}/bin)
+file(MAKE_DIRECTORY ${package}/bin ${package}/_cellml)
 file(CREATE_LINK ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/adhex ${package}/bin/adhex SYMBOLIC)
-file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/adhex adhex/*.py)
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/adhex adhex/*.py)
 foreach(module IN LISTS modules)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/adhex/${module} ${package}/${module} SYMBOLIC)
 endforeach()

@@ -15,4 +15,5 @@ def main() -> None:
     program = os.path.join(os.path.dirname(package.origin), "bin", "adhex")
     # The program finds its headers, and an etcd, from where the command is.
     os.environ["ADHEX_LAUNCHER"] = os.path.realpath(sys.argv[0])
+    os.environ.setdefault("ADHEX_PYTHON", sys.executable)
     os.execv(program, ["adhex", *sys.argv[1:]])

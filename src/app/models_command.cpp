@@ -1,9 +1,11 @@
 #include <chrono>
 #include <fstream>
+#include <regex>
 #include <thread>
 
 #include "app/commands.hpp"
 #include "app/terminal.hpp"
+#include "formats/text.hpp"
 #include "model/equation.hpp"
 #include "os/files.hpp"
 #include "os/plugins.hpp"
@@ -56,13 +58,17 @@ struct BuildOptions : CommonOptions {
   fs::path folder;
 };
 
+bool runs_well(os::Command command) {
+  command.dies_with_parent = true;
+  os::Process process(command);
+  while (!process.exit_code()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return process.exit_code() == 0;
+}
+
 void run_cmake(std::vector<std::string> arguments, const fs::path& log) {
   const auto cmake = os::find_program("cmake");
   if (!cmake) fail("building a model needs cmake and a C++ compiler, and there is no cmake");
-  os::Process process(
-      {.program = *cmake, .arguments = std::move(arguments), .log = log, .dies_with_parent = true});
-  while (!process.exit_code()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  if (process.exit_code() == 0) return;
+  if (runs_well({.program = *cmake, .arguments = std::move(arguments), .log = log})) return;
   std::ifstream lines(log);
   std::string first_error;
   for (std::string line; std::getline(lines, line);) {
@@ -91,7 +97,8 @@ adhex_add_model(model "${source}")
   return work / "build/model.so";
 }
 
-void build_model(const BuildOptions& options) {
+/// `more` is added to what --json prints.
+void build_and_report(const BuildOptions& options, const Json& more) {
   const os::TemporaryFolder work;
   const fs::path built = compile(options.source, work.path());
   const model::EquationInfo& info = os::load_plugin(built).info();
@@ -99,8 +106,66 @@ void build_model(const BuildOptions& options) {
   fs::create_directories(options.folder);
   os::write_file(file, os::read_file(built).view());
   fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
-  if (options.json) return print_json(model_json(info));
+  Json json = model_json(info);
+  json.update(more);
+  if (options.json) return print_json(json);
   print_table({{"model", info.name}, {"version", info.version}, {"written to", file.string()}});
+}
+
+void build_model(const BuildOptions& options) { build_and_report(options, Json::object()); }
+
+struct ImportOptions : BuildOptions {
+  std::string name;
+  std::vector<std::string> parameters;
+};
+
+std::string name_of_import(const ImportOptions& options) {
+  static const std::regex valid("[a-z][a-z0-9_-]{0,63}");
+  const std::string name =
+      options.name.empty() ? formats::lowercase(options.source.stem().string()) : options.name;
+  if (name.size() > 64 || !std::regex_match(name, valid)) {
+    bad_input(R"(a model can't be called "{}"; give a --name of small letters, figures and dashes)",
+              formats::excerpt(name));
+  }
+  return name;
+}
+
+/// Myokit is a Python package, so python/adhex/_cellml does this. Returns its header and its notes.
+Json convert_cellml(const ImportOptions& options, const std::string& name) {
+  const char* chosen = std::getenv("ADHEX_PYTHON");
+  const auto python = chosen != nullptr ? fs::path(chosen) : os::find_program("python3");
+  if (!python) fail("importing a model needs Python, and there is no python3; see ADHEX_PYTHON");
+  const os::TemporaryFolder work;
+  const fs::path answer = work.path() / "answer.json";
+  os::Command command{.program = *python,
+                      .arguments = {"-P", "-m", "adhex._cellml", answer, options.source, name},
+                      .log = work.path() / "log"};
+  std::ranges::copy(options.parameters, std::back_inserter(command.arguments));
+  if (!runs_well(command)) {
+    std::ifstream lines(command.log);
+    std::string last;
+    for (std::string line; std::getline(lines, line);) last = line;
+    fail(
+        "{} could not convert the model: {}. It needs the package adhex[cellml]; ADHEX_PYTHON "
+        "names another Python",
+        python->string(), last);
+  }
+  Json json = Json::parse(os::read_file(answer).view());
+  if (json.contains("refusal"))
+    bad_input("{}: {}", options.source.string(), json["refusal"].get<std::string>());
+  return json;
+}
+
+void import_model(const ImportOptions& options) {
+  const std::string name = name_of_import(options);
+  const Json converted = convert_cellml(options, name);
+  for (const Json& note : converted["notes"]) print_note(note.get<std::string>());
+  BuildOptions build = options;
+  build.source = options.folder / (name + ".cellml.hpp");
+  fs::create_directories(options.folder);
+  os::write_file(build.source, converted["header"].get<std::string>());
+  print_note(fmt::format("building {}, which can take minutes", build.source.string()));
+  build_and_report(build, {{"notes", converted["notes"]}});
 }
 
 }  // namespace
@@ -115,6 +180,22 @@ void add_models_command(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingFile);
   build.add_option("--out", options.folder, "The folder of plug-ins")->required()->type_name("DIR");
+  auto [importing, imported] =
+      add_command(models, "import", "Make a plug-in of a CellML file", import_model);
+  importing.add_option("file", imported.source, "The CellML file")
+      ->required()
+      ->check(CLI::ExistingFile);
+  importing.add_option("--out", imported.folder, "The folder of plug-ins")
+      ->default_val("models")
+      ->type_name("DIR");
+  importing.add_option("--name", imported.name, "The model's name; by default the file's")
+      ->type_name("NAME");
+  importing
+      .add_option(
+          "--parameter", imported.parameters,
+          "A constant that jobs may set or fit, in place of the conductances; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("NAME");
 }
 
 }  // namespace adhex::app

@@ -1,0 +1,1 @@
+"""Turns a CellML file into a plug-in's header, for `adhex models import`."""

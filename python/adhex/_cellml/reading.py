@@ -1,0 +1,207 @@
+"""Reads a CellML file through Myokit: in ms and mV, and without the model's own stimulus."""
+
+import math
+import re
+import warnings
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import myokit
+import myokit.formats
+from myokit.lib import guess
+
+from .._errors import BadInputError
+from .cell import Cell, Parameter
+from .terms import ONE, VOLTAGE, ZERO, Term, affine_slope, make, number, symbol
+
+MOST_INPUTS = 64  # States and parameters together.
+MOST_CHOSEN = 12  # Each parameter slows the reverse pass.
+TAKEN_NAMES = {"v", "dt", "chi", "cm", "name", "scale", "threshold"}
+
+
+def _power(base: Term, exponent: Term) -> Term:
+    """Products are quicker than pow, and have a slope for a negative base."""
+    n = exponent.value
+    if exponent.symbols or not (2 * n).is_integer() or abs(n) > 16:
+        return make("pow", base, exponent)
+    if n < 0:
+        return ONE / _power(base, number(-n))
+    if n <= 1:
+        return {0: ONE, 0.5: make("sqrt", base), 1: base}[n]
+    half = max(1, n // 2)
+    return _power(base, number(half)) * _power(base, number(n - half))
+
+
+def _at_least(a: Term, b: Term) -> Term:
+    return make("not", make("<", a, b))
+
+
+def _equal(a: Term, b: Term) -> Term:
+    return make("and", _at_least(a, b), _at_least(b, a))
+
+
+def _piecewise(*parts: Term) -> Term:
+    return make("where", *parts[:2], _piecewise(*parts[2:])) if parts[1:] else parts[0]
+
+
+# By the names of Myokit's classes.
+BUILDERS: dict[str, Callable[..., Term]] = {
+    "Plus": lambda a, b: a + b,
+    "Minus": lambda a, b: a - b,
+    "Multiply": lambda a, b: a * b,
+    "Divide": lambda a, b: a * (ONE / b) if a.symbols and not b.symbols else a / b,
+    "PrefixPlus": lambda a: a,
+    "PrefixMinus": lambda a: a * -1,
+    "Power": _power,
+    "Sqrt": lambda a: make("sqrt", a),
+    "Exp": lambda a: make("exp", a),
+    "Log": lambda a, base=math.e: make("log", a) / make("log", base),
+    "Log10": lambda a: make("log", a) / math.log(10),
+    "Abs": lambda a: make("abs", a),
+    "Less": lambda a, b: make("<", a, b),
+    "More": lambda a, b: make("<", b, a),
+    "LessEqual": lambda a, b: _at_least(b, a),
+    "MoreEqual": _at_least,
+    "Equal": _equal,
+    "NotEqual": lambda a, b: make("not", _equal(a, b)),
+    "Not": lambda a: make("not", a),
+    "And": lambda a, b: make("and", a, b),
+    "Or": lambda a, b: make("not", make("and", make("not", a), make("not", b))),
+    "If": _piecewise,
+    "Piecewise": _piecewise,
+}
+
+
+def _term_of(expression: Any, owner: Any, known: dict[Any, Term]) -> Term:
+    """`known` has the terms of Myokit's names and derivatives, and gains those that are met."""
+    if isinstance(expression, myokit.LhsExpression):
+        variable = expression.var()
+        if expression not in known:
+            if variable.binding() == "time":
+                raise BadInputError(f"{owner} depends on the time, as only the stimulus may")
+            known[expression] = _term_of(variable.rhs(), variable, known)
+        return known[expression]
+    parts = [_term_of(part, owner, known) for part in expression]
+    kind = type(expression).__name__
+    if kind in BUILDERS:
+        return BUILDERS[kind](*parts)
+    if any(part.symbols for part in parts):
+        raise BadInputError(f"{owner} uses {kind.lower()}, which a cell's step may not")
+    return number(expression.eval())
+
+
+def _factor_to(unit: str, variable: Any, role: str) -> float:
+    own = variable.unit(myokit.UNIT_STRICT)
+    try:
+        return float(myokit.Unit.conversion_factor(own, unit))
+    except myokit.IncompatibleUnitError:
+        raise BadInputError(
+            f"its {role} {variable} has the unit {own}, which can't be converted to {unit}"
+        ) from None
+
+
+def _short_names(variables: list[Any], taken: set[str]) -> list[str]:
+    """In small letters. A name that is not unique has its component's before it."""
+    plain, names = [variable.name().lower() for variable in variables], list[str]()
+    for variable, own in zip(variables, plain, strict=True):
+        is_free = plain.count(own) == 1 and own not in taken
+        name = own if is_free else variable.qname().lower().replace(".", "_")
+        while name in names or name in taken:
+            name += "_"
+        names.append(name)
+    return names
+
+
+class CellFile:
+    def __init__(self, path: Path) -> None:
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                self._model = myokit.formats.importer("cellml").model(str(path))
+            self._model.validate()
+        except myokit.MyokitError as error:
+            raise BadInputError(f"Myokit can't read it as CellML: {error}") from None
+        voltage = guess.membrane_potential(self._model)
+        if voltage is None or not voltage.is_state():
+            raise BadInputError("none of its states is the membrane's voltage")
+        self._states = [voltage, *(s for s in self._model.states() if s is not voltage)]
+        if len(self._states) > MOST_INPUTS:
+            raise BadInputError(
+                f"its {len(self._states)} states are past the limit of {MOST_INPUTS}"
+            )
+        self._names = ["v", *_short_names(self._states[1:], TAKEN_NAMES)]
+        self._to_mv = _factor_to("mV", voltage, "voltage")
+        self._to_ms = _factor_to("ms", self._model.time(), "time")
+        self._stimulus = guess.stimulus_current(self._model)
+        if self._stimulus is None:  # Myokit passes over one whose unit is not a current's.
+            named = (v for v in self._model.variables() if re.fullmatch("(?i)i_?stim", v.name()))
+            self._stimulus = next(named, None)
+        if (start := voltage.initial_value(as_float=True) * self._to_mv) >= -10:
+            raise BadInputError(f"its voltage {voltage} starts at {start:g} mV, far above any rest")
+
+    def notes(self) -> list[str]:
+        found = [f"the voltage is {self._states[0]}"]
+        if self._to_mv != 1 or self._to_ms != 1:
+            found.append("the voltage and the time were converted to mV and ms")
+        if self._stimulus is not None:
+            found.append(f"its own stimulus, {self._stimulus}, was set to 0")
+        return found
+
+    def cell(self, wanted: list[str]) -> Cell:
+        """Other constants than `wanted` are folded in. With none, the conductances are chosen."""
+        room = MOST_INPUTS - len(self._states)
+        kept = list(dict.fromkeys(map(self._constant_called, wanted)))
+        if len(kept) > room:
+            raise BadInputError(f"its {len(self._states)} states leave room for {room} parameters")
+        return self._with_parameters(kept or self._conductances()[: min(room, MOST_CHOSEN)])
+
+    def _constants(self) -> list[Any]:
+        return [v for v in self._model.variables(const=True, deep=True) if v is not self._stimulus]
+
+    def _constant_called(self, name: str) -> Any:
+        found = [v for v in self._constants() if name in (v.name(), v.qname())]
+        if len(found) > 1:
+            raise BadInputError(f"--parameter {name} may be {' or '.join(map(str, found))}")
+        if not found:
+            raise BadInputError(f"--parameter {name} is none of its constants")
+        return found[0]
+
+    def _conductances(self) -> list[Any]:
+        """Constants that are named or tagged as such, and that scale a part of the current."""
+
+        def is_tagged(variable: Any) -> bool:
+            return str(variable.meta.get("oxmeta")).endswith("_conductance")
+
+        def scales_a_tagged(variable: Any) -> bool:
+            return is_tagged(variable) or any(map(is_tagged, variable.refs_by()))
+
+        named = [
+            v
+            for v in self._constants()
+            if v.is_literal()
+            and v.eval() > 0
+            and (is_tagged(v) or re.match(r"G|g_|g[A-Z]|P_?Ca", v.name()))
+        ]
+        named.sort(key=lambda v: (not scales_a_tagged(v), v.qname()))
+        cell = self._with_parameters(named)
+        slopes = [affine_slope(cell.rates[0], symbol(p.name)) for p in cell.parameters]
+        return [v for v, slope in zip(named, slopes, strict=True) if slope not in (None, ZERO)]
+
+    def _with_parameters(self, kept: list[Any]) -> Cell:
+        names = _short_names(kept, {*TAKEN_NAMES, *self._names})
+        known = {
+            myokit.Name(variable): symbol(name)
+            for variable, name in zip(self._states + kept, self._names + names, strict=True)
+        }
+        known[myokit.Name(self._states[0])] = VOLTAGE * (1 / self._to_mv)
+        if self._stimulus is not None:
+            known[myokit.Name(self._stimulus)] = ZERO
+        rates = [_term_of(s.lhs(), s, known) * (1 / self._to_ms) for s in self._states]
+        initial = [float(state.initial_value(as_float=True)) for state in self._states]
+        rates[0] *= self._to_mv
+        initial[0] *= self._to_mv
+        parameters = [
+            Parameter(name, str(v.unit() or "1").strip("[]"), float(v.eval()), v.qname())
+            for v, name in zip(kept, names, strict=True)
+        ]
+        return Cell(dict(zip(self._names, initial, strict=True)), rates, parameters)

@@ -1,0 +1,135 @@
+"""One action potential of one cell. It shows which step the model needs, and what still jumps."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .._errors import BadInputError
+from .cell import Cell
+from .terms import Term, evaluated, ordered
+
+STEPS = [0.02 / 2**halvings for halvings in range(6)]  # ms
+STIMULUS = 50.0  # mV/ms, until the voltage is at
+EXCITED = -20.0  # mV
+LONGEST = 1500.0  # ms
+AGREEMENT = 0.4  # ms, between the durations at a step and at half of it.
+
+PYTHON = {
+    "pow": "power({}, {})",
+    "not": "not {}",
+    "where": "{1} if {0} else {2}",
+    "/": "{0} / {1} if {1} else nan",
+    "exp": "inf if {0} > 709 else exp({0})",
+    "exprel": "inf if {0} > 709 else expm1({0}) / {0} if {0} else 1.0",
+    "log": "log({0}) if {0} > 0 else nan",
+    "sqrt": "sqrt({0}) if {0} >= 0 else nan",
+    "abs": "abs({})",
+} | {sign: f"{{}} {sign} {{}}" for sign in ("+", "-", "*", "<", "and")}
+
+
+def _power(base: float, exponent: float) -> float:
+    try:
+        return math.pow(base, exponent)
+    except (ValueError, OverflowError):
+        return math.nan
+
+
+def _compiled_step(cell: Cell, dt: float) -> Callable[[list[float]], list[float]]:
+    """As straight Python, which is far quicker than walking the terms.
+
+    No text of the file gets into it, only numbers.
+    """
+    steps = cell.next_states()
+    places = {name: f"state[{i}]" for i, name in enumerate(cell.initial)}
+    places |= {name: repr(value) for name, value in {**cell.defaults, "dt": dt}.items()}
+    lines = ["def step(state):"]
+    for term in ordered(steps):
+        parts = [f"t{part.age}" for part in term.parts]
+        leaf = places.get(term.name, repr(term.value))
+        lines.append(f" t{term.age} = {PYTHON[term.operation].format(*parts) if parts else leaf}")
+    lines.append(f" return [{', '.join(f't{term.age}' for term in steps)}]")
+    scope: dict[str, Any] = {**vars(math), "power": _power}
+    exec("\n".join(lines), scope)
+    step: Callable[[list[float]], list[float]] = scope["step"]
+    return step
+
+
+@dataclass
+class Beat:
+    dt: float
+    duration: float  # Until the voltage is 80% of the way back, which may be never.
+    path: dict[str, Any]  # Each symbol's values on the way.
+
+
+def beat_of(cell: Cell, dt: float) -> Beat | None:
+    """None if the step is unstable."""
+    step, state = _compiled_step(cell, dt), list(cell.initial.values())
+    rest = min(state[0], -60.0)  # A pacemaker may start anywhere in its cycle.
+    path, peak, stride = [state], state[0], round(STEPS[0] / dt)
+    for n in range(round(LONGEST / dt)):
+        before, state = state[0], step(state)
+        if not (math.isfinite(sum(state)) and abs(state[0]) < 200):
+            return None
+        state[0] += min(dt * STIMULUS, max(0.0, EXCITED - cell.initial["v"] - n * dt * STIMULUS))
+        peak = max(peak, state[0])
+        if n % stride == 0:
+            path.append(state)
+        if peak > EXCITED - 10 and state[0] < (level := rest + 0.2 * (peak - rest)) <= before:
+            values = dict(zip(cell.initial, np.transpose(path), strict=True))
+            return Beat(
+                dt, dt * (n + (before - level) / (before - state[0])), values | cell.defaults
+            )
+    return Beat(dt, math.inf, {})
+
+
+def accurate_beat(cell: Cell) -> Beat:
+    """At the longest step that half of it agrees with."""
+    longer = None
+    for dt in STEPS:
+        beat = beat_of(cell, dt)
+        if beat and math.isinf(beat.duration):
+            raise BadInputError(f"an excited cell does not repolarise within {LONGEST:g} ms")
+        if longer and beat and abs(longer.duration - beat.duration) < AGREEMENT:
+            return longer
+        longer = beat
+    raise BadInputError(
+        f"it is too stiff: explicit steps of {STEPS[-2]:g} ms don't follow its action potential"
+    )
+
+
+def stiffness(cell: Cell, beat: Beat) -> float:
+    """How fast the voltage decays by itself at most, in 1/ms."""
+    rate, nudge = cell.rates[0], 1e-4
+    here, above = (evaluated([rate], beat.path | {"v": beat.path["v"] + d}) for d in (0, nudge))
+    return float(np.nanmax((here[rate] - above[rate]) / nudge, initial=0))
+
+
+def jumping_states(cell: Cell, beat: Beat) -> list[str]:
+    """Those whose rate has a branch that the beat takes while the two sides are apart."""
+    values = evaluated(cell.rates, beat.path)
+
+    def jumps(branch: Term) -> bool:
+        condition, then, otherwise = branch.parts
+        holds = np.broadcast_to(values[condition], beat.path["v"].shape)
+        before = np.flatnonzero(holds[1:] != holds[:-1])
+        if not before.size:
+            return False
+        share = np.full(before.size, 0.5)  # Of the way through each step in which it changes.
+        for halving in range(2, 32):
+            place = {
+                name: (1 - share) * beat.path[name][before] + share * beat.path[name][before + 1]
+                for name in cell.initial
+            }
+            there = evaluated(branch.parts, beat.path | place)
+            share += np.where(there[condition] == holds[before], 1, -1) / 2**halving
+        gap = np.abs(there[then] - there[otherwise])
+        return bool(np.any(gap > 1e-4 * np.abs(values[branch]).max()))
+
+    return [
+        name
+        for name, rate in zip(cell.initial, cell.rates, strict=True)
+        if any(term.operation == "where" and jumps(term) for term in ordered([rate]))
+    ]
