@@ -194,10 +194,7 @@ struct FitSpec {
   std::vector<std::string> notes;     ///< On what it takes from that fit.
   /// The bounds within which those of them that are cells' parameters were fitted.
   std::map<std::string, std::array<double, 2>> earlier_bounds;
-  std::string pinned_as_in;  ///< If not empty, its sites are pinned though it does not say so.
-  bool quadratic = false;    ///< Whether the file names the regulariser "smoothness".
-  /// Whether it continues a fit from before weights came from the data, on that fit's objective.
-  bool first_defaults = false;
+  bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".
   /// The coarse grid's stride: 1 for none. Without one, the widest that pays.
   std::optional<int> stride;
   std::optional<FieldSpec> regions;

@@ -64,9 +64,4 @@ FieldSpec EarlierResult::field(const std::string& name, const Arrays& arrays) co
   bad_input("{}: there is no {}, .nii or .h5", key_, array_names(folder_, name).front());
 }
 
-// A history has stated the regulariser's weight for as long as that has come from the data.
-bool EarlierResult::has_first_defaults() const {
-  return at("/history/0").contains("loss") && !at("/history/0").contains("weight");
-}
-
 }  // namespace adhex::formats

@@ -25,9 +25,6 @@ class EarlierResult {
   /// The same. Without one, it is bad input.
   FieldSpec field(const std::string& name, const Arrays& arrays) const;
 
-  /// Whether it is of 0.1.0, whose regulariser had a fixed weight.
-  bool has_first_defaults() const;
-
  private:
   std::string key_;
   std::string folder_;

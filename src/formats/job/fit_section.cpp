@@ -99,7 +99,7 @@ void read_bounded_unknowns(const Section& table, JobFile& job) {
 
 /// Which recorded points are fitted.
 void read_points(const Section& table, FitSpec& fit) {
-  fit.recording.screened = table["screen"] ? table["screen"].boolean() : !fit.first_defaults;
+  fit.recording.screened = !table["screen"] || table["screen"].boolean();
   // Held-out points show overfitting. They are off because the fit loses them; neither that cost
   // nor the gain was measured. Turn them on to compare fits of real recordings. See
   // journal/screening.md.
@@ -130,15 +130,13 @@ std::vector<StimulusSpec*> movable_sites(JobFile& job) {
   return sites;
 }
 
-/// Only a fit that continues one of 0.1.0 pins its sites unasked.
 void read_pinned(const Section& table, JobFile& job) {
   FitSpec& fit = job.fit;
   const std::vector<StimulusSpec*> sites = movable_sites(job);
-  if (table["pinned"] || sites.empty()) fit.pinned_as_in.clear();
   // Pinning a true site gives a closer field: 0.16% off, not 0.74%, on a noise-free sheet. It is
   // off because a pinned site that is 3 mm wrong gave a true field in only 3 of 10 sheets. Turn it
   // on where the sites are known exactly, as in synthetic data. See journal/fitted-sources.md.
-  if (table["pinned"] ? table["pinned"].boolean() : !fit.pinned_as_in.empty()) return;
+  if (table["pinned"] && table["pinned"].boolean()) return;
   for (StimulusSpec* spec : sites) {
     spec->pinned = false;
     spec->unpinned_by_default = true;

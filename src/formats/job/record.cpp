@@ -105,7 +105,6 @@ void write_defaults(const JobFile& file, Json& keys) {
     if (given || spec.number() == nullptr || std::ranges::count(fibre_names, name) > 0) continue;
     keys["model"][name] = *spec.number();
   }
-  if (!file.fit.pinned_as_in.empty()) keys["fit"]["pinned"] = true;
   if (!file.accepted.empty()) keys["accept"] = file.accepted;
 }
 

@@ -34,7 +34,7 @@ Hash hash_of_taken(const EarlierResult& earlier,
   const FitSpec& fit = job.fit;
   const bool had_no_sources = !earlier.at("/beats/0").is_null() && sources.empty();
   const Grid& grid = earlier.grid().value();
-  Json taken = {grid.spacing, grid.origin, fit.first_defaults,
+  Json taken = {grid.spacing, grid.origin, false,
                 had_no_sources || (fit.quadratic && !fit.settings.weight)};
   const std::vector<WrittenBeat> before =
       blaming(earlier.key(), [&] { return written_beats(earlier.at("/keys")); });
@@ -71,10 +71,6 @@ void continue_from(const Section& table, JobFile& job) {
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
   if (job.purpose == Purpose::step) return;
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);
-  if (job.kind == JobKind::fit && earlier.has_first_defaults()) {
-    job.fit.pinned_as_in = "the fit that it continues";
-    job.fit.first_defaults = !job.fit.settings.noise;
-  }
   if (earlier.has_json()) {
     job.arrays.excerpts[earlier.json_name()] = hash_of_taken(earlier, sources, job);
     const Json& step = earlier.at("/job/dt");

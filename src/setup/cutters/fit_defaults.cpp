@@ -71,26 +71,12 @@ Values smoothings_of(const JobFile& file, const Job& job) {
   return stages;
 }
 
-void note_what_goes_on(const FitSpec& fit, Notes& notes) {
-  if (!fit.pinned_as_in.empty()) {
-    notes.push_back(fmt::format("the sites are pinned, as in {}; fit.pinned = false lets them move",
-                                fit.pinned_as_in));
-  }
-}
-
 }  // namespace
 
 void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
-  note_what_goes_on(file.fit, notes);
   fit::Settings& settings = job.fit;
   settings.grain = blur(beats, job.problem.grid);
   settings.smoothings = smoothings_of(file, job);
-  if (file.fit.first_defaults) {
-    notes.emplace_back(
-        "fit.continue_from: that fit had fixed default weights and clocks, and this one keeps its "
-        "objective. A new fit takes them from the data, and finds truer fields");
-    return settle_fixed_weights(beats, job, notes);
-  }
   settle_clocks(file, beats, job);
   if (file.fit.quadratic && !settings.weight) return settle_fixed_weights(beats, job, notes);
   settings.timed_beats = static_cast<int>(
