@@ -43,7 +43,7 @@ def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path
 
 
 def continued(stored: Path) -> Path:
-    job = stored / "fit/job.toml"
+    job = with_first_defaults(stored / "fit")
     job.write_text(job.read_text() + '\ncontinue_from = "../result-2"\n')
     return job
 
