@@ -6,23 +6,36 @@ namespace adhex::store {
 namespace {
 
 constexpr int most_chunks_in_flight = 8;
+/// A gentle pull has two chunks under way, and one more for each such time of a round trip.
+constexpr Duration trip_for_a_chunk = std::chrono::milliseconds(25);
 
 }  // namespace
 
-void Downloads::pull(const NodeName& from, const PieceId& id, Loaded done) {
-  sources_[from].queue.push_back({std::make_shared<Download>(Download{id, std::move(done)}), 0});
+int Downloads::Source::most_in_flight() const {
+  const auto is_gentle = [](const Wanted& wanted) { return wanted.download->is_gentle; };
+  if (!std::ranges::all_of(queue, is_gentle)) return most_chunks_in_flight;
+  return static_cast<int>(
+      std::min<std::int64_t>(2 + quickest / trip_for_a_chunk, most_chunks_in_flight));
+}
+
+void Downloads::pull(const NodeName& from, const PieceId& id, Loaded done, bool gently) {
+  sources_[from].queue.push_back(
+      {std::make_shared<Download>(Download{id, std::move(done), gently}), 0});
   request_chunks(from);
 }
 
 void Downloads::request_chunks(const NodeName& from) {
   Source& source = sources_[from];
-  while (!source.queue.empty() && source.in_flight < most_chunks_in_flight) {
+  while (!source.queue.empty() && source.in_flight < source.most_in_flight()) {
     const Wanted wanted = std::move(source.queue.front());
     source.queue.pop_front();
     if (!wanted.download->done) continue;
     ++source.in_flight;
     peers_.call(from, Read{wanted.download->id, wanted.chunk},
-                [this, from, wanted](const auto& reply) { receive(from, wanted, reply); });
+                [this, from, wanted, &source, asked = host_.now()](const auto& reply) {
+                  if (reply) source.quickest = std::min(source.quickest, host_.now() - asked);
+                  receive(from, wanted, reply);
+                });
   }
 }
 

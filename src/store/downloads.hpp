@@ -15,12 +15,15 @@ class Downloads {
   Downloads(Host& host, Peers& peers) : host_(host), peers_(peers) {}
 
   /// `done` runs later, with a sound copy, or nothing if the node has none or fell silent.
-  void pull(const NodeName& from, const PieceId& id, Loaded done);
+  /// A piece that no block waits for is pulled `gently`, with no more chunks under way than keep
+  /// the link busy. Ghosts queue behind those in the network, whichever node they are for.
+  void pull(const NodeName& from, const PieceId& id, Loaded done, bool gently = false);
 
  private:
   struct Download {
     PieceId id;
     Loaded done;  ///< Empty once it has ended.
+    bool is_gentle = false;
     std::vector<Bytes> chunks;
     std::size_t received = 0;
   };
@@ -31,6 +34,9 @@ class Downloads {
   struct Source {
     std::deque<Wanted> queue;
     int in_flight = 0;
+    Duration quickest = Duration::max();  ///< Of its answers.
+
+    int most_in_flight() const;
   };
   void request_chunks(const NodeName& from);
   void receive(const NodeName& from, const Wanted& wanted, const std::optional<Read::Reply>& reply);

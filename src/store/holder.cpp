@@ -88,10 +88,11 @@ void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done
   };
   if (offer.enclosed) return local_.write(offer.id, *offer.enclosed, written);
   if (auto reason = local_.refusal(offer.size, offer.worth)) return done(std::move(reason));
-  downloads_.pull(from, offer.id, [=, this](const std::optional<Copy>& copy) {
+  const auto write = [=, this](const std::optional<Copy>& copy) {
     if (!copy) return done(fmt::format("it could not read the piece from {}", from));
     local_.write(offer.id, *copy, written);
-  });
+  };
+  downloads_.pull(from, offer.id, write, offer.worth == Worth::recomputable);
 }
 
 std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {

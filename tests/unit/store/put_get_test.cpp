@@ -151,6 +151,34 @@ TEST(Put, SendsASlowPieceOnce) {
   EXPECT_LT(sent, bytes.size() + chunk_size / 2);
 }
 
+TEST(Put, OfFourCheckpointsHoldsGhostsUpLittleAndStillFillsALongLink) {
+  for (const Duration delay : {1ms, 10ms, 40ms}) {
+    StoreCluster cluster("abcdef");
+    cluster.world.network.bytes_per_second = 100e6;
+    cluster.world.network.delay = delay;
+    int left = 4;
+    for (std::uint32_t block = 0; block < 4; ++block) {
+      PieceId id = item_piece("n0");
+      id.item.name = "adjoint";
+      id.nonce = id.block = block;
+      cluster.stores["n0"]->put(id, some_bytes(32 * chunk_size), Worth::recomputable,
+                                [&](const auto& error) { left -= error ? 0 : 1; });
+    }
+    const Duration began = cluster.world.now();
+    bool has_come = false;
+    cluster.world.host("n1").listen(Channel::ghosts, [&](auto&&...) { has_come = true; });
+    Duration longest{};
+    while (left > 0) {
+      const Duration sent = cluster.world.now();
+      ASSERT_LT(sent - began, 1100ms);
+      cluster.world.host("n0").send("n1", Channel::ghosts, some_bytes(100));
+      cluster.world.run_until([&] { return std::exchange(has_come, false); }, 1s);
+      longest = std::max(longest, cluster.world.now() - sent - delay);
+    }
+    EXPECT_LT(longest, 60ms + 5 * delay);
+  }
+}
+
 TEST(Put, OutlastsALossyNetwork) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     StoreCluster cluster("abcd", seed);
