@@ -3,8 +3,10 @@
     python3 bench/large_cluster.py start [--watch SECONDS]    begin it before the nodes
     python3 bench/large_cluster.py job --blocks 16 16 8       any options of `adhex bench larchmont`
     python3 bench/large_cluster.py nodes                      on each machine that runs nodes
+    python3 bench/large_cluster.py load                       there too, for as long as its node runs
 
-Each prints one line of JSON. The start's time is `all_up_at` of `start`, less the latest
+`load` prints a line of CSV each second: the hundredths of a core that went to each use, and the
+network's traffic. The others print one line of JSON. The start's time is `all_up_at` of `start`, less the latest
 `started_at` of `nodes`; both are Unix times. Set ADHEX_CLUSTER to the cluster's file, and ADHEX if
 the program is not on PATH. `nodes` sees those that were given that file with `--cluster FILE`.
 It needs only Python itself.
@@ -99,7 +101,7 @@ def job(options: list[str]) -> dict[str, Any]:
 def look_at(process: Path) -> dict[str, float] | None:
     """The process's figures, if it is a node that was started with this cluster's file."""
     words = (process / "cmdline").read_text().split("\0")
-    if words[1:2] != ["node"] or "--cluster" not in words:
+    if "node" not in words[1:5] or "--cluster" not in words:
         return None
     file = process / "cwd" / words[words.index("--cluster") + 1]
     if not file.samefile(os.environ["ADHEX_CLUSTER"]):
@@ -111,36 +113,73 @@ def look_at(process: Path) -> dict[str, float] | None:
     fields = (process / "stat").read_text().rpartition(")")[2].split()
     user, system, start = (int(fields[place]) / os.sysconf("SC_CLK_TCK") for place in (11, 12, 19))
     return {
+        "pid": int(process.name),
         "sockets": sockets,
         "processor_seconds": round(user + system, 2),
         "started_at": round(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + start, 1),
     }
 
 
-def nodes() -> dict[str, Any]:
+def find_nodes() -> list[dict[str, float]]:
     found = []
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError, UnicodeError):
             if figures := look_at(process):
                 found.append(figures)
+    return found
+
+
+def nodes() -> dict[str, Any]:
+    found = find_nodes()
     summary: dict[str, Any] = {"nodes": len(found)}
-    for key in found[0] if found else ():
+    for key in sorted(found[0].keys() - {"pid"}) if found else ():
         values = sorted(figures[key] for figures in found)
         summary[key] = {"median": statistics.median_low(values), "highest": values[:-6:-1]}
     return summary
+
+
+def counters(node: Path) -> dict[str, int]:
+    """The machine's ticks, those of the node's threads, and the machine's traffic, so far."""
+    names = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+    counts = dict(zip(names, map(int, Path("/proc/stat").read_text().split()[1:9]), strict=True))
+    counts |= {"event_thread": 0, "compute_threads": 0, "other_threads": 0}
+    for thread in (node / "task").iterdir():
+        with suppress(OSError):
+            name, _, rest = (thread / "stat").read_text().rpartition(")")
+            kind = "compute_threads" if name.endswith("compute") else "other_threads"
+            counts["event_thread" if thread.name == node.name else kind] += sum(
+                map(int, rest.split()[11:13])
+            )
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
+    return counts | {name: int(tcp[name]) for name in ("ActiveOpens", "OutSegs", "RetransSegs")}
+
+
+def load() -> None:
+    node = Path(f"/proc/{find_nodes()[0]['pid']}")
+    last = counters(node)
+    print("time", *last, sep=",")
+    with suppress(OSError):
+        while True:
+            time.sleep(1 - time.time() % 1)
+            now = counters(node)
+            print(round(time.time()), *(now[key] - last[key] for key in now), sep=",", flush=True)
+            last = now
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("what", choices=["start", "job", "nodes"])
+    parser.add_argument("what", choices=["start", "job", "nodes", "load"])
     parser.add_argument("--watch", type=float, default=0, help="seconds to go on after the start")
     options, others = parser.parse_known_args()
     if options.what == "job":
         print(json.dumps(job(others)))
     elif others:
         parser.error(f"unknown arguments: {' '.join(others)}")
+    elif options.what == "load":
+        load()
     else:
         print(json.dumps(start(options.watch) if options.what == "start" else nodes()))
 
