@@ -256,11 +256,17 @@ struct ArchiveReply {
   ADHEX_FIELDS(id, has_errand, result)
 };
 
+/// From the leader: you will soon pass orders to these nodes, so open the links now.
+struct Meet {
+  std::vector<NodeName> nodes;
+  ADHEX_FIELDS(nodes)
+};
+
 using Message =
     std::variant<Seek, LeaderId, Join, Challenge, Heartbeat, StateUpdate, Suspects, Probe, Assign,
                  Order, Report, Recorded, JobNotice, Call, Answer, Review, Echo, HealthReport,
                  Resume, Namesake, CopyReport, InLine, RollCall, Reach, ArchiveOrder, ArchiveReply,
-                 TimelineCopy, SpeedReport>;
+                 TimelineCopy, SpeedReport, Meet>;
 
 void send(Host& host, const NodeName& to, const Message& message);
 /// Returns how long it may take over a slow link, where a repeat would only hold it up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "membership/sick_nodes.hpp"
 
 namespace adhex::membership {
 namespace {
@@ -76,7 +77,7 @@ void HealthMonitor::listen(Channel channel, Listener listener) {
 void HealthMonitor::answer(const NodeName& from, Channel channel, const Bytes& message) {
   Duration& due = peer(from).next_echo[channel];
   if (from == name() || now() < due) return;
-  due = now() + period;
+  due = now() + period * fewer_health_messages(joiner_.nodes());
   control::send(host_, from,
                 control::Echo{mark_of(message), disk_.seconds_per_byte(), disk_.is_writing()});
 }
@@ -100,6 +101,7 @@ void HealthMonitor::tick() {
                                      stall_meter_.stalls()};
   const bool amiss =
       !report.slow_links.empty() || report.slow_disk || report.defect || report.stalls;
+  if (++ticks_ % fewer_health_messages(joiner_.nodes()) != 0) return;
   if (std::exchange(was_amiss_, amiss) || amiss)
     control::send(host_, joiner_.leader().name, report);
 }

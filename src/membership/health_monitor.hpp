@@ -55,6 +55,7 @@ class HealthMonitor final : public ForwardingHost {
   MeteredDisk disk_;
   SelfCheck self_check_;
   StallMeter stall_meter_{host_};
+  std::int64_t ticks_ = 0;
   bool was_amiss_ = false;
   std::map<NodeName, Peer> peers_;
   Lifetime lifetime_;

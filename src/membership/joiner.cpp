@@ -115,9 +115,10 @@ bool Joiner::offer_changed() const {
   // An offer may be lost, so the notice is repeated until the view shows it.
   if (has_notice_ && tree_.state().find(host_.name())->member.state == Member::State::up)
     return true;
-  const bool worth_repeating = now.drained || differs(&Capacity::free_disk, 4) ||
-                               differs(&Capacity::room, Capacity::precision) ||
-                               differs(&Capacity::yieldable, Capacity::precision);
+  const bool room_differs = differs(&Capacity::free_disk, 4) ||
+                            differs(&Capacity::room, Capacity::precision) ||
+                            differs(&Capacity::yieldable, Capacity::precision);
+  const bool worth_repeating = now.drained || (room_differs && host_.now() >= next_look_at_room_);
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
          now.copies != offered_.copies || (worth_repeating && host_.now() - offered_at_ > 10s);
 }
@@ -128,6 +129,8 @@ void Joiner::tick() {
   if (!settings_.computes || (!outside && !offer_changed())) {
     joining_.reset();
     joins_ = 0;
+    if (host_.now() >= next_look_at_room_)
+      next_look_at_room_ = host_.now() + crowd::draw_long_pause(host_, nodes());
   } else if (leader_.term != 0 && host_.now() >= next_join_ && joining_.due(host_.now())) {
     join_again();
   }

@@ -48,13 +48,14 @@ class Joiner {
   void receive(const NodeName& from, const control::Challenge& challenge);
   /// Whether the present leader counts this process as a member that is not down.
   bool admitted() const;
+  /// Those that are known or listed, whichever are more.
+  std::size_t nodes() const;
 
  private:
   void leave_line();
   void tick();
   bool offer_changed() const;
   void join_again();
-  std::size_t nodes() const;
   void put_off_wide_search();
   void seek();
 
@@ -71,6 +72,9 @@ class Joiner {
   bool has_notice_ = false;
   control::Offer offered_;
   Duration offered_at_{};
+  /// A job changes the room on all its nodes' disks at once, so in a crowd they tell of it in
+  /// turns.
+  Duration next_look_at_room_{};
   Duration pause_ = 5ms;
   std::vector<NodeName> relays_;
   Duration next_wide_search_{};        ///< When it may next ask nodes at random.

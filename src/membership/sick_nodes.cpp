@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/cost_model.hpp"
+#include "protocol/crowd.hpp"
 
 namespace adhex::membership {
 namespace {
@@ -17,6 +18,8 @@ constexpr int least_witnesses = 2;
 constexpr double least_pace = 0.1;
 
 }  // namespace
+
+int fewer_health_messages(std::size_t nodes) { return crowd::is_large(nodes) ? 4 : 1; }
 
 SickNodes::SickNodes(Host& host, MemberTable& members, JobLoads loads)
     : host_(host), members_(members), loads_(std::move(loads)) {
@@ -83,7 +86,8 @@ void SickNodes::tick() {
     return over;
   });
   std::erase_if(heard_, [this](const auto& of) {
-    const bool expired = host_.now() - of.second.time >= defects_last;
+    const bool expired = host_.now() - of.second.time >=
+                         defects_last * fewer_health_messages(members_.nodes().size());
     if (expired) members_.set_defect(of.first, own_finding(of.first));
     return expired;
   });
@@ -100,7 +104,8 @@ void SickNodes::tick() {
 std::set<NodeName> SickNodes::blamed_links() const {
   std::map<NodeName, int> witnesses;
   for (const auto& [witness, heard] : heard_) {
-    if (host_.now() - heard.time > complaints_last) continue;
+    if (host_.now() - heard.time > complaints_last * fewer_health_messages(members_.nodes().size()))
+      continue;
     for (const NodeName& node : heard.slow_links) ++witnesses[node];
   }
   std::set<NodeName> blamed;

@@ -22,6 +22,10 @@ using JobLoads = std::function<std::vector<JobLoad>()>;
 /// Of each node in one job: its speed, over the speed that it has offered.
 using Rates = std::vector<std::pair<double, const NodeName*>>;
 
+/// In a large cluster, echoes and reports of health are so many times rarer. There a node has forty
+/// peers, and at any moment hundreds of nodes may find one of theirs slow.
+int fewer_health_messages(std::size_t nodes);
+
 class SickNodes {
  public:
   SickNodes(Host& host, MemberTable& members, JobLoads loads);

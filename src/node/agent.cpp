@@ -67,6 +67,9 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::SpeedReport& report) { pass_up(from, report); },
                  [&](const control::RollCall& call) { reach_check_.receive(from, call); },
                  [&](const control::Reach& reach) { reach_check_.receive(from, reach); },
+                 [&](const control::Meet& meet) {
+                   for (const NodeName& node : meet.nodes) host_.keep_link(node, true);
+                 },
                  [&](const control::Assign& assign) { driver_link_.receive(assign); },
                  [&](const control::Order& order) { driver_link_.receive(order); },
                  [&](const control::Resume& resume) { driver_link_.receive(resume); },

@@ -12,6 +12,7 @@
 
 #include "placement/bisection.hpp"
 #include "protocol/cost_model.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
@@ -257,18 +258,28 @@ void rank(std::vector<Candidate>& candidates, const Demand& demand, const Placem
   });
 }
 
-/// The driver stays where it was, if its node does.
-void keep_driver(Plan& plan, const Placement& previous) {
-  std::vector<NodeName>& nodes = plan.placement.nodes;
-  const auto driver = std::ranges::find(nodes, previous.nodes.front());
-  if (driver == nodes.end()) return;
-  const auto place = static_cast<std::uint32_t>(driver - nodes.begin());
-  std::swap(nodes[0], nodes[place]);
-  std::swap(plan.weights[0], plan.weights[place]);
-  std::swap(plan.nodes[0], plan.nodes[place]);
-  for (std::uint32_t& node : plan.placement.node_of_block) {
-    if (node == 0 || node == place) node = place - node;
+/// The driver stays where it was, if its node does. In a wide job all nodes keep their places, so
+/// that orders go down the paths which are open already.
+void keep_places(Plan& plan, const Placement& previous) {
+  const std::size_t count = plan.nodes.size();
+  std::vector<std::uint32_t> place_of(count);
+  std::iota(place_of.begin(), place_of.end(), 0);
+  std::vector<std::uint32_t> node_at = place_of;
+  const std::vector<NodeName> names = plan.placement.nodes;
+  std::map<std::string_view, std::uint32_t> by_name;
+  for (const std::uint32_t node : node_at) by_name[names[node]] = node;
+  const std::size_t kept = crowd::is_large(count) ? std::min(count, previous.nodes.size()) : 1;
+  for (std::uint32_t place = 0; place < kept; ++place) {
+    const auto node = by_name.find(previous.nodes[place]);
+    if (node == by_name.end()) continue;
+    const std::uint32_t from = place_of[node->second];
+    std::swap(plan.placement.nodes[place], plan.placement.nodes[from]);
+    std::swap(plan.weights[place], plan.weights[from]);
+    std::swap(plan.nodes[place], plan.nodes[from]);
+    std::swap(place_of[node_at[place]], place_of[node_at[from]]);
+    std::swap(node_at[place], node_at[from]);
   }
+  for (std::uint32_t& node : plan.placement.node_of_block) node = place_of[node];
 }
 
 std::optional<Deal> complete(const Deal& start, std::size_t nodes, Spread spread) {
@@ -294,7 +305,7 @@ std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candi
   const bool gathers =
       fresh->used() == 1 && kept && kept->seconds() > fresh->seconds() * cost::tolerated_lag;
   Plan plan = (kept && !gathers ? *kept : *fresh).plan();
-  keep_driver(plan, previous);
+  keep_places(plan, previous);
   return plan;
 }
 
@@ -305,7 +316,7 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
   const std::optional<Deal> deal = complete(survivors, candidates.size(), Spread::all);
   if (!deal) return std::nullopt;
   Plan plan = deal->plan();
-  keep_driver(plan, previous);
+  keep_places(plan, previous);
   return plan;
 }
 
@@ -334,7 +345,7 @@ std::optional<Plan> plan_as(const Demand& demand, const std::vector<Candidate>& 
   const Deal deal = deal_as(all, candidates, homes(candidates, placement));
   if (deal.seconds() == never) return std::nullopt;
   Plan plan = deal.plan();
-  keep_driver(plan, placement);
+  keep_places(plan, placement);
   return plan;
 }
 

@@ -7,6 +7,8 @@
 #include "base/planted.hpp"
 #include "placement/observed.hpp"
 #include "placement/planner.hpp"
+#include "protocol/branches.hpp"
+#include "protocol/crowd.hpp"
 #include "recovery/failed_checks.hpp"
 #include "saves/checkpoint_plan.hpp"
 
@@ -33,6 +35,15 @@ constexpr int limits_until_lost = 15;
 constexpr Duration wait_for_lost_piece = 3s;
 constexpr Duration wait_for_unsure_members = 30s;
 
+/// Left to itself, the first order would wait for a cold path at each level of the job's tree.
+void open_tree(Host& host, const Placement& placement) {
+  if (!crowd::is_large(placement.nodes.size())) return;
+  for (std::size_t place = 0; place < placement.nodes.size(); ++place) {
+    const control::Meet meet{children_of(placement, place)};
+    if (!meet.nodes.empty()) send(host, placement.nodes[place], meet);
+  }
+}
+
 }  // namespace
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
@@ -57,6 +68,7 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
   job_table_.begin_epoch(live, std::move(placement), std::move(shares));
   spdlog::info("job {} begins epoch {} on {} nodes, driven by {}", live.id, live.run.epoch,
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
+  open_tree(host_, live.run.placement);
   second_copies_.begin_epoch(live);
   assign(live.id, live.run.epoch);
 }

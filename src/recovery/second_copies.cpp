@@ -12,6 +12,8 @@ using placement::LiveJob;
 namespace {
 
 constexpr std::size_t pieces_per_lookup = 2048;
+/// Every lookup costs a call to each member, so in a large cluster one covers more items.
+constexpr std::size_t pieces_for_each_member = 16;
 /// Repair usually takes less. Only then is every member asked.
 constexpr Duration until_thorough = 1s;
 
@@ -118,9 +120,10 @@ bool SecondCopies::are_known(const LiveJob& live, const NamedItems& items) {
 void SecondCopies::look_up(const LiveJob& live, const Unknown& unknown) {
   std::vector<ItemId> items;
   std::vector<PieceId> pieces;
+  const std::size_t enough =
+      std::max(pieces_per_lookup, pieces_for_each_member * members_.nodes().size());
   for (const auto& [manifest, item] : unknown) {
-    if (pieces.size() >= pieces_per_lookup || is_input(item) != is_input(unknown.front().second))
-      break;
+    if (pieces.size() >= enough || is_input(item) != is_input(unknown.front().second)) break;
     items.push_back(item);
     if (is_input(item)) {
       for (const Hash& content : live.job.inputs.at(item.name))

@@ -1,6 +1,7 @@
 #include "store/bulk_lookup.hpp"
 
 #include "base/codec.hpp"
+#include "protocol/crowd.hpp"
 #include "store/replicator.hpp"
 
 namespace adhex::store {
@@ -16,6 +17,9 @@ struct Lookup {
   const Ring& ring;
   std::size_t needed = 1;
   bool for_job = false;
+  /// The leader's own work must not wait behind a thousand answers, so it asks a few members at a
+  /// time. Another node asks all at once, since its paths to them may be cold.
+  bool by_leader = true;
   /// The pieces that still lack copies, with the machines that have one.
   std::map<PieceId, std::set<std::string>> lacking;
 
@@ -35,11 +39,9 @@ class Round : public std::enable_shared_from_this<Round> {
       : lookup_(std::move(lookup)), done_(std::move(done)) {}
 
   void begin(const std::map<const Member*, Ids>& questions) {
-    for (const auto& [member, ids] : questions) {
-      const auto list = std::make_shared<List>(List{member->name, member->machine, ids});
-      for (int call = 0; call < most_open_calls; ++call) ask(list);
-    }
-    end_if_settled();
+    for (const auto& [member, ids] : questions)
+      unbegun_.push_back(std::make_shared<List>(List{member->name, member->machine, ids}));
+    go_on();
   }
 
  private:
@@ -76,15 +78,20 @@ class Round : public std::enable_shared_from_this<Round> {
     } else {
       list->asked = list->ids->size();
     }
-    end_if_settled();
+    go_on();
   }
 
-  void end_if_settled() {
+  void go_on() {
+    for (; !unbegun_.empty() && (!lookup_->by_leader || unanswered_ < crowd::few);
+         unbegun_.pop_front()) {
+      for (int call = 0; call < most_open_calls; ++call) ask(unbegun_.front());
+    }
     if (done_ && (unanswered_ == 0 || lookup_->lacking.empty())) std::exchange(done_, {})();
   }
 
   std::shared_ptr<Lookup> lookup_;
   Callback done_;
+  std::deque<std::shared_ptr<List>> unbegun_;
   std::size_t unanswered_ = 0;
 };
 
@@ -180,8 +187,8 @@ void InputFinder::find_missing(const std::string& owner, const std::vector<Hash>
   const Hash key = checksum(encode(std::pair(owner, contents)).view());
   open_[key].push_back(std::move(done));
   if (open_[key].size() > 1) return;
-  const auto lookup =
-      std::make_shared<Lookup>(Lookup{peers_, ring_, copies_needed(ring_.view()), true});
+  const auto lookup = std::make_shared<Lookup>(Lookup{peers_, ring_, copies_needed(ring_.view()),
+                                                      true, ring_.view().leader == host_.name()});
   for (const Hash& content : contents) lookup->lacking[input_piece(owner, content)];
   const Callback conclude = [=, this] {
     std::set<Hash> missing;

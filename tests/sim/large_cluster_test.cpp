@@ -1,5 +1,6 @@
-// Hundreds of one-core machines, whose cold paths take seconds to open. ADHEX_LARGE_NODES and
-// ADHEX_LARGE_SEED give another size and seed, and ADHEX_LARGE_LOG shows the nodes' logs.
+// Hundreds of one-core machines, whose cold paths take seconds to open. ADHEX_LARGE_NODES,
+// ADHEX_LARGE_STEPS and ADHEX_LARGE_SEED give other sizes and seeds, and ADHEX_LARGE_LOG shows the
+// nodes' logs.
 #include <gmock/gmock.h>
 
 #include <cmath>
@@ -16,6 +17,14 @@ using namespace std::chrono_literals;
 int large_setting(const char* name, int otherwise) {
   const char* given = std::getenv(name);
   return given != nullptr ? std::stoi(given) : otherwise;
+}
+
+bool is_an_offer(const Bytes& bytes) {
+  const control::Message message = control::decode_message(bytes);
+  if (const auto* wrapped = std::get_if<control::InLine>(&message))
+    return is_an_offer(wrapped->message);
+  const auto* join = std::get_if<control::Join>(&message);
+  return join != nullptr && join->stamp.term != 0;
 }
 
 class ManySmallMachines : public testing::Test {
@@ -81,7 +90,9 @@ class ManySmallMachines : public testing::Test {
   }
 
   const int size = large_setting("ADHEX_LARGE_NODES", 220);
-  const Workload workload = wide_workload(1, static_cast<int>(std::cbrt(size + 1)));
+  /// The job takes about as long with any number, so with few its rounds take seconds each.
+  const int steps = large_setting("ADHEX_LARGE_STEPS", 14);
+  const Workload workload = wide_workload(1, static_cast<int>(std::cbrt(size + 1)), steps);
   World world{static_cast<std::uint64_t>(large_setting("ADHEX_LARGE_SEED", 1))};
   SimLog log{world, std::getenv("ADHEX_LARGE_LOG") != nullptr};
   SimCluster cluster{world,
@@ -131,6 +142,46 @@ TEST_F(ManySmallMachines, LoseOnlyTheMachineThatIsOff) {
   EXPECT_EQ(errand.status().epoch, 2U);
   EXPECT_EQ(leaders, 1);
   EXPECT_EQ(marked_down, 1);
+}
+
+TEST_F(ManySmallMachines, AllHearOfAJobInTheTimeOfOneColdPath) {
+  std::set<NodeName> at_work;
+  std::optional<Duration> first_order;
+  world.network.tap = [&](const Message& message) {
+    if (message.channel != Channel::work) return true;
+    at_work.insert(message.from);
+    first_order = first_order.value_or(world.now());
+    return true;
+  };
+  world.after(30s, [this] { world.tunnels->slowest_alone = 5s; });
+  begin_job();
+  const std::vector<NodeName> nodes = errand.status().nodes;
+  ASSERT_TRUE(world.run_until([&] { return at_work.size() >= nodes.size(); }, 1min));
+  EXPECT_LT(world.now() - first_order.value(), 6s);
+}
+
+TEST_F(ManySmallMachines, ComeBackFromAKillOverFewNewPathsAndDoNotAllCallTheLeaderAtOnce) {
+  std::map<std::int64_t, int> offers_by_second;
+  world.network.tap = [&](const Message& message) {
+    if (message.channel == Channel::cluster && is_an_offer(message.bytes))
+      ++offers_by_second[world.now() / 1s];
+    return true;
+  };
+  begin_job();
+  ASSERT_TRUE(world.run_until([this] { return errand.status().standing.position.step > 0; }, 1min));
+  print("until the first step");
+  const auto is_deep_in_reverse = [this] {
+    const Position position = errand.status().standing.position;
+    return position.phase == Phase::reverse && position.step <= steps * 3 / 4;
+  };
+  ASSERT_TRUE(world.run_until(is_deep_in_reverse, 3min));
+  const NodeName lost = audit.placements().at(0).at(size / 2);
+  cluster.kill(*std::ranges::find(cluster.nodes(), lost, &SimNode::name));
+  count_anew();
+  finish_job();
+  EXPECT_EQ(errand.status().epoch, 2U);
+  EXPECT_EQ(world.tunnels->ranked(0.5).handshakes, 0U);
+  EXPECT_THAT(offers_by_second, testing::Each(testing::Pair(testing::_, testing::Lt(size / 2))));
 }
 
 TEST_F(ManySmallMachines, ReplaceADeadLeaderOnceAndBlameNoOther) {

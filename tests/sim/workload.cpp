@@ -153,11 +153,11 @@ Workload banded_workload(std::uint64_t seed) {
   }
 }
 
-Workload wide_workload(std::uint64_t seed, int side) {
+Workload wide_workload(std::uint64_t seed, int side, int steps) {
   Random random(seed);
   return build({.shape = {3 * side, 2 * side, 2 * side},
                 .blocks = {side, side, side},
-                .steps = 14,
+                .steps = steps,
                 .round_steps = 2},
                random);
 }

@@ -21,7 +21,7 @@ Workload small_workload(std::uint64_t seed);
 /// A forward job or a gradient of 2 to 8 blocks, in a bar that is long enough for tiles to sleep.
 Workload banded_workload(std::uint64_t seed);
 /// A gradient of `side` cubed blocks.
-Workload wide_workload(std::uint64_t seed, int side);
+Workload wide_workload(std::uint64_t seed, int side, int steps = 14);
 
 /// With this much, each of so many nodes holds its share of the blocks with a few checkpoints.
 std::uint64_t tight_memory(const Job& job, std::size_t nodes, Random& random);

@@ -107,6 +107,16 @@ TEST(Mending, GivesLostBlocksToIdleNodesFirstAndThenToNeighbours) {
   EXPECT_EQ(after.at(before.of(18)), 4);
 }
 
+TEST_F(Larchmont, KeepsTheSurvivorsPlacesInTheTreeOfAWideJob) {
+  std::vector<Candidate> nodes = equal_nodes(129, 4);
+  const Placement before = place(nodes);
+  std::erase_if(nodes, [&](const Candidate& node) { return node.name == before.nodes[70]; });
+  Placement after = mend_plan(demand, nodes, before).value().placement;
+  EXPECT_EQ(moved(before, after), 4);
+  after.nodes.at(70) = before.nodes[70];
+  EXPECT_EQ(after.nodes, before.nodes);
+}
+
 TEST(Mending, PrefersANodeThatHasAmpleMemory) {
   const Demand demand = demand_of(job_of({3, 1, 1}));
   const Placement before = make_plan(demand, equal_nodes(3), {}, Spread::all).value().placement;
