@@ -3,12 +3,13 @@
     python3 bench/large_cluster.py start [--watch SECONDS]    begin it before the nodes
     python3 bench/large_cluster.py job --blocks 16 16 8       any options of `adhex bench larchmont`
     python3 bench/large_cluster.py nodes                      on each machine that runs nodes
-    python3 bench/large_cluster.py load                       there too, for as long as its node runs
+    python3 bench/large_cluster.py load                       there too, while its node runs
 
 `load` prints a line of CSV each second: the hundredths of a core that went to each use, and the
-network's traffic. The others print one line of JSON. The start's time is `all_up_at` of `start`, less the latest
-`started_at` of `nodes`; both are Unix times. Set ADHEX_CLUSTER to the cluster's file, and ADHEX if
-the program is not on PATH. `nodes` sees those that were given that file with `--cluster FILE`.
+network's traffic. The others print one line of JSON. The start's time is `all_up_at` of `start`,
+less the latest `started_at` of `nodes`; both are Unix times. Set ADHEX_CLUSTER to the cluster's
+file, and ADHEX if the program is not on PATH. `nodes` and `load` see those that were given that
+file with `--cluster FILE`.
 It needs only Python itself.
 """
 
