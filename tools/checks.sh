@@ -46,6 +46,7 @@ run_ctest() {
 
 check_release() {
   local failed=0
+  need_s3_server
   configure build -DADHEX_TESTS=ON
   compile build
   run_ctest build || failed=1
@@ -65,6 +66,7 @@ test_layer() {
 
 # The quick loop for Python's tests. The arguments are pytest's.
 test_python() {
+  need_s3_server
   configure_for_edits
   compile build-edit adhex adhex_python
   ADHEX_PROGRAM=$PWD/build-edit/bin/adhex pytest -n "$python_jobs" --dist worksteal \

@@ -61,6 +61,18 @@ need_python() {
   export PATH=$venv/bin:$PATH
 }
 
+# The tests of buckets need a real S3 server, and Debian has none.
+need_s3_server() {
+  local folder=${XDG_CACHE_HOME:-$HOME/.cache}/adhex/s3-server
+  if command -v minio >/dev/null || [[ -x $folder/bin/minio ]]; then return; fi
+  if ! command -v micromamba >/dev/null; then
+    say "The tests of buckets are skipped: they need minio, or micromamba to install it"
+    return
+  fi
+  say "Installing into $folder: minio-server"
+  micromamba create --quiet --yes --prefix "$folder" --channel conda-forge minio-server >/dev/null
+}
+
 # configure FOLDER [CMAKE OPTION...] makes a unity build. A folder that exists keeps its choice.
 configure() {
   local first=()

@@ -5,6 +5,7 @@ import logging
 import re
 import weakref
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -38,6 +39,7 @@ class Cluster:
     A temporary one has `nodes` processes (default 1) with `threads` each (default: all cores
     between them), and ends with close() or with this process. Threads may share a Cluster.
     With `slurm`, it has a node on each machine of the Slurm allocation that this process is in.
+    With an `archive`, each job of run() and submit() goes on from there: see adhex.run.
     """
 
     def __init__(
@@ -47,10 +49,12 @@ class Cluster:
         nodes: int | None = None,
         threads: int | None = None,
         slurm: bool = False,
+        archive: StrPath | None = None,
         _only_machine: str = "",
     ) -> None:
         if slurm and (file is not None or nodes is not None):
             raise BadInputError("slurm starts a node on each machine, so give no file or nodes")
+        self._archive = None if archive is None else _core.archive_location(archive)
         if file is None:
             count = 1 if nodes is None else nodes
             self._connection = _core.Connection(_PROGRAM, count, threads or 0, slurm, _only_machine)
@@ -64,7 +68,7 @@ class Cluster:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is another client of the same cluster, and does not keep a temporary one alive."""
-        return Cluster, (self._connection.file(),)
+        return partial(Cluster, archive=self._archive), (self._connection.file(),)
 
     def __enter__(self) -> Self:
         return self
@@ -82,7 +86,11 @@ class Cluster:
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
         submission, inputs = prepare(as_job(job), self._connection)
-        future = self._submit(submission, queue, key=key, tie=Tie(attended=False))
+        tie = Tie(attended=False)
+        if self._archive is not None:
+            use = _core.ArchiveUse(self._archive, _core.default_archive_seconds, submission)
+            tie = tie._replace(archive=use)
+        future = self._submit(submission, queue, key=key, tie=tie)
         future._inputs = inputs
         return future
 
@@ -101,6 +109,7 @@ class Cluster:
         By default it gets a new queue, so that it waits for no other job's release.
         With an `archive`, the same call goes on from where this one was ended: see adhex.run.
         """
+        archive = self._archive if archive is None else archive
         if archive is not None:
             return self._run_archived(as_job(job), queue, archive, archive_every)
         return self._run(as_job(job), queue, keep_result=True)
@@ -229,8 +238,9 @@ def run(
 ) -> Result:
     """Runs one job on a temporary cluster. A result that it can't return is left in a folder.
 
-    The folder `archive` keeps a fit's iterations, and a long evaluation's step every
-    `archive_every` seconds and on Ctrl-C, SIGTERM or SIGHUP. The same call goes on from there.
+    The `archive`, a folder or "s3://bucket/prefix", keeps a fit's iterations, and a long
+    evaluation's step every `archive_every` seconds and on Ctrl-C, SIGTERM or SIGHUP. The same call
+    goes on from there.
     With `slurm`, it runs on all machines of the Slurm allocation that this process is in.
     """
     cluster = Cluster(nodes=nodes, threads=threads, slurm=slurm)

@@ -16,6 +16,7 @@
 #include "formats/result/sources.hpp"
 #include "formats/timeline_file.hpp"
 #include "os/log.hpp"
+#include "os/object_store.hpp"
 #include "os/plugins.hpp"
 #include "os/process.hpp"
 #include "protocol/release.hpp"
@@ -323,6 +324,9 @@ void bind(py::module_& module) {
       .def("describe", [](const Submission& self) { return as_json(self.prepared()); })
       .def("continuation", continuation);
   py::class_<ArchiveUse>(module, "ArchiveUse").def(py::init(&open_archive));
+  module.def("archive_location", [](const std::filesystem::path& given) {
+    return py::module_::import("os").attr("fsdecode")(py::bytes(os::archive_location(given)));
+  });
   module.attr("default_archive_seconds") = client::default_archive_seconds;
   py::class_<Interrupt>(module, "Interrupt")
       .def(py::init())

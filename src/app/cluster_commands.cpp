@@ -3,6 +3,7 @@
 
 #include "app/operator_commands.hpp"
 #include "app/terminal.hpp"
+#include "client/archive_folder.hpp"
 #include "client/lasting_cluster.hpp"
 
 namespace adhex::app {
@@ -17,6 +18,7 @@ struct ClusterOptions : CommonOptions {
   std::uint64_t memory = 0;
   int zones = 0;
   std::optional<double> notice;
+  std::optional<std::string> archive;
   NodeName node;
   std::vector<std::string> hosts;
 };
@@ -44,7 +46,28 @@ void note_risks(const os::ClusterConfig& cluster) {
     print_note("With one machine, nothing counts as saved until another joins.");
 }
 
+/// Empty if none is given.
+std::string open_given_archive(const ClusterOptions& options) {
+  if (!options.archive) return "";
+  std::string location = client::open_cluster_archive(*options.archive, {});
+  const bool is_new = !std::filesystem::exists(client::ClusterFolder{options.folder}.config());
+  if (is_new && client::has_cluster_records(location, {})) {
+    print_note(
+        "The archive has another cluster's jobs. This one takes none until you have run `adhex "
+        "records restore --archive` on one of its keepers.");
+  }
+  return location;
+}
+
+void add_archive_option(const Command<ClusterOptions>& added) {
+  added.command
+      .add_option("--archive", added.options.archive,
+                  "A shared folder, or s3://bucket/prefix, in which the jobs outlive all machines")
+      ->type_name("DIR");
+}
+
 void up(const ClusterOptions& options) {
+  const std::string archive = open_given_archive(options);
   client::LastingCluster::create(options.folder,
                                  options.nodes != 0 ? options.nodes : default_nodes);
   client::LastingCluster cluster(options.folder);
@@ -53,6 +76,7 @@ void up(const ClusterOptions& options) {
     bad_input("{} holds a cluster of {} nodes: leave out --nodes, or use `adhex cluster add-node`",
               options.folder, names.size());
   }
+  if (!archive.empty()) cluster.set_archive(archive);
   if (options.zones != 0) cluster.set_zones(options.zones);
   if (options.notice) cluster.set_notice(*options.notice);
   cluster.resize(options.threads, options.memory);
@@ -106,7 +130,8 @@ void init(const ClusterOptions& options) {
   }
   std::vector<os::ListedNode> nodes(options.hosts.size());
   std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
-  const os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
+  os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
+  cluster.archive = open_given_archive(options);
   os::write_config(file, cluster);
   os::write_config(for_clients, os::for_operator(cluster));
   note_risks(cluster);
@@ -140,6 +165,7 @@ void add_cluster_commands(CLI::App& app) {
   starts.command.add_option("--zones", starts.options.zones, "Deal the nodes into so many zones")
       ->check(at_least(1));
   add_notice_option(starts.command, starts.options.notice);
+  add_archive_option(starts);
 
   add_folder_command(app, "down", "Stop a local cluster, and keep its data", down);
   auto restarts =
@@ -153,6 +179,7 @@ void add_cluster_commands(CLI::App& app) {
       ->required()
       ->allow_extra_args(false)  // Or else it strips the brackets of [::1],[::2].
       ->delimiter(',');
+  add_archive_option(inits);
 }
 
 }  // namespace adhex::app

@@ -67,6 +67,12 @@ std::string metrics_text(const ClusterStatus& cluster) {
   gauges.set("term", "Grows with each new leader", cluster.term);
   gauges.set("keepers", "Nodes that keep the records", cluster.keepers.size());
   gauges.set("warnings", "Warnings that `adhex status` shows", cluster.warnings.size());
+  if (const auto& archive = cluster.archive) {
+    gauges.set("archive_jobs_behind", "Jobs of which the archive lacks something",
+               archive->jobs_behind);
+    gauges.set("archive_behind_seconds", "The age of the oldest such lack",
+               archive->seconds_behind);
+  }
   for (const NodeStatus& node : cluster.nodes) add_node_metrics(registry, node, cluster.leader);
   for (const QueueStatus& queue : cluster.queues) add_queue(registry, queue);
   for (const JobStatus& job : cluster.jobs) {

@@ -1,9 +1,12 @@
 // adhex records backup, restore and accept-loss
 #include "app/operator_commands.hpp"
 #include "app/terminal.hpp"
+#include "archive/cluster/backup.hpp"
 #include "client/status_json.hpp"
 #include "control/stored.hpp"
 #include "etcd/orders.hpp"
+#include "formats/parallel.hpp"
+#include "os/archives.hpp"
 
 namespace adhex::app {
 namespace {
@@ -11,6 +14,7 @@ namespace {
 struct RecordsOptions : CommonOptions {
   std::string data;
   std::string file;
+  bool from_archive = false;
   bool assume_ours = false;
 };
 
@@ -75,7 +79,43 @@ void report(const etcd::Setback& setback, const RecordsOptions& options) {
       "them.");
 }
 
+void restore_from_archive(const RecordsOptions& options) {
+  constexpr int reads_at_once = 16;
+  const os::ClusterConfig cluster = os::read_config(options.cluster_file());
+  if (cluster.archive.empty()) bad_input("{} names no archive", options.cluster_file().string());
+  const os::ArchiveReader reader(cluster.archive);
+  const archive::Backup backup =
+      archive::read_backup(reader, [](std::size_t count, const auto& work) {
+        formats::parallel_for(count, reads_at_once, work);
+      });
+  for (const std::string& warning : backup.warnings) print_note("warning: " + warning);
+  // New ids follow from the new generation, which is a leap above the copy's.
+  const auto generation = static_cast<std::int64_t>(backup.term >> etcd::Position::revision_bits);
+  reader.mark(archive::cluster_key,
+              archive::restore_mark(etcd::Position{generation + etcd::setback_leap}.as_number()));
+  const etcd::Setback setback =
+      etcd::restore(cluster, options.data,
+                    {{.position = {generation}, .cluster_life = backup.life},
+                     {backup.records.begin(), backup.records.end()}});
+  if (options.json) {
+    Json json = setback_json(setback);
+    json.update({{"restored", backup.jobs}, {"not_archived", Json::array()}});
+    for (const JobId id : backup.lacking) json["not_archived"].push_back(std::to_string(id));
+    return print_json(json);
+  }
+  report(setback, options);
+  print_line(fmt::format("Jobs brought back from the archive: {}", backup.jobs));
+  if (!backup.lacking.empty())
+    print_line(fmt::format("It lacks these jobs: {}", fmt::join(backup.lacking, " ")));
+}
+
 void restore(const RecordsOptions& options) {
+  if (options.from_archive != options.file.empty() || is_bucket(options.file) ||
+      std::filesystem::is_directory(options.file))
+    bad_input(
+        "give the file of a backup, or --archive alone for the archive that the cluster's file "
+        "names");
+  if (options.from_archive) return restore_from_archive(options);
   report(etcd::restore(options.data, options.file, options.assume_ours), options);
 }
 
@@ -90,24 +130,26 @@ Command<RecordsOptions> on_a_node(const Command<RecordsOptions>& added) {
   return added;
 }
 
-Command<RecordsOptions> with_file(const Command<RecordsOptions>& added) {
-  added.command.add_option("file", added.options.file, "The backup")->required();
-  return added;
-}
-
 }  // namespace
 
 void add_records_commands(CLI::App& app) {
   CLI::App& records = *app.add_subcommand("records", "The cluster's queues and list of results");
   records.require_subcommand(1);
-  with_file(on_a_node(add_command(records, "backup", "Copy the records to a file", back_up)));
-  const auto restorer = with_file(
-      on_a_node(add_command(records, "restore", "Replace the records by a backup", restore)));
+  const auto backer =
+      on_a_node(add_command(records, "backup", "Copy the records to a file", back_up));
+  backer.command.add_option("file", backer.options.file, "The backup")->required();
+  const auto restorer =
+      on_a_node(add_command(records, "restore", "Replace the records by a backup", restore));
+  restorer.command.add_option("file", restorer.options.file, "The backup");
   // It brings back jobs that are otherwise lost; there is no figure for that. It is off because
   // another cluster's job ids name other pieces. Turn it on when a refusal names it, and you know
   // the backup to be this cluster's. See journal/bugs/operator-3.md.
   restorer.command.add_flag("--assume-ours", restorer.options.assume_ours,
                             "Take a backup that names no cluster, or is from before a fresh start");
+  restorer.command
+      .add_flag("--archive", restorer.options.from_archive,
+                "Take the records from the archive that the cluster's file names")
+      ->excludes("--assume-ours");
   on_a_node(add_command(records, "accept-loss",
                         "Go on from this node's copy, which may lack the latest changes",
                         accept_loss));

@@ -71,7 +71,8 @@ std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submis
   const auto whole = [](const fs::path& folder) {
     return (fs::current_path() / folder / "").lexically_normal().string();
   };
-  if (whole(*options.archive).starts_with(whole(options.output.folder)))
+  if (!is_bucket(*options.archive) &&
+      whole(*options.archive).starts_with(whole(options.output.folder)))
     bad_input(
         "the archive can't be within the folder of --out, which must stay empty for the result");
   const client::OpenedArchive opened = client::open_archive(
@@ -250,7 +251,8 @@ void add_run_commands(CLI::App& app) {
       ->excludes("--nodes", "--cluster", "--reference");
   CLI::Option* archive =
       command
-          .add_option("--archive", options.archive, "A folder from which the same command goes on")
+          .add_option("--archive", options.archive,
+                      "A folder, or s3://bucket/prefix, from which the same command goes on")
           ->type_name("DIR")
           ->excludes("--reference");
   command

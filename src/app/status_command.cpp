@@ -78,12 +78,22 @@ Table job_table(const ClusterStatus& cluster) {
   return rows;
 }
 
+std::string describe_lag(const ArchiveStatus& archive) {
+  if (archive.jobs_behind == 0) return "up to date";
+  return fmt::format("{:.0f} s behind, for {} of the jobs", std::ceil(archive.seconds_behind),
+                     archive.jobs_behind);
+}
+
 void print_cluster(const ClusterStatus& cluster) {
   print_table(node_table(cluster));
   for (const Table& table : {queue_table(cluster), job_table(cluster)}) {
     if (table.size() == 1) continue;
     print_line("");
     print_table(table);
+  }
+  if (const auto& archive = cluster.archive) {
+    print_line("");
+    print_line(fmt::format("The archive {} is {}.", archive->location, describe_lag(*archive)));
   }
   for (const std::string& warning : cluster.warnings) print_line("warning: " + warning);
   if (cluster.forgotten.empty()) return;

@@ -12,7 +12,7 @@
 #include "etcd/keeper.hpp"
 #include "model/speed_trial.hpp"
 #include "node/node.hpp"
-#include "os/archive_folders.hpp"
+#include "os/archives.hpp"
 #include "os/crash_note.hpp"
 #include "os/machine.hpp"
 #include "os/machine_name.hpp"
@@ -51,8 +51,10 @@ control::NodeSettings node_settings(os::RealHost& host, const os::ClusterConfig&
                                  .volume = memory.volume,
                                  .silence = cluster.silence,
                                  .has_memory = has_memory,
-                                 .open_archive = os::archive_folders(host),
+                                 .open_archive = os::real_archives(host),
+                                 .archive = cluster.archive,
                                  .speed_trial = model::run_speed_trial};
+  if (cluster.forget_after) settings.forget_after = *cluster.forget_after;
   for (const NodeName& keeper : cluster.keepers) {
     settings.seeds.emplace(keeper, cluster.find(keeper)->address);
   }

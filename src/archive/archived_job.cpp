@@ -10,15 +10,17 @@ using placement::LiveJob;
 
 namespace {
 
-/// A lost node fails a write or two, and that is no news of the archive.
-constexpr int cluster_failures_borne = 4;
-
 Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
   const ArchiveUse& use = around.job_table.kept().at(id).archive.value();
   const std::string key = is_earlier ? use.earlier_key : key_of(*job);
-  return {around.host, couriers, job, use.location, key, around.open(use.location, key),
-          is_earlier};
+  return {around.host,
+          couriers,
+          job,
+          use.location,
+          key,
+          around.open(use.location, key),
+          is_earlier ? Shelf::Takes::earlier_iterations : Shelf::Takes::all};
 }
 
 }  // namespace
@@ -32,11 +34,6 @@ ArchivedJob::ArchivedJob(const Surroundings& around, Couriers& couriers, JobId i
   is_restored_ = live.run.epoch > 0 || live.progress.has_value();
   live.archiving = {.holds_job = !is_restored_, .holds_result = true};
   if (!is_restored_) restorer_.emplace(shelf_, id, std::bind_front(&ArchivedJob::take_up, this));
-}
-
-LiveJob* ArchivedJob::find_live() const {
-  const auto live = around_.job_table.live().find(id_);
-  return live == around_.job_table.live().end() ? nullptr : &live->second;
 }
 
 void ArchivedJob::warn(const std::string& warning) const {
@@ -71,13 +68,7 @@ void ArchivedJob::take_up(Restorer::Restored restored) {
       outcome->saved = live->job.kind != JobKind::verify && !around_.members.single_machine();
       return job_table.finish(id_, *outcome);
     }
-    auto& save = std::get<Progress>(*restored.state);
-    save.epoch = restored.last_epoch;
-    save.recoveries.push_back({"it went on from its archive", save.position, save.position});
-    live->standing.position = save.position;
-    live->age(around_.host.now());
-    live->run.seconds = restored.seconds;
-    if (!job_table.save(*live, save, false)) return;
+    if (!job_table.save(*live, restored.save_for(*live, around_.host.now()), false)) return;
   }
   around_.changed();
   look();
@@ -248,9 +239,7 @@ void ArchivedJob::note_failure(const ArchiveError& error) {
   spdlog::warn("job {} could not write to its archive: {}", id_, error.reason);
   error_ = error;
   if (is_ending_) ++failures_in_ending_;
-  const bool is_news =
-      error.kind != ArchiveError::Kind::cluster || pace_.failures() >= cluster_failures_borne;
-  if (is_news && !std::exchange(has_warned_, true))
+  if (pace_.is_news(error) && !std::exchange(has_warned_, true))
     warn("the archive can't be written, and the job goes on without it meanwhile: " + error.reason);
 }
 

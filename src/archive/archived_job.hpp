@@ -7,19 +7,9 @@
 
 #include "archive/pace.hpp"
 #include "archive/restorer.hpp"
-#include "recovery/epochs.hpp"
+#include "archive/surroundings.hpp"
 
 namespace adhex::archive {
-
-/// The parts of the leader that archiving works with.
-struct Surroundings {
-  Host& host;
-  const OpenArchive& open;
-  const membership::MemberTable& members;
-  queues::JobTable& job_table;
-  recovery::Epochs& epochs;
-  Callback changed;  ///< A job that was held back may start.
-};
 
 class ArchivedJob {
  public:
@@ -33,8 +23,7 @@ class ArchivedJob {
   void distrust_steps(Epoch epoch);
 
  private:
-  /// Null once the job has ended.
-  placement::LiveJob* find_live() const;
+  placement::LiveJob* find_live() const { return around_.find_live(id_); }
   void take_up(Restorer::Restored restored);
   void start_writer();
   void write_mark();

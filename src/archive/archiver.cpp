@@ -17,8 +17,8 @@ void Archiver::check(const User& user, const jobs::Tie& tie) {
         "with their own rights");
   }
   const std::string& location = tie.archive->location;
-  if (!location.starts_with('/') || location.size() > longest_location)
-    bad_input("an archive is an absolute path of at most {} bytes", longest_location);
+  if (!(location.starts_with('/') || is_bucket(location)) || location.size() > longest_location)
+    bad_input("an archive is an absolute path or a bucket, of at most {} bytes", longest_location);
   if (tie.pauses || tie.resumes != 0) bad_input("a job that pauses can't have an archive");
 }
 

@@ -26,6 +26,7 @@ class Archiver {
   void receive(const NodeName& from, const control::ArchiveReply& reply) {
     couriers_.receive(from, reply);
   }
+  Couriers& couriers() { return couriers_; }
 
  private:
   void tick_later();

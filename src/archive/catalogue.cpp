@@ -31,6 +31,14 @@ std::vector<Stamp> Catalogue::entries() const {
   return sorted;
 }
 
+std::optional<Stamp> Catalogue::furthest(Rank::Stage stage) const {
+  if (stage == Rank::Stage::inputs) return inputs_;
+  for (const Stamp& entry : entries()) {
+    if (entry.rank.stage == stage) return entry;
+  }
+  return std::nullopt;
+}
+
 Rank Catalogue::trusted_rank(const Stamp& entry) const {
   const Rank start = entry.rank.evaluation_start();
   const auto covers = [&](const Stamp& mark) {

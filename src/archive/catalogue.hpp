@@ -33,6 +33,7 @@ class Catalogue {
 
   /// Those that a job can go on from, the furthest first.
   std::vector<Stamp> entries() const;
+  std::optional<Stamp> furthest(Rank::Stage stage) const;
   /// A distrust mark covers the steps of its evaluation that were written before it. Of such an
   /// entry, only what it holds from before that evaluation may be used.
   Rank trusted_rank(const Stamp& entry) const;

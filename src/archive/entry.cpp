@@ -10,12 +10,12 @@
 namespace adhex::archive {
 namespace {
 
-/// The part of an entry's object that every later format will have too. Its checksum follows it.
+/// The part of an object that every later format will have too. Its checksum follows it.
 struct Envelope {
   std::uint32_t format = entry_format;
   std::uint32_t record_format = control::record_format;  ///< Of the state.
-  Bytes entry;
-  ADHEX_FIELDS(format, record_format, entry)
+  Bytes body;
+  ADHEX_FIELDS(format, record_format, body)
 };
 
 /// Of a save or a result.
@@ -119,15 +119,15 @@ std::set<std::string> Entry::pack_names() const {
   return names;
 }
 
-std::vector<Bytes> to_object(const Entry& entry) {
-  const Bytes envelope = encode(Envelope{.entry = encode(entry)});
+std::vector<Bytes> wrap(Bytes body) {
+  const Bytes envelope = encode(Envelope{.body = std::move(body)});
   return {envelope, Bytes::adopt(std::vector{checksum(envelope.view())})};
 }
 
-std::variant<Entry, ArchiveError> from_object(const Bytes& object, const std::string& key,
-                                              const Stamp& stamp) {
+std::optional<ArchiveError> unwrap(const Bytes& object, const std::string& name,
+                                   const std::function<void(const Bytes&)>& read) {
   const auto damaged = [&](std::string_view how) {
-    return ArchiveError{ArchiveError::Kind::damaged, fmt::format("{} {}", stamp.entry_name(), how)};
+    return ArchiveError{ArchiveError::Kind::damaged, fmt::format("{} {}", name, how)};
   };
   if (object.size() < sizeof(Hash)) return damaged("is cut off");
   const Bytes sealed = object.slice(0, object.size() - sizeof(Hash));
@@ -139,16 +139,39 @@ std::variant<Entry, ArchiveError> from_object(const Bytes& object, const std::st
       return ArchiveError{
           ArchiveError::Kind::unusable,
           fmt::format("a later release of adhex wrote {}, in format {}.{}; this one reads {}.{}",
-                      stamp.entry_name(), envelope.format, envelope.record_format, entry_format,
+                      name, envelope.format, envelope.record_format, entry_format,
                       control::record_format)};
     }
-    auto entry = decode<Entry>(envelope.entry);
-    if (entry.key != key) return damaged("is of another job");
-    if (entry.stamp != stamp) return damaged("was written under another name");
-    return entry;
+    read(envelope.body);
+    return std::nullopt;
   } catch (const Failure& failure) {
-    return damaged(fmt::format("can't be decoded: {}", failure.what()));
+    return damaged(fmt::format("can't be used: {}", failure.what()));
   }
+}
+
+std::vector<Bytes> to_object(const Entry& entry) { return wrap(encode(entry)); }
+
+std::variant<Entry, ArchiveError> from_object(const Bytes& object, const std::string& key,
+                                              const Stamp& stamp) {
+  Entry entry;
+  const auto read = [&](const Bytes& body) {
+    entry = decode<Entry>(body);
+    if (entry.key != key) fail("it is of another job");
+    if (entry.stamp != stamp) fail("it was written under another name");
+  };
+  if (const auto error = unwrap(object, stamp.entry_name(), read)) return *error;
+  return entry;
+}
+
+std::variant<Entry, ArchiveError> whole_entry(const Bytes& object, const std::string& key,
+                                              const Stamp& stamp, const Catalogue& listed) {
+  auto read = from_object(object, key, stamp);
+  const auto* entry = std::get_if<Entry>(&read);
+  if (entry == nullptr) return read;
+  for (const std::string& pack : entry->pack_names()) {
+    if (!listed.has(pack)) return ArchiveError{ArchiveError::Kind::missing, pack + " is missing"};
+  }
+  return read;
 }
 
 }  // namespace adhex::archive

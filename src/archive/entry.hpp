@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "archive/names.hpp"
+#include "archive/catalogue.hpp"
 #include "protocol/archive.hpp"
 #include "protocol/outcome.hpp"
 
@@ -48,13 +48,17 @@ struct PackedItem {
   ADHEX_FIELDS(id, stamp, packed_with, pieces)
 };
 
+/// Values of the cluster's records, by their keys.
+using StoredRecords = std::map<std::string, Bytes>;
+
 struct Entry {
   std::string key;
   Stamp stamp;
   State state;
   std::vector<PackedItem> items;
-  double seconds = 0;  ///< For which the job has run, on all its clusters.
-  ADHEX_FIELDS(key, stamp, state, items, seconds)
+  double seconds = 0;     ///< For which the job has run, on all its clusters.
+  StoredRecords records;  ///< Only in a lasting cluster's archive.
+  ADHEX_FIELDS(key, stamp, state, items, seconds, records)
 
   /// Null if it has no such item.
   const PackedItem* find(const ItemId& id) const;
@@ -62,10 +66,19 @@ struct Entry {
   std::set<std::string> pack_names() const;
 };
 
+/// Gives an object's body the formats' versions and a checksum.
+std::vector<Bytes> wrap(Bytes body);
+/// Checks those, and gives the body to `read`, which may throw a Failure.
+std::optional<ArchiveError> unwrap(const Bytes& object, const std::string& name,
+                                   const std::function<void(const Bytes&)>& read);
+
 std::vector<Bytes> to_object(const Entry& entry);
 /// An object that is not the whole entry with this key and stamp is `damaged`. One of a later
 /// release is `unusable`.
 std::variant<Entry, ArchiveError> from_object(const Bytes& object, const std::string& key,
                                               const Stamp& stamp);
+/// The same, and it is `missing` unless all its packs are listed.
+std::variant<Entry, ArchiveError> whole_entry(const Bytes& object, const std::string& key,
+                                              const Stamp& stamp, const Catalogue& listed);
 
 }  // namespace adhex::archive

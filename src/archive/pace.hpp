@@ -7,6 +7,9 @@
 
 namespace adhex::archive {
 
+/// A lost node fails a write or two, and that is no news of the archive.
+inline constexpr int cluster_failures_borne = 4;
+
 class Pace {
  public:
   Pace(Duration now, Duration period) : period_(period), began_(now) {}
@@ -18,6 +21,10 @@ class Pace {
 
   /// Writes that have failed since the last that did not.
   int failures() const { return failures_; }
+  /// Whether the user should hear of the last write's error.
+  bool is_news(const ArchiveError& error) const {
+    return error.kind != ArchiveError::Kind::cluster || failures_ >= cluster_failures_borne;
+  }
   /// After a failure it leaves the archive alone for a while.
   bool rests(Duration now) const { return now < not_before_; }
   bool step_is_due(Duration now) const { return now - began_ >= period_; }

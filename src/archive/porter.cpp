@@ -124,9 +124,10 @@ class Unpacking {
     return piece.stamp.pack_name(piece.extent.packer, piece.extent.part);
   }
 
-  /// A batch is pieces that follow each other in one pack.
+  /// A batch is pieces that follow each other in one pack. It goes on past damage, since a cluster
+  /// may lack only the sound ones.
   void read_batch() {
-    if (error_ || end_ == pieces_.size()) return tools_.done({error_});
+    if ((error_ && !error_->is_of_object()) || end_ == pieces_.size()) return tools_.done({error_});
     const std::size_t begin = end_;
     const Unpack::Piece& first = pieces_[begin];
     Archive::Range range{first.extent.first, 0};
@@ -136,10 +137,10 @@ class Unpacking {
              pack_of(pieces_[end_]) == pack_of(first) &&
              pieces_[end_].extent.first == range.first + range.size);
     const auto got = [this, begin, range](const Bytes& bytes, const auto& error) {
-      if (error) return tools_.done({error});
-      if (bytes.size() < range.size) {
-        return tools_.done(
-            {ArchiveError{ArchiveError::Kind::damaged, pack_name(pieces_[begin]) + " is cut off"}});
+      if (error || bytes.size() < range.size) {
+        error_ = error.value_or(
+            ArchiveError{ArchiveError::Kind::damaged, pack_name(pieces_[begin]) + " is cut off"});
+        return read_batch();
       }
       unstored_ = end_ - begin;
       for (const Unpack::Piece& piece : std::span(pieces_).subspan(begin, unstored_))
@@ -150,13 +151,14 @@ class Unpacking {
 
   void check_and_store(const Unpack::Piece& piece, const Bytes& bytes) {
     const auto stored = lifetime_.bind([this](const std::optional<store::PutError>& error) {
-      if (error && !error_) error_ = {ArchiveError::Kind::cluster, error->reason};
+      if (error) error_ = {ArchiveError::Kind::cluster, error->reason};
       if (--unstored_ == 0) read_batch();
     });
     store::take_checksum(tools_.host, bytes, lifetime_.bind([=, this, &piece](const Hash& sum) {
       if (sum != piece.extent.sum || !piece.id.admits(sum)) {
-        error_ = {ArchiveError::Kind::damaged,
-                  fmt::format("{} is damaged in {}", name_for_user(piece.id), pack_name(piece))};
+        if (!error_)
+          error_ = {ArchiveError::Kind::damaged,
+                    fmt::format("{} is damaged in {}", name_for_user(piece.id), pack_name(piece))};
         if (--unstored_ == 0) read_batch();
         return;
       }

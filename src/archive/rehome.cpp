@@ -4,10 +4,12 @@
 
 namespace adhex::archive {
 
-Rehoming::Rehoming(State state, JobId job, std::vector<NodeName> nodes, std::uint64_t nonce)
-    : state_(std::move(state)), job_(job), nodes_(std::move(nodes)), nonce_(nonce) {
+Rehoming::Rehoming(State state, JobId job, std::vector<NodeName> nodes, std::uint64_t nonce,
+                   Epoch used)
+    : state_(std::move(state)), job_(job), nodes_(std::move(nodes)), nonce_(nonce), used_(used) {
   ADHEX_CHECK(!nodes_.empty());
-  for (const ItemId& item : items_of(state_)) epochs_.try_emplace(item.epoch, epochs_.size() + 1);
+  for (const ItemId& item : items_of(state_))
+    epochs_.try_emplace(item.epoch, used + epochs_.size() + 1);
   if (auto* outcome = std::get_if<Outcome>(&state_)) {
     rehome(outcome->manifest);
     return;
@@ -24,7 +26,7 @@ ItemId Rehoming::renamed(ItemId item) const {
   return item;
 }
 
-Epoch Rehoming::last_epoch() const { return std::max<Epoch>(epochs_.size(), 1); }
+Epoch Rehoming::last_epoch() const { return used_ + std::max<Epoch>(epochs_.size(), 1); }
 
 /// A placement keeps its length, which says how many teams there were. Each node gets a run of
 /// blocks.

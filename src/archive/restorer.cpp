@@ -36,8 +36,18 @@ std::map<NodeName, Unpack> deal_out(const Entry& entry, const State& old, const 
 
 }  // namespace
 
-Restorer::Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done)
-    : shelf_(shelf), job_(job), done_(std::move(done)) {
+Progress Restorer::Restored::save_for(placement::LiveJob& live, Duration now) const {
+  auto save = std::get<Progress>(state.value());
+  save.epoch = last_epoch;
+  save.recoveries.push_back({"it went on from its archive", save.position, save.position});
+  live.standing.position = save.position;
+  live.age(now);
+  live.run.seconds = std::max(seconds, live.run.seconds.value_or(0));
+  return save;
+}
+
+Restorer::Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done, Epoch used)
+    : shelf_(shelf), job_(job), used_(used), done_(std::move(done)) {
   look();
 }
 
@@ -49,7 +59,7 @@ void Restorer::choose(const Catalogue& listed) {
   std::set<Candidate> candidates;
   restored_.warnings.clear();
   for (const Stamp& stamp : listed.entries()) {
-    if (!shelf_.is_earlier) candidates.insert({listed.trusted_rank(stamp), stamp});
+    if (shelf_.takes == Shelf::Takes::all) candidates.insert({listed.trusted_rank(stamp), stamp});
     if (shelf_.job->kind == JobKind::fit && stamp.rank.stage == Rank::Stage::progress)
       candidates.insert({stamp.rank.evaluation_start(), stamp});
   }
@@ -74,8 +84,8 @@ void Restorer::unpack(const Bytes& object) {
   if (nodes.empty()) return handle({ArchiveError::Kind::cluster, "no node is up"});
   const auto make_plan = [object, nodes, chosen = candidate_, id = job_, job = shelf_.job,
                           location = shelf_.location, key = shelf_.key,
-                          is_earlier = shelf_.is_earlier,
-                          nonce = shelf_.host.random() | 1]() -> Plan {
+                          is_earlier = shelf_.takes == Shelf::Takes::earlier_iterations,
+                          used = used_, nonce = shelf_.host.random() | 1]() -> Plan {
     const auto found = from_object(object, key, chosen.stamp);
     if (const auto* error = std::get_if<ArchiveError>(&found)) return {*error};
     try {
@@ -84,7 +94,7 @@ void Restorer::unpack(const Bytes& object) {
       if (is_earlier || chosen.rank != chosen.stamp.rank)
         old = saves::before_evaluation(std::get<Progress>(old));
       if (is_earlier) old = saves::before_trust(std::get<Progress>(old));
-      const Rehoming rehoming(old, id, nodes, nonce);
+      const Rehoming rehoming(old, id, nodes, nonce, used);
       Plan plan{
           .state = rehoming.state(), .seconds = entry.seconds, .last_epoch = rehoming.last_epoch()};
       for (auto& [node, share] : deal_out(entry, old, rehoming, *job))
@@ -108,14 +118,15 @@ void Restorer::send_out(Plan plan) {
                                         if (error) return handle(*error);
                                         restored_.state = state;
                                         restored_.seconds = seconds;
-                                        if (!shelf_.is_earlier) restored_.origin = candidate_.stamp;
+                                        if (shelf_.takes == Shelf::Takes::all)
+                                          restored_.origin = candidate_.stamp;
                                         end();
                                       });
 }
 
 void Restorer::handle(const ArchiveError& error) {
   using Kind = ArchiveError::Kind;
-  if (error.kind == Kind::missing || error.kind == Kind::damaged) {
+  if (error.is_of_object()) {
     rejected_[candidate_] = error;
     return look();
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/shelf.hpp"
+#include "placement/live_job.hpp"
 
 namespace adhex::archive {
 
@@ -16,9 +17,12 @@ class Restorer {
     double seconds = 0;           ///< As in an Entry.
     Epoch last_epoch = 0;         ///< No piece that it has stored names a later one.
     std::vector<std::string> warnings;
+
+    /// For a state that is a Progress: puts the job there, and gives the save to record.
+    Progress save_for(placement::LiveJob& live, Duration now) const;
   };
-  /// It starts at once. `shelf` must outlive it.
-  Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done);
+  /// It starts at once. `shelf` must outlive it. The new names have epochs above `used`.
+  Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done, Epoch used = 0);
 
  private:
   /// An entry, as a whole or without the evaluation that it was in.
@@ -44,6 +48,7 @@ class Restorer {
 
   Shelf& shelf_;
   JobId job_;
+  Epoch used_;
   std::function<void(Restored)> done_;
   Restored restored_;
   Candidate candidate_;

@@ -17,7 +17,13 @@ struct Shelf {
   std::string location;
   std::string key;
   std::unique_ptr<Archive> archive;
-  bool is_earlier = false;  ///< Whether it is that of ArchiveUse::earlier_key, which is only read.
+  /// What a job may go on from.
+  enum class Takes : std::uint8_t {
+    all,
+    iterations,
+    earlier_iterations,  ///< They may be of an earlier release, so a fit's trust begins again.
+  };
+  Takes takes = Takes::all;
   std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
 
   using Listed = std::function<void(const Catalogue&)>;

@@ -24,10 +24,12 @@ void Writer::distrust(const Rank& evaluation_start, Archive::Done done) {
   shelf_.archive->put(Stamp{evaluation_start, id_, ++serial_}.distrust_name(), {}, std::move(done));
 }
 
-void Writer::write(State state, double job_seconds, std::function<void(const Written&)> done) {
+void Writer::write(State state, double job_seconds, std::function<void(const Written&)> done,
+                   StoredRecords records) {
   ADHEX_CHECK(!attempt_);
   const Stamp stamp{rank_of(state, *shelf_.job), id_, ++serial_};
-  attempt_ = {std::make_shared<Entry>(Entry{shelf_.key, stamp, std::move(state), {}, job_seconds}),
+  attempt_ = {std::make_shared<Entry>(
+                  Entry{shelf_.key, stamp, std::move(state), {}, job_seconds, std::move(records)}),
               std::move(done)};
   list_then(&Writer::begin);
 }

@@ -22,7 +22,8 @@ class Writer {
     std::size_t objects = 0;
   };
   /// The store must keep the state's pieces until `done` runs.
-  void write(State state, double job_seconds, std::function<void(const Written&)> done);
+  void write(State state, double job_seconds, std::function<void(const Written&)> done,
+             StoredRecords records = {});
 
   /// Marks the steps of this evaluation that have been written, or are being, as not to be used.
   void distrust(const Rank& evaluation_start, Archive::Done done);

@@ -1,22 +1,19 @@
 #include "client/archive_folder.hpp"
 
 #include "archive/catalogue.hpp"
+#include "archive/cluster/layout.hpp"
 #include "archive/entry.hpp"
 #include "client/earlier_fit.hpp"
-#include "os/archive_folders.hpp"
+#include "os/archives.hpp"
 
 namespace adhex::client {
 
 OpenedArchive open_archive(const std::filesystem::path& folder, double seconds,
                            Submission& submission, const Patience& patience) {
   constexpr double year = 365 * 24 * 3600;
-  if (folder.empty()) bad_input("the archive's folder has an empty name");
-  // Python's Path makes "s3:/bucket" of "s3://bucket".
-  if (folder.begin()->native().ends_with(':'))
-    bad_input("the archive {} is a URL, and an archive must be a folder", folder.native());
+  const std::string location = os::archive_location(folder);
   if (!(seconds >= 0 && seconds <= year))
     bad_input("the time between two archived steps is from 0 to {} s, not {}", year, seconds);
-  const std::filesystem::path location = std::filesystem::absolute(folder);
   const os::ArchiveReader reader(location, patience.interrupted);
   const auto list_entries = [&] {
     return archive::Catalogue(reader.prepare(archive::key_of(submission.job())), {}).entries();
@@ -31,6 +28,17 @@ OpenedArchive open_archive(const std::filesystem::path& folder, double seconds,
            earlier_key},
           !entries.empty() || !earlier_key.empty(),
           !entries.empty() && entries.front().rank.stage == archive::Rank::Stage::result};
+}
+
+std::string open_cluster_archive(const std::string& given, const Patience& patience) {
+  std::string location = os::archive_location(given);
+  os::ArchiveReader(location, patience.interrupted).prepare(archive::cluster_key);
+  return location;
+}
+
+bool has_cluster_records(const std::string& location, const Patience& patience) {
+  const os::ArchiveReader reader(location, patience.interrupted);
+  return !archive::heads_among(reader.list(archive::cluster_key)).empty();
 }
 
 }  // namespace adhex::client

@@ -23,4 +23,10 @@ struct OpenedArchive {
 OpenedArchive open_archive(const std::filesystem::path& folder, double seconds,
                            Submission& submission, const Patience& patience);
 
+/// Makes the folder of a lasting cluster's archive, and gives the archive's location. Throws a
+/// bad-input Failure if it can't be made or read.
+std::string open_cluster_archive(const std::string& given, const Patience& patience);
+/// Whether a cluster has written its records there.
+bool has_cluster_records(const std::string& location, const Patience& patience);
+
 }  // namespace adhex::client

@@ -5,7 +5,7 @@
 #include "archive/catalogue.hpp"
 #include "archive/entry.hpp"
 #include "control/stored.hpp"
-#include "os/archive_folders.hpp"
+#include "os/archives.hpp"
 #include "protocol/upgrade.hpp"
 
 namespace adhex::client {
@@ -87,7 +87,7 @@ Submission::Fetch archived_inputs(const os::ArchiveReader& reader, const StoredF
 
 std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
                                 const Patience& patience) {
-  const os::ArchiveReader reader(location, patience.interrupted);
+  const auto reader = os::ArchiveReader(location, patience.interrupted).without_others();
   const std::size_t key_length = Hash().hex().size();
   std::vector<StoredFit> fits;
   for (const std::string& key : reader.list({})) {
@@ -101,7 +101,7 @@ std::string take_up_earlier_fit(const std::filesystem::path& location, Submissio
   });
   const StoredFit& chosen = fits.front();
   // The inputs are read later, on other threads, whose callers heed an interrupt themselves.
-  submission.replace_job(chosen.job, archived_inputs({location, [] { return false; }}, chosen));
+  submission.replace_job(chosen.job, archived_inputs(os::ArchiveReader(location), chosen));
   const auto earlier =
       std::ranges::find_if(fits, [key = archive::key_of(chosen.job)](const StoredFit& fit) {
         return fit.is_earlier() && archive::key_of(fit.job) == key;

@@ -153,12 +153,26 @@ const os::ListedNode& LastingCluster::listed(const NodeName& name) const {
   return *node;
 }
 
-NodeName LastingCluster::add_node() {
+void LastingCluster::edit_config(const Callback& edit) {
   os::edit_file(folder_.config(), [&] {
     config_ = os::read_config(folder_.config());
+    edit();
+    return os::format_config(config_);
+  });
+}
+
+void LastingCluster::set_archive(const std::string& location) {
+  if (location == config_.archive) return;
+  const auto runs = [this](const os::ListedNode& node) { return running(node.name).has_value(); };
+  if (std::ranges::any_of(config_.nodes, runs))
+    bad_input("nodes take their archive as they start, so run `adhex cluster down` first");
+  edit_config([&] { config_.archive = location; });
+}
+
+NodeName LastingCluster::add_node() {
+  edit_config([&] {
     config_.nodes.push_back(listing(config_.nodes.size(), listen_on_free_ports(config_.nodes)));
     os::check_nodes(config_.nodes);
-    return os::format_config(config_);
   });
   return config_.nodes.back().name;
 }

@@ -32,6 +32,8 @@ class LastingCluster {
   void set_zones(int count);
   /// Likewise, the time that a node may take to hand over after SIGTERM.
   void set_notice(double seconds);
+  /// Likewise, the location of the cluster's archive.
+  void set_archive(const std::string& location);
 
   /// Lists a new node, which is not started yet.
   NodeName add_node();
@@ -48,6 +50,7 @@ class LastingCluster {
  private:
   std::optional<pid_t> running(const NodeName& name) const;
   LocalNodes sizes() const;
+  void edit_config(const Callback& edit);
   void check_started();
   const os::ListedNode& listed(const NodeName& name) const;
 

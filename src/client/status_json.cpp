@@ -149,15 +149,21 @@ Json to_json(const JobStatus& status) {
 }
 
 Json to_json(const ClusterStatus& cluster) {
-  return {{"leader", cluster.leader},
-          {"term", cluster.term},
-          {"single_machine", cluster.single_machine},
-          {"keepers", cluster.keepers},
-          {"nodes", list_of(cluster.nodes, node_json)},
-          {"queues", list_of(cluster.queues, queue_json)},
-          {"jobs", list_of(cluster.jobs, to_json)},
-          {"forgotten", list_of(cluster.forgotten, id_json)},
-          {"warnings", cluster.warnings}};
+  Json json = {{"leader", cluster.leader},
+               {"term", cluster.term},
+               {"single_machine", cluster.single_machine},
+               {"keepers", cluster.keepers},
+               {"nodes", list_of(cluster.nodes, node_json)},
+               {"queues", list_of(cluster.queues, queue_json)},
+               {"jobs", list_of(cluster.jobs, to_json)},
+               {"forgotten", list_of(cluster.forgotten, id_json)},
+               {"warnings", cluster.warnings}};
+  if (const auto& archive = cluster.archive) {
+    json["archive"] = {{"location", archive->location},
+                       {"jobs_behind", archive->jobs_behind},
+                       {"seconds_behind", archive->seconds_behind}};
+  }
+  return json;
 }
 
 Json to_json(const std::vector<Check>& checks) {

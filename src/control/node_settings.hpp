@@ -46,6 +46,9 @@ struct NodeSettings {
   std::function<bool()> has_memory = [] { return true; };
   std::optional<Crash> crash;
   OpenArchive open_archive;
+  std::string archive;  ///< The location of the cluster's own, if it has one.
+  /// A node that has been down for so long is forgotten, once it holds nothing that is needed.
+  Duration forget_after = std::chrono::hours(24);
   /// The same computation on every node: see membership/speed_trials.hpp. It says whether it ran to
   /// its end. It may be empty.
   std::function<bool()> speed_trial;

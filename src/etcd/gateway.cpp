@@ -1,90 +1,43 @@
 #include "etcd/gateway.hpp"
 
-#include <curl/curl.h>
 #include <openssl/evp.h>
 
+#include "os/curl.hpp"
+
 namespace adhex::etcd {
-namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-
-constexpr Duration doubt_period = 100ms;
-
-}  // namespace
 
 /// Keeps its socket open between calls.
 class Gateway::Connection {
  public:
   explicit Connection(Tls& tls) {
-    [[maybe_unused]] static const CURLcode ready = curl_global_init(CURL_GLOBAL_DEFAULT);
-    multi_.reset(curl_multi_init());
-    handle_.reset(curl_easy_init());
-    headers_.reset(curl_slist_append(nullptr, "Expect:"));  // Saves a round trip on large bodies.
-    ADHEX_CHECK(multi_ && handle_ && headers_);
-    set(CURLOPT_HTTPHEADER, headers_.get());
-    set(CURLOPT_PROXY, "");
-    set(CURLOPT_NOSIGNAL, 1L);
-    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-    set(CURLOPT_CAPATH, nullptr);
+    curl_.set_headers({"Expect:"});  // Saves a round trip on large bodies.
+    curl_.set(CURLOPT_PROXY, "");
+    curl_.set(CURLOPT_CAPATH, nullptr);
     set_text(CURLOPT_CAINFO_BLOB, tls.authority);
     set_text(CURLOPT_SSLCERT_BLOB, tls.own.certificate);
     set_text(CURLOPT_SSLKEY_BLOB, tls.own.key);
-    set(CURLOPT_WRITEFUNCTION, &append);
   }
 
   std::string post(const std::string& url, const std::string& body, Duration timeout,
                    const std::function<bool()>& is_pointless) {
-    std::string reply;
-    set(CURLOPT_URL, url.c_str());
-    set(CURLOPT_POSTFIELDS, body.c_str());
-    set(CURLOPT_WRITEDATA, &reply);
-    set(CURLOPT_TIMEOUT_MS, std::max(1L, timeout / 1ms));
-    if (const CURLcode code = perform(is_pointless); code != CURLE_OK) {
-      fail("{}: {}", url, curl_easy_strerror(code));
-    }
-    long status = 0;
-    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
-    if (status != 200) fail("{}: {}", url, reply);
-    return reply;
+    curl_.set(CURLOPT_URL, url.c_str());
+    curl_.set(CURLOPT_POSTFIELDS, body.c_str());
+    curl_.set(CURLOPT_TIMEOUT_MS, std::max(1L, timeout / 1ms));
+    os::Curl::Response response = curl_.perform(is_pointless);
+    if (response.code != CURLE_OK) fail("{}: {}", url, curl_easy_strerror(response.code));
+    if (response.status != 200) fail("{}: {}", url, response.body);
+    return std::move(response.body);
   }
 
  private:
-  CURLcode perform(const std::function<bool()>& is_pointless) {
-    curl_multi_add_handle(multi_.get(), handle_.get());
-    auto asked = Clock::now();
-    int count = 0;
-    while (curl_multi_perform(multi_.get(), &count) == CURLM_OK && count > 0) {
-      if (Clock::now() - asked >= doubt_period) {
-        if (is_pointless()) break;
-        asked = Clock::now();
-      }
-      curl_multi_poll(multi_.get(), nullptr, 0, doubt_period / 1ms, nullptr);
-    }
-    const CURLMsg* ending = curl_multi_info_read(multi_.get(), &count);
-    const CURLcode code = ending != nullptr ? ending->data.result : CURLE_ABORTED_BY_CALLBACK;
-    curl_multi_remove_handle(multi_.get(), handle_.get());
-    return code;
-  }
-
-  template <class T>
-  void set(CURLoption option, T value) {
-    const CURLcode code = curl_easy_setopt(handle_.get(), option, value);
-    if (code != CURLE_OK) fail("libcurl refuses an option: {}", curl_easy_strerror(code));
-  }
   void set_text(CURLoption option, std::string& text) {
     curl_blob blob{text.data(), text.size(), CURL_BLOB_COPY};
-    set(option, &blob);
-  }
-  static std::size_t append(char* data, std::size_t /*one*/, std::size_t size, void* text) {
-    static_cast<std::string*>(text)->append(data, size);
-    return size;
+    curl_.set(option, &blob);
   }
 
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
-                                                                       curl_slist_free_all};
-  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{nullptr, curl_multi_cleanup};
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{nullptr, curl_easy_cleanup};
+  os::Curl curl_;
 };
 
 Tls make_tls(const os::Credential& authority, const os::Address& address) {

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/codec.hpp"
+#include "control/stored.hpp"
 #include "os/files.hpp"
 #include "os/own_folder.hpp"
 #include "os/process.hpp"
@@ -142,15 +143,34 @@ Setback setback_in(const Folder& folder) {
   return setback;
 }
 
-}  // namespace
-
-std::size_t back_up(const os::ClusterConfig& cluster, const fs::path& data, const fs::path& file) {
-  const Folder folder = folder_of_node(data);
+/// Nothing unless the node serves them.
+std::optional<Copy> served_records(const os::ClusterConfig& cluster, const Folder& folder) {
   const auto address = os::Address::parse(os::read_file(folder.file("address")).view());
   const Holding holding = folder.read();
   Gateway gateway(address, make_tls(cluster.etcd_authority, address));
-  auto copy = has_leader(gateway) ? Table(gateway, holding.entered.position.generation).dump()
-                                  : std::nullopt;
+  return has_leader(gateway) ? Table(gateway, holding.entered.position.generation).dump()
+                             : std::nullopt;
+}
+
+Setback order_restore(const Folder& folder, Copy copy, bool assume_ours, bool holds_life) {
+  const Descriptor lock = exclude_other_commands(folder);
+  write_copy(folder.file("draft"), copy);
+  hand_over(folder.file("draft"), folder.file("backup"));
+  give_order(folder, {.seed = Seed::backup,
+                      .backup = copy.roster,
+                      .cluster = copy.cluster,
+                      .assume_ours = assume_ours,
+                      .sum = checksum_of_copy(copy),
+                      .holds_life = holds_life});
+  Setback setback = setback_in(folder);
+  setback.after = std::move(copy);
+  return setback;
+}
+
+}  // namespace
+
+std::size_t back_up(const os::ClusterConfig& cluster, const fs::path& data, const fs::path& file) {
+  std::optional<Copy> copy = served_records(cluster, folder_of_node(data));
   if (!copy) fail("this node serves no records now; `adhex status` names the keepers");
   copy->cluster = cluster.id;
   write_copy(file, *copy);
@@ -161,18 +181,19 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
   const Folder folder = folder_of_node(data);
   auto copy = read_copy(backup);
   if (!copy) bad_input("there is no backup at {}", backup.native());
-  const Descriptor lock = exclude_other_commands(folder);
-  write_copy(folder.file("draft"), *copy);
-  hand_over(folder.file("draft"), folder.file("backup"));
-  give_order(folder, {.seed = Seed::backup,
-                      .backup = copy->roster,
-                      .cluster = copy->cluster,
-                      .assume_ours = assume_ours,
-                      .sum = checksum_of_copy(*copy),
-                      .holds_life = holds_data_of(copy->roster.cluster_life, data)});
-  Setback setback = setback_in(folder);
-  setback.after = std::move(*copy);
-  return setback;
+  const bool holds_life = holds_data_of(copy->roster.cluster_life, data);
+  return order_restore(folder, std::move(*copy), assume_ours, holds_life);
+}
+
+Setback restore(const os::ClusterConfig& cluster, const fs::path& data, Copy archived) {
+  const Folder folder = folder_of_node(data);
+  const std::optional<Copy> present = served_records(cluster, folder);
+  const bool is_unused = present && std::ranges::none_of(present->records, [](const auto& record) {
+                           return record.first == control::keys::count;
+                         });
+  archived.cluster = cluster.id;
+  archived.roster.past.has_unsaved = true;  // So they never give way to records without a job.
+  return order_restore(folder, std::move(archived), is_unused, is_unused);
 }
 
 Setback accept_loss(const fs::path& data) {

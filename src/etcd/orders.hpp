@@ -33,6 +33,9 @@ struct Setback {
 /// These return once the node serves the records again, and throw a Failure if it refuses.
 Setback restore(const std::filesystem::path& data, const std::filesystem::path& backup,
                 bool assume_ours = false);
+/// For records that were put together from the cluster's archive. They may be of another life, if
+/// the present one has never had a job.
+Setback restore(const os::ClusterConfig& cluster, const std::filesystem::path& data, Copy archived);
 Setback accept_loss(const std::filesystem::path& data);
 
 /// The node's side. Its calls block, but for the order's is_wanted().

@@ -89,6 +89,9 @@ void CallHandler::read(const Ticket& ticket, const control::Call& call) {
 CallHandler::Served CallHandler::serve(Open& open) {
   open.due = false;
   if (open.busy) return std::nullopt;
+  if (context_.cluster_archive && !is_about_members(open.request)) {
+    if (auto obstacle = context_.cluster_archive->obstacle()) return jobs::Unavailable{*obstacle};
+  }
   return std::visit([&](const auto& call) { return serve(open, call); }, open.request);
 }
 
@@ -342,6 +345,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
     return std::nullopt;
   }
   JobStatus status = context_.status_builder.job(record);
+  if (context_.cluster_archive) context_.cluster_archive->describe(status);
   status.seal = seal_of(record);
   status.has_outcome = record.has_outcome();
   const bool has_story = record.summary.kind == JobKind::fit || record.epoch > 1;
@@ -354,7 +358,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*call*/) const {
-  return context_.status_builder.cluster(open.user);
+  ClusterStatus status = context_.status_builder.cluster(open.user);
+  if (context_.cluster_archive) context_.cluster_archive->describe(status);
+  return status;
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) {
@@ -437,6 +443,20 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeNode& call)
   if (!open.user.is_operator) bad_input("only the operator can drain or forget a node");
   context_.members.change(call, context_.records.health().replaced.contains(call.node));
   return jobs::Done{};
+}
+
+CallHandler::Served CallHandler::serve(Open& open, const jobs::RecallPieces& call) {
+  readable(open.user, call.id, 0);
+  if (!context_.cluster_archive) return jobs::Done{};
+  open.busy = true;
+  const auto answer = [this, ticket = open.ticket](const std::optional<ArchiveError>& error) {
+    attempt(ticket, [error](Open& /*open*/) -> Served {
+      if (error) return jobs::Unavailable{error->reason};
+      return jobs::Done{};
+    });
+  };
+  context_.cluster_archive->recall(call.id, lifetime_.bind(answer));
+  return std::nullopt;
 }
 
 }  // namespace adhex::leader

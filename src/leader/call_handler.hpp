@@ -7,6 +7,7 @@
 #include <set>
 
 #include "archive/archiver.hpp"
+#include "archive/cluster/cluster_archive.hpp"
 #include "control/backlog.hpp"
 #include "control/local_services.hpp"
 #include "control/node_settings.hpp"
@@ -38,6 +39,7 @@ class CallHandler {
     queues::LostResults& lost_results;
     archive::Archiver& archiver;
     queues::SpecReader& specs;
+    std::optional<archive::ClusterArchive>& cluster_archive;
   };
   explicit CallHandler(Parts parts);
 
@@ -91,6 +93,7 @@ class CallHandler {
   Served serve(Open& open, const jobs::ListResults& call) const;
   Served serve(Open& open, const jobs::ChangeJob& call);
   Served serve(Open& open, const jobs::ChangeNode& call);
+  Served serve(Open& open, const jobs::RecallPieces& call);
 
   Parts context_;
   queues::Attendance attendance_;

@@ -30,6 +30,7 @@ class Leader::Parts {
   Parts(const Context& context, const control::LeaderId& self, control::Recorder& recorder,
         control::Publisher& publisher, queues::JobTable& job_table, queues::SpecReader& specs)
       : host_(context.host),
+        context_(context),
         recorder_(recorder),
         state_(context.tree.state()),
         founded_(context.records.line().life),
@@ -56,8 +57,7 @@ class Leader::Parts {
         epochs_(host_, recorder, publisher_, members_, second_copies_, detector_, job_table_,
                 context.timelines, !context.settings.computes),
         held_saves_(host_, context.services, job_table_, epochs_),
-        archiver_({host_, context.settings.open_archive, members_, job_table_, epochs_,
-                   [this] { changed(); }}),
+        archiver_(archive_surroundings()),
         placer_(detector_,
                 context.settings.computes ? placement::Spread::useful : placement::Spread::all),
         scheduler_(host_, context.settings, members_, detector_, job_table_, specs, epochs_,
@@ -75,7 +75,7 @@ class Leader::Parts {
                         lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
                 context.tree.state(), members_, job_table_, epochs_, named_inputs_, status_builder_,
-                results_, lost_results_, archiver_, specs}) {}
+                results_, lost_results_, archiver_, specs, cluster_archive_}) {}
 
   /// The nodes are taken to be as recorded, until the tree or a driver says otherwise.
   void open(const std::vector<Record>& records, bool inherited, const NodeName& previous) {
@@ -97,6 +97,7 @@ class Leader::Parts {
     for (const auto& [id, live] : job_table_.live()) {
       if (!job_table_.unread().contains(id)) archiver_.adopt(id);
     }
+    if (!context_.settings.archive.empty()) open_archive();
     lost_results_.look_at_all_soon();
     changed();
   }
@@ -146,6 +147,21 @@ class Leader::Parts {
   }
 
  private:
+  archive::Surroundings archive_surroundings() {
+    return {host_,   context_.settings.open_archive, members_, job_table_,
+            epochs_, [this] { changed(); }};
+  }
+
+  void open_archive() {
+    archive::ClusterArchive& archive = cluster_archive_.emplace(
+        archive::ClusterContext{archive_surroundings(), context_.settings.archive, recorder_,
+                                publisher_, context_.services, results_, archiver_.couriers()},
+        detector_.stamp().term);
+    lost_results_.recall_by([&archive](JobId id, const std::function<void(bool)>& done) {
+      archive.recall(id, [done](const std::optional<ArchiveError>& error) { done(!error); });
+    });
+  }
+
   /// The first leader records it, and draws it if the records came without one.
   ClusterLife life_of(const std::vector<Record>& records, bool inherited) {
     const auto found = std::ranges::find(records, keys::life, &Record::key);
@@ -203,6 +219,7 @@ class Leader::Parts {
   }
 
   Host& host_;
+  Context context_;
   control::Recorder& recorder_;
   const control::ClusterState& state_;
   ClusterLife founded_;
@@ -223,6 +240,7 @@ class Leader::Parts {
   queues::ResultReader results_;
   queues::LostResults lost_results_;
   StatusBuilder status_builder_;
+  std::optional<archive::ClusterArchive> cluster_archive_;
   CallHandler calls_;
 };
 

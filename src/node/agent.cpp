@@ -249,6 +249,13 @@ void Agent::fetch_job(const User& user, JobId job, std::function<void(std::optio
   });
 }
 
+void Agent::recall(JobId job, std::function<void(bool)> answer) {
+  const Bytes request = jobs::encode_request(jobs::RecallPieces{job});
+  forwarder_.ask({host_.name(), true}, request, [answer = std::move(answer)](const Bytes& bytes) {
+    answer(!std::holds_alternative<jobs::Unavailable>(jobs::decode_reply(bytes)));
+  });
+}
+
 void Agent::fetch_view(std::function<void(std::optional<View>)> answer) {
   const Bytes request = jobs::encode_request(jobs::GetView{});
   forwarder_.ask({host_.name()}, request, [answer = std::move(answer)](const Bytes& bytes) {

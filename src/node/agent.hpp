@@ -32,6 +32,7 @@ class Agent {
   void may_read(const User& user, JobId job, std::function<void(bool)> answer);
   void fetch_job(const User& user, JobId job, std::function<void(std::optional<Job>)> answer);
   void fetch_view(std::function<void(std::optional<View>)> answer);
+  void recall(JobId job, std::function<void(bool)> answer);
   /// The store's shortfall may have changed.
   void report_copies() { copy_reporter_.wake(); }
   void take_notice() { joiner_.take_notice(); }

@@ -18,10 +18,13 @@ class Node::Parts final : public control::LocalServices {
         records_(records),
         made_with_one_machine_(settings.single_machine),
         agent_(host, records, settings, *this),
-        store_(agent_.monitored_host(), {std::bind_front(&Agent::may_read, &agent_),
-                                         std::bind_front(&Agent::fetch_job, &agent_),
-                                         std::bind_front(&Agent::fetch_view, &agent_),
-                                         std::bind_front(&Agent::report_copies, &agent_)}),
+        store_(agent_.monitored_host(),
+               {std::bind_front(&Agent::may_read, &agent_),
+                std::bind_front(&Agent::fetch_job, &agent_),
+                std::bind_front(&Agent::fetch_view, &agent_),
+                std::bind_front(&Agent::report_copies, &agent_),
+                settings.archive.empty() ? store::Recall()
+                                         : std::bind_front(&Agent::recall, &agent_)}),
         porter_(host, store_, settings.open_archive) {
     forget_jobs();
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);

@@ -7,6 +7,7 @@
 
 #include "os/config.hpp"
 #include "os/files.hpp"
+#include "os/object_store.hpp"
 
 namespace adhex::os {
 namespace {
@@ -14,10 +15,25 @@ namespace {
 constexpr std::size_t largest_file = std::size_t{4} << 20;
 constexpr double least_silence = 0.1;
 constexpr double most_silence = 3600;
+/// By then the leader has dropped all its notes on the node's health.
+constexpr double least_until_forgotten = 600;
+constexpr double most_until_forgotten = 1e9;
 
-constexpr std::array<std::string_view, 12> known_keys = {
-    "format",          "id",      "rehearsal", "single_machine", "revoked_users", "etcd_authority",
-    "silence_seconds", "keepers", "nodes",     "authority",      "user",          "temporary"};
+constexpr std::array<std::string_view, 15> known_keys = {"format",
+                                                         "id",
+                                                         "rehearsal",
+                                                         "single_machine",
+                                                         "revoked_users",
+                                                         "etcd_authority",
+                                                         "silence_seconds",
+                                                         "keepers",
+                                                         "nodes",
+                                                         "authority",
+                                                         "user",
+                                                         "temporary",
+                                                         "archive",
+                                                         "dns",
+                                                         "forget_seconds"};
 
 using Entry = toml::node_view<const toml::node>;
 
@@ -47,12 +63,18 @@ Credential read_credential(const toml::table& file, const std::string& key) {
           file[key]["key"].value_or(std::string())};
 }
 
-Duration read_silence(const toml::table& file) {
-  const std::chrono::duration<double> silence(
-      required<double>(file["silence_seconds"], "silence_seconds"));
-  const bool in_range = silence.count() >= least_silence && silence.count() <= most_silence;
-  if (!in_range) bad_input("'silence_seconds' must be from {} to {}", least_silence, most_silence);
-  return std::chrono::round<Duration>(silence);
+Duration read_seconds(const toml::table& file, std::string_view key, double least, double most) {
+  const std::chrono::duration<double> time(required<double>(file[key], key));
+  const bool in_range = time.count() >= least && time.count() <= most;
+  if (!in_range) bad_input("'{}' must be from {} to {}", key, least, most);
+  return std::chrono::round<Duration>(time);
+}
+
+std::string read_archive(const toml::table& file) {
+  const auto given = required<std::string>(file["archive"], "archive");
+  if (!given.starts_with('/') && !is_bucket(given))
+    bad_input("'archive' must be an absolute path, or s3://bucket/prefix");
+  return archive_location(given);
 }
 
 toml::table parse_table(std::string_view text) {
@@ -120,7 +142,13 @@ ClusterConfig parse_config(std::string_view text) {
   config.rehearsal = required<bool>(file["rehearsal"], "rehearsal");
   config.single_machine = required<bool>(file["single_machine"], "single_machine");
   config.temporary = file["temporary"].value_or(false);
-  config.silence = read_silence(file);
+  config.silence = read_seconds(file, "silence_seconds", least_silence, most_silence);
+  if (file.contains("forget_seconds"))
+    config.forget_after =
+        read_seconds(file, "forget_seconds", least_until_forgotten, most_until_forgotten);
+  if (file.contains("archive")) config.archive = read_archive(file);
+  if (file.contains("dns"))
+    config.dns = Address::parse(required<std::string>(file["dns"], "dns")).text();
   config.revoked_users = list_of(file, "revoked_users", required<std::string>);
   config.authority = read_credential(file, "authority");
   if (config.authority.key.empty()) {
@@ -144,6 +172,10 @@ std::string format_config(const ClusterConfig& config) {
                         text_literal(node.address));
   }
   text += config.temporary ? "]\ntemporary = true\n" : "]\n";
+  if (config.forget_after)
+    text += fmt::format("forget_seconds = {}\n", seconds(*config.forget_after));
+  if (!config.archive.empty()) text += "archive = " + text_literal(config.archive) + '\n';
+  if (!config.dns.empty()) text += "dns = " + text_literal(config.dns) + '\n';
   return text + section("authority", config.authority) +
          section("etcd_authority", config.etcd_authority) +
          section("user", config.user.value_or(Credential{}));

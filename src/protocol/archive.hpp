@@ -20,9 +20,11 @@
 
 namespace adhex {
 
+inline bool is_bucket(std::string_view location) { return location.starts_with("s3://"); }
+
 /// How a job is to use an archive.
 struct ArchiveUse {
-  std::string location;  ///< A folder's absolute path.
+  std::string location;  ///< A folder's absolute path, or s3://bucket/prefix.
   Duration period{};     ///< Between two steps of one evaluation.
   /// Of the same fit under an earlier release, to go on from if the job has no state. Often empty.
   std::string earlier_key;
@@ -37,6 +39,14 @@ struct ArchiveNews {
   ADHEX_FIELDS(taken_up, has, warnings)
 };
 
+/// How far a lasting cluster's archive is behind.
+struct ArchiveStatus {
+  std::string location;
+  std::uint64_t jobs_behind = 0;  ///< It lacks their inputs, their last iteration or their end.
+  double seconds_behind = 0;      ///< For which this leader has known of the oldest such lack.
+  ADHEX_FIELDS(location, jobs_behind, seconds_behind)
+};
+
 struct ArchiveError {
   enum class Kind : std::uint8_t {
     unusable,  ///< The archive itself fails, hangs or is absent.
@@ -48,9 +58,12 @@ struct ArchiveError {
   Kind kind = Kind::unusable;
   std::string reason;  ///< In words for the user.
   ADHEX_FIELDS(kind, reason)
+
+  /// Whether one object is at fault, so that trying it again is of no use.
+  bool is_of_object() const { return kind == Kind::missing || kind == Kind::damaged; }
 };
 
-/// The objects of one job. Their names have no '/'.
+/// The objects of one key, which is usually a job's. Their names have no '/'.
 class Archive {
  public:
   virtual ~Archive() = default;
@@ -69,16 +82,28 @@ class Archive {
   virtual void get(const std::string& name, Range range, Got done) = 0;
 
   using Listed = std::function<void(std::vector<std::string>, std::optional<ArchiveError>)>;
-  /// Shows every put that had ended when it was called.
+  /// Shows every put that had ended when it was called, and the folders below the key.
   virtual void list(Listed done) = 0;
 
   /// In their order, up to the first error. An object that is absent is no error.
   virtual void remove(std::vector<std::string> names, Done done) = 0;
 };
 
-/// Opens the part of the archive at `location` that belongs to the job with this key. It does no
-/// I/O.
+/// A key is a path of folders. A client makes the first, so that no node can mistake a file system
+/// which is not mounted for an empty archive. The others come and go with their objects.
+inline std::string first_folder_of(const std::string& key) { return key.substr(0, key.find('/')); }
+
+/// Opens the part of the archive at `location` that has this key. It does no I/O.
 using OpenArchive =
     std::function<std::unique_ptr<Archive>(const std::string& location, const std::string& key)>;
+
+/// A whole archive, for a command that reads it. Each call blocks, and throws a Failure if the
+/// archive fails. What is absent is empty. Any number of threads may call at once.
+class ArchiveContents {
+ public:
+  virtual ~ArchiveContents() = default;
+  virtual std::vector<std::string> list(const std::string& key) const = 0;
+  virtual Bytes get(const std::string& key, const std::string& name) const = 0;
+};
 
 }  // namespace adhex

@@ -180,8 +180,16 @@ struct ChangeNode {
   ADHEX_FIELDS(node, action, after)
 };
 
+/// From a node that can't find a piece for a client. It is answered once the cluster's archive, if
+/// there is one, has given what it has of the job.
+struct RecallPieces {
+  using Reply = Done;
+  JobId id = 0;
+  ADHEX_FIELDS(id)
+};
+
 using Request = std::variant<GetView, Submit, Status, GetCluster, GetResult, ListResults, ChangeJob,
-                             ChangeNode>;
+                             ChangeNode, RecallPieces>;
 
 struct Rejected {
   FailureKind kind = FailureKind::other;

@@ -115,7 +115,9 @@ struct ClusterStatus {
   /// For the operator: jobs that a setback of the records forgot, and whose arrays nodes still
   /// keep.
   std::vector<JobId> forgotten;
-  ADHEX_FIELDS(leader, term, single_machine, keepers, nodes, queues, jobs, warnings, forgotten)
+  std::optional<ArchiveStatus> archive;
+  ADHEX_FIELDS(leader, term, single_machine, keepers, nodes, queues, jobs, warnings, forgotten,
+               archive)
 };
 
 }  // namespace adhex

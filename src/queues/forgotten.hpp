@@ -27,6 +27,7 @@ class Forgotten {
   /// Ends every epoch of these records, and none that follows another setback.
   Epoch last_fence() const;
   bool contains(JobId id) const { return recorded_.contains(id); }
+  const control::ForgottenRecord& recorded() const { return recorded_; }
   /// Whether a setback is known to have brought this job back after its inputs were given up.
   bool was_removed(JobId id) const { return recorded_.removed.contains(id); }
   void remove(JobId id);

@@ -69,8 +69,12 @@ void LostResults::look_at(JobId id, Callback done) {
   look(id, once);
 }
 
-void LostResults::look(JobId id, const Callback& done) {
+void LostResults::look(JobId id, const Callback& done, bool has_recalled) {
   const auto conclude = lifetime_.bind([=, this](store::Fetched::Status status) {
+    if (status != store::Fetched::Status::found && recall_ && !has_recalled) {
+      return recall_(
+          id, lifetime_.bind([=, this](bool is_all) { is_all ? look(id, done, true) : done(); }));
+    }
     if (status != store::Fetched::Status::lost) {
       gone_.erase(id);
     } else if (job_table_.kept().contains(id) && gone_.insert(id).second) {

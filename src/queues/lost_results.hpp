@@ -15,6 +15,11 @@ class LostResults {
   LostResults(Host& host, ResultReader& results, control::LocalServices& services,
               const JobTable& job_table);
 
+  /// For a cluster with an archive. It is called for a result of which a piece is not found. Its
+  /// `done` is told whether all has been brought back that ever can be.
+  using Recall = std::function<void(JobId, std::function<void(bool)> done)>;
+  void recall_by(Recall recall) { recall_ = std::move(recall); }
+
   /// Goes through all finished jobs soon. Call it when the members have changed.
   void look_at_all_soon();
   /// `done` runs once the answer is known, or after a moment if a node is slow to give it.
@@ -23,13 +28,14 @@ class LostResults {
   JobSummary correct(JobSummary summary) const;
 
  private:
-  void look(JobId id, const Callback& done);
+  void look(JobId id, const Callback& done, bool has_recalled = false);
   void look_after(JobId last);
 
   Host& host_;
   ResultReader& results_;
   control::LocalServices& services_;
   const JobTable& job_table_;
+  Recall recall_;
   std::set<JobId> gone_;
   bool looking_ = false;  ///< Through all jobs.
   bool look_again_ = false;

@@ -24,6 +24,9 @@ class Epochs {
   void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.
   void move_now(placement::LiveJob& live, const std::string& cause, Placement destination);
+  /// Ends its epoch at once. Unless it `keeps_pass`, its unfinished beats begin again.
+  void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago,
+                 bool keeps_pass = true);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const placement::LiveJob& live);
   /// Gives a paused driver the cotangents that its job has now.
@@ -46,8 +49,6 @@ class Epochs {
  private:
   void tick();
   void assign(JobId id, Epoch epoch);
-  void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago,
-                 bool keeps_pass = true);
   void hear(placement::LiveJob& live, const Standing& standing);
   void take(placement::LiveJob& live, const NodeName& from, const Progress& progress);
   void take(placement::LiveJob& live, const Trouble& trouble);

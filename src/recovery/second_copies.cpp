@@ -32,6 +32,19 @@ std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, con
   return pieces;
 }
 
+std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job) {
+  std::vector<PieceId> pieces;
+  for (const ItemId& item : manifest.items)
+    std::ranges::move(pieces_of(manifest, item, job), std::back_inserter(pieces));
+  return pieces;
+}
+
+std::vector<PieceId> inputs_of(const Job& job) {
+  std::vector<PieceId> pieces;
+  for (const auto& [key, content] : input_keys(job)) pieces.push_back({.content = key});
+  return pieces;
+}
+
 NamedItems items_of(const Manifest& manifest) {
   NamedItems items;
   for (const ItemId& item : manifest.items) items.emplace_back(&manifest, &item);

@@ -17,6 +17,9 @@ namespace adhex::recovery {
 
 /// One for each block, or in a pass for each block of each team.
 std::vector<PieceId> pieces_of(const Manifest& manifest, const ItemId& item, const Job& job);
+/// Those of all its items.
+std::vector<PieceId> pieces_of(const Manifest& manifest, const Job& job);
+std::vector<PieceId> inputs_of(const Job& job);
 
 /// Items, each with the manifest that names it.
 using NamedItems = std::vector<std::pair<const Manifest*, const ItemId*>>;

@@ -93,12 +93,12 @@ void ClientService::handle(const User& user, const PutInputs& request, const Hos
 void ClientService::handle(const User& user, const GetPiece& request, const Host::Reply& reply) {
   const PieceId& id = request.id;
   const std::pair reader(user.name, id.item.job);
-  if (user.is_operator || readers_.contains(reader)) return send_piece(id, reply);
+  if (user.is_operator || readers_.contains(reader)) return send_piece(request, reply);
   if (id.is_input()) return send_input(user, request, reply);
   leader_.may_read(user, id.item.job, lifetime_.bind([=, this](bool allowed) {
     if (!allowed) return forbid(reply);
     readers_.insert(reader);
-    send_piece(id, reply);
+    send_piece(request, reply);
   }));
 }
 
@@ -106,7 +106,7 @@ void ClientService::send_input(const User& user, const GetPiece& request,
                                const Host::Reply& reply) {
   const std::pair reader(user.name, request.job);
   const auto judge = [=, this] {
-    inputs_.at(reader).contains(request.id.content) ? send_piece(request.id, reply) : forbid(reply);
+    inputs_.at(reader).contains(request.id.content) ? send_piece(request, reply) : forbid(reply);
   };
   if (inputs_.contains(reader)) return judge();
   leader_.fetch_job(user, request.job, lifetime_.bind([=, this](const std::optional<Job>& job) {
@@ -116,8 +116,16 @@ void ClientService::send_input(const User& user, const GetPiece& request,
   }));
 }
 
-void ClientService::send_piece(const PieceId& id, const Host::Reply& reply) {
-  store_.get(id, [this, reply](const Fetched& fetched) {
+void ClientService::send_piece(const GetPiece& request, const Host::Reply& reply,
+                               bool has_recalled) {
+  store_.get(request.id, [=, this](const Fetched& fetched) {
+    if (fetched.status != Fetched::Status::found && leader_.recall && !has_recalled) {
+      return leader_.recall(request.id.is_input() ? request.job : request.id.item.job,
+                            lifetime_.bind([=, this](bool is_all) {
+                              is_all ? send_piece(request, reply, true)
+                                     : reply(encode(to_reply({Fetched::Status::unreachable})));
+                            }));
+    }
     process(
         host_, fetched.bytes.size(), [fetched] { return encode(to_reply(fetched)); }, reply);
   });

@@ -19,7 +19,7 @@ class ClientService {
   void handle(const User& user, const PutInputs& request, const Host::Reply& reply);
   void handle(const User& user, const GetPiece& request, const Host::Reply& reply);
   void send_input(const User& user, const GetPiece& request, const Host::Reply& reply);
-  void send_piece(const PieceId& id, const Host::Reply& reply);
+  void send_piece(const GetPiece& request, const Host::Reply& reply, bool has_recalled = false);
 
   Host& host_;
   NodeStore& store_;

@@ -25,11 +25,16 @@ using FetchView = std::function<void(std::function<void(std::optional<View>)> an
 using FetchJob =
     std::function<void(const User&, JobId, std::function<void(std::optional<Job>)> answer)>;
 
+/// Asks the leader to bring a job's pieces back from the cluster's archive. `answer` is told
+/// whether that has given all that it can.
+using Recall = std::function<void(JobId, std::function<void(bool)> answer)>;
+
 struct LeaderCalls {
   MayRead may_read;
   FetchJob fetch_job;
   FetchView fetch_view;
   Callback shortfall_changed = [] {};  ///< Or it may have. It must not call the store at once.
+  Recall recall;                       ///< Empty if there is no archive.
 };
 
 class NodeStore final : public Pieces {

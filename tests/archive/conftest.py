@@ -1,11 +1,13 @@
 """Jobs with their undisturbed results, and a folder that can fail."""
 
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from harness import adhex_json, write_job, write_long_fit
+from s3_server import MINIO, S3Server, s3_server
 
 
 def with_result(job: Path) -> tuple[Path, Any]:
@@ -48,3 +50,17 @@ def own_scratch(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Nodes that are killed leave their folders behind."""
     (tmp_path / "scratch").mkdir()
     monkeypatch.setenv("TMPDIR", str(tmp_path / "scratch"))
+
+
+@pytest.fixture
+def s3(
+    request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[S3Server]:
+    """A server with the bucket `lab`, to which AWS's variables lead. Its parameter asks for TLS."""
+    if not MINIO:
+        pytest.skip("there is no minio, which `./run test` installs with micromamba")
+    with s3_server(tmp_path / "s3", tls=getattr(request, "param", False)) as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        assert server.request("PUT", "lab") is not None
+        yield server

@@ -89,7 +89,7 @@ def test_progress_after_the_last_iteration_is_named(tmp_path):
     assert f"Its archive has iteration 3, evaluation {run.entries()[-1].evaluations}" in said
 
 
-@pytest.mark.parametrize("name", ["s3://bucket/prefix", Path("s3://bucket/prefix"), ""])
+@pytest.mark.parametrize("name", ["gs://bucket/prefix", Path("s3://bucket/prefix"), ""])
 def test_python_makes_no_folder_of_a_url_or_an_empty_name(job, tmp_path, monkeypatch, name):
     package = pytest.importorskip("adhex")
     (tmp_path / "here").mkdir()

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
 #include "archive/catalogue.hpp"
 #include "archive/entry.hpp"
 #include "base/planted.hpp"
@@ -504,10 +502,8 @@ class ArchiveStory {
 };
 
 TEST(ArchiveStories, EveryJobGoesOnToItsUndisturbedBits) {
-  const char* given = std::getenv("ADHEX_ARCHIVE_SEEDS");
-  const std::string seeds = given != nullptr ? given : "0-11";
-  const std::uint64_t last = std::stoul(seeds.substr(seeds.find('-') + 1));
-  for (std::uint64_t seed = std::stoul(seeds); seed <= last; ++seed) {
+  const auto [first, last] = archive_seeds();
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_EQ(ArchiveStory(seed).tell(), "");
   }

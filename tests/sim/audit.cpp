@@ -194,7 +194,9 @@ void Audit::check_save(JobId id, const Progress& progress) {
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
   const bool returns = is_a_return(id, progress);
   const bool is_from_archive =
-      history.record.archive && history.run.epoch == 0 && history.saves.empty();
+      (history.record.archive && history.run.epoch == 0 && history.saves.empty()) ||
+      (cluster_.shape().uses_archive && progress.epoch > history.run.epoch &&
+       !progress.recoveries.empty() && progress.recoveries.back().cause.ends_with("its archive"));
   expect(returns || is_from_archive || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");

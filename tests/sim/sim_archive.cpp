@@ -1,6 +1,7 @@
 #include "sim/sim_archive.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace adhex::sim {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration patience = std::chrono::seconds(20);
 class OpenedArchive final : public Archive {
  public:
   OpenedArchive(SimArchive& archive, World& world, Host& host, const std::string& key)
-      : archive_(archive), objects_(archive.folders[key]), world_(world), host_(host) {}
+      : archive_(archive), key_(key), objects_(archive.folders[key]), world_(world), host_(host) {}
 
   void put(const std::string& name, std::vector<Bytes> parts, Done done) override {
     std::string whole;
@@ -45,8 +46,8 @@ class OpenedArchive final : public Archive {
 
   void list(Listed done) override {
     const auto names = std::make_shared<std::vector<std::string>>();
-    const auto effect = [names, &objects = objects_](bool /*fails*/) -> Error {
-      for (const auto& [name, bytes] : objects) names->push_back(name);
+    const auto effect = [names, &archive = archive_, key = key_](bool /*fails*/) -> Error {
+      *names = archive.list(key);
       return std::nullopt;
     };
     run(effect, [names, done](const Error& error) { done(*names, error); });
@@ -84,6 +85,7 @@ class OpenedArchive final : public Archive {
   }
 
   SimArchive& archive_;
+  std::string key_;
   SimArchive::Objects& objects_;
   World& world_;
   Host& host_;
@@ -100,10 +102,32 @@ std::uint64_t SimArchive::size() const {
   return total;
 }
 
+std::vector<std::string> SimArchive::list(const std::string& key) const {
+  std::set<std::string> names;
+  for (const auto& [folder, objects] : folders) {
+    if (folder.starts_with(key + '/') && !objects.empty())
+      names.insert(first_folder_of(folder.substr(key.size() + 1)));
+    if (folder != key) continue;
+    for (const auto& [name, bytes] : objects) names.insert(name);
+  }
+  return {names.begin(), names.end()};
+}
+
+Bytes SimArchive::get(const std::string& key, const std::string& name) const {
+  const bool is_there = folders.contains(key) && folders.at(key).contains(name);
+  return is_there ? folders.at(key).at(name) : Bytes();
+}
+
 OpenArchive SimArchive::opener(World& world, Host& host) {
   return [this, &world, &host](const std::string& /*location*/, const std::string& key) {
     return std::make_unique<OpenedArchive>(*this, world, host, key);
   };
+}
+
+std::pair<std::uint64_t, std::uint64_t> archive_seeds() {
+  const char* given = std::getenv("ADHEX_ARCHIVE_SEEDS");
+  const std::string seeds = given != nullptr ? given : "0-11";
+  return {std::stoul(seeds), std::stoul(seeds.substr(seeds.find('-') + 1))};
 }
 
 }  // namespace adhex::sim

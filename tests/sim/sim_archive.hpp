@@ -9,9 +9,9 @@
 namespace adhex::sim {
 
 /// It outlives the clusters. Its faults may be changed at any time.
-struct SimArchive {
+struct SimArchive : ArchiveContents {
   using Objects = std::map<std::string, Bytes>;
-  std::map<std::string, Objects> folders;  ///< By the job's key.
+  std::map<std::string, Objects> folders;  ///< By their keys.
 
   Duration delay{20'000};  ///< An operation takes up to twice this long.
   double failing = 0;      ///< The share of operations that fail. A put may leave half an object.
@@ -25,8 +25,19 @@ struct SimArchive {
   Callback changed = [] {};
 
   std::uint64_t size() const;
+  // These two never fail.
+  std::vector<std::string> list(const std::string& key) const override;
+  Bytes get(const std::string& key, const std::string& name) const override;
   /// For NodeSettings. The archive must outlive `world`.
   OpenArchive opener(World& world, Host& host);
 };
+
+/// The first and the last seed of the stories: ADHEX_ARCHIVE_SEEDS, or else a dozen.
+std::pair<std::uint64_t, std::uint64_t> archive_seeds();
+
+/// For archive::read_backup().
+inline void in_turn(std::size_t count, const std::function<void(std::size_t)>& work) {
+  for (std::size_t number = 0; number < count; ++number) work(number);
+}
 
 }  // namespace adhex::sim

@@ -70,6 +70,8 @@ control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
     settings.seeds[nodes_[listed].name()] = nodes_[listed].name() + ":1";
   if (shape_.tries_speeds) settings.speed_trial = [] { return true; };
   if (shape_.archive != nullptr) settings.open_archive = shape_.archive->opener(world_, node.host);
+  if (shape_.uses_archive) settings.archive = "/archive";
+  settings.forget_after = shape_.forget_after;
   return settings;
 }
 

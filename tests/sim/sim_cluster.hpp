@@ -21,6 +21,9 @@ struct ClusterShape {
   int zones = 0;           ///< The machines are dealt into them.
   bool lists_all = false;  ///< The cluster's file names all first nodes, and not just the keepers.
   bool tries_speeds = false;  ///< See membership/speed_trials.hpp.
+  bool uses_archive =
+      false;  ///< `archive` is the cluster's own, and not only for jobs that name it.
+  Duration forget_after = control::NodeSettings().forget_after;
 };
 
 struct SimNode {

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "archive/cluster/backup.hpp"
 #include "base/planted.hpp"
 #include "sim/faults.hpp"
 #include "sim/sim_client.hpp"
@@ -105,6 +106,7 @@ Plan make_plan(const Scenario& scenario) {
   }
   plan.work = random.one_of(std::array{1s, 4s, 10s, 20s});
   plan.shape.zones = scenario.zones;
+  plan.shape.uses_archive = scenario.archive && !plan.shape.outside_leader;
   plan.frequent_fault = scenario.frequent_fault;
   if (scenario.moves) {
     plan.moves = plan.shape.tries_speeds = true;
@@ -128,7 +130,7 @@ std::string describe(const JobStatus& status) {
 class Story {
  public:
   Story(std::uint64_t seed, const Plan& plan)
-      : plan_(plan), world_(mix(seed)), cluster_(world_, plan.shape) {}
+      : plan_(plan), world_(mix(seed)), cluster_(world_, with_archive(plan.shape)) {}
 
   Verdict tell() {
     world_.network.delay = world_.random.one_of(std::array{50us, 500us, 5000us});
@@ -136,6 +138,7 @@ class Story {
     operator_.follow("");
     operator_.follow("shared");
     watch_warnings();
+    if (plan_.shape.uses_archive) spoil_archive();
     for (const KnownJob* job : plan_.jobs) add_errand(*job);
     if (plan_.trial != Trial::loss) plan_.moves ? weather_moves() : weather_storm();
     if (plan_.trial != Trial::storm) {
@@ -144,11 +147,52 @@ class Story {
     }
     check_results();
     faults_.heal();
+    is_archive_healed_ = true;
     check_tidying();
+    if (plan_.shape.uses_archive) check_archive();
     return verdict();
   }
 
  private:
+  ClusterShape with_archive(ClusterShape shape) {
+    shape.archive = &archive_;
+    return shape;
+  }
+
+  void spoil_archive() {
+    Random& random = world_.random;
+    const auto strikes = [&] { return !is_archive_healed_ && random.chance(0.15); };
+    archive_.failing = strikes() ? 0.3 : 0;
+    archive_.late = strikes() ? 0.1 : 0;
+    archive_.hangs = strikes();
+    archive_.is_read_only = strikes();
+    archive_.capacity = strikes() ? archive_.size() : UINT64_MAX;
+    if (!is_archive_healed_) world_.after(random.up_to(6s), [this] { spoil_archive(); });
+  }
+
+  /// Once it works again, it must come to have the end of each kept job, and no other job.
+  void check_archive() {
+    const auto jobs_among = [](const archive::StoredRecords& records) {
+      std::map<JobId, JobState> jobs;
+      for (const auto& [key, value] : records) {
+        if (!key.starts_with(control::keys::job)) continue;
+        const JobSummary job = control::from_record<control::JobRecord>({key, value}).summary;
+        jobs[job.id] = job.state;
+      }
+      return jobs;
+    };
+    const auto has_caught_up = [&] {
+      archive::StoredRecords recorded;
+      for (const Record& record : cluster_.quorum().table.load(control::keys::job))
+        recorded[record.key] = record.value;
+      return jobs_among(archive::read_backup(archive_, in_turn).records) == jobs_among(recorded);
+    };
+    for (const Duration end = world_.now() + time_to_tidy; !broken() && !has_caught_up();) {
+      audit_.expect(world_.now() < end, "the archive never caught up");
+      world_.run_for(2s);
+    }
+  }
+
   void add_errand(const KnownJob& known) {
     Random& random = world_.random;
     jobs::Submit submit{.token = fmt::format("token-{}", errands_.size()),
@@ -285,6 +329,8 @@ class Story {
   }
 
   const Plan& plan_;
+  SimArchive archive_;
+  bool is_archive_healed_ = false;
   World world_;
   SimLog log_{world_, true};
   SimCluster cluster_;

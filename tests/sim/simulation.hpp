@@ -17,6 +17,7 @@ struct Scenario {
   std::string frequent_fault;
   bool moves = false;  ///< Jobs run for long enough to be moved, and keep getting cause to.
   int zones = 0;       ///< With any, storms also take whole zones, and machines leave with notice.
+  bool archive = false;  ///< The cluster has one, which fails until the jobs are done.
 };
 
 struct Verdict {

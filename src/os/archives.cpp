@@ -1,8 +1,7 @@
-#include "os/archive_folders.hpp"
-
-#include <unistd.h>
+#include "os/archives.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -14,30 +13,21 @@
 namespace adhex::os {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr std::uint64_t slowest_bytes_per_second = 256 << 10;
 /// While some operations hang, later ones get this share of the patience.
 constexpr int impatience = 10;
 /// Each holds a thread, and perhaps a pack's memory.
 constexpr int most_hung = 4;
 
-std::vector<std::string> names_in(const fs::path& folder) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator next(folder, error); !error && next != fs::end(next);
-       next.increment(error))
-    names.push_back(next->path().filename());
-  if (error) {
-    throw FileFailure(error.value(),
-                      fmt::format("cannot list {}: {}", folder.native(), error.message()));
-  }
-  return names;
-}
+/// The objects of one key.
+struct Place {
+  std::shared_ptr<ObjectStore> store;
+  std::string key;
+  std::string folder;  ///< The key's first, with the archive's location.
+};
 
-/// Runs `work`, and says what its failure means. Only in a folder that is there can an object be
-/// missing.
-std::optional<ArchiveError> error_of(const Callback& work, const fs::path& folder) {
+/// Runs `work`, and says what its failure means.
+std::optional<ArchiveError> error_of(const Callback& work, const Place& place) {
   using Kind = ArchiveError::Kind;
   try {
     work();
@@ -46,8 +36,8 @@ std::optional<ArchiveError> error_of(const Callback& work, const fs::path& folde
     const int code = failure.code();
     if (code == ENOSPC || code == EDQUOT) return ArchiveError{Kind::full, failure.what()};
     if (code != ENOENT) return ArchiveError{Kind::unusable, failure.what()};
-    if (::access(folder.c_str(), F_OK) == 0) return ArchiveError{Kind::missing, failure.what()};
-    return ArchiveError{Kind::unusable, fmt::format("it sees no folder {}", folder.native())};
+    if (place.store->is_prepared(place.key)) return ArchiveError{Kind::missing, failure.what()};
+    return ArchiveError{Kind::unusable, fmt::format("it sees no folder {}", place.folder)};
   } catch (const std::exception& error) {
     return ArchiveError{Kind::unusable, error.what()};
   }
@@ -81,21 +71,26 @@ class Operations {
   Operations(const Operations&) = delete;
   Operations& operator=(const Operations&) = delete;
 
-  /// `work` moves about so many `bytes`, on another thread.
-  void run(const fs::path& folder, std::uint64_t bytes, Callback work, Archive::Done done) {
+  /// `work` moves about so many `bytes`, on another thread. Its patience begins anew whenever it
+  /// calls its argument.
+  void run(const Place& place, std::uint64_t bytes, std::function<void(const Callback&)> work,
+           Archive::Done done) {
+    const std::string& folder = place.folder;
     const std::uint64_t number = ++begun_;
     const auto hung = std::ranges::count_if(running_, [&](const auto& other) {
       return !other.second.done && other.second.folder == folder;
     });
-    running_[number] = {folder, std::move(done)};
+    const auto has_advanced = std::make_shared<std::atomic<bool>>();
+    running_[number] = {folder, std::move(done), has_advanced};
     if (hung >= most_hung) return end_soon(number, silence_of(folder));
     const Duration patience = patience_ / (hung > 0 ? impatience : 1) +
                               std::chrono::seconds(bytes / slowest_bytes_per_second);
     time_out(number, patience / time_out_steps, time_out_steps);
     const auto ended = lifetime_.bind(std::bind_front(&Operations::end, this, number));
     try {
-      std::thread([way_back = way_back_, work = std::move(work), folder, ended] {
-        way_back->post(std::bind_front(ended, error_of(work, folder)));
+      std::thread([way_back = way_back_, work = std::move(work), place, ended, has_advanced] {
+        const Callback advanced = [&] { *has_advanced = true; };
+        way_back->post(std::bind_front(ended, error_of([&] { work(advanced); }, place)));
       }).detach();
     } catch (const std::system_error& error) {
       end_soon(number, {.reason = fmt::format("cannot start a thread: {}", error.what())});
@@ -104,20 +99,23 @@ class Operations {
 
  private:
   struct Running {
-    fs::path folder;
+    std::string folder;
     Archive::Done done;  ///< Empty once it has timed out.
+    std::shared_ptr<std::atomic<bool>> has_advanced;
   };
   /// So a pause of the whole process counts for one step, and not for the archive's silence.
   static constexpr int time_out_steps = 4;
 
-  static ArchiveError silence_of(const fs::path& folder) {
-    return {.reason = fmt::format("{} does not answer", folder.native())};
+  static ArchiveError silence_of(const std::string& folder) {
+    return {.reason = fmt::format("{} does not answer", folder)};
   }
 
   void time_out(std::uint64_t number, Duration step, int steps_left) {
     host_.after(step, lifetime_.bind([=, this] {
       const auto running = running_.find(number);
       if (running == running_.end()) return;
+      if (running->second.has_advanced->exchange(false))
+        return time_out(number, step, time_out_steps);
       if (steps_left > 1) return time_out(number, step, steps_left - 1);
       std::exchange(running->second.done, {})(silence_of(running->second.folder));
     }));
@@ -140,25 +138,25 @@ class Operations {
   Lifetime lifetime_;
 };
 
-class FolderArchive final : public Archive {
+class RealArchive final : public Archive {
  public:
-  FolderArchive(std::shared_ptr<Operations> operations, fs::path folder)
-      : operations_(std::move(operations)), folder_(std::move(folder)) {}
+  RealArchive(std::shared_ptr<Operations> operations, Place place)
+      : operations_(std::move(operations)), place_(std::move(place)) {}
 
   void put(const std::string& name, std::vector<Bytes> parts, Done done) override {
     std::uint64_t size = 0;
     for (const Bytes& part : parts) size += part.size();
-    const auto work = [file = folder_ / name, parts = std::move(parts)] {
-      write_shared_file(file, parts);
+    const auto work = [place = place_, name, parts = std::move(parts)](const Callback&) {
+      place.store->put(place.key, name, parts);
     };
-    operations_->run(folder_, size, work, lifetime_.bind(std::move(done)));
+    operations_->run(place_, size, work, lifetime_.bind(std::move(done)));
   }
 
   void get(const std::string& name, Range range, Got done) override {
     const auto found = std::make_shared<Bytes>();
     operations_->run(
-        folder_, range.size == Range().size ? 0 : range.size,
-        [=, file = folder_ / name] { *found = read_file(file, range.first, range.size); },
+        place_, range.size == Range().size ? 0 : range.size,
+        [=, place = place_](const Callback&) { *found = place.store->get(place.key, name, range); },
         lifetime_.bind([found, done = std::move(done)](const std::optional<ArchiveError>& error) {
           done(error ? Bytes() : *found, error);
         }));
@@ -167,80 +165,97 @@ class FolderArchive final : public Archive {
   void list(Listed done) override {
     const auto found = std::make_shared<std::vector<std::string>>();
     operations_->run(
-        folder_, 0, [found, folder = folder_] { *found = names_in(folder); },
+        place_, 0,
+        [found, place = place_](const Callback& advanced) {
+          *found = place.store->list(place.key, advanced);
+        },
         lifetime_.bind([found, done = std::move(done)](const std::optional<ArchiveError>& error) {
           done(error ? std::vector<std::string>() : std::move(*found), error);
         }));
   }
 
   void remove(std::vector<std::string> names, Done done) override {
-    constexpr std::uint64_t like_bytes_for_each_name = slowest_bytes_per_second / 20;
+    constexpr std::uint64_t like_bytes_for_each_name = slowest_bytes_per_second / 10;
     const std::uint64_t like_bytes = names.size() * like_bytes_for_each_name;
-    const auto work = [folder = folder_, names = std::move(names)] {
-      for (const std::string& name : names) {
-        const fs::path file = folder / name;
-        if (::unlink(file.c_str()) != 0 && errno != ENOENT)
-          fail_with_errno("remove", file.native());
-      }
+    const auto work = [place = place_, names = std::move(names)](const Callback&) {
+      place.store->remove(place.key, names);
     };
-    operations_->run(folder_, like_bytes, work, lifetime_.bind(std::move(done)));
+    operations_->run(place_, like_bytes, work, lifetime_.bind(std::move(done)));
   }
 
  private:
   std::shared_ptr<Operations> operations_;
-  fs::path folder_;
+  Place place_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-OpenArchive archive_folders(RealHost& host, Duration patience) {
-  return [operations = std::make_shared<Operations>(host, patience)](const std::string& location,
-                                                                     const std::string& key) {
-    return std::make_unique<FolderArchive>(operations, fs::path(location) / key);
+/// The last store is kept, and with it a bucket's connections.
+OpenArchive real_archives(RealHost& host, Duration patience) {
+  const auto operations = std::make_shared<Operations>(host, patience);
+  const auto last = std::make_shared<std::pair<std::string, std::shared_ptr<ObjectStore>>>();
+  return [=](const std::string& location, const std::string& key) {
+    if (!last->second || last->first != location) *last = {location, open_store(location)};
+    const std::string folder = std::filesystem::path(location) / first_folder_of(key);
+    return std::make_unique<RealArchive>(operations, Place{last->second, key, folder});
   };
 }
 
 template <class Work>
 auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes) const {
-  using Found = decltype(work());
-  std::packaged_task<Found()> task(std::move(work));
+  using Found = std::invoke_result_t<Work, ObjectStore&, Callback>;
+  const auto has_advanced = std::make_shared<std::atomic<bool>>();
+  std::packaged_task<Found()> task(
+      [=, store = store_] { return work(*store, [&] { *has_advanced = true; }); });
   std::future<Found> found = task.get_future();
   std::thread(std::move(task)).detach();
   constexpr auto glance = std::chrono::milliseconds(50);
   Duration left = archive_patience + std::chrono::seconds(bytes / slowest_bytes_per_second);
   while (found.wait_for(glance) != std::future_status::ready) {
     if (interrupted_()) throw Interrupted();
-    left -= glance;
-    if (left <= Duration()) bad_input("the archive {} does not answer", location_.native());
+    left = has_advanced->exchange(false) ? archive_patience : left - glance;
+    if (left <= Duration()) bad_input("the archive {} does not answer", location_);
   }
   try {
     return found.get();
-  } catch (const Failure& failure) {
+  } catch (const std::runtime_error& failure) {
     const auto* of_file = dynamic_cast<const FileFailure*>(&failure);
     const int code = of_file == nullptr ? 0 : of_file->code();
-    if (may_be_absent && (code == ENOENT || code == ENOTDIR || code == EACCES)) return Found();
-    bad_input("the archive {} can't be used: {}", location_.native(), failure.what());
+    if (may_be_absent && (code == ENOENT || code == ENOTDIR || (code == EACCES && skips_others_)))
+      return Found();
+    bad_input("the archive {} can't be used: {}", location_, failure.what());
   }
 }
 
 std::vector<std::string> ArchiveReader::prepare(const std::string& key) const {
-  const auto make_and_list = [folder = location_ / key] {
-    make_shared_folders(folder);
-    return names_in(folder);
+  const auto make_and_list = [key](ObjectStore& store, const Callback& advanced) {
+    store.prepare(key);
+    return store.list(key, advanced);
   };
   return wait_for(make_and_list, false);
 }
 
+void ArchiveReader::mark(const std::string& key, const std::string& name) const {
+  wait_for([=](ObjectStore& store, const Callback&) { store.put(key, name, {}); }, false);
+}
+
 std::vector<std::string> ArchiveReader::list(const std::string& key) const {
-  return wait_for([folder = location_ / key] { return names_in(folder); }, true);
+  return wait_for(
+      [=](ObjectStore& store, const Callback& advanced) { return store.list(key, advanced); },
+      true);
 }
 
 Bytes ArchiveReader::get(const std::string& key, const std::string& name,
                          Archive::Range range) const {
-  return wait_for(
-      [range, file = location_ / key / name] { return read_file(file, range.first, range.size); },
-      true, range.size == Archive::Range().size ? 0 : range.size);
+  return wait_for([=](ObjectStore& store, const Callback&) { return store.get(key, name, range); },
+                  true, range.size == Archive::Range().size ? 0 : range.size);
+}
+
+ArchiveReader ArchiveReader::without_others() const {
+  ArchiveReader reader = *this;
+  reader.skips_others_ = true;
+  return reader;
 }
 
 }  // namespace adhex::os

@@ -1,0 +1,158 @@
+#include "archive/cluster/cluster_archive.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/work_meter.hpp"
+
+namespace adhex::archive {
+namespace {
+
+constexpr Duration look_period = 250ms;
+constexpr Duration least_between_heads = 2s;
+/// So that an archive which fails is noticed even while no job needs it.
+constexpr Duration most_between_heads = 30s;
+constexpr Duration between_listings = 1h;
+constexpr std::size_t most_addresses = 64;
+
+}  // namespace
+
+ClusterArchive::ClusterArchive(ClusterContext context, std::uint64_t term)
+    : context_(std::move(context)), heads_(context_, term) {
+  context_.host.after({}, lifetime_.bind([this] { tick(); }));
+}
+
+/// With very many jobs it rests for longer, so that the leader has time for its other work.
+void ClusterArchive::tick() {
+  const Slice slice;
+  const Duration now = context_.host.now();
+  recaller_.look();
+  copier_.look(has_begun_ && heads_.owner() == Heads::Owner::this_leader);
+  if (!is_in_round_ && now >= earliest_round_ && (now >= latest_round_ || gist() != gist_))
+    begin_round();
+  context_.host.after(std::max(look_period, 20 * slice.work()), lifetime_.bind([this] { tick(); }));
+}
+
+void ClusterArchive::begin_round() {
+  is_in_round_ = true;
+  gist_ = gist();
+  std::vector<std::string> removed = sweeper_.folders_of_removed();
+  latest_round_ = context_.host.now() + (removed.empty() ? most_between_heads : Duration());
+  std::erase_if(removed, [this](const auto& name) { return copier_.is_busy_with(job_in(name)); });
+  const auto looked = [this, head = make_head(),
+                       removed](const std::optional<ArchiveError>& error) {
+    if (error || heads_.owner() != Heads::Owner::this_leader) return end_round(error);
+    take_in(head, removed);
+  };
+  context_.recorder.then(lifetime_.bind([this, looked] { heads_.look(looked); }));
+}
+
+void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& removed) {
+  if (std::optional<Head> found = heads_.take_found()) {
+    found_ = std::move(found);
+    has_begun_ = false;
+  }
+  if (has_begun_ && context_.host.now() < next_listing_) {
+    sweeper_.free(removed);  // Even if the head finds no room.
+    return heads_.write(head, std::bind_front(&ClusterArchive::end_round, this));
+  }
+  sweeper_.list([this](const std::optional<ArchiveError>& error) {
+    if (error) return end_round(error);
+    next_listing_ = context_.host.now() + between_listings;
+    if (const std::optional<Head> found = std::exchange(found_, std::nullopt)) {
+      copier_.begin(
+          [&](JobId id) { return found->complete.contains(id) && sweeper_.has_folder(id); });
+      has_begun_ = true;
+    }
+    begin_round();
+  });
+}
+
+void ClusterArchive::end_round(const std::optional<ArchiveError>& error) {
+  if (error && !error_) spdlog::warn("the archive fails: {}", error->reason);
+  error_ = error;
+  is_in_round_ = false;
+  earliest_round_ =
+      context_.host.now() + least_between_heads + std::ssize(context_.job_table.kept()) * 100us;
+  if (error || !heads_.is_established()) latest_round_ = earliest_round_;
+}
+
+/// The leader's is first, since it is the surest to be up.
+std::vector<std::string> ClusterArchive::addresses() const {
+  std::vector<std::string> found;
+  for (const auto& [name, node] : context_.members.nodes()) {
+    if (name == context_.host.name()) {
+      found.insert(found.begin(), node.record.offer.address);
+    } else if (node.state() == Member::State::up && found.size() < most_addresses) {
+      found.push_back(node.record.offer.address);
+    }
+  }
+  return found;
+}
+
+Hash ClusterArchive::gist() const {
+  const queues::JobTable& jobs = context_.job_table;
+  return checksum(fmt::format("{} {} {} {} {}", jobs.last_id(), jobs.gone(),
+                              jobs.forgotten().recorded().removed.size(), copier_.complete().size(),
+                              fmt::join(addresses(), " ")));
+}
+
+Head ClusterArchive::make_head() const {
+  const queues::JobTable& jobs = context_.job_table;
+  Head head{.life = context_.publisher.life(),
+            .last_id = jobs.last_id(),
+            .forgotten = jobs.forgotten().recorded(),
+            .addresses = addresses()};
+  count_work(jobs.kept().size() * 200ns);
+  for (const auto& [id, record] : jobs.kept()) {
+    head.kept.append(id);
+    if (copier_.complete().contains(id)) head.complete.append(id);
+  }
+  return head;
+}
+
+std::optional<std::string> ClusterArchive::trouble() const {
+  const std::string& location = context_.location;
+  if (heads_.owner() == Heads::Owner::other_life) {
+    return fmt::format(
+        "the archive {} has the jobs of an earlier cluster, or of another. To bring them here, run "
+        "`adhex records restore --archive` on a keeper. Otherwise give this cluster an empty one",
+        location);
+  }
+  if (heads_.owner() == Heads::Owner::later_term) {
+    return fmt::format(
+        "the archive {} has later records than this cluster, which leaves it alone. Another may "
+        "have been restored from it. If none uses it now, remove its files {}/*.head",
+        location, cluster_key);
+  }
+  if (error_) return fmt::format("the archive {} fails: {}", location, error_->reason);
+  return std::nullopt;
+}
+
+std::optional<std::string> ClusterArchive::obstacle() const {
+  if (context_.job_table.last_id() > 0 || heads_.is_established()) return std::nullopt;
+  return "no job is taken yet, since " + trouble().value_or("the archive has not answered");
+}
+
+void ClusterArchive::describe(ClusterStatus& status) {
+  copier_.look(false);
+  const auto lag = copier_.describe(status.archive.emplace(ArchiveStatus{context_.location}));
+  if (const auto failure = trouble()) {
+    status.warnings.push_back(obstacle().value_or(*failure));
+  } else if (lag) {
+    status.warnings.push_back("the archive can't be written, and jobs go on without it: " + *lag);
+  } else if (const auto& error = sweeper_.error()) {
+    status.warnings.push_back("the archive keeps what it should free: " + error->reason);
+  }
+  if (const auto failure = recaller_.trouble(0)) status.warnings.push_back(*failure);
+  for (JobStatus& job : status.jobs) describe(job);
+}
+
+void ClusterArchive::describe(JobStatus& status) const {
+  if (status.archive) return;  // The job has one of its own.
+  ArchiveNews& news = status.archive.emplace(ArchiveNews{.has = copier_.has(status.summary.id)});
+  for (const auto& warning : {trouble(), recaller_.trouble(status.summary.id)}) {
+    if (warning) news.warnings.push_back(*warning);
+  }
+}
+
+}  // namespace adhex::archive

@@ -1,0 +1,54 @@
+// The leader's care for a lasting cluster's archive. docs/cluster-archive.md says what users see.
+//
+// The archive never votes: nothing is saved or released because of it, or waits for it to be
+// written. Nothing of it is recorded either. A new leader begins from the last head.
+#pragma once
+
+#include "archive/cluster/copier.hpp"
+#include "archive/cluster/heads.hpp"
+#include "archive/cluster/recaller.hpp"
+#include "archive/cluster/sweeper.hpp"
+
+namespace adhex::archive {
+
+class ClusterArchive {
+ public:
+  /// Make it once the cluster's life is known, and before the scheduler sees the jobs.
+  ClusterArchive(ClusterContext context, std::uint64_t term);
+
+  /// Why the cluster may not speak of jobs yet, if that is so. One that has never had a job may be
+  /// the empty successor of a lost cluster, and would give that one's ids to other jobs.
+  std::optional<std::string> obstacle() const;
+  void recall(JobId id, Archive::Done done) { recaller_.recall(id, std::move(done)); }
+  void describe(ClusterStatus& status);
+  void describe(JobStatus& status) const;
+
+ private:
+  void tick();
+  /// A round looks at the heads, writes one, and frees what was removed.
+  void begin_round();
+  void take_in(const Head& head, const std::vector<std::string>& removed);
+  void end_round(const std::optional<ArchiveError>& error);
+  std::vector<std::string> addresses() const;
+  /// Changes whenever the head would.
+  Hash gist() const;
+  Head make_head() const;
+  std::optional<std::string> trouble() const;
+
+  ClusterContext context_;
+  Heads heads_;
+  Sweeper sweeper_{context_};
+  Copier copier_{context_, std::bind_front(&Sweeper::add, &sweeper_)};
+  Recaller recaller_{context_};
+  std::optional<Head> found_;  ///< Until the copier has begun from it.
+  bool has_begun_ = false;
+  bool is_in_round_ = false;
+  Hash gist_;  ///< At the start of the last round.
+  Duration earliest_round_{};
+  Duration latest_round_{};
+  Duration next_listing_{};
+  std::optional<ArchiveError> error_;  ///< Of the last round.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive

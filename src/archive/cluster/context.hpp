@@ -1,0 +1,29 @@
+// What all parts of a lasting cluster's archive work with, on the leader.
+#pragma once
+
+#include "archive/cluster/layout.hpp"
+#include "archive/couriers.hpp"
+#include "archive/surroundings.hpp"
+#include "queues/result_reader.hpp"
+
+namespace adhex::archive {
+
+struct ClusterContext : Surroundings {
+  std::string location;
+  control::Recorder& recorder;
+  const control::Publisher& publisher;
+  control::LocalServices& services;
+  queues::ResultReader& results;
+  Couriers& couriers;
+
+  std::string key_of(const std::string& folder) const {
+    return jobs_key(publisher.life().id) + '/' + folder;
+  }
+  /// Null once the job has been removed.
+  const control::JobRecord* find_record(JobId id) const {
+    const auto found = job_table.kept().find(id);
+    return found == job_table.kept().end() ? nullptr : &found->second;
+  }
+};
+
+}  // namespace adhex::archive

@@ -1,0 +1,84 @@
+#include "archive/cluster/copier.hpp"
+
+#include "protocol/work_meter.hpp"
+
+namespace adhex::archive {
+namespace {
+
+/// Each may hold a pack in the memory of every node.
+constexpr int most_copies_at_once = 4;
+constexpr Duration before_first_doubt = 1min;
+constexpr Duration between_doubts = 1s;
+constexpr Duration between_rounds_of_doubts = 1h;
+
+}  // namespace
+
+void Copier::begin(const std::function<bool(JobId)>& is_complete) {
+  complete_.clear();
+  for (const auto& [id, record] : context_.job_table.kept()) {
+    count_work(200ns);
+    if (has_ended(record.summary.state) && is_complete(id)) complete_.insert(complete_.end(), id);
+  }
+  copies_.clear();
+  last_seen_ = 0;
+  next_doubt_ = context_.host.now() + before_first_doubt;
+}
+
+void Copier::look(bool may_write) {
+  const auto& kept = context_.job_table.kept();
+  for (auto next = kept.upper_bound(last_seen_); next != kept.end(); ++next) {
+    last_seen_ = next->first;
+    if (!next->second.archive && !complete_.contains(last_seen_))
+      copies_.try_emplace(last_seen_, context_, last_seen_, false);
+  }
+  if (may_write && context_.host.now() >= next_doubt_) doubt_next();
+  count_work(copies_.size() * 300ns);
+  int busy = 0;
+  std::vector<JobId> due;
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    auto& [id, copy] = *next;
+    copy.is_complete() ? void(complete_.insert(id)) : void(complete_.erase(id));
+    const bool is_over = kept.contains(id) ? copy.is_finished() : !copy.is_busy();
+    if (!is_over && kept.contains(id) && copy.is_due()) due.push_back(id);
+    if (copy.is_busy()) ++busy;
+    next = is_over ? copies_.erase(next) : std::next(next);
+  }
+  std::ranges::rotate(due, std::ranges::upper_bound(due, last_started_));
+  for (const JobId id : due) {
+    if (!may_write || busy++ >= most_copies_at_once) break;
+    opened_(folder_of(kept.at(id)));
+    copies_.at(last_started_ = id).start();
+  }
+}
+
+void Copier::doubt_next() {
+  const auto& kept = context_.job_table.kept();
+  const auto next = kept.upper_bound(last_doubted_);
+  const bool is_round_over = next == kept.end();
+  next_doubt_ = context_.host.now() + (is_round_over ? between_rounds_of_doubts : between_doubts);
+  last_doubted_ = is_round_over ? 0 : next->first;
+  if (is_round_over) {
+    std::erase_if(complete_, [&](JobId id) { return !kept.contains(id); });
+  } else if (!next->second.archive) {
+    copies_.try_emplace(next->first, context_, next->first, true).first->second.doubt();
+  }
+}
+
+std::string Copier::has(JobId id) const {
+  if (copies_.contains(id)) return copies_.at(id).has();
+  return complete_.contains(id) ? "the result" : "";
+}
+
+std::optional<std::string> Copier::describe(ArchiveStatus& status) const {
+  std::optional<std::string> trouble;
+  for (const auto& [id, copy] : copies_) {
+    const std::optional<Duration>& since = copy.behind_since();
+    if (!since) continue;
+    ++status.jobs_behind;
+    status.seconds_behind = std::max(status.seconds_behind, seconds(context_.host.now() - *since));
+    if (!trouble) trouble = copy.trouble();
+  }
+  return trouble;
+}
+
+}  // namespace adhex::archive

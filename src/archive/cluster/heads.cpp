@@ -1,0 +1,67 @@
+#include "archive/cluster/heads.hpp"
+
+namespace adhex::archive {
+
+Heads::Heads(const ClusterContext& context, std::uint64_t term)
+    : archive_(context.open(context.location, cluster_key)),
+      last_{term, 0, context.publisher.life().id} {}
+
+void Heads::look(Archive::Done done) {
+  archive_->list([this, done = std::move(done)](std::vector<std::string> names, const auto& error) {
+    owner_ = Owner::unknown;
+    if (error) return done(error);
+    listed_ = std::move(names);
+    const std::vector<HeadName> heads = heads_among(listed_);
+    const bool is_one_life =
+        std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);
+    const bool is_passed = !heads.empty() && heads.front().term > last_.term;
+    owner_ = !is_one_life ? Owner::other_life : is_passed ? Owner::later_term : Owner::this_leader;
+    if (owner_ != Owner::this_leader ||
+        (established_ && (heads.empty() || heads.front() < *established_))) {
+      established_.reset();
+      has_read_ = false;
+    }
+    if (owner_ != Owner::this_leader) return done({});
+    if (!heads.empty() && heads.front().term == last_.term) established_ = heads.front();
+    has_read_ ? done({}) : read_first_sound(heads, done);
+  });
+}
+
+void Heads::read_first_sound(std::vector<HeadName> names, Archive::Done done) {
+  if (names.empty()) {
+    has_read_ = true;
+    if (!found_) found_.emplace();
+    return done({});
+  }
+  const HeadName name = names.front();
+  names.erase(names.begin());
+  archive_->get(
+      name.text(), {},
+      [this, name, names, done = std::move(done)](const Bytes& object, const auto& failure) {
+        auto read = failure ? *failure : from_object(object, name);
+        if (const auto* error = std::get_if<ArchiveError>(&read))
+          return error->is_of_object() ? read_first_sound(names, done) : done(*error);
+        found_ = std::get<Head>(std::move(read));
+        read_first_sound({}, done);
+      });
+}
+
+void Heads::write(const Head& head, Archive::Done done) {
+  ADHEX_CHECK(owner_ == Owner::this_leader);
+  const auto remove_old = [this, done](const std::optional<ArchiveError>& error) {
+    const std::vector<HeadName> heads = heads_among(listed_);
+    if (error || owner_ != Owner::this_leader || heads.size() < 2) return done(error);
+    std::vector<std::string> old = listed_;
+    std::erase_if(old, [&](const std::string& text) {
+      return HeadName::parse(text).value_or(heads[1]) >= heads[1];
+    });
+    old.empty() ? done({}) : archive_->remove(std::move(old), done);
+  };
+  ++last_.serial;
+  archive_->put(last_.text(), to_object(head),
+                [this, remove_old, done = std::move(done)](const auto& error) {
+                  error ? done(error) : look(remove_old);
+                });
+}
+
+}  // namespace adhex::archive

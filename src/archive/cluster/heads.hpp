@@ -1,0 +1,41 @@
+// Writes a leader's heads, and finds out from the others' whether the archive is this cluster's.
+//
+// An archive belongs to one life of one cluster, and there to the highest term. Terms grow through
+// restores too. So a cluster that was made afresh, or one that a restored cluster has replaced,
+// changes nothing in it.
+#pragma once
+
+#include "archive/cluster/context.hpp"
+
+namespace adhex::archive {
+
+class Heads {
+ public:
+  Heads(const ClusterContext& context, std::uint64_t term);
+
+  enum class Owner : std::uint8_t { unknown, this_leader, other_life, later_term };
+  /// As of the last listing. It is unknown if that has failed.
+  Owner owner() const { return owner_; }
+  /// Whether a listing has shown one of this leader's heads, and the archive to be its own.
+  bool is_established() const { return established_.has_value(); }
+  /// Gives a head once at the start, and again if the archive has been emptied or replaced. All
+  /// that was known of the archive is void then. The head is blank if none is sound.
+  std::optional<Head> take_found() { return std::exchange(found_, std::nullopt); }
+
+  void look(Archive::Done done);
+  /// Call it after a look that has shown the archive to be this leader's. It keeps the head before.
+  void write(const Head& head, Archive::Done done);
+
+ private:
+  void read_first_sound(std::vector<HeadName> names, Archive::Done done);
+
+  std::unique_ptr<Archive> archive_;
+  HeadName last_;  ///< That it has tried to write.
+  std::optional<HeadName> established_;
+  Owner owner_ = Owner::unknown;
+  std::vector<std::string> listed_;
+  bool has_read_ = false;
+  std::optional<Head> found_;
+};
+
+}  // namespace adhex::archive

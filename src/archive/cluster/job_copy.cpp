@@ -1,0 +1,184 @@
+#include "archive/cluster/job_copy.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "saves/save_tracker.hpp"
+
+namespace adhex::archive {
+
+namespace keys = control::keys;
+using control::JobRecord;
+using placement::LiveJob;
+
+namespace {
+
+/// A caller that waits for its job removes it at once, and an optimiser has thousands of those.
+constexpr Duration wait_with_attended_job = 10s;
+constexpr Duration longest_between_iterations = 1min;
+
+template <class T>
+std::pair<std::string, Bytes> stored_as(const char* prefix, JobId id, const T& value) {
+  Record record = control::to_record(keys::of(prefix, id), value);
+  return {std::move(record.key), std::move(record.value)};
+}
+
+}  // namespace
+
+JobCopy::JobCopy(const ClusterContext& context, JobId id, bool is_complete)
+    : context_(context),
+      id_(id),
+      known_since_(context.host.now()),
+      pace_(known_since_, longest_between_iterations),
+      has_inputs_(is_complete),
+      has_end_(is_complete) {}
+
+bool JobCopy::is_due() {
+  const Duration now = context_.host.now();
+  const JobRecord& record = *context_.find_record(id_);
+  const LiveJob* live = context_.find_live(id_);
+  // A job that pauses gets other inputs later, and is of no use without its caller.
+  if (live != nullptr && record.pause != Pause::none) return false;
+  if (live != nullptr) pace_.hear(live->standing.effort);
+  const bool is_urgent = !has_inputs_ || (live == nullptr && !has_end_);
+  const bool has_iterated = live != nullptr && lacks_iteration(*live);
+  if ((is_urgent || has_iterated) && !behind_since_) behind_since_ = now;
+  if (is_busy_ || pace_.rests(now) || context_.job_table.unread().contains(id_)) return false;
+  if (record.attended && now - known_since_ < wait_with_attended_job) return false;
+  return is_urgent || is_doubted_ || (has_iterated && pace_.iteration_is_due(now));
+}
+
+/// A fit that was told to stop ends early, so what it saves from then on is not the job's.
+bool JobCopy::lacks_iteration(const LiveJob& live) {
+  if (live.job.kind != JobKind::fit || !live.progress || context_.find_record(id_)->stop)
+    return false;
+  const std::pair save(live.progress->epoch, live.progress->save);
+  if (std::exchange(seen_save_, save) != save)
+    seen_iteration_ = rank_of(*live.progress, live.job).evaluation_start();
+  return seen_iteration_ > iteration_;
+}
+
+std::string JobCopy::has() const {
+  if (!has_inputs_) return "";
+  if (has_end_) return "the result";
+  return iteration_text_.empty() ? "the inputs" : iteration_text_;
+}
+
+std::optional<std::string> JobCopy::trouble() const {
+  if (!error_ || !pace_.is_news(*error_)) return std::nullopt;
+  return fmt::format("job {}: {}", id_, error_->reason);
+}
+
+/// Nothing is archived that the records may yet lack.
+void JobCopy::start() {
+  is_busy_ = true;
+  if (is_doubted_) folder_.reset();
+  context_.recorder.then(lifetime_.bind([this] { go_on(); }));
+}
+
+/// The job may end, or be removed, between any two steps.
+void JobCopy::go_on() {
+  const JobRecord* record = context_.find_record(id_);
+  LiveJob* live = context_.find_live(id_);
+  if (record == nullptr) return stop({});
+  if (live == nullptr && !end_) return load_end(*record);
+  if (!folder_) return open_folder(*record, live);
+  if (!has_inputs_ && !inputs_error_) return write_inputs(*record, live);
+  if (live == nullptr && !has_end_) return write_end(*record);
+  if (live != nullptr && lacks_iteration(*live)) return write_iteration(*live);
+  stop({});
+}
+
+void JobCopy::load_end(const JobRecord& record) {
+  folder_.reset();
+  const auto take = [this](const queues::ResultReader::Loaded& loaded) {
+    end_ = loaded.result;
+    if (end_) return go_on();
+    stop({ArchiveError{ArchiveError::Kind::cluster,
+                       loaded.unreadable.value_or("its record is out of reach")}});
+  };
+  if (record.has_result_record()) return context_.results.load(id_, lifetime_.bind(take));
+  context_.recorder.then(
+      lifetime_.bind([take] { take({std::make_shared<const control::ResultRecord>()}); }));
+}
+
+void JobCopy::open_folder(const JobRecord& record, const LiveJob* live) {
+  const bool needs_inputs = live != nullptr || record.has_result_record();
+  folder_ =
+      std::make_unique<JobFolder>(context_, record,
+                                  live != nullptr ? std::make_shared<const Job>(live->job)
+                                                  : std::shared_ptr<const Job>(end_, &end_->job));
+  folder_->look([this, needs_inputs](const std::optional<ArchiveError>& error) {
+    if (error) {
+      folder_.reset();
+      return stop({error});
+    }
+    is_doubted_ = false;
+    has_inputs_ = folder_->inputs() || !needs_inputs;
+    has_end_ = folder_->end() != nullptr;
+    const Rank found = folder_->iteration().value_or(Stamp{{Rank::Stage::progress}}).rank;
+    if (std::exchange(iteration_, found) != found)
+      iteration_text_ = fmt::format("the start of evaluation {}", found.evaluations);
+    go_on();
+  });
+}
+
+/// Inputs that no node has must not keep a result or an iteration out of the archive.
+void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
+  StoredRecords records;
+  if (live != nullptr) {
+    records = {stored_as(keys::job, id_, record),
+               stored_as(keys::spec, id_, control::SpecRecord{live->job, live->demand})};
+  }
+  folder_->write(*folder_->shelf().job, 0, std::move(records),
+                 [this](const Writer::Written& written) {
+                   if (written.error && written.error->kind != ArchiveError::Kind::cluster)
+                     return stop(written);
+                   inputs_error_ = written.error;
+                   has_inputs_ = !written.error;
+                   go_on();
+                 });
+}
+
+void JobCopy::write_iteration(LiveJob& live) {
+  State save = live.progress.value();
+  if (rank_of(save, live.job).is_step()) save = saves::before_evaluation(live.progress.value());
+  live.archiving.items = items_of(save);
+  pace_.begin_write(context_.host.now());
+  const auto done = [this, rank = seen_iteration_,
+                     text = describe(save, live.job)](const Writer::Written& written) {
+    if (LiveJob* still_live = context_.find_live(id_)) still_live->archiving.items.clear();
+    if (!written.error) {
+      iteration_ = rank;
+      iteration_text_ = text;
+    }
+    stop(written);
+  };
+  folder_->write(std::move(save), live.run.seconds.value_or(0), {}, done);
+}
+
+/// The records have the outcome, so the entry's own state need only name the pieces.
+void JobCopy::write_end(const JobRecord& record) {
+  StoredRecords records{stored_as(keys::job, id_, record)};
+  if (record.has_result_record()) records.insert(stored_as(keys::result, id_, *end_));
+  folder_->write(Outcome{.manifest = end_->outcome.manifest}, record.seconds, std::move(records),
+                 [this](const Writer::Written& written) {
+                   has_end_ = !written.error;
+                   stop(written);
+                 });
+}
+
+void JobCopy::stop(const Writer::Written& last) {
+  Writer::Written whole = last;
+  if (!whole.error) whole.error = inputs_error_;
+  error_ = whole.error;
+  if (error_) spdlog::warn("job {} could not be archived: {}", id_, error_->reason);
+  if (!error_) behind_since_.reset();
+  pace_.end_write(context_.host.now(), whole);
+  const LiveJob* live = context_.find_live(id_);
+  if (live == nullptr || live->job.kind != JobKind::fit || !live->progress) folder_.reset();
+  inputs_error_.reset();
+  end_.reset();
+  is_busy_ = false;
+}
+
+}  // namespace adhex::archive

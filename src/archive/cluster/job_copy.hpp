@@ -1,0 +1,63 @@
+// Brings one job's folder up to date, each time that the job has got further.
+#pragma once
+
+#include "archive/cluster/job_folder.hpp"
+#include "archive/pace.hpp"
+
+namespace adhex::archive {
+
+class JobCopy {
+ public:
+  /// With `is_complete`, the job has ended, and the archive is taken to have all of it.
+  JobCopy(const ClusterContext& context, JobId id, bool is_complete);
+
+  /// Notes how far the job has come, and says whether to start() now. The job must be kept.
+  bool is_due();
+  void start();
+  /// The next start takes nothing in the folder for granted.
+  void doubt() { is_doubted_ = true; }
+
+  bool is_busy() const { return is_busy_; }
+  bool is_complete() const { return has_inputs_ && has_end_; }
+  bool is_finished() const { return is_complete() && !is_doubted_ && !is_busy_; }
+  /// Since when the archive has lacked something, if it does.
+  const std::optional<Duration>& behind_since() const { return behind_since_; }
+  /// The furthest that the archive is known to have, for the user. It may be empty.
+  std::string has() const;
+  /// Why it is behind, if the user should know.
+  std::optional<std::string> trouble() const;
+
+ private:
+  bool lacks_iteration(const placement::LiveJob& live);
+  void go_on();
+  void load_end(const control::JobRecord& record);
+  void open_folder(const control::JobRecord& record, const placement::LiveJob* live);
+  void write_inputs(const control::JobRecord& record, const placement::LiveJob* live);
+  void write_iteration(placement::LiveJob& live);
+  void write_end(const control::JobRecord& record);
+  void stop(const Writer::Written& last);
+
+  const ClusterContext& context_;
+  JobId id_;
+  Duration known_since_;
+  Pace pace_;
+  // What the archive has.
+  bool has_inputs_;
+  bool has_end_;
+  Rank iteration_{Rank::Stage::progress};
+  std::string iteration_text_;
+  // The job's last save, and the start of its evaluation.
+  std::pair<Epoch, std::uint32_t> seen_save_;
+  Rank seen_iteration_;
+
+  std::optional<Duration> behind_since_;
+  std::optional<ArchiveError> error_;  ///< Of the last try.
+  bool is_doubted_ = false;
+  bool is_busy_ = false;
+  std::optional<ArchiveError> inputs_error_;          ///< In the present try.
+  std::shared_ptr<const control::ResultRecord> end_;  ///< Likewise.
+  std::unique_ptr<JobFolder> folder_;  ///< A running fit keeps it, so that its entries share packs.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive

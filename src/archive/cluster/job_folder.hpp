@@ -1,0 +1,50 @@
+// One job's folder in a lasting cluster's archive. It has up to three kinds of entries: the inputs,
+// a fit's iterations, and the job's end. Pieces keep the names that they have on the cluster.
+//
+// It does one thing at a time. A callback may destroy it.
+#pragma once
+
+#include "archive/cluster/context.hpp"
+#include "archive/writer.hpp"
+
+namespace adhex::archive {
+
+class JobFolder {
+ public:
+  /// `job` is blank for one that has ended without a ResultRecord.
+  JobFolder(const ClusterContext& context, const control::JobRecord& record,
+            std::shared_ptr<const Job> job);
+
+  /// Call it first. An entry counts only if it is sound, and all its packs are there. An end counts
+  /// only if it is the record's: records that were set back may have led to another.
+  void look(Archive::Done done);
+  // What the look has found. Each may be null.
+  const std::shared_ptr<const Entry>& inputs() const { return inputs_; }
+  const std::shared_ptr<const Entry>& end() const { return end_; }
+  /// The furthest, by its name alone.
+  const std::optional<Stamp>& iteration() const { return iteration_; }
+
+  using Done = std::function<void(const Writer::Written&)>;
+  void write(State state, double job_seconds, StoredRecords records, Done done);
+  /// Puts all sound pieces of the entry in the store.
+  void unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done);
+  Shelf& shelf() { return shelf_; }
+
+ private:
+  void list(const Archive::Done& done);
+  void read(const Stamp& stamp, const Catalogue& listed, const Archive::Done& done);
+  bool is_the_records_end(const Entry& entry) const;
+  template <class F>
+  auto in_a_later_event(F callback);
+
+  control::JobRecord record_;
+  Shelf shelf_;
+  std::shared_ptr<const Entry> inputs_;
+  std::shared_ptr<const Entry> end_;
+  std::optional<Stamp> iteration_;
+  std::optional<Writer> writer_;
+  std::shared_ptr<void> errands_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive

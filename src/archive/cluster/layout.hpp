@@ -1,0 +1,61 @@
+// Where things lie in a lasting cluster's archive. docs/cluster-archive.md describes it.
+//
+// Each job has a folder like that of a run, whose entries also hold the job's records. A *head*
+// holds what belongs to no job. So the backup of the records is never written whole.
+#pragma once
+
+#include <variant>
+
+#include "control/stored.hpp"
+
+namespace adhex::archive {
+
+/// The key of the heads. The jobs' folders are below it.
+inline const std::string cluster_key = "cluster";
+/// The key under which the folders of this life's jobs are listed.
+std::string jobs_key(std::uint64_t life);
+/// Two sides of forked records may give one id to two jobs, so the name says more than the id.
+std::string folder_of(const control::JobRecord& record);
+/// 0 for a name that adhex did not make.
+JobId job_in(const std::string& folder);
+
+struct HeadName {
+  std::uint64_t term = 0;  ///< Of the leader that wrote it.
+  std::uint64_t serial = 0;
+  std::uint64_t life = 0;
+  auto operator<=>(const HeadName&) const = default;
+
+  std::string text() const;
+  /// Also takes the name that an unfinished put has left.
+  static std::optional<HeadName> parse(const std::string& text);
+};
+/// The whole ones, the latest first.
+std::vector<HeadName> heads_among(const std::vector<std::string>& names);
+
+/// Ids mostly follow each other, so they are held as ranges.
+struct JobIds {
+  std::vector<std::pair<JobId, JobId>> ranges;  ///< As in control::ForgottenRecord.
+  ADHEX_FIELDS(ranges)
+
+  /// `id` is above all that it has.
+  void append(JobId id);
+  bool contains(JobId id) const;
+};
+
+struct Head {
+  ClusterLife life;
+  JobId last_id = 0;
+  JobIds kept;
+  JobIds complete;  ///< They have ended, and the archive has all of them.
+  control::ForgottenRecord forgotten;
+  std::vector<std::string> addresses;  ///< Of some nodes that were up, by which it can be found.
+  ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses)
+};
+
+std::vector<Bytes> to_object(const Head& head);
+std::variant<Head, ArchiveError> from_object(const Bytes& object, const HeadName& name);
+
+/// The latest that is sound. Throws a Failure if the archive fails, or is of a later release.
+std::optional<Head> latest_head(const ArchiveContents& archive);
+
+}  // namespace adhex::archive

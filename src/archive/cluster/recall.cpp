@@ -1,0 +1,105 @@
+#include "archive/cluster/recall.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "saves/save_tracker.hpp"
+
+namespace adhex::archive {
+
+using placement::LiveJob;
+
+namespace {
+
+std::pair<Epoch, std::uint32_t> last_save_of(const LiveJob& live) {
+  if (!live.progress) return {};
+  return {live.progress->epoch, live.progress->save};
+}
+
+}  // namespace
+
+Recall::Recall(const ClusterContext& context, JobId id, const Wish& wish, Done done)
+    : context_(context), id_(id), wish_(wish), done_(std::move(done)) {
+  context.host.after({}, lifetime_.bind([this] { begin(); }));
+}
+
+void Recall::begin() {
+  const control::JobRecord* record = context_.find_record(id_);
+  if (record == nullptr || record->archive) return end();
+  record_ = *record;
+  if (const LiveJob* live = context_.find_live(id_)) {
+    const bool wants_iteration = wish_.iteration_too && live->job.kind == JobKind::fit;
+    searched_save_ = last_save_of(*live);
+    lacks_computed_ = wants_iteration && !live->progress && !record_.archive_news.has.empty();
+    return search(std::make_shared<const Job>(live->job),
+                  wants_iteration && live->progress
+                      ? saves::before_evaluation(*live->progress).manifest
+                      : Manifest());
+  }
+  if (!record->has_result_record()) return end();
+  context_.results.load(id_, lifetime_.bind([this](const queues::ResultReader::Loaded& loaded) {
+    if (loaded.unreadable) return end();
+    if (!loaded.result)
+      return end(ArchiveError{ArchiveError::Kind::cluster, "its record is out of reach"});
+    search({loaded.result, &loaded.result->job}, loaded.result->outcome.manifest);
+  }));
+}
+
+void Recall::search(std::shared_ptr<const Job> job, const Manifest& needed) {
+  using Status = store::Fetched::Status;
+  std::vector<PieceId> inputs = recovery::inputs_of(*job);
+  const std::vector<PieceId> computed = recovery::pieces_of(needed, *job);
+  const auto conclude = lifetime_.bind([this, job = std::move(job)](Status status) {
+    lacks_computed_ |= status != Status::found;
+    if (!lacks_inputs_ && !lacks_computed_) return end();
+    spdlog::info("job {} lacks pieces on the nodes, so its archive is read", id_);
+    folder_.emplace(context_, record_, job).look([this](const std::optional<ArchiveError>& error) {
+      error ? end(error) : unpack_lacking();
+    });
+  });
+  context_.services.find_lost(std::move(inputs), lifetime_.bind([=, this](Status status) {
+    lacks_inputs_ = status != Status::found;
+    context_.services.find_lost(computed, conclude);
+  }));
+}
+
+void Recall::unpack_lacking() {
+  JobFolder& folder = folder_.value();
+  const auto go_on = [this](const std::optional<ArchiveError>& error) {
+    if (error && !error->is_of_object()) return end(error);
+    if (error) spdlog::error("the archive can't give all of job {}: {}", id_, error->reason);
+    unpack_lacking();
+  };
+  if (std::exchange(lacks_inputs_, false) && folder.inputs())
+    return folder.unpack(folder.inputs(), go_on);
+  if (!std::exchange(lacks_computed_, false)) return end();
+  if (folder.end()) return folder.unpack(folder.end(), go_on);
+  const LiveJob* live = context_.find_live(id_);
+  if (live == nullptr || !folder.iteration() || folder.iteration() == wish_.tried) return end();
+  Shelf& shelf = folder.shelf();
+  shelf.takes =
+      live->job.problem.upgraded ? Shelf::Takes::earlier_iterations : Shelf::Takes::iterations;
+  restorer_.emplace(shelf, id_, std::bind_front(&Recall::take_up, this), live->run.last_used());
+}
+
+/// The fit's own last save is held if it is further, in case its holders return.
+void Recall::take_up(const Restorer::Restored& restored) {
+  for (const std::string& warning : restored.warnings) spdlog::warn("job {}: {}", id_, warning);
+  if (!restored.error && !restored.state) wish_.tried = folder_.value().iteration();
+  end(restored.error);
+  LiveJob* live = context_.find_live(id_);
+  if (live == nullptr || restored.last_epoch == 0) return;
+  if (live->run.active)
+    context_.epochs.interrupt(*live, "no node that answers had its iteration", {});
+  live->run.restored = restored.last_epoch;
+  if (!restored.state || last_save_of(*live) != searched_save_) return;
+  spdlog::info("job {} takes {} from the archive", id_, describe(*restored.state, live->job));
+  Progress save = restored.save_for(*live, context_.host.now());
+  save.holds_last = live->progress && saves::comes_before(save.position, live->progress->position);
+  context_.job_table.save(*live, save, false);
+}
+
+void Recall::end(const std::optional<ArchiveError>& error) {
+  context_.host.after({}, lifetime_.bind(std::bind_front(done_, error, wish_.tried)));
+}
+
+}  // namespace adhex::archive

@@ -1,0 +1,38 @@
+// Frees the folders of jobs that have been removed.
+#pragma once
+
+#include "archive/cluster/context.hpp"
+
+namespace adhex::archive {
+
+class Sweeper {
+ public:
+  explicit Sweeper(const ClusterContext& context);
+
+  /// Learns which folders there are. A late write may have made one again, so repeat it now and
+  /// then.
+  void list(Archive::Done done);
+  void add(const std::string& folder) { folders_.emplace(job_in(folder), folder); }
+  bool has_folder(JobId id) const;
+
+  /// A job that a setback of the records has forgotten is not among them, until it is removed too.
+  std::vector<std::string> folders_of_removed() const;
+  /// Call it once those removals are recorded, and the archive is known to be this leader's. It
+  /// does nothing while it is still busy, and stops at the first error.
+  void free(std::vector<std::string> folders);
+  /// Of the last try to free one.
+  const std::optional<ArchiveError>& error() const { return error_; }
+
+ private:
+  void free_next();
+
+  const ClusterContext& context_;
+  std::unique_ptr<Archive> all_;
+  std::set<std::pair<JobId, std::string>> folders_;
+  std::vector<std::string> doomed_;
+  std::unique_ptr<Archive> freed_;
+  std::optional<ArchiveError> error_;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive

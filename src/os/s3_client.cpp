@@ -1,0 +1,142 @@
+#include "os/s3_client.hpp"
+
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
+
+#include <array>
+#include <deque>
+#include <thread>
+
+#include "protocol/in_openssl.hpp"
+
+namespace adhex::os {
+namespace {
+
+/// The first of them that is not empty.
+std::string variable(std::initializer_list<const char*> names, const char* otherwise = "") {
+  for (const char* name : names) {
+    const char* value = ::secure_getenv(name);
+    if (value != nullptr && *value != '\0') return value;
+  }
+  return otherwise;
+}
+
+/// Older releases of libcurl sign a URL as it is given, so it must have the form that S3 signs.
+std::string url_encoded(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> encoded(
+      curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
+  ADHEX_CHECK(encoded != nullptr);
+  return encoded.get();
+}
+
+std::string path_and_query(const S3Client::Request& request) {
+  std::string text;
+  for (const char letter : request.object) text += letter == '/' ? "/" : url_encoded({letter});
+  char joint = '?';
+  for (const auto& [name, value] : request.query)
+    text += fmt::format("{}{}={}", std::exchange(joint, '&'), name, url_encoded(value));
+  return text;
+}
+
+std::string sha256_of(const std::vector<Bytes>& parts) {
+  const InOpenssl inside;
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hasher(EVP_MD_CTX_new(),
+                                                                       EVP_MD_CTX_free);
+  ADHEX_CHECK(hasher && EVP_DigestInit(hasher.get(), EVP_sha256()));
+  for (const Bytes& part : parts)
+    ADHEX_CHECK(EVP_DigestUpdate(hasher.get(), part.data(), part.size()));
+  std::array<unsigned char, 32> digest{};
+  ADHEX_CHECK(EVP_DigestFinal(hasher.get(), digest.data(), nullptr));
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::size_t take_from_body(char* buffer, std::size_t /*one*/, std::size_t room, void* unsent) {
+  auto& parts = *static_cast<std::deque<Bytes>*>(unsent);
+  std::size_t filled = 0;
+  while (!parts.empty() && filled < room) {
+    Bytes& part = parts.front();
+    const std::size_t count = part.view().copy(buffer + filled, room - filled);
+    filled += count;
+    part = part.slice(count, part.size() - count);
+    if (part.empty()) parts.pop_front();
+  }
+  return filled;
+}
+
+}  // namespace
+
+S3Settings S3Settings::from_environment() {
+  return {variable({"AWS_ACCESS_KEY_ID"}),
+          variable({"AWS_SECRET_ACCESS_KEY"}),
+          variable({"AWS_SESSION_TOKEN"}),
+          variable({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1"),
+          variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}),
+          variable({"AWS_CA_BUNDLE"})};
+}
+
+std::string S3Settings::url_of(const std::string& bucket) const {
+  if (!endpoint.empty()) {
+    if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://"))
+      bad_input("AWS_ENDPOINT_URL must begin with https:// or http://, and is '{}'", endpoint);
+    return fmt::format("{}/{}/", endpoint.substr(0, endpoint.find_last_not_of('/') + 1), bucket);
+  }
+  // Amazon's certificate does not cover a host name with a bucket that has a dot.
+  if (bucket.find('.') != std::string::npos)
+    return fmt::format("https://s3.{}.amazonaws.com/{}/", region, bucket);
+  return fmt::format("https://{}.s3.{}.amazonaws.com/", bucket, region);
+}
+
+std::unique_ptr<Curl> S3Client::take_handle() {
+  constexpr long seconds_to_connect = 5;
+  constexpr long seconds_of_silence = 15;
+  if (settings_.key_id.empty() || settings_.secret.empty())
+    bad_input("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
+  if (const std::scoped_lock lock(mutex_); !spare_.empty()) {
+    std::unique_ptr<Curl> handle = std::move(spare_.back());
+    spare_.pop_back();
+    return handle;
+  }
+  auto handle = std::make_unique<Curl>();
+  handle->set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings_.region).c_str());
+  handle->set(CURLOPT_USERNAME, settings_.key_id.c_str());
+  handle->set(CURLOPT_PASSWORD, settings_.secret.c_str());
+  if (!settings_.authorities.empty()) handle->set(CURLOPT_CAINFO, settings_.authorities.c_str());
+  handle->set(CURLOPT_CONNECTTIMEOUT, seconds_to_connect);
+  handle->set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+  handle->set(CURLOPT_LOW_SPEED_TIME, seconds_of_silence);
+  handle->set(CURLOPT_READFUNCTION, &take_from_body);
+  return handle;
+}
+
+Curl::Response S3Client::send(const Request& request) {
+  constexpr int most_tries = 3;
+  const std::string url = settings_.url_of(request.bucket);
+  std::vector<std::string> headers = request.headers;
+  headers.push_back("x-amz-content-sha256: " + sha256_of(request.body));
+  if (!settings_.token.empty()) headers.push_back("x-amz-security-token: " + settings_.token);
+  curl_off_t size = 0;
+  for (const Bytes& part : request.body) size += static_cast<curl_off_t>(part.size());
+
+  std::unique_ptr<Curl> handle = take_handle();
+  handle->set_headers(headers);
+  handle->set(CURLOPT_URL, (url + path_and_query(request)).c_str());
+  handle->set(CURLOPT_UPLOAD, request.method == "PUT" ? 1L : 0L);
+  handle->set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  handle->set(CURLOPT_INFILESIZE_LARGE, size);
+  for (int tries = 1;; ++tries) {
+    std::deque<Bytes> unsent(request.body.begin(), request.body.end());
+    handle->set(CURLOPT_READDATA, &unsent);
+    Curl::Response response = handle->perform();
+    if ((response.code != CURLE_OK || response.status >= 500) && tries < most_tries) {
+      std::this_thread::sleep_for(tries * std::chrono::milliseconds(200));
+      continue;
+    }
+    if (response.code != CURLE_OK)
+      fail("cannot reach {}: {}", url, curl_easy_strerror(response.code));
+    const std::scoped_lock lock(mutex_);
+    spare_.push_back(std::move(handle));
+    return response;
+  }
+}
+
+}  // namespace adhex::os

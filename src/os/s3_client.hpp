@@ -1,0 +1,51 @@
+// Signed requests to one bucket. The keys, the region and the endpoint come from AWS's usual
+// variables, and from nowhere else.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/bytes.hpp"
+#include "os/curl.hpp"
+
+namespace adhex::os {
+
+struct S3Settings {
+  std::string key_id;
+  std::string secret;
+  std::string token;
+  std::string region;
+  std::string endpoint;     ///< Empty for Amazon's own.
+  std::string authorities;  ///< A file of certificates, in place of the system's.
+
+  static S3Settings from_environment();
+  /// With a '/' at its end.
+  std::string url_of(const std::string& bucket) const;
+};
+
+/// Any number of threads may call at once.
+class S3Client {
+ public:
+  explicit S3Client(S3Settings settings) : settings_(std::move(settings)) {}
+
+  struct Request {
+    std::string method;
+    std::string bucket;
+    std::string object;
+    std::map<std::string, std::string> query;
+    std::vector<std::string> headers;
+    std::vector<Bytes> body;
+  };
+  /// Blocks. It tries a few times while the connection or the server fails, and throws a Failure if
+  /// there is no response, or a key is lacking.
+  Curl::Response send(const Request& request);
+
+ private:
+  std::unique_ptr<Curl> take_handle();
+
+  S3Settings settings_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Curl>> spare_;
+};
+
+}  // namespace adhex::os

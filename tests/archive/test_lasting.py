@@ -1,0 +1,179 @@
+"""A lasting cluster's archive, on real processes with etcd."""
+
+import json
+import pickle
+import shutil
+import stat
+import tomllib
+
+import adhex as library
+import pytest
+from harness import adhex, lasting_cluster, wait_until, write_job
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def place(request, tmp_path):
+    if request.param == "folder":
+        return str(tmp_path / "archive")
+    request.getfixturevalue("s3")
+    return "s3://lab/ours"
+
+
+def with_archive(folder, place, nodes=3):
+    return lasting_cluster(folder, nodes, more=("--archive", place))
+
+
+def catch_up(cluster):
+    wait_until(lambda: cluster.json("status")["archive"]["jobs_behind"] == 0)
+
+
+def lose_every_machine(cluster):
+    cluster.cut_power()
+    for node in cluster.nodes:
+        shutil.rmtree(cluster.data(node))
+
+
+def restore(cluster, code=0):
+    keeper = cluster.json("status")["leader"]
+    return cluster.json(
+        "records", "restore", "--archive", "--data", cluster.data(keeper), code=code
+    )
+
+
+def test_jobs_outlive_every_machine_twice(place, fit, job, tmp_path):
+    with with_archive(tmp_path / "c", place) as cluster:
+        gradient = cluster.submit(job, "--key", "mine")
+        digest = cluster.result(gradient, tmp_path / "before")["digest"]
+        removed = cluster.submit(write_job(tmp_path / "other", seed=3))
+        cluster.result(removed, tmp_path / "removed")
+        catch_up(cluster)
+        cluster.run("remove", removed)
+        fitted = cluster.submit(fit[0])
+        wait_until(
+            lambda: cluster.json("status", fitted)["archive"]["has"] not in ("", "the inputs")
+        )
+        lose_every_machine(cluster)
+
+    # The same file, on empty disks.
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        assert "records restore" in cluster.run("submit", job, "--timeout", 1, code=1).stderr
+        assert restore(cluster)["not_archived"] == []
+        assert cluster.result(gradient, tmp_path / "after")["digest"] == digest
+        assert cluster.submit(job, "--key", "mine") == gradient
+        result = cluster.result(fitted, tmp_path / "fitted")
+        assert result["digest"] == fit[1]["digest"]
+        assert "archive" in result["recoveries"][0]["cause"]
+        again = cluster.json("rerun", gradient)["id"]
+        assert int(again) > int(fitted)
+        assert cluster.result(again, tmp_path / "again")["digest"] == digest
+        catch_up(cluster)
+        lose_every_machine(cluster)
+
+    # Even the cluster's file is lost.
+    with with_archive(tmp_path / "new", place, nodes=1) as cluster:
+        assert restore(cluster)["restored"] >= 3
+        assert cluster.result(again, tmp_path / "at last")["digest"] == digest
+        assert int(cluster.submit(job)) > int(again) + 1_000_000
+
+
+def test_restores_whose_clusters_wrote_nothing_give_out_other_ids(job, tmp_path):
+    archive = tmp_path / "archive"
+    with with_archive(tmp_path / "c", archive, nodes=1) as cluster:
+        cluster.submit(job)
+        catch_up(cluster)
+    heads = {path: path.read_bytes() for path in archive.glob("cluster/*.head")}
+    ids = []
+    for name in "de":
+        with with_archive(tmp_path / name, archive, nodes=1) as cluster:
+            restore(cluster)
+            ids.append(int(cluster.submit(job)))
+        for path in archive.glob("cluster/*.head"):
+            path.unlink()
+        for path in archive.glob(f"cluster/*/{ids[-1]:012}-*"):
+            shutil.rmtree(path)
+        for path, head in heads.items():
+            path.write_bytes(head)
+    assert ids[1] - ids[0] > 50_000_000
+
+
+def test_it_is_private_holds_no_keys_and_is_freed(job, tmp_path):
+    archive = tmp_path / "archive"
+    with with_archive(tmp_path / "c", archive) as cluster:
+        kept, removed = cluster.submit(job), cluster.submit(job)
+        cluster.result(removed, tmp_path / "out")
+        catch_up(cluster)
+        assert f"The archive {archive} is up to date." in cluster.run("status").stdout
+        cluster.run("remove", removed)
+        wait_until(lambda: not list(archive.glob(f"cluster/*/{int(removed):012}-*")))
+    assert list(archive.glob(f"cluster/*/{int(kept):012}-*/result-*.entry"))
+    key = tomllib.loads(cluster.file.read_text())["authority"]["key"].splitlines()[1].encode()
+    for path in archive.rglob("*"):
+        assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0
+        assert path.is_dir() or key not in path.read_bytes()
+
+
+def test_a_result_that_no_node_has_is_read_from_it(job, tmp_path):
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        adhex("user", "add", "ada", "--cluster", cluster.file, "--out", tmp_path / "ada.toml")
+        as_ada = "--cluster", tmp_path / "ada.toml", "--json"
+        made = json.loads(adhex("submit", job, *as_ada).stdout)["id"]
+        digest = cluster.result(made, tmp_path / "before")["digest"]
+        refusal = adhex(
+            "cluster", "up", "--dir", cluster.folder, "--archive", tmp_path / "a", code=2
+        )
+        assert "cluster down" in refusal.stderr
+    # The job is older than the archive.
+    with with_archive(tmp_path / "c", tmp_path / "a") as cluster:
+        catch_up(cluster)
+        for piece in cluster.folder.glob("nodes/*/data/pieces-1/*"):
+            piece.unlink()
+        after = json.loads(adhex("result", made, "--out", tmp_path / "after", *as_ada).stdout)
+        assert after["digest"] == digest
+
+
+def test_a_cluster_with_jobs_of_its_own_leaves_anothers_archive_alone(job, tmp_path):
+    archive = tmp_path / "archive"
+    with with_archive(tmp_path / "theirs", archive, nodes=1) as cluster:
+        cluster.result(cluster.submit(job), tmp_path / "theirs/out")
+        catch_up(cluster)
+    before = sorted(archive.rglob("*"))
+    with lasting_cluster(tmp_path / "ours", 1) as cluster:
+        cluster.submit(job)
+    with with_archive(tmp_path / "ours", archive, nodes=1) as cluster:
+        cluster.result(cluster.submit(job), tmp_path / "ours/out")
+        wait_until(lambda: "or of another" in cluster.run("status").stdout)
+        assert "another cluster" in restore(cluster, code=2)["error"]
+    assert sorted(path for path in archive.rglob("*") if path.suffix != ".restore") == before
+
+
+def test_bad_archives_and_commands_are_refused(shared_cluster, tmp_path):
+    (tmp_path / "file").touch()
+    for verb in ["up"], ["init", "--hosts", "127.0.0.1"]:
+        made = adhex(
+            "cluster", *verb, "--dir", tmp_path / "c", "--archive", tmp_path / "file", code=2
+        )
+        assert "can't be used" in made.stderr
+        assert not (tmp_path / "c").exists()
+    assert "names no archive" in restore(shared_cluster, code=2)["error"]
+    data = "--data", shared_cluster.data("n0")
+    for words in [], [tmp_path], ["--archive", tmp_path]:
+        assert (
+            "--archive alone"
+            in shared_cluster.run("records", "restore", *words, *data, code=2).stderr
+        )
+
+
+def test_a_python_cluster_gives_its_archive_to_every_job(job, tmp_path, monkeypatch):
+    other = write_job(tmp_path / "other", seed=3)
+    monkeypatch.chdir(tmp_path)
+    with library.Cluster(threads=1, archive="archive") as cluster:
+        monkeypatch.chdir(job.parent)
+        first = [cluster.run(job), pickle.loads(pickle.dumps(cluster)).submit(other).result()]
+    assert len(list(tmp_path.glob("archive/*/result-*.entry"))) == 2
+    with library.Cluster(nodes=2, threads=1, archive=tmp_path / "archive") as cluster:
+        again = [cluster.submit(job).result(), cluster.run(other)]
+    for one, same in zip(first, again, strict=True):
+        assert (one.info["digest"], one.info["seconds"]) == (
+            same.info["digest"],
+            same.info["seconds"],
+        )

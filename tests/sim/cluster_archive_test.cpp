@@ -1,0 +1,431 @@
+// A lasting cluster's jobs outlive its machines, through an archive that fails.
+// ADHEX_ARCHIVE_SEEDS=0-999 gives the stories other seeds.
+#include <gmock/gmock.h>
+
+#include "archive/cluster/backup.hpp"
+#include "sim/faults.hpp"
+#include "sim/sim_log.hpp"
+#include "sim/simulation.hpp"
+#include "store/copy.hpp"
+
+namespace adhex::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Action = jobs::ChangeJob::Action;
+
+const Workload& workload_of(JobKind kind) {
+  static std::map<JobKind, Workload> found;
+  for (std::uint64_t seed = 0; !found.contains(kind); ++seed) {
+    Workload workload = small_workload(seed);
+    if (workload.job.problem.blocks.size() >= 4) found.emplace(workload.job.kind, workload);
+  }
+  return found.at(kind);
+}
+
+/// One set of machines, from their start until all are lost.
+struct Fleet {
+  Fleet(std::uint64_t seed, SimArchive& shared, int machines = 3)
+      : archive(shared),
+        world(seed),
+        cluster(world, {.machines = machines,
+                        .slowness = 60 / estimated_seconds(workload_of(JobKind::fit).job),
+                        .archive = &shared,
+                        .uses_archive = true}) {}
+
+  /// As `records restore --archive` does, before any node leads.
+  archive::Backup restore() {
+    constexpr std::uint64_t terms_in_a_generation = 1000;
+    archive::Backup backup = archive::read_backup(archive, in_turn);
+    const std::uint64_t generation = backup.term / terms_in_a_generation + 100;
+    archive
+        .folders[archive::cluster_key][archive::restore_mark(generation * terms_in_a_generation)];
+    control::RecordTable& table = cluster.quorum().table;
+    while (std::cmp_less(table.commit({}).revision, generation * terms_in_a_generation)) {
+    }
+    for (const auto& [key, value] : backup.records) table.commit({.puts = {{key, value}}});
+    table.commit({.puts = {{setback_prefix + std::to_string(generation)}}});
+    cluster.quorum().committed = {};  // The audit knows only jobs that it has seen submitted.
+    return backup;
+  }
+
+  Errand& submit(JobKind kind, const std::string& token) {
+    const Workload& workload = workload_of(kind);
+    errands
+        .emplace_back(client, workload,
+                      jobs::Submit{.token = token, .queue = '/' + token, .job = workload.job})
+        .start();
+    return errands.back();
+  }
+  Fingerprint finish(Errand& errand) {
+    EXPECT_TRUE(world.run_until([&] { return errand.finished(); }, 30min))
+        << errand.status().waits_for << errand.status().standing.note;
+    return errand.fingerprint();
+  }
+  ClusterStatus status() {
+    std::optional<ClusterStatus> got;
+    client.ask(jobs::GetCluster{}, [&got](const ClusterStatus& reply) { got = reply; });
+    world.run_until([&] { return got.has_value(); }, 1h);
+    return got.value();
+  }
+  void catch_up() {
+    const auto is_behind = [this] { return status().archive.value().jobs_behind > 0; };
+    for (int tries = 0; tries < 600 && is_behind(); ++tries) world.run_for(500ms);
+    EXPECT_FALSE(is_behind());
+  }
+  /// Every node restarts, without the files whose names have `word`.
+  void lose_all_copies(std::string_view word) {
+    for (SimNode& node : cluster.nodes()) {
+      cluster.cut_power(node);
+      std::erase_if(node.host.disk().files,
+                    [&](const auto& file) { return file.first.find(word) != std::string::npos; });
+    }
+    for (SimNode& node : cluster.nodes()) cluster.start(node);
+  }
+
+  SimArchive& archive;
+  World world;
+  SimLog log{world, true};
+  SimCluster cluster;
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  std::deque<Errand> errands;
+};
+
+const Fingerprint& undisturbed(JobKind kind) {
+  static std::map<JobKind, Fingerprint> known;
+  if (!known.contains(kind)) {
+    SimArchive unshared;
+    Fleet fleet(0, unshared, 1);
+    known[kind] = fleet.finish(fleet.submit(kind, "job"));
+  }
+  return known.at(kind);
+}
+
+class ClusterArchives : public testing::Test {
+ protected:
+  ClusterArchives() {
+    spdlog::set_level(spdlog::level::off);
+    // Only one simulated cluster may run at a time.
+    for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit})
+      undisturbed(kind);
+  }
+
+  /// The objects of one job, or with 0 of all.
+  std::vector<std::pair<SimArchive::Objects*, std::string>> objects(JobId id,
+                                                                    std::string_view start = "") {
+    std::vector<std::pair<SimArchive::Objects*, std::string>> found;
+    for (auto& [key, folder] : archive.folders) {
+      const JobId of = archive::job_in(key.substr(key.rfind('/') + 1));
+      for (const auto& [name, bytes] : folder) {
+        if (of != 0 && (id == 0 || id == of) && name.starts_with(start))
+          found.emplace_back(&folder, name);
+      }
+    }
+    return found;
+  }
+  std::uint32_t archived_evaluations(JobId id) {
+    std::uint32_t most = 0;
+    for (const auto& [folder, name] : objects(id, "progress")) {
+      if (name.ends_with(".entry"))
+        most = std::max(most, archive::ObjectName::parse(name).value().stamp.rank.evaluations);
+    }
+    return most;
+  }
+  /// Leaves a gradient, as job 1, and a fit that has done three evaluations.
+  void begin_two_jobs(Fleet& fleet) {
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    fleet.submit(JobKind::fit, "fit");
+    ASSERT_TRUE(fleet.world.run_until([&] { return archived_evaluations(2) >= 3; }, 10min));
+    EXPECT_EQ(fleet.audit.violation(), "");
+  }
+  void lose_a_fleet() {
+    Fleet first(1, archive, 4);
+    begin_two_jobs(first);
+  }
+
+  SimArchive archive;
+};
+
+TEST_F(ClusterArchives, JobsComeBackOnOtherMachines) {
+  lose_a_fleet();
+  Fleet next(2, archive, 2);
+  EXPECT_EQ(next.restore().jobs, 2U);
+  Errand& gradient = next.submit(JobKind::gradient, "gradient");
+  Errand& fit = next.submit(JobKind::fit, "fit");
+  EXPECT_EQ(next.finish(gradient), undisturbed(JobKind::gradient));
+  EXPECT_EQ(gradient.status().summary.id, 1U);
+  EXPECT_EQ(gradient.status().epoch, 1U);
+  EXPECT_EQ(next.finish(fit), undisturbed(JobKind::fit));
+  EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3);
+}
+
+/// A new leader serves before it has read such a queue's jobs.
+TEST_F(ClusterArchives, ALongQueueIsArchivedAndRestoredWhileItIsRead) {
+  Workload large = workload_of(JobKind::fit);
+  large.job.provenance.keys.append(200'000, ' ');
+  const auto submit_all = [&](Fleet& fleet) {
+    for (int number = 0; number < 40; ++number) {
+      fleet.errands
+          .emplace_back(fleet.client, large,
+                        jobs::Submit{.token = std::to_string(number), .job = large.job})
+          .start();
+    }
+  };
+  {
+    Fleet first(1, archive);
+    first.world.run_for(5s);
+    archive.is_read_only = true;
+    submit_all(first);
+    first.world.run_for(20s);
+    first.cluster.quorum().latency = 100ms;
+    first.cluster.kill(*first.cluster.leader());
+    archive.is_read_only = false;
+    first.catch_up();
+  }
+  Fleet next(2, archive);
+  next.cluster.quorum().latency = 100ms;
+  const archive::Backup backup = next.restore();
+  EXPECT_EQ(backup.jobs, 40U);
+  for (const auto& [key, value] : backup.records) {
+    if (!key.starts_with(control::keys::spec)) continue;
+    EXPECT_EQ(control::from_record<control::SpecRecord>({key, value}).job.inputs, large.job.inputs);
+  }
+  next.world.run_for(40s);
+  EXPECT_GT(next.status().queues.at(0).running, 0U);
+}
+
+TEST_F(ClusterArchives, AnEmptySuccessorTakesNoJobAndChangesNothing) {
+  lose_a_fleet();
+  const auto before = archive.folders;
+  Fleet next(2, archive);
+  const Errand& errand = next.submit(JobKind::forward, "new");
+  next.world.run_for(3min);
+  EXPECT_EQ(errand.status().summary.id, 0U);
+  EXPECT_THAT(next.status().warnings, Contains(HasSubstr("records restore --archive")));
+  for (const auto& [key, folder] : archive.folders)
+    EXPECT_EQ(folder, before.contains(key) ? before.at(key) : SimArchive::Objects());
+}
+
+TEST_F(ClusterArchives, ARestoredFitWaitsForAnArchiveThatFails) {
+  lose_a_fleet();
+  Fleet next(2, archive);
+  next.restore();
+  archive.hangs = true;
+  Errand& fit = next.submit(JobKind::fit, "fit");
+  Errand& gradient = next.submit(JobKind::gradient, "gradient");
+  EXPECT_EQ(next.finish(next.submit(JobKind::forward, "new")), undisturbed(JobKind::forward));
+  next.world.run_for(5min);
+  EXPECT_THAT(fit.status().archive.value().warnings, Contains(HasSubstr("job 2 can't be read")));
+  archive.hangs = false;
+  EXPECT_EQ(next.finish(gradient), undisturbed(JobKind::gradient));
+  EXPECT_EQ(next.finish(fit), undisturbed(JobKind::fit));
+  EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3);
+}
+
+TEST_F(ClusterArchives, WhatNoNodeHasIsReadFromIt) {
+  Fleet fleet(1, archive, 4);
+  begin_two_jobs(fleet);
+  fleet.lose_all_copies("");
+  EXPECT_EQ(fleet.finish(fleet.errands[1]), undisturbed(JobKind::fit));
+  EXPECT_THAT(fleet.errands[1].outcome().recoveries,
+              testing::Each(testing::Field(&Recovery::saved,
+                                           testing::Field(&Position::evaluation, testing::Ge(3)))));
+  fleet.catch_up();
+  fleet.lose_all_copies("precious");
+  fleet.errands[0].fetch();
+  EXPECT_EQ(fleet.finish(fleet.errands[0]), undisturbed(JobKind::gradient));
+  // Nobody has asked for the fit's result.
+  fleet.world.run_for(1min);
+  EXPECT_EQ(fleet.audit.untidiness(false), "");
+}
+
+TEST_F(ClusterArchives, AFitGoesBackToAnEarlierIterationWhileItsHoldersAreAway) {
+  Fleet fleet(1, archive, 4);
+  begin_two_jobs(fleet);
+  Errand& fit = fleet.errands[1];
+  archive.is_read_only = true;
+  const auto archived = static_cast<int>(archived_evaluations(2));
+  ASSERT_TRUE(fleet.world.run_until(
+      [&] { return fit.status().standing.saved.value_or(Position()).evaluation > archived; },
+      10min));
+  fleet.lose_all_copies("precious");
+  fleet.cluster.destroy(fleet.cluster.nodes().back());
+  EXPECT_EQ(fleet.finish(fit), undisturbed(JobKind::fit));
+  const auto taken =
+      std::ranges::find(fit.outcome().recoveries, "it went on from its archive", &Recovery::cause);
+  ASSERT_NE(taken, fit.outcome().recoveries.end());
+  EXPECT_EQ(taken->saved.evaluation, archived);
+}
+
+TEST_F(ClusterArchives, OneThatFailsStopsNoJobAndCatchesUp) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  for (const std::string fault : {"hangs", "read-only", "full"}) {
+    fleet.catch_up();
+    archive.hangs = fault == "hangs";
+    archive.is_read_only = fault == "read-only";
+    archive.capacity = fault == "full" ? 0 : UINT64_MAX;
+    EXPECT_EQ(fleet.finish(fleet.submit(JobKind::gradient, fault)), undisturbed(JobKind::gradient));
+    fleet.world.run_for(1min);
+    const ClusterStatus status = fleet.status();
+    EXPECT_THAT(status.warnings, Contains(HasSubstr(fault)));
+    EXPECT_EQ(status.archive.value().jobs_behind, 1U);
+    EXPECT_GE(status.archive.value().seconds_behind, 60);
+    archive.hangs = archive.is_read_only = false;
+    archive.capacity = UINT64_MAX;
+  }
+  fleet.catch_up();
+  EXPECT_THAT(fleet.status().warnings, IsEmpty());
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 4U);
+}
+
+TEST_F(ClusterArchives, RemovingAJobFreesItEvenIfTheArchiveIsFull) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  archive.capacity = 0;
+  fleet.errands[0].change(Action::remove);
+  EXPECT_TRUE(fleet.world.run_until([&] { return objects(1).empty(); }, 10s));
+  EXPECT_FALSE(objects(2).empty());
+}
+
+TEST_F(ClusterArchives, WhatGoesMissingThereIsWrittenAgain) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.catch_up();
+  const std::size_t whole = objects(1, "result").size();
+  const auto [folder, name] = objects(1, "result").front();
+  folder->erase(name);
+  fleet.world.run_for(2min);
+  EXPECT_EQ(objects(1, "result").size(), whole);
+  for (auto& [key, emptied] : archive.folders) emptied.clear();
+  fleet.world.run_for(1min);
+  const archive::Backup backup = archive::read_backup(archive, in_turn);
+  EXPECT_EQ(backup.jobs, 1U);
+  EXPECT_THAT(backup.warnings, IsEmpty());
+}
+
+TEST_F(ClusterArchives, ANewLeaderWritesNoJobAgain) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.catch_up();
+  const auto before = objects(1);
+  fleet.cluster.kill(*fleet.cluster.leader());
+  fleet.world.run_for(3min);
+  fleet.catch_up();
+  EXPECT_EQ(objects(1), before);
+}
+
+TEST_F(ClusterArchives, AClusterLeavesAloneWhatALaterOneHasTakenOver) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  archive::HeadName later = archive::heads_among(archive.list(archive::cluster_key)).front();
+  later.term += 1'000'000;
+  archive.folders[archive::cluster_key][later.text()];
+  const auto before = objects(1);
+  fleet.errands[0].change(Action::remove);
+  EXPECT_EQ(fleet.finish(fleet.errands[1]), undisturbed(JobKind::fit));
+  fleet.world.run_for(1min);
+  EXPECT_EQ(objects(1), before);
+  EXPECT_THAT(objects(2, "result"), IsEmpty());
+  EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("later records")));
+}
+
+TEST_F(ClusterArchives, NothingThatIsDamagedIsUsed) {
+  lose_a_fleet();
+  const auto sound = archive.folders;
+  for (const auto& [key, folder] : sound) {
+    for (const auto& [name, object] : folder) {
+      SCOPED_TRACE(fmt::format("{}/{}", key, name));
+      archive.folders = sound;
+      std::string bytes(object.view());
+      for (std::size_t i = 0; i < bytes.size(); i += 16) bytes[i] ^= 1;
+      archive.folders[key][name] = Bytes::copy(bytes);
+      Fleet next(2, archive);
+      const archive::Backup backup = next.restore();
+      next.world.run_for(20s);
+      for (SimNode& node : next.cluster.nodes()) {
+        for (const auto& [file, contents] : node.host.disk().files) {
+          const PieceId id = store::FileName::parse(file).value().id;
+          const Bytes piece = store::from_file(id, contents).value().joined();
+          EXPECT_TRUE(!id.is_input() || input_piece("ann", content_hash(piece)) == id);
+        }
+      }
+      // Only the inputs, and a result's packs, have no stand-in.
+      if (name.starts_with("inputs") || (name.starts_with("result") && name.ends_with("pack")))
+        continue;
+      EXPECT_EQ(backup.jobs, 2U);
+      EXPECT_EQ(next.finish(next.submit(JobKind::gradient, "gradient")),
+                undisturbed(JobKind::gradient));
+      EXPECT_EQ(next.finish(next.submit(JobKind::fit, "fit")), undisturbed(JobKind::fit));
+      EXPECT_GE(next.errands.back().outcome().recoveries.at(0).saved.evaluation, 1);
+    }
+  }
+}
+
+/// Fleets are lost one after another, in storms, at any moment.
+TEST_F(ClusterArchives, NothingThatItWasSaidToHaveIsLostAndNoIdRecurs) {
+  const std::array kinds{JobKind::forward, JobKind::gradient, JobKind::fit};
+  const auto [first, last] = archive_seeds();
+  for (std::uint64_t seed = first; seed <= last && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    archive.folders.clear();
+    std::map<std::string, JobKind> jobs;
+    std::map<JobId, std::string> tokens;
+    std::map<JobId, std::string> promised;
+    for (int left = random.between(2, 4); left-- > 0;) {
+      Fleet fleet(mix(seed) + left, archive, random.between(1, 6));
+      if (!archive::heads_among(archive.list(archive::cluster_key)).empty()) {
+        const archive::Backup backup = fleet.restore();
+        for (const auto& [id, has] : promised) {
+          const char* record = has == "the result" ? control::keys::result : control::keys::job;
+          EXPECT_TRUE(backup.records.contains(control::keys::of(record, id))) << id << ' ' << has;
+        }
+      }
+      archive.failing = random.one_of(std::array{0.0, 0.02, 0.1});
+      archive.late = random.one_of(std::array{0.0, 0.0, 0.02});
+      for (int more = random.between(1, 2); more > 0; --more)
+        jobs.emplace(fmt::format("job-{}", jobs.size()), random.one_of(kinds));
+      for (const auto& [token, kind] : jobs) fleet.submit(kind, token);
+      Faults faults(fleet.cluster, fleet.audit);
+      if (random.chance(0.7)) faults.start(5s, Faults::Harm::wide);
+      const auto note = [&] {
+        for (const Errand& errand : fleet.errands) {
+          const JobSummary& job = errand.status().summary;
+          if (job.id == 0) continue;
+          EXPECT_EQ(tokens.emplace(job.id, job.queue).first->second, job.queue);
+          const std::string& has = errand.status().archive.value().has;
+          if (!has.empty() && promised[job.id] != "the result") promised[job.id] = has;
+        }
+        return HasFailure();
+      };
+      fleet.world.run_until(note, random.up_to(90s));
+      if (left > 0) continue;
+      faults.heal();
+      archive.failing = archive.late = 0;
+      for (Errand& errand : fleet.errands) {
+        const Fingerprint got = fleet.finish(errand);
+        EXPECT_EQ(got, undisturbed(errand.status().summary.kind));
+      }
+      note();
+      fleet.catch_up();
+      fleet.world.run_for(1min);  // For what takes effect late.
+      for (Errand& errand : fleet.errands) errand.change(Action::remove);
+      fleet.world.run_for(1min);
+      for (const Errand& errand : fleet.errands)
+        EXPECT_THAT(objects(errand.status().summary.id), IsEmpty());
+    }
+  }
+}
+
+TEST_F(ClusterArchives, StormsBreakNoPromise) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed)
+    EXPECT_EQ(simulate({.seed = seed, .archive = true}).violation, "") << "seed " << seed;
+}
+
+}  // namespace
+}  // namespace adhex::sim
