@@ -86,6 +86,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The leader writes behind its memory, and every answer waits for a write](leader.md)
 - [Heartbeats go through a tree, and the leader probes before it blames](heartbeats.md)
 - [A calm cluster of a thousand](calm-cluster.md)
+- [What grows with the cluster in a wide job](wide-jobs.md)
+- [A thousand real machines](thousand-machines.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
 - [A first job is placed by trials of speed and samples of tissue](first-job.md)
 - [A job moves once staying has lost it what a move costs](moves.md)

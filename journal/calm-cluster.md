@@ -44,7 +44,7 @@ Simulated, 1,000 nodes, a limit of 1.5 s; four seeds before and three after. Aft
 | the guards' model: until all know the keepers, s | 7.2 to 7.3 | 8.7 (one seed) |
 | the same: the busiest node's peers, and its messages in 15 idle seconds | 977 to 999; 6,300 to 9,900 | 34; 1,080 |
 
-A machine that lost power was marked down after 3.8 s, which is the limit at that size. The job was back only after 25 s, which was not traced.
+A machine that lost power was marked down after 3.8 s, which is the limit at that size. The job was back only after 25 s, which [was traced later](wide-jobs.md).
 
 256 real processes on eight cores of a busy host, one run each:
 

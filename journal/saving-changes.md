@@ -48,3 +48,37 @@ In a profile of a like job their parity had 4.3% of all samples, and the codec w
 
 **So fewer bytes did not make saving quicker:** in turns on a quiet AVX2 machine it took 14.7, 12.9 and 14.8 thread-seconds before and 16.3, 14.2 and 12.5 after. Rounding costs about 0.3% of a run, with or without saves.
 Parities for each tile would let a save check only the awake ones. That was not built.
+
+## A second look, for a thousand machines
+
+With blocks of 64³ cells and a save at every fold, a block saves 68 MB. So 2,048 of them save at most 140 GB, where 0.3.0 sent 995. At 7 ns a byte at each end, that is 2 s of a one-core node.
+In a profile of such blocks on four local nodes, the check of the parities had 1.7% of all samples, the codec with its copies and the gradient's hash 1.4%, and all checksums together 0.24%.
+**So no copy or hash was worth removing, and the bytes are still 0.45 of 0.3.0's at the same steps.** We looked for the missing third on new dumps:
+
+| bits a value, with the best orders for each tile | state: v, h | adjoint: v, h | gradient's change |
+|---|---|---|---|
+| as now | 28.3, 18.9 | 18.4, 16.7 | 15.9 |
+| differences along z too, and a width for each lane | 26.5, 18.9 | 16.8, 15.6 | 14.5 |
+| the same, with each value at its length plus 1.3 bits | 24.4, 17.3 | 15.5, 14.8 | 13.7 |
+
+Behind the front, 28 bits of the voltage and 35 of the gate are left after third differences along all axes, so no spatial guess can remove them. None of these was built:
+
+| option | of the bytes, by estimate | why not |
+|---|---|---|
+| the second or third codec above | 6 to 12% | At most 0.2 s of such a node, less their own time. Where bytes are cheap they only cost |
+| a checkpoint's gate as a multiple of the last one's, which it is on the plateau | 10% | An heir would have to read a chain of checkpoints before its first step |
+| saving only every second checkpoint | 15% | After any move or fault, the rest of the reverse pass would recompute half as much again |
+| a coarser grain for the state on the plateau, where the adjoint is 2^-20 to 2^-50 of the front's | up to 15%, and more of the forward ghosts | It changes the numerics, and needs its own bound for signals and traces. It is the one lead that would also save time |
+
+## Keeping saves out of the ghosts' way
+
+On one connection ghosts already overtake pieces. But a node's four blocks each had 4 MiB under way to another holder, and all of that queues in the machine's one link.
+A checkpoint is now pulled with two chunks under way, and one more for each 25 ms of the quickest round trip. What a block waits for is pulled as before.
+
+| simulated: four pieces of 16 MiB, at 100 MB/s | a ghost's longest wait, ms | the save, s |
+|---|---|---|
+| a round trip of 2 ms: before; after | 162; 41 | 0.72; 0.72 |
+| of 20 ms | 147; 42 | 0.76; 0.77 |
+| of 80 ms | 96; 65 | 0.94; 1.01 |
+
+Our first try allowed a chunk for each 8 ms, and gave 78 ms: the quickest trip includes the chunks' own queue.

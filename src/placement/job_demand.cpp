@@ -142,6 +142,20 @@ Demand with_teams(const Demand& demand, int teams) {
   return all;
 }
 
+/// The cache first gets what coded checkpoints leave of their slots.
+std::uint64_t room_for_ghosts(const Demand& demand, const Weight& blocks) {
+  constexpr double bytes_per_ghost_and_round = 2.5;
+  constexpr double left_of_slots = 0.6;
+  if (demand.awake.shares.empty()) return 0;
+  double padded = 1;
+  for (const int side : demand.block_shape)
+    padded *= side > 1 ? 1 + 2.0 * demand.ghost_depth / side : 1;
+  const int rounds = demand.segments.rounds;
+  const double wanted = bytes_per_ghost_and_round * (padded - 1) * blocks.cells * rounds;
+  const double left = left_of_slots * blocks.per_slot * demand.segments.count(0, rounds);
+  return static_cast<std::uint64_t>(std::max(wanted - left, 0.0));
+}
+
 double slowdown(const Demand& demand, const std::vector<Weight>& weights,
                 const std::vector<Share>& shares) {
   const auto is_ample = [](const Weight& weight, const Share& share) {

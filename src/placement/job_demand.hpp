@@ -21,4 +21,8 @@ inline control::Demand as_placed(const control::Demand& demand, const Placement&
 double slowdown(const control::Demand& demand, const std::vector<control::Weight>& weights,
                 const std::vector<Share>& shares);
 
+/// The bytes beyond `ample` with which these blocks could keep all their ghosts for the
+/// recomputation, if all came from other nodes. See sweep/ghost_cache.hpp.
+std::uint64_t room_for_ghosts(const control::Demand& demand, const control::Weight& blocks);
+
 }  // namespace adhex::placement

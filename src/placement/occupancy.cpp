@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/cost_model.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
@@ -222,6 +223,13 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     return uses_.at(node.name).jobs.empty() && memory + memory / 32 >= largest &&
            std::ranges::count(plan.placement.nodes, node.name) == 0;
   };
+  // In a wide job nearly all ghosts come from other nodes, and each that is kept is sent only once.
+  for (std::size_t node = 0; crowd::is_large(shares.size()) && node < shares.size(); ++node) {
+    const control::Weight& weight = plan.weights[node];
+    if (shares[node].memory < weight.ample) continue;
+    shares[node].memory =
+        std::min(weight.ample + room_for_ghosts(live.demand, weight), shares[node].most_memory);
+  }
   if (std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
     for (Share& share : shares) share.most_memory = 0;
   }

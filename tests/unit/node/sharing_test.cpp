@@ -127,15 +127,15 @@ TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
 }
 
 /// Four machines' share of the Larchmont run.
-Job larchmont_gradient() {
+Job larchmont_gradient(Index shape = {512, 256, 128}, Index counts = {4, 2, 2}) {
   Job job{.kind = JobKind::gradient,
-          .problem = model::larchmont_problem({512, 256, 128}, model::larchmont_steps, 1),
+          .problem = model::larchmont_problem(shape, model::larchmont_steps, 1),
           .larchmont_seed = 1};
-  job.problem.block_counts = {4, 2, 2};
+  job.problem.block_counts = counts;
   job.problem.round_steps = 4;
   job.problem.sleeps = true;
   std::vector<model::BlockInfo> blocks;
-  for (BlockId id = 0; id < 16; ++id) {
+  for (BlockId id = 0; id < job.problem.partition().blocks().size(); ++id) {
     const Box owned = job.problem.partition().box(id);
     const Box padded = job.problem.grid.pad(owned, job.problem.round_steps);
     const std::uint64_t in_whole_lines = padded.size() / padded.extent(2) * (padded.extent(2) + 4);
@@ -143,6 +143,19 @@ Job larchmont_gradient() {
   }
   job.problem.blocks = blocks;
   return job;
+}
+
+TEST(AWideJob, GetsMemoryForTheGhostsOfItsSmallBlocksWhereNodesHaveSome) {
+  constexpr std::uint64_t memory = std::uint64_t{3200} << 20;
+  FakeCluster cluster({.nodes = 130, .memory = memory});
+  const Job job = larchmont_gradient({512, 512, 256}, {8, 8, 4});
+  cluster.world.run_for(10s);
+  const Assignment assignment = cluster.start_of(cluster.submit(alice, job)).assignment;
+  const auto weights = placement::weights_of(placement::demand_of(job), assignment.placement);
+  for (std::size_t node = 0; node < weights.size(); ++node) {
+    EXPECT_GT(assignment.shares[node].memory, weights[node].ample + (150 << 20));
+    EXPECT_LT(assignment.shares[node].memory, memory);
+  }
 }
 
 TEST(Sharing, TwoBandedGradientsRecomputeOnceWhereOneDenseTapeFits) {
