@@ -133,12 +133,11 @@ void BlockTasks::work(Member& member) const {
   }
 }
 
-/// Returns the messages for other nodes.
-std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
-                                                 std::vector<Task>& woken) {
-  std::vector<halo::Message> remote;
+BlockTasks::Outgoing BlockTasks::hand_over(const sweep::Await& await, std::vector<Task>& woken) {
+  Outgoing outgoing;
   for (sweep::Transfer* transfer : await.fresh) {
     const std::size_t lane = transfer->occasion.lane();
+    if (tells_of_exchanges_) outgoing.begun.push_back(transfer->occasion);
     // Other cores have these, and each lock would wait for its own by itself.
     for (const halo::Message& message : transfer->out) {
       const Member* target = find(message.name.target);
@@ -149,7 +148,7 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
     for (halo::Message& message : transfer->out) {
       Member* target = find(message.name.target);
       if (target == nullptr) {
-        remote.push_back(std::move(message));
+        outgoing.messages.push_back(std::move(message));
         continue;
       }
       std::unique_lock lock(target->mutex);
@@ -160,14 +159,14 @@ std::vector<halo::Message> BlockTasks::hand_over(const sweep::Await& await,
     }
     transfer->out.clear();
   }
-  return remote;
+  return outgoing;
 }
 
 Sequel BlockTasks::end_task(Member& member, Duration took) {
   Sequel sequel;
   const auto* await = std::get_if<sweep::Await*>(member.stop.request);
-  std::vector<halo::Message> remote;
-  if (await != nullptr) remote = hand_over(**await, sequel.tasks);
+  Outgoing outgoing;
+  if (await != nullptr) outgoing = hand_over(**await, sequel.tasks);
 
   std::unique_lock lock(member.mutex);
   member.account(took);
@@ -189,9 +188,9 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
   lock.unlock();
 
   if (goes_on) sequel.tasks.push_back(task_of(member));
-  if (remote.empty()) return sequel;
-  sequel.done = [self = shared_from_this(), &member, remote = std::move(remote)]() mutable {
-    self->listeners_.send(member.index, std::move(remote));
+  if (outgoing.messages.empty() && outgoing.begun.empty()) return sequel;
+  sequel.done = [self = shared_from_this(), &member, outgoing = std::move(outgoing)]() mutable {
+    self->listeners_.send(member.index, std::move(outgoing));
   };
   return sequel;
 }

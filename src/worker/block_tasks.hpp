@@ -40,14 +40,22 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     std::optional<Fault> fault;
     bool after_close = false;
   };
+  /// What a task leaves for the router.
+  struct Outgoing {
+    std::vector<halo::Message> messages;  ///< For other nodes.
+    std::vector<halo::Occasion> begun;    ///< Only after tell_of_every_exchange().
+  };
   /// These are called on the event thread, also after close().
   struct Listeners {
-    std::function<void(std::size_t block, std::vector<halo::Message> remote)> send;
+    std::function<void(std::size_t block, Outgoing outgoing)> send;
     std::function<void(std::size_t block, const Stop&)> stopped;
     std::function<void(std::size_t block)> overdue;
   };
 
   BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners);
+
+  /// Even of those with no message for another node. Call it before any block starts.
+  void tell_of_every_exchange() { tells_of_exchanges_ = true; }
 
   /// Runs a block that has just been given a stage, until it stops. It must live until then.
   void start(std::size_t index, sweep::Block& block);
@@ -106,7 +114,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   Task task_of(Member& member);
   void work(Member& member) const;
   Sequel end_task(Member& member, Duration took);
-  std::vector<halo::Message> hand_over(const sweep::Await& await, std::vector<Task>& woken);
+  Outgoing hand_over(const sweep::Await& await, std::vector<Task>& woken);
 
   Host& host_;
   const NodeName node_;
@@ -114,6 +122,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   const Listeners listeners_;
   std::map<std::size_t, Member> members_;
   std::vector<Member*> by_id_;
+  bool tells_of_exchanges_ = false;
   const bool is_alone_;                 ///< The job has no other node.
   std::atomic<std::int64_t> load_ = 0;  ///< Of all members.
 };

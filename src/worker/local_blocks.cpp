@@ -73,8 +73,8 @@ BlockTasks::Listeners LocalBlocks::listeners() {
     if (slots->contains(index)) release(*slots->at(index), true);
     give_up();
   };
-  const auto send = lifetime_.bind([this](std::size_t index, std::vector<halo::Message> messages) {
-    router_.send(index, std::move(messages));
+  const auto send = lifetime_.bind([this](std::size_t index, BlockTasks::Outgoing outgoing) {
+    router_.send(index, std::move(outgoing));
   });
   return {send, stopped, overdue};
 }

@@ -8,6 +8,8 @@ namespace adhex::worker {
 namespace {
 
 constexpr Duration patience = std::chrono::milliseconds(150);
+/// Asking the source of a relayed message opens a link that is otherwise not needed.
+constexpr Duration patience_with_relayed = std::chrono::seconds(1);
 /// A peer whose bytes keep coming gets longer, since its answer may be behind a large message.
 constexpr int limits_for_an_answer = 20;
 /// A first connection may need a route to be found, and each lost packet of it costs a second.
@@ -35,7 +37,25 @@ const halo::Message* Router::Lane::find_sent(const halo::Name& name) const {
 
 Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
                const timeline::JobClock& clock, BlockTasks& tasks)
-    : host_(host), job_(job), epoch_(epoch), setup_(setup), clock_(clock), tasks_(tasks) {}
+    : host_(host),
+      job_(job),
+      epoch_(epoch),
+      setup_(setup),
+      here_(std::ranges::find(setup.placement.nodes, host.name()) - setup.placement.nodes.begin()),
+      clock_(clock),
+      tasks_(tasks) {
+  if (setup.placement.nodes.size() == 1) return;
+  Relay relay(setup.job.problem, setup.placement, here_, [this](BlockId block, std::size_t lane) {
+    return tasks_.missing(index_of(block), lane);
+  });
+  if (!relay.pays(host.threads())) return;
+  relay_ = std::move(relay);
+  tasks.tell_of_every_exchange();
+}
+
+bool Router::is_relayed(const halo::Name& name) const {
+  return relay_ && Relay::carries(name.occasion) && relay_->has_stops(name.source, name.target);
+}
 
 Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
   const auto found = blocks_.find(index_of(block));
@@ -56,11 +76,13 @@ void Router::greet_neighbours() {
   for (std::size_t block = 0; block < placement.node_of_block.size(); ++block) {
     if (placement.of(block) != host_.name()) continue;
     const BlockId first = sweep::first_id(problem, sweep::team_of(problem, block));
-    const Index place = lattice.cell(sweep::id_of(problem, block) - first);
+    const BlockId source = sweep::id_of(problem, block);
+    const Index place = lattice.cell(source - first);
     Box{place - Index{1, 1, 1}, place + Index{2, 2, 2}}.for_each([&](Index other) {
       if (!lattice.contains(other)) return;
-      const std::size_t index = index_of(first + static_cast<BlockId>(lattice.index(other)));
-      if (index < placement.node_of_block.size()) neighbours.insert(placement.of(index));
+      const BlockId target = first + static_cast<BlockId>(lattice.index(other));
+      if (is_block(target) && !is_relayed({.source = source, .target = target}))
+        neighbours.insert(placement.of(index_of(target)));
     });
   }
   for (const NodeName& node : neighbours) {
@@ -69,27 +91,45 @@ void Router::greet_neighbours() {
   }
 }
 
-void Router::send(std::size_t block, std::vector<halo::Message> messages) {
-  std::map<std::pair<std::size_t, std::uint32_t>, Delivery> deliveries;  // By lane and node.
+void Router::send(std::size_t block, BlockTasks::Outgoing outgoing) {
+  Departures departures;
   std::array<Lane, halo::lanes>& lanes = blocks_[block];
   const Duration now = host_.now();
-  for (halo::Message& message : messages) {
-    const std::size_t number = message.name.occasion.lane();
-    Lane& lane = lanes[number];
+  for (halo::Message& message : outgoing.messages) {
+    Lane& lane = lanes[message.name.occasion.lane()];
     lane.since = now;
     lane.keep(message);
-    const std::uint32_t node = node_of(message.name.target);
-    deliveries[{number, node}].messages.push_back(std::move(message));
+    pass_on(std::move(message), departures);
   }
-  for (auto& [to, delivery] : deliveries)
-    send(setup_.placement.nodes[to.second], std::move(delivery));
+  for (const halo::Occasion& occasion : outgoing.begun)
+    relay_.value().note_begun(sweep::id_of(setup_.job.problem, block), occasion);
+  send(std::move(departures));
+}
+
+/// A node that does not relay may still be a stop for those that do.
+void Router::pass_on(halo::Message message, Departures& departures) {
+  if (relay_) return relay_->take(std::move(message), departures);
+  const std::uint32_t node = node_of(message.name.target);
+  departures[node].push_back(std::move(message));
+}
+
+void Router::send(Departures departures) {
+  if (relay_) relay_->release(departures);
+  for (auto& [node, messages] : departures)
+    send(setup_.placement.nodes[node], Delivery{std::move(messages)});
 }
 
 void Router::hear(const NodeName& from, GhostPacket packet) {
   if (const auto wait = overdue_.find(from); wait != overdue_.end())
     wait->second.answered = host_.now();
   if (auto* delivery = std::get_if<Delivery>(&packet.body)) {
-    for (halo::Message& message : delivery->messages) deliver(std::move(message), packet.sent);
+    Departures departures;
+    for (halo::Message& message : delivery->messages) {
+      if (!is_block(message.name.source) || !is_block(message.name.target)) continue;
+      node_of(message.name.target) == here_ ? deliver(std::move(message), packet.sent)
+                                            : pass_on(std::move(message), departures);
+    }
+    send(std::move(departures));
   } else {
     answer(from, std::get<Query>(packet.body));
   }
@@ -97,6 +137,7 @@ void Router::hear(const NodeName& from, GhostPacket packet) {
 
 void Router::deliver(halo::Message message, double sent) {
   const BlockId source = message.name.source;
+  if (relay_) relay_->note_arrival(message.name);
   const double waited = seconds(tasks_.deliver(std::move(message)));
   if (waited <= 0) return;
   const double in_transit = std::clamp(clock_.now() - sent, 0.0, waited);
@@ -116,8 +157,10 @@ void Router::answer(const NodeName& from, const Query& query) {
       if (loss.name == name) loss.last = host_.now();
       reply.names.push_back(name);
     } else if (const halo::Message* message = were_sent ? nullptr : lane->find_sent(name)) {
+      if (relay_ && relay_->holds(name)) continue;
       reply.names.push_back(name);
       again.messages.push_back(*message);
+      if (relay_) std::ranges::move(relay_->companions(name), std::back_inserter(again.messages));
     }
   }
   if (query.kind == Query::Kind::send_again) return send(from, std::move(again));
@@ -130,8 +173,13 @@ void Router::chase() {
   std::map<NodeName, Wait> overdue;
   for (const auto& [block, lanes] : blocks_) {
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-      if (host_.now() - lanes[lane].since < patience) continue;
-      for (const halo::Name& name : tasks_.missing(block, lane)) {
+      const Duration waited = host_.now() - lanes[lane].since;
+      if (waited < patience) continue;
+      std::vector<halo::Name> names = tasks_.missing(block, lane);
+      const auto relayed = std::bind_front(&Router::is_relayed, this);
+      if (waited < patience_with_relayed || !std::ranges::all_of(names, relayed))
+        std::erase_if(names, relayed);
+      for (const halo::Name& name : names) {
         const NodeName& node = setup_.placement.of(index_of(name.source));
         if (node == host_.name()) continue;
         queries[node].names.push_back(name);

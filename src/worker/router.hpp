@@ -5,6 +5,9 @@
 // slow. A block is never more than one message ahead of a neighbour in a lane, so the last two that
 // it sent on a link are enough to make up for the network. A message that keeps being sent in vain
 // is a fault of its link, never of the job.
+//
+// A face that is sent again brings the edges and corners that were relayed with it. So a block asks
+// those messages' sources only when it lacks nothing else.
 #pragma once
 
 #include <map>
@@ -14,6 +17,7 @@
 #include "timeline/clocks.hpp"
 #include "timeline/meter.hpp"
 #include "worker/block_tasks.hpp"
+#include "worker/relay.hpp"
 
 namespace adhex::worker {
 
@@ -50,7 +54,7 @@ class Router {
   /// machines can take seconds, which then pass while the blocks load.
   void greet_neighbours();
   /// Those of a block's messages that leave the node.
-  void send(std::size_t block, std::vector<halo::Message> messages);
+  void send(std::size_t block, BlockTasks::Outgoing outgoing);
   void hear(const NodeName& from, GhostPacket packet);
 
   /// Asks after overdue messages. Call it periodically.
@@ -86,6 +90,10 @@ class Router {
   std::uint32_t node_of(BlockId block) const {
     return setup_.placement.node_of_block[index_of(block)];
   }
+  bool is_block(BlockId id) const { return index_of(id) < setup_.placement.node_of_block.size(); }
+  bool is_relayed(const halo::Name& name) const;
+  void pass_on(halo::Message message, Departures& departures);
+  void send(Departures departures);
   void deliver(halo::Message message, double sent);
   /// Null unless the block is here, and has sent to another node.
   Lane* find_lane(BlockId block, const halo::Name& name);
@@ -96,8 +104,10 @@ class Router {
   JobId job_;
   Epoch epoch_;
   const Setup& setup_;
+  std::uint32_t here_;  ///< This node's place in the placement.
   const timeline::JobClock& clock_;
   BlockTasks& tasks_;
+  std::optional<Relay> relay_;
   Duration began_ = host_.now();
   std::map<std::size_t, std::array<Lane, halo::lanes>> blocks_;
   std::map<NodeName, Wait> overdue_;  ///< The peers that blocks are waiting for.
