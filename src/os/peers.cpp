@@ -169,7 +169,9 @@ void Peers::connect(const NodeName& node, const std::optional<Address>& resolved
       const auto link =
           std::make_shared<Link>(io_, tls_, start_connecting(*resolved), Side::dialler, admit);
       link->start();
-      peer.end = greet(without_twin_mark(node), *link);
+      const auto end = greet(without_twin_mark(node), *link);
+      end->dialled = true;
+      peer.end = end;
       peer.link = link;
     }
   } catch (const Failure& failure) {
@@ -214,9 +216,18 @@ void Peers::hear(const std::shared_ptr<End>& end, Link& link, bool speaks) {
   peer.refused.reset();
   peer.worked = true;
   peer.stand_in.reset();
-  if (std::exchange(end->known_as, name) == name) return;
+  if (std::exchange(end->known_as, name) == name || loses_tie(*end, peer)) return;
   peer.link = link.weak_from_this();
   peer.end = end;
+}
+
+/// Two nodes that have dialled each other at once both send on the link that the first by name
+/// dialled. On two links, each acknowledgement would be a packet of its own.
+bool Peers::loses_tie(const End& end, const Peer& peer) const {
+  const auto other = peer.end.lock();
+  return other && !peer.link.expired() && other->dialled != end.dialled &&
+         other->dialled == (name_ < end.node) && other->known_as == end.known_as &&
+         std::chrono::abs(other->opened - end.opened) < refusal_holds && !is_namesake(end);
 }
 
 bool Peers::is_namesake(const End& end) const {

@@ -45,6 +45,8 @@ class Peers {
     NodeName node;
     std::optional<Site> site;  ///< Once it has told it. Its address may be empty.
     NodeName known_as;         ///< When it last sent something.
+    Duration opened = monotonic_now();
+    bool dialled = false;  ///< By this node.
   };
   struct Peer {
     std::string address;
@@ -74,6 +76,7 @@ class Peers {
   void connect(const NodeName& node, const std::optional<Address>& resolved);
   NodeName name_of(const End& end) const;
   void hear(const std::shared_ptr<End>& end, Link& link, bool speaks);
+  bool loses_tie(const End& end, const Peer& peer) const;
   bool is_namesake(const End& end) const;
   void receive(const std::shared_ptr<End>& end, Link& link, Channel channel, const Bytes& message);
   void deliver(const NodeName& from, Channel channel, const Bytes& message);

@@ -1,8 +1,11 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <openssl/err.h>
 #include <poll.h>
+
+#include <latch>
 
 #include "mutation.hpp"
 #include "os/caller.hpp"
@@ -56,6 +59,41 @@ TEST_F(Network, ANodeAnswersACallerWhoseAddressItDoesNotKnow) {
   EXPECT_TRUE(b->on_host([](Host& host) { return host.last_heard("a"); }));
   b->send("a", "pong");
   EXPECT_EQ(a.inbox().take().bytes.view(), "pong");
+}
+
+/// How many of this process's sockets have both sent and received so many bytes.
+int sockets_that_traded(std::uint64_t bytes) {
+  int count = 0;
+  for (int socket = 0; socket < 1024; ++socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) continue;
+    count += std::min(info.tcpi_bytes_received, info.tcpi_bytes_sent) >= bytes ? 1 : 0;
+  }
+  return count;
+}
+
+TEST_F(Network, NodesThatDialEachOtherAtOnceSendOnOneLink) {
+  b->learn("a", a);
+  std::latch both(2);
+  const auto dial = [&](TestNode& node, const NodeName& other) {
+    node.on_host([&](Host& host) {
+      host.send(other, Channel::cluster, Bytes::copy("hello"));
+      both.arrive_and_wait();
+    });
+    node.inbox().take();
+  };
+  std::thread first([&] { dial(a, "b"); });
+  dial(*b, "a");
+  first.join();
+  const std::string text(10'000, 'x');
+  for (int i = 0; i < 200; ++i) {
+    a.send("b", text);
+    b->inbox().take();
+    b->send("a", text);
+    a.inbox().take();
+  }
+  EXPECT_EQ(sockets_that_traded(100 * text.size()), 2);
 }
 
 TEST_F(Network, ANodeThatHasEndedIsKnownToBeDeadWithNothingSent) {
