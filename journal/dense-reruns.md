@@ -144,8 +144,7 @@ The Larchmont run follows no paths, since it has no mask, scar or coarse cell. I
 No footprint has a term for the paths, which are dropped before the reverse pass. A masked gradient of 786,000 cells keeps to its least memory, as tests/promises/test_footprint.py measures that.
 
 ## A narrower band
-A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. With 0.3 ms of noise the gradient was off by 1.1e-13, for 0.9e-13, and the mean time by -2.1e-17 ms, for 1.5e-17. The estimate was the same.
-That is one job, and too few to take it: the estimate has no term for a bias, which would grow with the root of the cells, and an earlier prototype with that floor was off by 2e-12 on 17 million cells at 1 ms.
+A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. That was not taken, since the estimate had no term for a bias. [The bias has since been measured](band-width.md), and the band follows it.
 
 ## Deciding early
 After the forward pass, the histogram also gives the gradient that a white noise of this size would have, and the part of the residuals that adds up along the front's way. If the error is over 1.5 bounds of the larger, the beat runs densely at once.
@@ -159,7 +158,3 @@ None of these was built.
 - **A wider band as the remedy.** The error is not what the band cuts, so only equal bits would end it, and a job that rounds its voltage never has those. [A floor 1,000 times lower changed nothing](sleeping-tiles.md).
 - **A dense forward pass alone,** whose times would correct the residuals of a sleeping reverse pass. It would cost about 1.5 in place of 1.95, and needs no estimate of the lead. It is the best lead that is left, but needs a second map in every save.
 - **A second reverse pass with an even residual,** which gives the delays exactly. It costs about as much as the rerun that it would avoid.
-
-## A looser band for fits, built and held back
-8fea06f6 has `time.tolerance`, and fits that take their trial steps at 1e-6. The commit after it takes that out again, since its last form had not been through the tests.
-At 1e-6, 62 seeds computed 0.44 of their cell-steps, where others at 1e-12 computed 0.60. Four small fits were 1.26 times as fast, and a fifth 1.03 times, in one pair each. No large fit was timed.

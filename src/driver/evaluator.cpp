@@ -4,9 +4,10 @@
 #include <cmath>
 
 #include "driver/follow_paths.hpp"
+#include "driver/gauges.hpp"
 #include "driver/measures.hpp"
 #include "driver/register_names.hpp"
-#include "model/band/bound.hpp"
+#include "model/band/choice.hpp"
 #include "model/grain.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
@@ -101,8 +102,7 @@ Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
   stages_.position = {state_.evaluations, batch().first, Phase::forward};
-  sweep::Prepare op{state_.evaluations, request.shift, std::move(request.shifted)};
-  co_await prepare(std::move(request.first), reverse, std::move(op));
+  co_await prepare(request);
   while (state_.evaluation.beats.size() < problem_.beats.size())
     co_await run_batch(reverse, request.screens);
   state_.receipt.add(state_.evaluation.receipt);
@@ -111,9 +111,10 @@ Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   ++state_.evaluations;
 }
 
-Routine Evaluator::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
-  first_ops.emplace_back(sweep::Recall{carried(reverse)});
-  TeamOps ops = stages_.for_first_team(std::move(first_ops));
+Routine Evaluator::prepare(Request& request) {
+  const sweep::Prepare op{state_.evaluations, request.shift, std::move(request.shifted)};
+  request.first.emplace_back(sweep::Recall{carried(request.reverse)});
+  TeamOps ops = stages_.for_first_team(std::move(request.first));
   const bool hands_out = assignment_.job.kind == JobKind::fit && plan_.teams() > 1;
   for (int team = 0; team < plan_.teams(); ++team) {
     for (const std::string& name : variables(problem_)) {
@@ -122,9 +123,18 @@ Routine Evaluator::prepare(Ops first_ops, bool reverse, sweep::Prepare op) {
     ops[team].emplace_back(op);
     ops[team].emplace_back(sweep::Settle{team == 0});
   }
+  // The jumps of a narrower band would spoil a finite difference.
+  const bool gauges = problem_.sleeps && !request.trial_tolerance && request.shift == 0;
+  if (gauges) add_tissue_gauges(problem_, ops.front());
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals, saves_.first_tick());
   if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
+
+  tissue_ = gauges ? gauged_tissue(problem_, totals) : model::TissueSizes();
+  width_ = gauges ? model::width_for(problem_, tissue_) : model::BandWidth();
+  if (request.trial_tolerance) width_ = model::width_for_trials(*request.trial_tolerance);
+  if (request.care != model::Care::least) width_.far_step = 0;
+  follows_paths_ = gauges && request.care && model::may_hide_paths(problem_, tissue_);
 }
 
 Routine Evaluator::run_batch(bool reverse, bool screens) {
@@ -134,7 +144,11 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   stages_.position = {state_.evaluations, now.first, Phase::forward};
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
-  co_await stages_.run_sharing(forward_ops(now, reverse), measured, tick, turning_tick);
+  TeamOps forward = forward_ops(now, reverse);
+  const int far_tick = width_.far_step / problem_.round_steps;
+  if (tick < far_tick) co_await find_far_beats(now, forward);
+  co_await stages_.run_sharing(std::move(forward), measured, std::max(tick, far_tick),
+                               turning_tick);
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   const bool pauses = assignment_.pause == Pause::wanted && !state_.repeats_densely;
   if (reverse && !pauses) co_await add_paths(now, measured, tick, passages);
@@ -225,6 +239,7 @@ bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measu
 /// Also opens the batch's saves.
 TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
   sweep::Forward forward = saves_.begin_beat(point_(), batch.end(), carried(reverse), reverse);
+  forward.width = width_;
   forward.phases = phases_of(problem_);
   forward.shown = assignment_.pause == Pause::wanted;
   TeamOps ops;
@@ -241,6 +256,27 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
     forward.carried.clear();
   }
   return ops;
+}
+
+Routine Evaluator::find_far_beats(const Batch& batch, TeamOps& ops) {
+  const auto beat_of = [&](int team) -> const model::Beat& {
+    return problem_.beats[batch.first + batch.follows(team)];
+  };
+  constexpr std::size_t count = model::Arrivals::sum_count;
+  TeamOps openings;
+  for (int team = 0; team < plan_.teams(); ++team) {
+    auto opening = std::get<sweep::Forward>(ops[team].front());
+    opening.part = sweep::Forward::Part::opening;
+    openings.push_back({opening, sweep::SortArrivals{given_offset(beat_of(team)), team * count}});
+  }
+  sweep::Totals totals;
+  co_await stages_.run(std::move(openings), totals, saves_.first_tick());
+  for (int team = 0; team < plan_.teams(); ++team) {
+    auto& rest = std::get<sweep::Forward>(ops[team].front());
+    rest.part = sweep::Forward::Part::rest;
+    rest.width.is_far = model::is_far_from_a_fit(
+        problem_, beat_of(team), std::span(totals.sums).subspan(team * count, count));
+  }
 }
 
 /// Hands out what a forward job would give, and measures the beat again with the true cotangent.
@@ -277,8 +313,10 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
   if (reverse) {
     ops.emplace_back(sweep::Pull{best, pull, total_weights(sums)});
     if (has_summed_outputs(problem_.beats[number])) ops.emplace_back(sweep::TakeTotals{pull});
-    ops.emplace_back(sweep::Reverse{
-        pull, adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team))});
+    // A gradient that is handed out must match the reference's, whose adjoint is not rounded.
+    const double coarser = assignment_.job.kind == JobKind::fit ? width_.grain : 1;
+    ops.emplace_back(sweep::Reverse{pull, coarser * adjoint_scale(assignment_.job, problem_, number,
+                                                                  sums, measured.bands.at(team))});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});
@@ -322,6 +360,7 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
         std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
     const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
     passages[team] = model::passage_of(problem_, sums, shift);
+    passages[team].is_far = measured.bands.at(team).is_far;
   }
   const bool is_bounded = assignment_.job.kind != JobKind::fit || !reverse;
   for (int team = 0; is_bounded && team < batch.beats; ++team)

@@ -5,6 +5,7 @@
 #include "driver/batch.hpp"
 #include "driver/screen.hpp"
 #include "driver/stages.hpp"
+#include "model/band/bound.hpp"
 #include "protocol/awake.hpp"
 #include "saves/job_state.hpp"
 #include "saves/save_tracker.hpp"
@@ -25,6 +26,10 @@ class Evaluator {
     double shift = 0;      ///< This and the next are as in a Prepare.
     sweep::Names shifted;
     double least_smoothing = 0;  ///< As in an Alignment.
+    /// Of a fit's trial step, if that is looser than the job's.
+    std::optional<double> trial_tolerance;
+    /// Only of a gradient that is then held to its bound.
+    std::optional<model::Care> care;
   };
 
   /// `point` describes the job as it stands, for a save. All others must outlive it.
@@ -35,8 +40,10 @@ class Evaluator {
   Routine run(Request request, std::vector<BeatState>& beats);
   /// Counts the next one before it has begun.
   void plan_ahead(bool reverse);
-  /// From now on each beat of a gradient that sleeps gets its Passage::paths.
-  void follow_paths_of_gradients() { follows_paths_ = true; }
+
+  /// Of the last one. A trial step does not gauge its tissue.
+  const model::TissueSizes& tissue() const { return tissue_; }
+  const model::BandWidth& width() const { return width_; }
 
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
@@ -54,9 +61,12 @@ class Evaluator {
   bool keeps_maps_early(const Batch& batch, int first_tick) const;
   Awake awake_in_bands() const;
 
-  Routine prepare(Ops first_ops, bool reverse, sweep::Prepare op);
+  /// Also chooses the band.
+  Routine prepare(Request& request);
   Routine run_batch(bool reverse, bool screens);
   TeamOps forward_ops(const Batch& batch, bool reverse);
+  /// Runs the opening of these forward passes, and leaves their rest in `ops`.
+  Routine find_far_beats(const Batch& batch, TeamOps& ops);
   Routine pause(sweep::Totals& measured);
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
@@ -83,7 +93,9 @@ class Evaluator {
   Awake awake_;
   int beats_at_once_ = 1;
   double smoothing_ = 0;  ///< The present request's least.
-  bool follows_paths_ = false;
+  model::TissueSizes tissue_;
+  model::BandWidth width_;
+  bool follows_paths_ = false;  ///< Whether each beat that sleeps gets its Passage::paths.
   std::uint64_t planned_ = 0;
   std::optional<std::uint64_t> planned_before_;  ///< Without what has been planned ahead.
   std::uint64_t whole_evaluation_ = 0;

@@ -52,13 +52,19 @@ void Program::check_copies() const {
     throw halo::Corrupted(changed_job_message);
 }
 
-Routine Program::evaluate(Ops ops, bool reverse, double shift, sweep::Names shifted) {
-  const bool screens = assignment_.job.kind == JobKind::fit
-                           ? optimiser_ != nullptr
-                           : std::ranges::any_of(problem_.beats, fit::sets_aside);
-  const double smoothing = optimiser_ ? optimiser_->ask().least_smoothing : 0;
-  return evaluator_.run({std::move(ops), reverse, screens, shift, std::move(shifted), smoothing},
-                        beats_);
+Routine Program::evaluate(Ops ops, bool reverse) {
+  Evaluator::Request request{std::move(ops), reverse};
+  if (assignment_.job.kind == JobKind::fit)
+    request.trial_tolerance = assignment_.job.fit.trial_tolerance(problem_.tolerance);
+  return evaluate(std::move(request));
+}
+
+Routine Program::evaluate(Evaluator::Request request) {
+  request.screens = assignment_.job.kind == JobKind::fit
+                        ? optimiser_ != nullptr
+                        : std::ranges::any_of(problem_.beats, fit::sets_aside);
+  request.least_smoothing = optimiser_ ? optimiser_->ask().least_smoothing : 0;
+  return evaluator_.run(std::move(request), beats_);
 }
 
 Routine Program::await_kept() {

@@ -47,9 +47,11 @@ class Program {
   Routine run();
   /// Throws halo::Corrupted if a bit has flipped in one of its copies of parts of the job.
   void check_copies() const;
-  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_.
-  /// `shift` and `shifted` are as in a Prepare.
-  Routine evaluate(Ops ops, bool reverse, double shift = 0, sweep::Names shifted = {});
+  /// One forward or gradient evaluation, after `ops`. Leaves its beats in beats_. In a fit it is
+  /// a trial step.
+  Routine evaluate(Ops ops, bool reverse);
+  /// The same for any request, whose screening and smoothing it sets.
+  Routine evaluate(Evaluator::Request request);
   Routine load();
   Routine finish(sweep::Names outputs);
   Routine sum_source_gradient(Values& gradient);
@@ -64,10 +66,9 @@ class Program {
 
   // In program_bound.cpp.
   /// An evaluation whose gradient is handed out, so that it must be within its bound of the dense
-  /// run's. If sleeping may have moved it further, all beats run again densely.
+  /// run's. If sleeping may have moved it further, all beats run again with more care.
   Routine evaluate_within_bound();
   Routine gauge_beats(model::Gauges& gauges);
-  Routine gauge_tissue(model::Gauges& gauges);
   Routine gauge_gradients(model::Gauges& gauges);
 
   // In program_fit.cpp.

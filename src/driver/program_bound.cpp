@@ -2,43 +2,38 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "driver/gauges.hpp"
 #include "driver/program.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
-namespace {
-
-/// The largest and the least term of one in a list of Gauge ops.
-double largest_of(const sweep::Totals& totals, std::size_t op) { return totals.maxima[2 * op]; }
-double least_of(const sweep::Totals& totals, std::size_t op) {
-  return 1 / totals.maxima[2 * op + 1];
-}
-
-}  // namespace
 
 Routine Program::evaluate_within_bound() {
-  if (!state_.repeats_densely) {
-    model::Gauges gauges;
-    if (problem_.sleeps) {
-      co_await gauge_tissue(gauges);
-      if (model::may_hide_paths(problem_, gauges.tissue)) evaluator_.follow_paths_of_gradients();
-    }
-    co_await evaluate(Ops(), true);
+  using model::Care;
+  for (;;) {
+    const Care care = state_.repeats_densely ? Care::dense
+                      : state_.repeats_wider ? Care::usual
+                                             : Care::least;
+    for (int beat = 0; care == Care::dense && beat < std::ssize(problem_.beats); ++beat)
+      state_.evaluation.dense.insert(beat);
+    Evaluator::Request request{.reverse = true, .care = care};
+    co_await evaluate(std::move(request));
     // A beat whose tiles all stayed awake counts too, since it has rounded its voltage.
     const auto has_slept = [](const BeatState& beat) { return !beat.outcome.ran_densely; };
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
-    gauges.loss = misfit();
+    model::Gauges gauges{.loss = misfit(),
+                         .cells = static_cast<double>(model::tissue_cells(problem_)),
+                         .tissue = evaluator_.tissue()};
     co_await gauge_beats(gauges);
     co_await gauge_gradients(gauges);
-    if (model::share_of_bound(problem_, gauges) <= 1 && !planted("gradient-is-small")) co_return;
-    state_.repeats_densely = true;
-    for (const BeatState& beat : beats_) state_.dense_reruns += beat.outcome.ran_densely ? 0 : 1;
+    const Care needed = planted("gradient-is-small") ? Care::dense : care_needed(problem_, gauges);
+    if (needed == Care::least) co_return;
+    ADHEX_CHECK(needed > care);
+    (needed == Care::dense ? state_.repeats_densely : state_.repeats_wider) = true;
+    if (needed == Care::dense) state_.dense_reruns += std::ranges::count_if(beats_, has_slept);
     saves_.forget_shown();
   }
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
-    state_.evaluation.dense.insert(beat);
-  co_await evaluate(Ops(), true);
 }
 
 Routine Program::gauge_beats(model::Gauges& gauges) {
@@ -54,28 +49,6 @@ Routine Program::gauge_beats(model::Gauges& gauges) {
     gauges.beats.back().cotangent_times = totals.sums[0].value();
     gauges.beats.back().largest_term = largest_of(totals, 0);
     gauges.beats.back().latest = largest_of(totals, 1);
-  }
-}
-
-Routine Program::gauge_tissue(model::Gauges& gauges) {
-  for (const model::BlockInfo& block : problem_.blocks)
-    gauges.cells += static_cast<double>(block.cells);
-  sweep::Names fields;
-  Ops ops;
-  for (const auto& [name, uniform, differentiate] : problem_.parameters) {
-    if (std::ranges::count(model::gauged_parameters, name) == 0) continue;
-    if (uniform) {
-      gauges.tissue[name] = {*uniform, *uniform, *uniform};
-    } else {
-      ops.emplace_back(sweep::Gauge{fields.emplace_back(name)});
-    }
-  }
-  if (fields.empty()) co_return;
-  sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals);
-  for (std::size_t i = 0; i < fields.size(); ++i) {
-    gauges.tissue[fields[i]] = {totals.sums[i].value() / gauges.cells, least_of(totals, i),
-                                largest_of(totals, i)};
   }
 }
 

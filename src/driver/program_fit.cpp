@@ -116,7 +116,12 @@ Routine Program::iterate(bool restored) {
     } else if (request.then == Then::evaluate_coarse) {
       co_await evaluate_coarse(request, ops);
     } else {
-      co_await evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
+      // The search's last map is handed out, so it has the job's own tolerance.
+      const bool is_result =
+          !state_.ending && (request.then == Then::finish || request.may_be_last);
+      Routine run = is_result ? evaluate(Evaluator::Request{std::exchange(ops, {})})
+                              : evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
+      co_await run;
       if (!state_.ending) note_lost_site();
       if (request.then == Then::finish) co_return;
       if (iterations_done() == 0 && !state_.ending) note_captures();

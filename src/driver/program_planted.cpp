@@ -13,9 +13,10 @@ sweep::Plant Program::plant(What what) const {
 }
 
 Routine Program::record_planted() {
-  Ops ops{plant(What::fields)};
-  co_await evaluate(std::move(ops), false);
-  ops = {plant(What::recording), sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)}};
+  Evaluator::Request request{{plant(What::fields)}};
+  co_await evaluate(std::move(request));
+  Ops ops{plant(What::recording),
+          sweep::Copy{sweep::Plant::recorded_name, model::observed_name(0)}};
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
 }

@@ -70,6 +70,12 @@ double noise_of(const model::Problem& problem, double loss, double slope) {
   return noise;
 }
 
+model::BandWidth width_of_beat(const saves::Verification& verification, int beat) {
+  model::BandWidth width = verification.width;
+  width.is_far = verification.beats[beat].passage.is_far;
+  return width;
+}
+
 }  // namespace
 
 Routine Program::verify() {
@@ -136,6 +142,7 @@ Routine Program::verify_run(bool observed) {
   co_await run;
   if (problem_.sleeps) co_await verify_band(observed);
   verification().beats = beats_;
+  verification().width = evaluator_.width();
   co_await direct_sources(observed);
   Ops ops{sweep::Direct{}};
   if (observed) append_dots_with_direction(ops);
@@ -188,8 +195,9 @@ Routine Program::verify_band(bool observed) {
     }
     sweep::Totals totals;
     co_await stages_.run(std::move(ops), totals);
-    verification().checks.push_back(closeness("band = dense run: " + check, totals,
-                                              compared.is_gradient ? tolerance : promised));
+    verification().checks.push_back(
+        closeness("band = dense run: " + check, totals,
+                  compared.is_gradient ? tolerance : problem_.tolerance));
   }
 }
 
@@ -220,8 +228,9 @@ Routine Program::verify_tangent(bool observed) {
   const int beats = static_cast<int>(problem_.beats.size());
   Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(
-        sweep::Tangent{beat, change_name(beat), verification().beats[beat].outcome.ran_densely});
+    ops.emplace_back(sweep::Tangent{beat, change_name(beat),
+                                    verification().beats[beat].outcome.ran_densely,
+                                    width_of_beat(verification(), beat)});
     if (observed) ops.emplace_back(sweep::Dot{pull_name(beat), change_name(beat)});
   }
   ops.emplace_back(sweep::Settle{});
@@ -241,7 +250,8 @@ Routine Program::verify_transpose() {
                                     .shape = plan_.whole().shape,
                                     .reversed = true,
                                     .first_save = 1,
-                                    .dense = verification().beats[beat].outcome.ran_densely});
+                                    .dense = verification().beats[beat].outcome.ran_densely,
+                                    .width = width_of_beat(verification(), beat)});
     ops.emplace_back(sweep::Reverse{change_name(beat)});
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
   }
@@ -259,7 +269,8 @@ Routine Program::shifted_misfit(sweep::Names moved, double shift, std::size_t& r
                                 double& found) {
   Values& misfits = verification().shifted_misfits;
   if (runs == misfits.size()) {
-    co_await evaluate(Ops(), false, shift, std::move(moved));
+    Evaluator::Request request{.shift = shift, .shifted = std::move(moved)};
+    co_await evaluate(std::move(request));
     misfits.push_back(misfit());
     co_await commit_verification();
   }
@@ -283,7 +294,8 @@ Routine Program::compare_differences(sweep::Names moved, double slope, double no
     co_await shifted_misfit(moved, -step, runs, below);
     const double difference = (above - below) / (2 * step);
     const double size = std::max({std::abs(slope), std::abs(difference), 1e-300});
-    Check found = agreement({}, difference, slope, std::max(share, noise / step / size));
+    Check found = agreement({}, difference, slope,
+                            std::max({share, problem_.tolerance, noise / step / size}));
     if (factor == factors.front() || found.passed || found.error < check.error)
       check = std::move(found);
     if (check.passed) break;

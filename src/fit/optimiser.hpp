@@ -100,6 +100,7 @@ struct Request {
   int pass = 0;
   bool anchors = false;
   double least_smoothing = 0;  ///< ms. For `evaluate`: signals are smoothed by at least so much.
+  bool may_be_last = false;    ///< For `run`. Only such a one is followed by `done`.
 
   bool evaluates() const {
     return then == Then::evaluate || then == Then::run || then == Then::evaluate_coarse;

@@ -1,6 +1,7 @@
 // What a fit is asked to do.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -97,20 +98,27 @@ struct Settings {
   bool weighs_traces = false;
   /// ms. The least smoothing of signals in each stage of the search but the last. See search.hpp.
   std::vector<double> smoothings;
+  std::optional<double> tolerance;  ///< Of its trial steps, if it is not the default.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings)
+               weighs_traces, smoothings, tolerance)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
+  /// Nothing if the trial steps have the job's own.
+  std::optional<double> trial_tolerance(double of_job) const {
+    if (tolerance && *tolerance <= of_job) return std::nullopt;
+    return tolerance.value_or(std::max(of_job, 1e-6));
+  }
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (!smoothings.empty()) return 0;
-    if (weighs_traces) return 1;
-    if (!inside.empty()) return 2;
-    if (members > 0 || grain > 0) return 3;
-    if (!sources.empty()) return 5;
-    if (coarse || planted) return 6;
-    return staged || noise ? 8 : (fibre_weight ? 13 : 14);
+    if (tolerance) return 0;
+    if (!smoothings.empty()) return 1;
+    if (weighs_traces) return 2;
+    if (!inside.empty()) return 3;
+    if (members > 0 || grain > 0) return 4;
+    if (!sources.empty()) return 6;
+    if (coarse || planted) return 7;
+    return staged || noise ? 9 : (fibre_weight ? 14 : 15);
   }
 };
 

@@ -157,6 +157,7 @@ class TwoGrids final : public Optimiser {
 
  private:
   int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
+  bool may_be_last() const { return last_pass() + 1 >= settings_.iterations; }
   bool has_exact_iteration() const { return exact_ && !exact_->history().empty(); }
   Objective objective() const { return {settings_, state_.cells, state_.extent}; }
   PassOps pass_ops() const { return {settings_, objective(), state_.cells, last_pass()}; }
@@ -171,6 +172,7 @@ class TwoGrids final : public Optimiser {
   Request run_request() const {
     Request request = pass_ops().run(*coarse_);
     add_sources(sources_in_hand(), request.ops);
+    request.may_be_last = may_be_last();
     return request;
   }
 
@@ -222,11 +224,11 @@ class TwoGrids final : public Optimiser {
   void judge(std::span<const double> sums) {
     const PassOutcome outcome = outcome_of(sums);
     const Ruling ruling = rule_on(outcome, state_.passes);
+    const GridStage ending = ruling.accepted && may_be_last() ? GridStage::done : GridStage::finish;
     if (ruling.accepted) state_.passes.push_back(outcome.iteration);
     forget_earlier_sources(state_.passes);
     history_ = state_.passes;
     state_.levelled_off = ruling.levelled_off;
-    const GridStage ending = ruling.accepted ? GridStage::done : GridStage::finish;
     state_.converged = ruling.next == Ruling::Next::converged;
     if (state_.converged) return end(ending, stopped_falling);
     if (last_pass() >= settings_.iterations)

@@ -52,8 +52,8 @@ GridSpec read_grid(const Entry& entry) {
 }
 
 TimeSpec read_time(const Entry& entry) {
-  const Section table =
-      entry.section({"dt", "steps", "duration", "round_steps", "trace_interval", "dense"});
+  const Section table = entry.section(
+      {"dt", "steps", "duration", "round_steps", "trace_interval", "dense", "tolerance"});
   TimeSpec time;
   if (table["dt"]) time.dt = table["dt"].positive();
   if (table["steps"]) time.steps = table["steps"].whole(1, limits::steps);
@@ -64,6 +64,10 @@ TimeSpec read_time(const Entry& entry) {
   // measured. It is off because sleeping computes only 0.19 to 0.56 of the cell-steps. Turn it on
   // if a job reports reruns, or to compare with. See journal/sleeping-tiles.md.
   if (table["dense"]) time.dense = table["dense"].boolean();
+  // At 1e-6 a job computes about 0.75 of the cells. The default is the least, so that a result has
+  // all its digits. Loosen it for the steps of an optimiser of your own. See journal/tolerance.md.
+  if (const Entry tolerance = table["tolerance"])
+    time.tolerance = tolerance.between(model::least_tolerance, model::most_tolerance);
   if ((time.dt && time.steps) == time.duration.has_value()) {
     bad_input("[time] needs dt and steps, or else a duration with at most one of them");
   }

@@ -152,7 +152,8 @@ struct TimeSpec {
   std::optional<double> duration;
   std::optional<int> round_steps;
   std::optional<double> trace_interval;  ///< Between a recorded trace's values. By default, dt.
-  bool dense = false;                    ///< Whether every cell is computed at every step.
+  double tolerance = model::least_tolerance;
+  bool dense = false;  ///< Whether every cell is computed at every step.
   /// Off only to match a stored job that an earlier release cut without regard to tiles.
   bool cuts_on_tiles = true;
   /// A job that is no fit and leaves its step open takes this one, if it is stable.

@@ -74,6 +74,9 @@ struct CellBand {
   std::optional<double> least_speed;
   double wait = 0;     ///< ms from a tile's last crossing until it may freeze.
   double lengths = 0;  ///< Screening lengths from a frozen tile to any cell that has yet to cross.
+  /// With a peak: that of a plane front at the same diffusivity, if the upstroke is a cubic in the
+  /// voltage. Whole, even tissue then gets a narrower band: see band/choice.hpp.
+  std::optional<double> speed;
 };
 
 /// A gate's exact step towards `limit` at `rate`, in 1/ms. Both are held for the step.

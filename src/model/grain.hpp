@@ -12,8 +12,9 @@ namespace adhex::model {
 double voltage_range(const Problem& problem);
 
 /// Adding this to a voltage and taking it off again rounds it to the grain. That is 2^-58 of the
-/// voltage's range, or less if the model's band has a very low floor. It is 0 if no tile may sleep.
-double voltage_shift(const Problem& problem);
+/// voltage's range, or less if the model's band has a very low floor, times BandWidth::grain, which
+/// is the `factor`. It is 0 if no tile may sleep.
+double voltage_shift(const Problem& problem, double factor = 1);
 
 /// Only recorded times give the adjoint a scale that is known to be safe.
 inline bool may_round_adjoint(const Problem& problem, const Beat& beat) {

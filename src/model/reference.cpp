@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "base/numerics.hpp"
-#include "model/band/bound.hpp"
+#include "model/band/choice.hpp"
 #include "model/parameter_names.hpp"
 #include "model/reference/electrodes.hpp"
 #include "model/reference/misfit.hpp"
@@ -38,15 +38,17 @@ class BeatRun {
         segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
         crossings_(cells) {}
 
-  /// Returns false, having given up, if a premise of the band fails. `sleep` may be null.
-  bool forward(int beat, ReferencePass pass, reference::Sleep* sleep) {
+  /// Returns false, having given up, if a premise of the band fails. `sleep` is null, or has been
+  /// started. `before_step` is called with each step's number.
+  bool forward(int beat, ReferencePass pass, reference::Sleep* sleep,
+               const std::function<void(int)>& before_step = {}) {
     std::ranges::fill(crossings_, Crossing{});
     checkpoints_.clear();
     cell_steps_ = 0;
-    if (sleep != nullptr) sleep->start(beat);
     State state =
         simulation_.start(problem_.beats[beat], sleep != nullptr ? &sleep->rule() : nullptr);
     for (int step = 0; step < problem_.steps; ++step) {
+      if (before_step) before_step(step);
       if (sleep != nullptr) sleep->look(step, state);
       if (sleep != nullptr && !sleep->rule().holds()) return false;
       const State before = state;
@@ -197,12 +199,15 @@ PathSizes path_sizes(const Problem& problem, int beat, const Cells& cells,
 
 /// `passages` gets one for each beat.
 ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
-                            const ReferenceInputs& inputs, ReferencePass pass, bool dense,
+                            const ReferenceInputs& inputs, ReferencePass pass, Care care,
                             std::vector<Passage>& passages) {
   const Equation& equation = equation_of(problem);
   Simulation simulation(problem, equation, cells, inputs);
   std::optional<reference::Sleep> sleep;
+  const bool dense = care == Care::dense;
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
+  const BandWidth width =
+      sleep ? width_for(problem, tissue_sizes(problem, cells, inputs)) : BandWidth();
   ReferenceResult result;
   reference::Electrodes electrodes(problem, cells, inputs);
   passages.assign(problem.beats.size(), {});
@@ -214,7 +219,15 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                     run.times(problem.dt * problem.steps), recorder.traces(),
                                     arrivals);
     };
-    bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr);
+    const auto look_at_residuals = [&](int step) {
+      if (care != Care::least || step == 0 || step != width.far_step) return;
+      Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
+      misfit(&arrivals);
+      sleep.value().rule().set_far(
+          is_far_from_a_fit(problem, problem.beats[beat], arrivals.sums()));
+    };
+    if (sleep) sleep->rule().start(beat, width);
+    bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr, look_at_residuals);
     if (held && sleep) held = std::isfinite(sleep->rule().amplification());
     if (held && sleep && pass == ReferencePass::gradient) {
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
@@ -223,6 +236,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
         passages[beat] = passage_of(problem, arrivals.sums(), 0);
       passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
       passages[beat].amplification = sleep->rule().amplification();
+      passages[beat].is_far = sleep->rule().width().is_far;
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
     if (!held) run.forward(beat, pass, nullptr);
@@ -294,12 +308,13 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
     return reference::run_stencil(problem, equation, cells, inputs, pass);
   }
   std::vector<Passage> passages;
-  ReferenceResult result = run_cardiac(problem, cells, inputs, pass, false, passages);
-  if (problem.sleeps && pass == ReferencePass::gradient &&
-      share_of_bound(problem, gauges_of(problem, cells, inputs, result, passages)) > 1) {
-    result = run_cardiac(problem, cells, inputs, pass, true, passages);
+  const bool is_bounded = problem.sleeps && pass == ReferencePass::gradient;
+  for (Care care = is_bounded ? Care::least : Care::usual;;) {
+    ReferenceResult result = run_cardiac(problem, cells, inputs, pass, care, passages);
+    if (!is_bounded || care == Care::dense) return result;
+    care = care_needed(problem, gauges_of(problem, cells, inputs, result, passages));
+    if (care == Care::least) return result;
   }
-  return result;
 }
 
 }  // namespace adhex::model

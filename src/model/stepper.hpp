@@ -37,6 +37,8 @@ class Stepper {
   virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
   /// For a problem that sleeps: see Departure in band/rule.hpp.
   virtual double departure(const Box& /*cells*/, double /*rest*/) const { return 0; }
+  /// While there is a mask, the voltage is rounded to so many of its usual grains: see grain.hpp.
+  virtual void scale_grain(double /*factor*/) {}
 
   /// With no mask, a stepper may still leave out cells that can change no bit of a beat's results.
   /// If it does, it tells how many simulated, owned cells a step of the chosen beat computes.

@@ -30,8 +30,10 @@ class Margins {
     const double wider = foot > 0 ? foot / usual_foot : 1;
     const double tile = band::tile_side * std::ranges::max(problem_.grid.spacing);
     const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
-    lead_ = 30 * wider + across_tile;
-    lag_ = 18 * std::sqrt(wider);
+    const bool takes_trials =
+        job.kind == JobKind::fit && job.fit.trial_tolerance(problem_.tolerance);
+    lead_ = (takes_trials ? 12 : 30) * wider + across_tile;
+    lag_ = (takes_trials ? 8 : 18) * std::sqrt(wider);
     slack_ = across_tile;
     if (band_ && band_->peak) {
       const int periods = band::period_of(problem_.steps) + 1;

@@ -386,6 +386,11 @@ void validate(const Job& job) {
   if (has_tiles && !(suits_tiles && model::may_sleep(job.problem))) {
     bad_input("the job's tiles may not sleep");
   }
+  for (const double tolerance :
+       {job.problem.tolerance, job.fit.tolerance.value_or(job.problem.tolerance)}) {
+    if (!(model::least_tolerance <= tolerance && tolerance <= model::most_tolerance))
+      bad_input("the job's tolerance is out of range");
+  }
   if (job.kind == JobKind::fit) validate_fit(job);
   validate_size(job);
 }

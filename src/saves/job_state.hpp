@@ -7,6 +7,7 @@
 #include "fit/error_bars.hpp"
 #include "fit/starts.hpp"
 #include "model/band/arrivals.hpp"
+#include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
@@ -80,7 +81,8 @@ struct Verification {
   Values slopes;                 ///< Each variable's gradient times its direction.
   double slope = 0;              ///< Their exact sum.
   Values shifted_misfits;        ///< Of the Taylor test's runs, in their order.
-  ADHEX_FIELDS(next, checks, beats, slopes, slope, shifted_misfits)
+  model::BandWidth width;        ///< Of the job's own run.
+  ADHEX_FIELDS(next, checks, beats, slopes, slope, shifted_misfits, width)
 };
 
 /// One of a beat's several stimuli, which failed or nearly so in an evaluation of a fit.
@@ -112,9 +114,11 @@ struct JobState {
   std::optional<Verification> verification;
   int coarse_evaluations = 0;         ///< Finished ones, in all of a fit's searches.
   std::optional<LostSite> lost_site;  ///< The last in the search that is under way.
+  /// The job's gradient was too small for the band's far edges, and is being computed again.
+  bool repeats_wider = false;
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely, contest, verification, coarse_evaluations, lost_site)
+               repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider)
 };
 
 Bytes encode_state(const JobState& state);

@@ -149,6 +149,7 @@ class Preparation {
       make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, leads_, threads_);
     }
+    job_.problem.tolerance = file_.time.tolerance;
     job_.problem.dense = file_.time.dense && !is_heart_tissue();
     if (!is_heart_tissue() && examines_) stencil_.emplace(file_, shelf_, job_.problem);
   }

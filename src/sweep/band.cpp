@@ -26,15 +26,20 @@ void Band::set_parameters(const Fields& padded) {
   if (rule_) rule_->set_parameters(padded);
 }
 
-void Band::start(int beat, bool dense) {
+void Band::start(int beat, bool dense, const model::BandWidth& width) {
   mask_ = nullptr;
   noted_ = 0;
   if (rule_ && !dense) {
-    rule_->start(beat);
+    rule_->start(beat, width);
+    stepper_.scale_grain(width.grain);
     mask_ = &rule_->mask();
   }
   stepper_.set_mask(mask_);
   stepper_.choose_beat(beat);
+}
+
+void Band::set_far(bool is_far) {
+  if (mask_ != nullptr) rule_.value().set_far(is_far);
 }
 
 std::uint64_t Band::awake_cells(int step) const {

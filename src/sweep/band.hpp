@@ -15,7 +15,10 @@ class Band {
   Band(const model::Problem& problem, const Cells& cells, model::Stepper& stepper);
 
   void set_parameters(const Fields& padded);
-  void start(int beat, bool dense);
+  void start(int beat, bool dense, const model::BandWidth& width);
+  /// As in a model::BandRule.
+  void set_far(bool is_far);
+  bool is_far() const { return mask_ != nullptr && rule_.value().width().is_far; }
 
   bool changes_at(int step) const { return mask_ != nullptr && step % band::period_steps == 0; }
   halo::Selection awake_at(int step) const {

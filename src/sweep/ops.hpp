@@ -14,6 +14,7 @@
 #include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
 #include "fit/screen.hpp"
+#include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
 #include "schedule/cursor.hpp"
 #include "sweep/receipt.hpp"
@@ -79,8 +80,13 @@ struct Forward {
   int phases = 0;       ///< For BandTotals::shares.
   bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
   bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
+  model::BandWidth width;
+  /// A pass may stop at the width's far step, with the readout so far. The next Forward is then its
+  /// rest, and tells only whether the beat `is_far`.
+  enum class Part : std::uint8_t { whole, opening, rest };
+  Part part = Part::whole;
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown)
+               shown, width, part)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -127,8 +133,9 @@ struct Direct {
 struct Tangent {
   int beat = 0;
   std::string into;
-  bool dense = false;  ///< As in Forward.
-  ADHEX_FIELDS(beat, into, dense)
+  bool dense = false;  ///< This and the next are as in Forward.
+  model::BandWidth width;
+  ADHEX_FIELDS(beat, into, dense, width)
 };
 
 /// Sum: the exact inner product of two registers.
@@ -367,7 +374,9 @@ struct BandTotals {
   double conductivity = 0;
   double resistivity = 0;
   double amplification = 1;  ///< The largest model::BandRule::amplification().
-  ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification)
+  bool is_far = false;       ///< As in its model::BandWidth.
+  ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
+               is_far)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -377,6 +386,7 @@ struct BandTotals {
     conductivity = std::max(conductivity, other.conductivity);
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);
+    is_far = is_far || other.is_far;
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

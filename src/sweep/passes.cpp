@@ -59,7 +59,8 @@ BandTotals Passes::band_totals(BlockId block) const {
   const bool planted_here = planted("premise-fails") && planted_place() == op_.beat && !op_.dense;
   BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U,
                     .blown_up = blew_up_ ? 1U : 0U,
-                    .amplification = band_.amplification()};
+                    .amplification = band_.amplification(),
+                    .is_far = band_.is_far()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;
@@ -74,9 +75,16 @@ BandTotals Passes::band_totals(BlockId block) const {
 }
 
 Routine Passes::forward(Forward op) {
+  const int far_round = op.width.far_step / problem_.round_steps;
+  if (op.part == Forward::Part::rest) {
+    band_.set_far(op.width.is_far);
+    co_await first_sweep(far_round, problem_.rounds());
+    co_return;
+  }
   start_beat(std::move(op));
   if (op_.from.tick > 0) co_await saver_.restore_samples();
-  if (op_.from.tick < problem_.rounds()) co_await first_sweep();
+  const int end = op_.part == Forward::Part::opening ? far_round : problem_.rounds();
+  if (op_.from.tick < end) co_await first_sweep(op_.from.tick, end);
 }
 
 void Passes::clear_samples() {
@@ -92,7 +100,7 @@ void Passes::start_beat(Forward op) {
   ghosts_.forget_weights();
   fold_weights_.clear();
   saver_.begin_beat(op_);
-  band_.start(op_.beat, op_.dense);
+  band_.start(op_.beat, op_.dense, op_.width);
   beat_.checkpoints.assign(op_.shape.slots, {});
   clear_samples();
   beat_.samples.reserve(model::Readout(problem_, op_.beat, cells_).size());
@@ -230,14 +238,13 @@ Routine Passes::fill_ghosts(Pass pass, int round) {
   band_.decide(step);
 }
 
-Routine Passes::first_sweep() {
-  const int rounds = problem_.rounds();
-  if (!cursor_) {
+Routine Passes::first_sweep(int first, int end) {
+  if (!cursor_ && first == op_.from.tick) {
     Bytes loaded;
     co_await load(op_.from.tick, loaded);
-    action_ = {Kind::advance, op_.from.tick, rounds};
+    action_ = {Kind::advance, first, problem_.rounds()};
   }
-  for (int round = op_.from.tick; round < rounds; context_.tick = ++round) {
+  for (int round = first; round < end; context_.tick = ++round) {
     if (!action_ || action_->first == action_->end) co_await next_rounds();
     if (round > op_.from.tick && saver_.is_due(round)) {
       context_.timed(&Spent::computing, [&] { stepper_.complete_samples(beat_.samples); });
@@ -293,7 +300,7 @@ void Passes::advance(std::vector<Sample>* samples) {
 Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
   ghosts_.set_beat(op.beat);
   guard_.set_reverse(false);
-  band_.start(op.beat, op.dense);
+  band_.start(op.beat, op.dense, op.width);
   stepper_.start(op.beat, {});
   stepper_.start_tangent(direction);
   clear_samples();

@@ -55,7 +55,8 @@ class Passes {
   /// Follows the cursor as far as its next action that computes or reverses.
   Routine next_rounds();
   Routine load(int round, Bytes& coded);
-  Routine first_sweep();
+  /// Its rounds [first, end).
+  Routine first_sweep(int first, int end);
   /// A first sweep's exchange, round which the band decides what is awake.
   Routine fill_ghosts(halo::Pass pass, int round);
   /// Does the first round of `action_`, whose ghosts have been filled.

@@ -236,6 +236,35 @@ TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
   }
 }
 
+// The two beats may pause side by side while their residuals are looked at.
+TEST(Band, ASaveKeepsTheEdgesOfABeatThatIsFarFromAFit) {
+  const Scene scene{.grid = {{157, 16, 3}, {0.25, 0.27, 0.23}},
+                    .blocks = {5, 1, 1},
+                    .round_steps = 4,
+                    .steps = 1500,
+                    .beats = 2,
+                    .resources = {.save_every = 60},
+                    .sleeps = true};
+  const auto seeming = [&](bool is_far) {
+    const PlantBug plant("beat-seems-far", is_far ? 1 : 0);
+    return outcome_of(scene);
+  };
+  const Outcome first = seeming(true);
+  EXPECT_LT(first.computed_share(), 0.97 * seeming(false).computed_share());
+  const PlantBug plant("beat-seems-far", 1);
+  for (const int teams : {1, 2}) {
+    Rig rig(cut(scene), 4);
+    rig.teams = teams;
+    for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+      rig.assign();
+      rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    }
+    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome->digest, first.digest);
+    EXPECT_EQ(rig.outcome->receipt, first.receipt);
+  }
+}
+
 TEST(Band, ABeatWhosePremiseFailsIsRunAgainDenselyThoughNodesCrash) {
   Scene scene = bar({5, 2, 1});
   scene.steps = 400;

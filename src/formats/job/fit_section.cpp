@@ -198,7 +198,7 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   const Section table = root["fit"].section(
       {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
        "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
-       "keep_own", "coarse", "pinned", "error_bars"});
+       "keep_own", "coarse", "pinned", "error_bars", "tolerance"});
   if (job.kind != JobKind::fit) return read_for_another_kind(table, job, continue_from);
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
@@ -227,6 +227,8 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   // because they take 12 more fits. Turn them on for a fit that you will report. See
   // journal/error-bars.md.
   if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
+  if (const Entry tolerance = table["tolerance"])
+    settings.tolerance = tolerance.between(model::least_tolerance, model::most_tolerance);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);
 }
 

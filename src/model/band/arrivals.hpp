@@ -63,11 +63,15 @@ struct Passage {
   double pull = 0;
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
   double amplification = 1;  ///< The largest BandRule::amplification(). Any beat has it.
+  bool is_far = false;       ///< As in its BandWidth.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification)
+               residual, pull, paths, amplification, is_far)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.
 Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, double shift);
+/// The same for a front that is still on its way, as if only the points that it has reached
+/// counted.
+Passage passage_so_far(const Problem& problem, std::span<const ExactSum> sums, bool fits_offset);
 
 }  // namespace adhex::model

@@ -6,13 +6,13 @@
 
 #include "base/codec.hpp"
 #include "model/band/premises.hpp"
+#include "model/numbers/math.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::model {
 namespace {
 
-constexpr double promised = 1e-12;
 /// ms. Below this residual, the bound against a dense run widens in proportion.
 constexpr double least_residual = 0.1;
 constexpr double last_bit = 0x1p-53;
@@ -25,6 +25,9 @@ constexpr double bits_of_a_slope = 4;     ///< By which a time's slopes are off,
 constexpr double bits_of_a_seed = 96;     ///< And if each errs at random.
 constexpr double margin_of_own_bits = 5;  ///< On a path, for what a cell's own rounding does,
 constexpr double margin_of_lead = 3;      ///< and for what that of all others does.
+// A drift is known at its worst, and is no random number. It needs less of a margin.
+constexpr double drift_in_sum = 0.6;
+constexpr double drift_in_peak = 0.6;
 
 double squared(double x) { return x * x; }
 
@@ -81,10 +84,18 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
                          margin_of_peak * passage.largest_delay / size.weighed_peak);
 }
 
-std::uint64_t tissue_cells(const Problem& problem) {
-  std::uint64_t cells = 0;
-  for (const BlockInfo& block : problem.blocks) cells += block.cells;
-  return cells;
+/// The relative error that the drift of a band's far edges gives to an array. It adds a smooth
+/// residual. The adjoint also drifts, by as much for every e-fold by which the voltage falls ahead
+/// of the front, since a front that came later would be further from the edge.
+double error_of_drift(const Problem& problem, const Gauges& gauges, const Passage& passage,
+                      const std::string& array) {
+  constexpr double folds_in_an_upstroke = 0.4;
+  if (!passage.is_far) return 0;
+  const GradientSize& size = gauges.gradients.at(array);
+  const double lead = far_delay * (upstroke_of(problem) + folds_in_an_upstroke * passage.residual);
+  return lead * part_of_delays(gauges, array) *
+         std::max(drift_in_sum * passage.delays / size.weighed_sum,
+                  drift_in_peak * passage.largest_delay / size.weighed_peak);
 }
 
 bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
@@ -97,18 +108,6 @@ double contrast_of(const TissueSizes& tissue) {
   };
   return std::max(above("chi") * above("cm") * std::max(below("sigma_l"), below("sigma_t")),
                   below("chi") * below("cm") * std::max(above("sigma_l"), above("sigma_t")));
-}
-
-/// Whether any cell is so much wider than an upstroke that the front waits at it.
-bool crawls(const Problem& problem, const TissueSizes& tissue) {
-  constexpr double most_widths = 3;
-  const double diffusivity = std::min(tissue.at("sigma_l").least, tissue.at("sigma_t").least) /
-                             (tissue.at("chi").largest * tissue.at("cm").largest);
-  const double widest = most_widths * std::sqrt(diffusivity * upstroke_of(problem));
-  for (int axis = 0; axis < 3; ++axis) {
-    if (problem.grid.shape[axis] > 1 && problem.grid.spacing[axis] > widest) return true;
-  }
-  return false;
 }
 
 /// ms. A front that comes later by a share of this has slopes that differ by that share.
@@ -211,6 +210,29 @@ Values beats_paced_alike(const Problem& problem) {
   return counts;
 }
 
+/// The estimated error of the worst array, as a share of the bound.
+double share_of_bound(const Problem& problem, const Gauges& gauges) {
+  const Values alike = beats_paced_alike(problem);
+  double worst = error_of_summed_times(gauges);
+  for (const auto& [array, size] : gauges.gradients) {
+    if (size.weighed_sum == 0) continue;
+    double squares = 0;
+    double hidden = 0;
+    double slopes = 0;
+    double drift = 0;
+    for (const SleepingBeat& beat : gauges.beats) {
+      squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
+      hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
+      slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
+      slopes += last_bit * (beat.passage.amplification - 1);
+      drift += error_of_drift(problem, gauges, beat.passage, array);
+    }
+    const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift;
+    worst = std::isnan(error) ? INFINITY : std::max(worst, error);
+  }
+  return worst * slack_of(problem) / dense_bound(problem, gauges.loss);
+}
+
 }  // namespace
 
 void GradientSize::add(double entry, double parameter) {
@@ -223,26 +245,56 @@ void GradientSize::add(double entry, double parameter) {
 
 double dense_bound(const Problem& problem, double loss) {
   if (std::ranges::count(problem.beats, Observation::cotangent, &Beat::observation) > 0) {
-    return promised;
+    return problem.tolerance;
   }
   const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
-  return std::clamp(promised * least_residual / residual, promised, 1.0);
+  return std::clamp(problem.tolerance * least_residual / residual, problem.tolerance, 1.0);
+}
+
+double slack_of(const Problem& problem) {
+  return exp(0.8 * log(problem.tolerance / least_tolerance));
 }
 
 bool has_passage(const Beat& beat) {
   return beat.of_times() != Observation::none && beat.of_times() != Observation::cotangent;
 }
 
+std::uint64_t tissue_cells(const Problem& problem) {
+  std::uint64_t cells = 0;
+  for (const BlockInfo& block : problem.blocks) cells += block.cells;
+  return cells;
+}
+
+CellWidths cell_widths(const Problem& problem, const TissueSizes& tissue) {
+  const ParameterSize& along = tissue.at("sigma_l");
+  const ParameterSize& across = tissue.at("sigma_t");
+  const auto length = [&](double sigma, double ParameterSize::*end) {
+    return std::sqrt(sigma / (tissue.at("chi").*end * tissue.at("cm").*end) * upstroke_of(problem));
+  };
+  const double longest = length(std::max(along.largest, across.largest), &ParameterSize::least);
+  const double shortest = length(std::min(along.least, across.least), &ParameterSize::largest);
+  CellWidths widths{INFINITY, 0};
+  for (int axis = 0; axis < 3; ++axis) {
+    if (problem.grid.thin(axis)) continue;
+    widths.finest = std::min(widths.finest, problem.grid.spacing[axis] / longest);
+    widths.coarsest = std::max(widths.coarsest, problem.grid.spacing[axis] / shortest);
+  }
+  return widths;
+}
+
 bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
   constexpr double least_scar = 3;
-  return has_gaps(problem) || contrast_of(tissue) > least_scar || crawls(problem, tissue);
+  constexpr double most_widths = 3;  // At a wider cell the front waits.
+  return has_gaps(problem) || contrast_of(tissue) > least_scar ||
+         cell_widths(problem, tissue).coarsest > most_widths;
 }
 
 bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
   // A dense run at once costs less than a sleeping one first if that fails over half the time.
   constexpr double likely_over = 1.5;
   if (!(residual > 0) || passage.delays == 0) return false;
-  const double allowed = promised * std::max(least_residual / residual, 1.0);
+  const double allowed =
+      problem.tolerance / slack_of(problem) * std::max(least_residual / residual, 1.0);
   const double lead =
       passage.amplification * std::hypot(walk(problem, passage.squared_delays), flips(passage));
   const double on_paths = margin_of_lead * walk(problem, passage.paths.squared_delays);
@@ -255,24 +307,10 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
   return expected > 0 && error > likely_over * allowed * expected;
 }
 
-double share_of_bound(const Problem& problem, const Gauges& gauges) {
-  const Values alike = beats_paced_alike(problem);
-  double worst = error_of_summed_times(gauges);
-  for (const auto& [array, size] : gauges.gradients) {
-    if (size.weighed_sum == 0) continue;
-    double squares = 0;
-    double hidden = 0;
-    double slopes = 0;
-    for (const SleepingBeat& beat : gauges.beats) {
-      squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
-      hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
-      slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
-      slopes += last_bit * (beat.passage.amplification - 1);
-    }
-    const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes;
-    worst = std::isnan(error) ? INFINITY : std::max(worst, error);
-  }
-  return worst / dense_bound(problem, gauges.loss);
+Care care_needed(const Problem& problem, Gauges gauges) {
+  if (share_of_bound(problem, gauges) <= 1) return Care::least;
+  for (SleepingBeat& beat : gauges.beats) beat.passage.is_far = false;
+  return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;
 }
 
 }  // namespace adhex::model

@@ -20,6 +20,13 @@ namespace adhex::model {
 /// time's last bit is more than 1e-12 of them, so it widens.
 double dense_bound(const Problem& problem, double loss);
 
+/// By how much the problem's tolerance lets all errors grow. They grow more slowly than it does, so
+/// that a looser job is run again less often.
+double slack_of(const Problem& problem);
+
+/// The most upstrokes by which a band's far edges delay a front, at the least tolerance.
+inline constexpr double far_delay = 3.5e-13;
+
 /// Whether the beat has recorded times, and so a Passage.
 bool has_passage(const Beat& beat);
 
@@ -31,6 +38,15 @@ struct ParameterSize {
 };
 inline const std::vector<std::string> gauged_parameters{"sigma_l", "sigma_t", "chi", "cm"};
 using TissueSizes = std::map<std::string, ParameterSize>;  ///< Of each of those.
+
+std::uint64_t tissue_cells(const Problem& problem);
+
+/// In lengths over which the voltage diffuses in an upstroke, in any direction.
+struct CellWidths {
+  double finest;
+  double coarsest;
+};
+CellWidths cell_widths(const Problem& problem, const TissueSizes& tissue);
 
 /// Whether it has gaps, scars or coarse cells, so that its beats need their Paths.
 bool may_hide_paths(const Problem& problem, const TissueSizes& tissue);
@@ -71,7 +87,15 @@ struct Gauges {
   std::map<std::string, GradientSize> gradients;  ///< By array_of().
 };
 
-/// The estimated error of the worst array, as a share of the bound. Over 1, the job runs densely.
-double share_of_bound(const Problem& problem, const Gauges& gauges);
+/// With which band a gradient is computed.
+enum class Care : std::uint8_t {
+  least,  ///< A beat that is far from a fit has the far edges: see width.hpp.
+  usual,
+  dense,
+};
+
+/// Care::least if the gradient that was gauged is within its bound. If not, it is computed again
+/// with this care, which is more than it had.
+Care care_needed(const Problem& problem, Gauges gauges);
 
 }  // namespace adhex::model

@@ -17,6 +17,8 @@ namespace {
 
 /// A depth rises a tile at a time, so it may lag behind a front by this many screening lengths.
 constexpr double depth_lag = 8;
+/// The share of the lengths that shows a steady front to have moved on.
+constexpr double lengths_of_steady_front = 0.25;
 /// A front may fall below its least speed where a cell is wider than this, in screening lengths.
 constexpr double coarsest_cell = 1.3;
 /// Periods between two looks at the voltages of the tiles that count as excited.
@@ -66,10 +68,12 @@ void spread_warnings(int period, const Strides& strides, TileTable& tiles) {
 
 }  // namespace
 
-Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& band)
+Freezing::Freezing(const Problem& problem, const Cells& cells, const CellBand& band,
+                   const BandWidth& width)
     : problem_(problem),
       cells_(cells),
       band_(band),
+      width_(width),
       rest_(equation_of(problem).info().states.front().initial),
       threshold_(problem.parameters[threshold_parameter].uniform.value()),
       wait_periods_(static_cast<int>(
@@ -111,13 +115,18 @@ double Freezing::time_between(int first, int last) const {
   return (last - first) * (band::period_steps * problem_.dt);
 }
 
+bool Freezing::is_screened(int gap, double waited, int period) const {
+  const double lengths = width_.lengths * band_.lengths + (band_.least_speed ? depth_lag : 0);
+  const bool is_outrun = waited >= width_.edges_at(period * band::period_steps).wait;
+  return waited >= width_.wait * band_.wait &&
+         gap >= (is_outrun ? lengths_of_steady_front : 1) * lengths * parts_per_length;
+}
+
 bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
                           const Departure& departure) const {
   if (planted("tile-freezes-early")) return true;
-  const double lengths = band_.lengths + (band_.least_speed ? depth_lag : 0);
-  return gap >= lengths * parts_per_length && damping(tile) > 0 && tile.warned == band::never &&
-         time_between(tile.busy_until, period) >= band_.wait &&
-         is_above(least_on_plateau(tile, period), at, departure);
+  return is_screened(gap, time_between(tile.busy_until, period), period) && damping(tile) > 0 &&
+         tile.warned == band::never && is_above(least_on_plateau(tile, period), at, departure);
 }
 
 /// Whether all its voltages are, and none has blown up.
@@ -137,7 +146,8 @@ double Freezing::least_on_plateau(const TileRecord& tile, int period) const {
 }
 
 bool Freezing::is_outrun(int gap, double lengths_per_ms, int frozen, int period) const {
-  const double needed = band_.lengths + lengths_per_ms * time_between(frozen, period);
+  const double needed =
+      width_.lengths * band_.lengths + lengths_per_ms * time_between(frozen, period);
   return gap == deepest || gap >= needed * parts_per_length;
 }
 

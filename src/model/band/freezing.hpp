@@ -14,8 +14,9 @@ namespace adhex::model {
 
 class Freezing {
  public:
-  /// `problem` and `cells` must outlive it.
-  Freezing(const Problem& problem, const Cells& cells, const CellBand& band);
+  /// `problem`, `cells` and `width` must outlive it.
+  Freezing(const Problem& problem, const Cells& cells, const CellBand& band,
+           const BandWidth& width);
 
   void set_parameters(const Fields& padded);
   void start(const Beat& beat, TileTable& tiles);
@@ -31,6 +32,7 @@ class Freezing {
   double damping(const TileRecord& tile) const;
   double time_between(int first, int last) const;
   void decide_roughly(int period, TileTable& tiles) const;
+  bool is_screened(int gap, double waited, int period) const;
   bool may_freeze(Index at, const TileRecord& tile, int gap, int period,
                   const Departure& departure) const;
   bool is_above(double least, Index tile, const Departure& departure) const;
@@ -41,6 +43,7 @@ class Freezing {
   const Problem& problem_;
   const Cells& cells_;
   CellBand band_;
+  const BandWidth& width_;
   double rest_;
   double threshold_;
   int wait_periods_;

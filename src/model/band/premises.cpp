@@ -2,19 +2,11 @@
 
 #include <algorithm>
 
+#include "model/band/bound.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
-namespace {
-
-bool is_all_tissue(const Problem& problem) {
-  std::uint64_t cells = 0;
-  for (const BlockInfo& block : problem.blocks) cells += block.cells;
-  return cells == problem.grid.box().size();
-}
-
-}  // namespace
 
 std::optional<CellBand> band_of(const Problem& problem) {
   if (equation_of(problem).scalar_cell() == nullptr) return std::nullopt;
@@ -29,7 +21,7 @@ std::optional<CellBand> band_of(const Problem& problem) {
     return band;
   }
   // A front that must go round a gap takes long to reach the cells just beyond it.
-  if (band && !is_all_tissue(problem)) band->least_speed.reset();
+  if (band && tissue_cells(problem) != problem.grid.box().size()) band->least_speed.reset();
   return band;
 }
 

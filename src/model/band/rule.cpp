@@ -64,7 +64,8 @@ struct Saved {
   Bytes lives;
   bool holds = false;
   double amplification = 1;
-  ADHEX_FIELDS(records, lives, holds, amplification)
+  bool is_far = false;
+  ADHEX_FIELDS(records, lives, holds, amplification, is_far)
 };
 
 }  // namespace
@@ -75,11 +76,23 @@ struct BandRule::State {
         cells(cells),
         floor(band.floor),
         resting(problem),
-        freezing(problem, cells, band),
+        freezing(problem, cells, band, width),
         untouched(cells),
         tiles(untouched) {}
 
-  Calm calm(int period) { return {resting.at(period)[0], floor, period - last_stimulus}; }
+  Calm calm(int period) {
+    const double usual = width.floor * floor;
+    return {resting.at(period)[0],
+            std::max(usual, width.edges_at(period * band::period_steps).floor),
+            width.early_floor * usual, period - last_stimulus};
+  }
+
+  /// A fingerprint that was wrong stays so.
+  void set_width(const BandWidth& wanted) {
+    constants ^= present_constants();
+    width = wanted;
+    constants ^= present_constants();
+  }
 
   /// Sleepers cross no threshold, so the cell that stands for them must keep far from it.
   bool rests(int period) {
@@ -90,12 +103,13 @@ struct BandRule::State {
   }
 
   Fingerprint present_constants() const {
-    return fingerprint(floor, freezing.constants_fingerprint());
+    return fingerprint(floor, width, freezing.constants_fingerprint());
   }
 
   const Problem& problem;
   const Cells& cells;
   double floor;
+  BandWidth width;
   RestingCell resting;
   Freezing freezing;
   TileTable untouched;
@@ -112,15 +126,25 @@ BandRule::~BandRule() = default;
 
 void BandRule::set_parameters(const Fields& padded) { state_->freezing.set_parameters(padded); }
 
-void BandRule::start(int beat) {
+void BandRule::start(int beat, const BandWidth& width) {
   State& s = *state_;
+  s.set_width(width);
   s.tiles = s.untouched;
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
-  s.last_stimulus = plan_stimuli(s.problem.beats[beat], s.problem.rough, s.cells, s.tiles);
+  s.last_stimulus =
+      plan_stimuli(s.problem.beats[beat], s.problem.rough, width.margin, s.cells, s.tiles);
   watch_stimuli(s.problem, s.problem.beats[beat], s.cells, s.tiles);
   wake_those_due(0, s.tiles);
 }
+
+void BandRule::set_far(bool is_far) {
+  BandWidth changed = width();
+  changed.is_far = is_far;
+  state_->set_width(changed);
+}
+
+const BandWidth& BandRule::width() const { return state_->width; }
 
 const band::Mask& BandRule::mask() const { return state_->tiles.mask; }
 
@@ -175,11 +199,11 @@ double BandRule::amplification() const { return state_->tiles.amplification; }
 Bytes BandRule::save() const {
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
-                      tiles.amplification});
+                      tiles.amplification, width().is_far});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds, amplification] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification, is_far] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
               lives.size() == std::span(tiles.mask.lives).size_bytes());
@@ -187,6 +211,7 @@ void BandRule::restore(const Bytes& saved) {
   std::ranges::copy(lives.to_vector<band::Life>(), tiles.mask.lives.begin());
   state_->holds = holds;
   tiles.amplification = amplification;
+  set_far(is_far);
 }
 
 }  // namespace adhex::model

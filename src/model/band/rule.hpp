@@ -16,6 +16,7 @@
 #include <span>
 
 #include "band/mask.hpp"
+#include "model/band/width.hpp"
 #include "model/equation.hpp"
 
 namespace adhex::model {
@@ -38,7 +39,10 @@ class BandRule {
   /// As Stepper::set_parameters(). Only owned cells are read.
   void set_parameters(const Fields& padded);
   /// Puts every tile to sleep until the beat's stimuli wake it.
-  void start(int beat);
+  void start(int beat, const BandWidth& width = {});
+  /// At the width's far step: sets its `is_far`, which a save then keeps.
+  void set_far(bool is_far);
+  const BandWidth& width() const;
 
   /// It stays in place while the rule lives.
   const band::Mask& mask() const;

@@ -10,9 +10,7 @@ namespace {
 /// Cells round a stimulus that wake with it. Its voltage spreads by a cell a step at first, which
 /// is faster than tiles can wake each other.
 constexpr int usual_margin = 48;
-/// The floor's factor and the margin while another stimulus is still to come. That one may fire
-/// cells that are near the floor, whose error then has no time to decay.
-constexpr double lowered_floor = 1e-6;
+/// The same while another stimulus is still to come, and the floor is lower.
 constexpr int wider_margin = 64;
 constexpr int rough_margin = 8;
 /// For so long after a stimulus, its voltage spreads too fast for an octant's lead of four cells.
@@ -60,13 +58,15 @@ void plan_for(const Stimulus& stimulus, int margin, const Cells& cells, TileTabl
 
 }  // namespace
 
-int plan_stimuli(const Beat& beat, bool rough, const Cells& cells, TileTable& tiles) {
+int plan_stimuli(const Beat& beat, bool rough, double share_of_margin, const Cells& cells,
+                 TileTable& tiles) {
   int last = 0;
   for (const Stimulus& stimulus : beat.stimuli) {
     if (is_ever_on(stimulus)) last = std::max(last, first_period(stimulus));
   }
   for (const Stimulus& stimulus : beat.stimuli) {
-    const int margin = first_period(stimulus) < last ? wider_margin : usual_margin;
+    const auto margin = static_cast<int>(
+        share_of_margin * (first_period(stimulus) < last ? wider_margin : usual_margin));
     if (is_ever_on(stimulus)) plan_for(stimulus, rough ? rough_margin : margin, cells, tiles);
   }
   return rough ? -fast_periods : last;
@@ -87,7 +87,7 @@ void stir(Index tile, Octants stirred, int period, TileTable& tiles) {
 
 void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   TileTable& tiles) {
-  const double floor = calm.floor * (calm.since_stimulus < 0 ? lowered_floor : 1);
+  const double floor = calm.since_stimulus < 0 ? calm.early_floor : calm.floor;
   const auto has_left_rest = [&](const Box& box) {
     return departure(box.intersect(cells.owned()), calm.voltage) > floor;
   };

@@ -11,12 +11,14 @@ namespace adhex::model {
 struct Calm {
   double voltage;
   double floor;
+  double early_floor;  ///< While a stimulus is still to come.
   int since_stimulus;  ///< Periods since the beat's last one began; negative before that.
 };
 
 /// Makes the tiles round each stimulus due when it begins, and keeps them busy until it ends.
 /// Returns the period in which the last one begins. A `rough` rule takes that to be long past.
-int plan_stimuli(const Beat& beat, bool rough, const Cells& cells, TileTable& tiles);
+int plan_stimuli(const Beat& beat, bool rough, double share_of_margin, const Cells& cells,
+                 TileTable& tiles);
 
 /// Notes that these octants of a tile have left rest, and makes the tiles that they touch due.
 void stir(Index tile, Octants stirred, int period, TileTable& tiles);

@@ -344,6 +344,12 @@ Guarded MonodomainStepper::guarded_coefficients() const {
   return coefficients;
 }
 
+void MonodomainStepper::scale_grain(double factor) {
+  constants_parity_ ^= guarded_constants().actual_parity();
+  arrays_.voltage_shift = voltage_shift(problem_, factor);
+  constants_parity_ ^= guarded_constants().actual_parity();
+}
+
 Guarded MonodomainStepper::guarded_constants() const {
   Guarded constants{"constants", constants_parity_};
   for (const double* number :

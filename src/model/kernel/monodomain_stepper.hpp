@@ -41,6 +41,7 @@ class MonodomainStepper final : public Stepper {
   double departure(const Box& cells, double rest) const override {
     return largest_departure(rows_, stored_, arrays_.state, cells, rest);
   }
+  void scale_grain(double factor) override;
   void choose_beat(int beat) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;

@@ -168,7 +168,7 @@ void Simulation::advance(State& state, int step) {
   const Values& kv = mesh_.multiply(voltages(state));
   const Values amplitude = amplitudes(sources_, rates_.size(), step, problem_.dt);
   const bool rounds = rule_ != nullptr && rounds_voltage_after(step);
-  const double shift = rounds ? voltage_shift(problem_) : 0;
+  const double shift = rounds ? voltage_shift(problem_, rule_->width().grain) : 0;
   for (std::size_t i = 0; i < rates_.size(); ++i) {
     if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];

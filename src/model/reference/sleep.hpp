@@ -11,8 +11,7 @@ class Sleep {
   /// For a problem that sleeps. `problem` and `cells`, which own the whole grid, must outlive it.
   Sleep(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs);
 
-  void start(int beat) { rule_.start(beat); }
-  const BandRule& rule() const { return rule_; }
+  BandRule& rule() { return rule_; }
 
   /// Call it before each step of the forward pass.
   void look(int step, const State& state);

@@ -1,0 +1,156 @@
+// The constants were measured: see journal/band-width.md.
+#include "model/band/choice.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "band/tiles.hpp"
+#include "base/planted.hpp"
+#include "model/band/lone_cell.hpp"
+#include "model/band/premises.hpp"
+#include "model/numbers/math.hpp"
+#include "model/tissue.hpp"
+
+namespace adhex::model {
+namespace {
+
+// These times are in upstrokes.
+constexpr double usual_run = 333;
+/// By which the drift of a whole run may delay the front, and not show beside its rounding.
+constexpr double unseen_delay = 3e-16;
+/// The age of the plateau where it freezes, and that of a beat when its residuals are looked at.
+constexpr double settled_age = 60;
+constexpr double shortest_far_stretch = 100;
+
+/// The front edge's share of the drift. That edge costs more cells for each digit.
+constexpr double drift_ahead = 0.7;
+
+/// Of a plateau's height, in an upstroke. On a flatter one the upstroke's own tail counts.
+constexpr double least_descent = 1e-4;
+
+double power_of(double base, double exponent) { return exp(exponent * log(base)); }
+
+/// The drift of a plane front along an axis, which has the most. Lengths are in those over which
+/// the voltage diffuses in an upstroke.
+class SteadyFront {
+ public:
+  SteadyFront(const Problem& problem, const CellBand& band, const Plateau& plateau,
+              const CellWidths& cells)
+      : upstroke_(upstroke_of(problem)), speed_(band.speed.value()) {
+    const LoneCell cell(problem);
+    const double rest = cell.initial_state()[0];
+    height_ = band.peak.value() - rest;
+
+    // Ahead of the front the voltage falls off, and the adjoint too, but less steeply by the speed.
+    const double falloff = steepness(cell.damping(cell.initial_state()));
+    exponent_ = 2 - speed_ / falloff;
+    at_full_height_ = 4.2 * (exponent_ - 1) * exp(-3.3 * cells.finest);
+
+    // A frozen tile no longer follows the plateau's slow descent, and the front outruns that.
+    const std::size_t periods = plateau.voltage.size() / 2;
+    const double descent =
+        (plateau.voltage.rbegin()[static_cast<std::ptrdiff_t>(periods)] - plateau.voltage.back()) /
+        (static_cast<double>(periods) * band::period_steps * problem.dt);
+    const double threshold = problem.parameters[threshold_parameter].uniform.value();
+    const double earliness = std::max(0.5 - (threshold - rest) / height_, 0.0);
+    const double coarseness = cells.coarsest * cells.coarsest;
+    at_no_wait_ = 8 * std::max(descent * upstroke_ / height_, least_descent) * exp(8 * earliness) /
+                  (1 + 2 * coarseness);
+    rate_ = speed_ * steepness(plateau.damping.back()) / (1.01 + 0.1 * coarseness);
+  }
+
+  SteadyEdges edges(double drift) const {
+    const double folds = log(std::max(at_no_wait_ / ((1 - drift_ahead) * drift), 1.0));
+    return {height_ * power_of(drift_ahead * drift / at_full_height_, 1 / exponent_),
+            folds / rate_};
+  }
+
+ private:
+  /// Of what the front leaves behind it or pushes ahead, where cells damp that at this rate.
+  double steepness(double damping) const {
+    return (speed_ + std::sqrt(speed_ * speed_ + 4 * damping)) / 2;
+  }
+
+  double upstroke_;
+  double speed_;
+  double height_;
+  // The front edge's drift is at_full_height_ * (floor / height_)^exponent_.
+  double exponent_;
+  double at_full_height_;
+  // The back edge's is at_no_wait_ * exp(-rate_ * wait).
+  double at_no_wait_;
+  double rate_;
+};
+
+std::optional<SteadyFront> steady_front(const Problem& problem, const TissueSizes& tissue) {
+  // A front hesitates where it turns from across the fibres to along them.
+  constexpr double greatest_step_in_width = 4;
+  const CellBand band = band_of(problem).value();
+  if (!band.speed || !band.peak || may_hide_paths(problem, tissue)) return std::nullopt;
+  const CellWidths cells = cell_widths(problem, tissue);
+  if (!(cells.finest <= cells.coarsest && cells.coarsest <= greatest_step_in_width * cells.finest))
+    return std::nullopt;
+  const double steps = settled_age * upstroke_of(problem) / problem.dt;
+  if (steps > problem.steps) return std::nullopt;
+  const int periods = band::period_of(static_cast<int>(steps));
+  const Plateau plateau = plateau_of(problem, *band.peak, periods);
+  if (std::ssize(plateau.damping) < periods) return std::nullopt;
+  return SteadyFront(problem, band, plateau, cells);
+}
+
+/// It is the same for all beats, so that it does not matter which run side by side.
+int far_step_of(const Problem& problem) {
+  if (!std::ranges::all_of(problem.beats, has_passage)) return 0;
+  int begun = 0;
+  for (const Beat& beat : problem.beats) {
+    int first = problem.steps;
+    for (const Stimulus& stimulus : beat.stimuli) first = std::min(first, stimulus.first_step);
+    begun = std::max(begun, first);
+  }
+  const double upstroke = upstroke_of(problem) / problem.dt;
+  const double step = begun + settled_age * upstroke;
+  if (step + shortest_far_stretch * upstroke > problem.steps) return 0;
+  return band::period_of(static_cast<int>(step)) * band::period_steps;
+}
+
+}  // namespace
+
+BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
+  constexpr double greatest_exponent = 1.4;  // Of the floor, in the drift.
+  const double slack = slack_of(problem);
+  const double lengths = band_of(problem).value().lengths;
+  BandWidth width{.floor = power_of(slack, 1 / greatest_exponent),
+                  .lengths = std::fmax(1 - log(slack) / lengths, 0.25),
+                  .grain = slack};
+  const std::optional<SteadyFront> front = steady_front(problem, tissue);
+  if (!front) return width;
+  const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
+  width.steady = front->edges(slack * unseen_delay / run);
+  width.far = front->edges(slack * far_delay / run);
+  width.far_step = far_step_of(problem);
+  return width;
+}
+
+BandWidth width_for_trials(double tolerance) {
+  const double factor = tolerance / least_tolerance;
+  const double share = std::min(log(factor) / log(1e6), 1.0);
+  return {.floor = std::min(factor * std::sqrt(factor), 1e11),
+          .wait = std::lerp(1.0, 0.75, share),
+          .lengths = std::lerp(1.0, 0.15, share),
+          .early_floor = power_of(1e-6, 1 - 0.75 * share),
+          .margin = std::lerp(1.0, 0.45, share),
+          .grain = factor * power_of(100, share)};
+}
+
+bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums) {
+  constexpr double least_upstrokes = 2;
+  constexpr double most_noise = 2.5;  // Times the residual that adds up along the front's way.
+  constexpr double deviations = 3;  // By which that must exceed what a noise would give by chance.
+  if (planted("beat-seems-far")) return planted_place() != 0;
+  const Passage passage = passage_so_far(problem, sums, beat.fit_offset);
+  const double of_noise =
+      passage.residual * std::max(1 / most_noise, deviations * std::sqrt(passage.squared_weights));
+  return passage.pull > passage.delays * std::max(least_upstrokes * upstroke_of(problem), of_noise);
+}
+
+}  // namespace adhex::model

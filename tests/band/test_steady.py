@@ -1,0 +1,105 @@
+"""In whole, even tissue the band is narrower, and more so far from a fit.
+
+ADHEX_STEADY=FIRST-LAST asks for other seeds.
+"""
+
+import os
+
+import numpy as np
+import pytest
+from random_hearts import CELLS
+from test_sleeping import SIZE, Run, command, dense, error, near_dense, strip
+
+FIRST, LAST = map(int, os.environ.get("ADHEX_STEADY", "0-7").split("-"))
+
+
+def recorded(folder, job, residual_of):
+    times = Run(folder, dense(job) | {"kind": "forward"}).times
+    np.save(folder / "times.npy", times - residual_of(times))
+    beat = {"stimulus": job["beat"][0]["stimulus"], "observed": "times.npy", "offset": 0}
+    return job | {"kind": "gradient", "beat": [beat]}
+
+
+def sheet():
+    return strip(time={"steps": 2000}, tissue={"fibres": [3, 1, 0]})
+
+
+def test_only_large_residuals_narrow_it_further_and_the_gradient_stays_exact(tmp_path):
+    usual = Run(tmp_path, sheet()).share
+    noise = np.random.default_rng(0).normal(size=sheet()["grid"]["shape"])
+    assert near_dense(tmp_path, recorded(tmp_path, sheet(), lambda _: noise)).share == usual
+    far = recorded(tmp_path, sheet(), lambda times: times / 5)
+    run, reference = near_dense(tmp_path, far), Run(tmp_path, far, "--reference")
+    assert reference.share == run.share < 0.9 * usual
+    for name, values in reference.arrays.items():
+        assert error(run.arrays[name], values) <= 1e-12, name
+    command("verify", tmp_path, far)
+
+
+def test_one_hole_keeps_the_declared_band(tmp_path):
+    mask = np.ones(sheet()["grid"]["shape"])
+    mask[-5, 8] = 0
+    np.save(tmp_path / "mask.npy", mask)
+    holed = sheet() | {"grid": sheet()["grid"] | {"mask": "mask.npy"}}
+    far = near_dense(tmp_path, recorded(tmp_path, holed, lambda times: times / 5))
+    assert far.share == Run(tmp_path, holed).share > 1.03 * Run(tmp_path, sheet()).share
+
+
+def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):
+    job = recorded(tmp_path, sheet(), lambda _: 0)
+    job["beat"] = [job["beat"][0] | {"offset": offset} for offset in (3, -2.9)]
+    for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
+        assert (run.share, run.info["dense_reruns"]) == (Run(tmp_path, sheet()).share, 0)
+
+
+def random_tissue(random, folder, shape):
+    """Patches whose conductivities and fibres change abruptly, by about as much as they may."""
+    patch = (np.indices(shape).T // random.choice([3, 20, 70], 3)).T
+    one_of_each = tuple(patch % 7)
+    contrast, ratio = random.choice([1, 1.3, 2.5]), random.choice([1, 4, 6])
+    along = 0.35 / contrast ** random.integers(2, size=(7, 7, 7))[one_of_each]
+    along *= random.uniform(0.97, 1, shape)
+    fibres = [1, 0, 0] + random.choice([0, 0, 9]) * random.normal(size=(7, 7, 7, 3))[one_of_each]
+    fields = {"sigma_l": along, "sigma_t": along / ratio, "fibres": fibres}
+    for name, values in fields.items():
+        np.save(folder / f"{name}.npy", values)
+    return {name: f"{name}.npy" for name in fields}
+
+
+def random_job(random, folder):
+    ranges = CELLS["mitchell-schaeffer"].ranges | {"tau_out": (5, 100)}
+    model = {key: random.choice([*ends, random.uniform(*ends)]) for key, ends in ranges.items()}
+    upstroke = model["tau_in"]
+    length = (0.25 * upstroke) ** 0.5
+    spacing = length * random.uniform(0.35, 1.2)
+    depth = int(random.choice([1, 1, 3]))
+    shape = [400, SIZE // 400 // depth, depth]
+    dt = min(1.8 / (1 / spacing**2 + 1 / upstroke), upstroke / 5)
+    duration = upstroke * random.uniform(200, 500)
+    pulse = {"duration": 7 * upstroke, "amplitude": 0.15 / upstroke}
+    stimuli = [pulse | {"lo": [0, 0, 0], "hi": [10 * length, 99, 99]}]
+    other = {"center": [spacing * random.uniform(100, 400), 0, 0], "radius": 12 * length}
+    stimuli += random.integers(2) * [pulse | other | {"start": duration * random.choice([0, 0.4])}]
+    return {
+        "accept": ["all"],
+        "grid": {"shape": shape, "spacing": spacing, "blocks": [2, 1, 1]},
+        "time": {"dt": dt, "steps": int(duration / dt)},
+        "model": {"name": "mitchell-schaeffer"} | model,
+        "tissue": random_tissue(random, folder, shape),
+        "beat": [{"stimulus": stimuli}],
+    }
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_a_random_one_that_begins_far_from_a_fit_keeps_its_bound(seed, tmp_path):
+    """Its residual may fade, or swing, after it has been looked at."""
+    random = np.random.default_rng([seed, 2])
+    job = random_job(random, tmp_path)
+    upstroke = job["model"]["tau_in"]
+    size, fading, swinging = random.uniform(3, 12), *random.choice([0, 0.01, 0.03], 2) / upstroke
+
+    def residual_of(times):
+        smooth = np.exp(-fading * times) * np.cos(swinging * times)
+        return size * upstroke * (smooth + random.choice([0, 1]) * random.normal(size=times.shape))
+
+    near_dense(tmp_path, recorded(tmp_path, job, residual_of))

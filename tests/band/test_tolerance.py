@@ -1,0 +1,36 @@
+"""A looser tolerance computes fewer cells, and replaces only the bound against the dense run."""
+
+import numpy as np
+import pytest
+from test_sleeping import Run, command, dense, error, strip
+
+
+def within(job, tolerance):
+    return job | {"time": job["time"] | {"tolerance": tolerance}}
+
+
+@pytest.mark.parametrize("tolerance", [1e-9, 1e-6, 1e-4])
+def test_a_gradient_keeps_it_and_is_still_exact(tolerance, tmp_path):
+    job = strip(tissue={"fibres": [3, 1, 0]})
+    loose = within(job, tolerance)
+    run, reference = Run(tmp_path, loose), Run(tmp_path, loose, "--reference")
+    assert reference.share == run.share < 0.95 * Run(tmp_path, job).share
+    for name, values in Run(tmp_path, dense(job)).arrays.items():
+        assert error(run.arrays[name], values) <= tolerance, name
+        assert error(run.arrays[name], reference.arrays[name]) <= 1e-12, name
+    command("verify", tmp_path, loose)
+
+
+def test_a_fit_steps_with_a_looser_one_and_ends_with_the_job_s(tmp_path):
+    job = strip(tissue={"fibres": [3, 1, 0]}) | {"kind": "forward"}
+    job["beat"] = [{"stimulus": job["beat"][0]["stimulus"]}]
+    np.save(tmp_path / "times.npy", 1.1 * Run(tmp_path, job).times)
+    fit = job | {"kind": "fit", "beat": [job["beat"][0] | {"observed": "times.npy"}]}
+    table = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 10}
+    table |= {"coarse": False, "pinned": True}
+    loose = Run(tmp_path, fit | {"fit": table})
+    tight = Run(tmp_path, fit | {"fit": table | {"tolerance": 1e-12}})
+    assert 0 < error(loose.arrays["sigma_l"], tight.arrays["sigma_l"]) < 1e-4
+    np.save(tmp_path / "fitted.npy", loose.arrays["sigma_l"])
+    again = dense(job) | {"tissue": job["tissue"] | {"sigma_l": "fitted.npy"}}
+    assert error(loose.times, Run(tmp_path, again).times) <= 1e-12
