@@ -2,16 +2,19 @@
 
     python3 bench/archive_cost.py build/bin/adhex plain archived plain archived
 
-Each word after the program runs all cases, without or with an archive.
+Each word after the program runs all cases, without or with an archive. `lasting` and
+`lasting-archived` run them on a lasting cluster, whose archive it then is.
 """
 
 import json
+import os
 import resource
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -57,24 +60,51 @@ coarse = false
     return folder / "fit.toml"
 
 
-def processor_seconds() -> float:
+def processor_seconds(folder: Path) -> float:
+    """Of the commands that have ended, and of a lasting cluster's nodes and their etcd."""
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return used.ru_utime + used.ru_stime
+    seconds = used.ru_utime + used.ru_stime
+    for file in folder.glob("cluster/nodes/*/pid"):
+        node = file.read_text().strip()
+        lists = Path("/proc", node).glob("task/*/children")
+        for pid in [node, *(child for found in lists for child in found.read_text().split())]:
+            fields = Path("/proc", pid, "stat").read_text().rsplit(")", 1)[1].split()
+            seconds += (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return seconds
 
 
-def measure(program: str, case: Case, folder: Path, *, archived: bool) -> str:
-    command = [program, "run", str(write_fit(folder, case)), "--out", f"{folder}/out"]
-    command += ["--nodes", str(case.nodes), "--threads", str(case.threads)]
-    command += ["--archive", f"{folder}/archive"] if archived else []
+@contextmanager
+def lasting_cluster(program: str, folder: Path, options: list[str]) -> Iterator[list[str]]:
+    """Gives the options by which a command uses it."""
+    place = ["--dir", f"{folder}/cluster"]
+    try:
+        subprocess.run(
+            [program, "cluster", "up", *place, *options], capture_output=True, check=True
+        )
+        yield ["--cluster", f"{folder}/cluster/cluster.toml"]
+    finally:
+        subprocess.run([program, "cluster", "down", *place], capture_output=True, check=True)
+
+
+def measure(program: str, case: Case, folder: Path, options: list[str]) -> str:
+    job = str(write_fit(folder, case))
     sizes = {}
-    before, began = processor_seconds(), time.monotonic()
+    before, began = processor_seconds(folder), time.monotonic()
+    words = ["run", job]
+    if "--cluster" in options:
+        submit = [program, "submit", job, *options]
+        words = [
+            "result",
+            subprocess.check_output(submit, stderr=subprocess.DEVNULL, text=True).strip(),
+        ]
+    command = [program, *words, "--out", f"{folder}/out", *options]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
         while run.poll() is None:
             time.sleep(0.02)
-            for file in folder.glob("archive/*/*[ky]"):
-                with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError):
+                for file in folder.glob("archive/**/*[ky]"):
                     sizes[file.name] = file.stat().st_size
-    wall, processor = time.monotonic() - began, processor_seconds() - before
+    wall, processor = time.monotonic() - began, processor_seconds(folder) - before
     result = json.loads((folder / "out/result.json").read_text())
     entries = sum(name.endswith(".entry") for name in sizes)
     return (
@@ -87,8 +117,17 @@ def main() -> None:
     program, *modes = sys.argv[1:]
     for mode in modes:
         for name, case in CASES.items():
-            with tempfile.TemporaryDirectory() as folder:
-                figures = measure(program, case, Path(folder), archived=mode == "archived")
+            with tempfile.TemporaryDirectory() as scratch:
+                folder = Path(scratch)
+                options = ["--nodes", str(case.nodes), "--threads", str(case.threads)]
+                options += ["--archive", f"{folder}/archive"] if "archived" in mode else []
+                lasts = "lasting" in mode
+                with (
+                    lasting_cluster(program, folder, options)
+                    if lasts
+                    else nullcontext(options) as given
+                ):
+                    figures = measure(program, case, folder, given)
             print(f"{name} {mode}: {figures}", flush=True)
 
 

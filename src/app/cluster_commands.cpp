@@ -19,6 +19,7 @@ struct ClusterOptions : CommonOptions {
   int zones = 0;
   std::optional<double> notice;
   std::optional<std::string> archive;
+  std::optional<std::string> dns;
   NodeName node;
   std::vector<std::string> hosts;
 };
@@ -131,6 +132,7 @@ void init(const ClusterOptions& options) {
   std::vector<os::ListedNode> nodes(options.hosts.size());
   std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
   os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
+  if (options.dns) cluster.dns = os::Address::parse(*options.dns).text();
   cluster.archive = open_given_archive(options);
   os::write_config(file, cluster);
   os::write_config(for_clients, os::for_operator(cluster));
@@ -179,6 +181,9 @@ void add_cluster_commands(CLI::App& app) {
       ->required()
       ->allow_extra_args(false)  // Or else it strips the brackets of [::1],[::2].
       ->delimiter(',');
+  inits.command.add_option(
+      "--dns", inits.options.dns,
+      "NAME or NAME:PORT that leads to some nodes, even once the first have left");
   add_archive_option(inits);
 }
 

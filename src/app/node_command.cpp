@@ -1,4 +1,5 @@
 // adhex node
+#include "app/node_identity.hpp"
 #include "app/operator_commands.hpp"
 #include "app/wiring.hpp"
 #include "model/equation.hpp"
@@ -10,7 +11,7 @@ namespace adhex::app {
 namespace {
 
 struct NodeOptions : CommonOptions {
-  NodeName name;
+  std::optional<NodeName> name;
   std::string address;
   std::string data;
   std::optional<std::string> zone;
@@ -21,31 +22,22 @@ struct NodeOptions : CommonOptions {
   int lifeline = -1;  ///< Likewise, and only in a temporary cluster.
 };
 
-std::string address_of(const NodeOptions& options, const os::ClusterConfig& cluster) {
-  if (!options.address.empty()) return os::Address::parse(options.address).text();
-  const os::ListedNode* listed = cluster.find(options.name);
-  if (listed == nullptr) {
-    bad_input("{} lists no node '{}'; to join as a new node, give its --address",
-              options.cluster_file().string(), options.name);
-  }
-  return listed->address;
-}
-
 void start_node(const NodeOptions& options) {
   const bool temporary = options.lifeline >= 0;
-  os::check_name("node", options.name);
+  if (options.name) os::check_name("node", *options.name);
   if (options.zone) os::check_name("zone", *options.zone);
-  os::start_logging(options.name, temporary ? spdlog::level::err : spdlog::level::info);
   os::tune_process_for_node();
   if (!model::arithmetic_is_sound()) {
     fail("this machine got a known computation wrong, so it can't be a node");
   }
   const os::ClusterConfig cluster = os::read_config(options.cluster_file());
-  os::HostSettings settings{.name = options.name,
-                            .address = address_of(options, cluster),
+  os::HostSettings settings{.name = options.name.value_or(""),
+                            .address = options.address,
                             .data = options.data,
                             .threads = options.threads != 0 ? options.threads : os::usable_cores(),
                             .listener = Descriptor(options.listener)};
+  identify_node(cluster, settings);
+  os::start_logging(settings.name, temporary ? spdlog::level::err : spdlog::level::info);
   const std::uint64_t memory =
       options.memory != 0 ? options.memory : os::memory_for_jobs(settings.threads);
   const LastingNode own{
@@ -79,10 +71,13 @@ void add_notice_option(CLI::App& command, std::optional<double>& seconds) {
 void add_node_command(CLI::App& app) {
   auto [command, options] = add_command(app, "node", "Run one node of a cluster", start_node);
   add_cluster_option(command, options);
-  command.add_option("--name", options.name, "The node's name")->required();
+  command.add_option(
+      "--name", options.name,
+      "By default its folder's, or the one listed for this machine, or else a new one");
   command.add_option("--data", options.data, "Its own folder, on a local disk")->required();
-  command.add_option("--address", options.address,
-                     "HOST:PORT at which others reach it, if the cluster file does not list it");
+  command.add_option(
+      "--address", options.address,
+      "HOST:PORT at which others reach it; by default the listed one, or this machine's");
   add_size_options(command, options.threads, options.memory);
   command.add_option("--zone", options.zone,
                      "The rack or other group of machines that it may be lost with");

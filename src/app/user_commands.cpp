@@ -10,11 +10,13 @@ namespace {
 struct UserOptions : CommonOptions {
   std::string name;
   std::string out;
+  bool is_operator = false;
 };
 
 void add(const UserOptions& options) {
   const os::ClusterConfig theirs =
-      os::for_researcher(os::read_config(options.cluster_file()), options.name);
+      os::for_researcher(os::read_config(options.cluster_file()), options.name,
+                         options.is_operator ? os::Role::cluster_operator : os::Role::researcher);
   const std::string file = options.out.empty() ? options.name + ".toml" : options.out;
   if (std::filesystem::exists(file)) bad_input("{} exists already", file);
   os::write_config(file, theirs);
@@ -46,7 +48,10 @@ void add_user_commands(CLI::App& app) {
   CLI::App& user = *app.add_subcommand("user", "Researchers' credentials")->require_subcommand(1);
   const auto adds = add_command(user, "add", "Write a researcher's own cluster file", add);
   adds.command.add_option("--out", name_a_user(adds).out, "The file; NAME.toml by default");
-  name_a_user(add_command(user, "revoke", "Withdraw a researcher's credentials", revoke));
+  adds.command.add_flag("--operator", adds.options.is_operator,
+                        "With all the rights of client.toml");
+  name_a_user(add_command(user, "revoke",
+                          "Withdraw a user's credentials; `operator` is client.toml's", revoke));
 }
 
 }  // namespace adhex::app

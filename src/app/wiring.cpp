@@ -7,6 +7,8 @@
 #include <csignal>
 #include <thread>
 
+#include "app/node_identity.hpp"
+#include "app/scout.hpp"
 #include "base/pages.hpp"
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
@@ -20,8 +22,6 @@
 
 namespace adhex::app {
 namespace {
-
-constexpr int data_format = 1;
 
 struct Memory {
   std::uint64_t for_jobs = 0;
@@ -81,48 +81,6 @@ class TemporaryNode {
   control::MemoryRecords records_;
   node::Node node_;
 };
-
-/// Another node's pieces and records would be taken for this one's, and then removed as garbage.
-/// But a keeper that stays away can stop a cluster, and one flipped bit can spell another node's
-/// name. So the folder says twice whose it is, and one sound copy mends the other.
-void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
-                       const std::filesystem::path& data) {
-  const std::string ours =
-      fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
-  std::optional<std::string> failure;
-  const auto read = [&](const char* file) -> std::string {
-    try {
-      if (std::filesystem::exists(data / file))
-        return std::string(os::read_file(data / file).view());
-    } catch (const std::exception& error) {
-      failure = error.what();
-    }
-    return "";
-  };
-  const auto is_blank = [&](const std::string& text) {
-    return ours.starts_with(text.substr(0, text.find_last_not_of('\0') + 1));
-  };
-  const std::string first = read("identity");
-  const std::string second = read("identity-again");
-  if (first != ours && second != ours && !(is_blank(first) && is_blank(second))) {
-    const auto line = [](const std::string& text) { return text.substr(0, text.find('\n')); };
-    bad_input("{} belongs to {:.200}; this is {}", data.string(),
-              line(is_blank(first) ? second : first), line(ours));
-  }
-  if (first != ours && second != ours) {
-    if (failure) fail("cannot tell whose folder {} is: {}", data.string(), *failure);
-    os::write_file(data / "identity", ours);
-    return os::write_file(data / "identity-again", ours);
-  }
-  if (first == second) return;
-  const std::filesystem::path other = data / (first == ours ? "identity-again" : "identity");
-  try {
-    os::write_file(other, ours);
-    if (first != ours) spdlog::warn("{} was damaged, and is written again", other.string());
-  } catch (const std::exception& error) {
-    spdlog::warn("{} is damaged, and can't be written again: {}", other.string(), error.what());
-  }
-}
 
 /// Ends of two pipes, which close when a notice comes and when it is nearly over.
 struct NoticeClock {
@@ -223,6 +181,11 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   host.leave_free([&] { return keeper.bytes_to_leave_free(); },
                   [&] { return keeper.bytes_for_records(); });
   node::Node logic(host, keeper, node);
+  const auto introduce = [&](const os::ListedNode& other) {
+    logic.introduce(other.name, other.address);
+    keeper.introduce(other.name, other.address);
+  };
+  Scout scout(host, cluster, place.address, {[&] { return logic.has_leader(); }, introduce});
   if (clock) hand_over_on_notice(host, logic, std::move(*clock));
   host.run();
   spdlog::info("stopping");

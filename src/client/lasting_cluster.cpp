@@ -32,30 +32,6 @@ std::pair<int, int> port_range() {
   return {first, last};
 }
 
-/// Ports for one node. Clusters that start at the same time can't clash, since the sets don't
-/// overlap and a set is taken by listening on its first port.
-Descriptor listen_on_free_ports(const std::vector<os::ListedNode>& listed) {
-  constexpr int tries = 200;
-  const auto [first_port, last_port] = port_range();
-  const int sets = (last_port + 1 - first_port) / os::ports_per_node;
-  std::random_device random;
-  for (int left = tries;; --left) {
-    const auto port = static_cast<std::uint16_t>(first_port + random() % sets * os::ports_per_node);
-    const os::Address address{loopback, port};
-    try {
-      if (std::ranges::count(listed, address.text(), &os::ListedNode::address) > 0) {
-        fail("{} belongs to a node that is listed already", address.text());
-      }
-      Descriptor listener = os::listen_on(address);
-      os::listen_on(address.etcd_peer());
-      os::listen_on(address.etcd_client());
-      return listener;
-    } catch (const Failure&) {
-      if (left == 0) throw;
-    }
-  }
-}
-
 os::ListedNode listing(std::size_t index, const Descriptor& listener) {
   return {local_node_name(index), os::Address{loopback, os::port_of(listener)}.text()};
 }
@@ -105,6 +81,30 @@ std::optional<Bytes> ask_for_view(os::Caller& caller, const std::string& address
 }
 
 }  // namespace
+
+/// Clusters that start at the same time can't clash, since the sets don't
+/// overlap and a set is taken by listening on its first port.
+Descriptor listen_on_free_ports(const std::vector<os::ListedNode>& listed) {
+  constexpr int tries = 200;
+  const auto [first_port, last_port] = port_range();
+  const int sets = (last_port + 1 - first_port) / os::ports_per_node;
+  std::random_device random;
+  for (int left = tries;; --left) {
+    const auto port = static_cast<std::uint16_t>(first_port + random() % sets * os::ports_per_node);
+    const os::Address address{loopback, port};
+    try {
+      if (std::ranges::count(listed, address.text(), &os::ListedNode::address) > 0) {
+        fail("{} belongs to a node that is listed already", address.text());
+      }
+      Descriptor listener = os::listen_on(address);
+      os::listen_on(address.etcd_peer());
+      os::listen_on(address.etcd_client());
+      return listener;
+    } catch (const Failure&) {
+      if (left == 0) throw;
+    }
+  }
+}
 
 void LastingCluster::create(const fs::path& folder, int nodes) {
   if (fs::exists(ClusterFolder{folder}.config())) return;

@@ -13,6 +13,9 @@
 
 namespace adhex::client {
 
+/// Takes the ports of one node on loopback, within ADHEX_PORTS, and listens on the first.
+Descriptor listen_on_free_ports(const std::vector<os::ListedNode>& listed);
+
 class LastingCluster {
  public:
   /// Makes the folder's files, unless it holds a cluster already. It starts nothing.

@@ -45,7 +45,8 @@ Link::Link(const os::ClusterConfig& cluster, Patience patience)
 
 bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
   patience_.check();
-  const auto [address, missed] = caller_.reach(addresses, errand.greeting(), errand.met_silence);
+  const auto [address, missed, name] =
+      caller_.reach(addresses, errand.greeting(), errand.met_silence);
   for (const os::Miss& miss : missed) routes_.failed(miss.address);
   const Trouble trouble = address ? ask(errand, *address) : explain(errand, missed);
   if (!trouble) return true;
@@ -58,6 +59,7 @@ bool Link::attempt(Errand& errand, const std::vector<std::string>& addresses) {
     errand.note_crowd(patience_.timeout);
   // A full node has no room for a fresh connection.
   if (!address && missed.front().kind != os::Miss::Kind::full) errand.note_silence();
+  routes_.look_further();
   check_contact(errand.retry, *trouble);
   errand.retry.after(*trouble);
   return false;
@@ -111,7 +113,9 @@ std::string Link::explain(const Errand& errand, const std::vector<os::Miss>& mis
 void Link::check_contact(const Retry& retry, const std::string& trouble) const {
   if (!caller_.has_made_contact() && retry.elapsed() >= patience_.first_contact &&
       routes_.all_have_failed()) {
-    fail("no node of the cluster answers. Is it running? The last try: {}", trouble);
+    const std::string search = routes_.discovery().trouble();
+    fail("no node of the cluster answers. Is it running? The last try: {}{}", trouble,
+         search.empty() ? "" : ". And " + search);
   }
 }
 

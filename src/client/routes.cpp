@@ -8,7 +8,7 @@
 namespace adhex::client {
 
 Routes::Routes(const os::ClusterConfig& cluster)
-    : listed_(cluster.nodes), temporary_(cluster.temporary) {
+    : listed_(cluster.nodes), temporary_(cluster.temporary), discovery_(cluster) {
   if (listed_.empty()) bad_input("the cluster's file lists no node");
   std::stable_partition(listed_.begin(), listed_.end(), [&](const os::ListedNode& node) {
     return std::ranges::count(cluster.keepers, node.name) > 0;
@@ -33,6 +33,7 @@ std::vector<std::string> Routes::for_jobs() const {
     addresses.push_back(leader->address);
   }
   for (const os::ListedNode& node : listed_) addresses.push_back(node.address);
+  addresses.insert(addresses.end(), discovered_.begin(), discovered_.end());
   for (std::size_t place = 0; ring_ && place < ring_->size(); ++place) {
     const Member& member = ring_->view().members[place];
     if (member.state != Member::State::left) addresses.push_back(member.address);
@@ -55,9 +56,17 @@ std::vector<std::string> Routes::for_piece(const PieceId& id) const {
 
 bool Routes::all_have_failed() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::all_of(listed_, [&](const os::ListedNode& node) {
-    return failures_.contains(node.address) || (temporary_ && &node != &listed_.front());
-  });
+  const auto has_failed = [&](const std::string& address) { return failures_.contains(address); };
+  return std::ranges::all_of(discovered_, has_failed) &&
+         std::ranges::all_of(listed_, [&](const os::ListedNode& node) {
+           return has_failed(node.address) || (temporary_ && &node != &listed_.front());
+         });
+}
+
+void Routes::look_further() {
+  std::vector<std::string> found = discovery_.look(std::chrono::milliseconds(300));
+  const std::scoped_lock lock(mutex_);
+  discovered_ = std::move(found);
 }
 
 void Routes::failed(const std::string& address) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/discovery.hpp"
 #include "client/retry.hpp"
 #include "os/config.hpp"
 #include "protocol/ring.hpp"
@@ -29,6 +30,10 @@ class Routes {
   /// Whether each listed node's last try has failed.
   bool all_have_failed() const;
 
+  /// Call it when a try has failed: the nodes that it knows of may all have left.
+  void look_further();
+  const Discovery& discovery() const { return discovery_; }
+
   void failed(const std::string& address);
   void answered(const std::string& address);
 
@@ -38,6 +43,8 @@ class Routes {
   mutable std::mutex mutex_;
   std::vector<os::ListedNode> listed_;  ///< Keepers first.
   bool temporary_;
+  Discovery discovery_;
+  std::vector<std::string> discovered_;
   std::optional<Ring> ring_;
   std::map<std::string, Clock::time_point> failures_;
 };

@@ -35,7 +35,13 @@ std::optional<StateUpdate> ClusterState::apply(const StateUpdate& update) {
   news.since = known;
   news.nodes = newer_than(known, update.nodes);
   news.notices = newer_than(known, update.notices);
-  for (const TreeNode& tree_node : news.nodes) pin(tree_node);
+  for (const TreeNode& tree_node : news.nodes) {
+    const auto has_lost_slot = [&](const TreeNode& old) {
+      return old.slot == tree_node.slot && old.member.name != tree_node.member.name;
+    };
+    if (!new_term) std::erase_if(nodes_, has_lost_slot);
+    pin(tree_node);
+  }
   for (const JobNotice& notice : news.notices) pin(notice);
   return news;
 }

@@ -16,7 +16,7 @@ namespace adhex::control {
 
 struct TreeNode {
   Member member;
-  std::uint32_t slot = 0;     ///< Its place in the tree, which it keeps for good.
+  std::uint32_t slot = 0;     ///< Its place in the tree. A newcomer may take a forgotten node's.
   std::uint64_t version = 0;  ///< Of the update that last changed it.
   ADHEX_FIELDS(member, slot, version)
 

@@ -23,7 +23,7 @@ void Publisher::open() {
 void Publisher::tell(const TreeNode& tree_node) {
   slots_ = std::max(slots_, tree_node.slot + 1);
   recorder_.then_in_any_zone([this, tree_node] {
-    nodes_[tree_node.member.name] = tree_node;
+    nodes_[tree_node.slot] = tree_node;
     flush_soon();
   });
 }
@@ -57,7 +57,7 @@ void Publisher::flush() {
   if (!is_open_ || !std::exchange(changed_, false)) return;
   head_.since = head_.version++;
   StateUpdate update = head_;
-  for (auto& [name, tree_node] : std::exchange(nodes_, {})) {
+  for (auto& [slot, tree_node] : std::exchange(nodes_, {})) {
     tree_node.version = head_.version;
     update.nodes.push_back(std::move(tree_node));
   }

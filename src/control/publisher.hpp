@@ -35,7 +35,7 @@ class Publisher {
   ClusterLife life_;
   StateUpdate head_;
   std::function<void(const StateUpdate&)> publish_;
-  std::map<NodeName, TreeNode> nodes_;
+  std::map<std::uint32_t, TreeNode> nodes_;  ///< By slot.
   std::map<JobId, JobNotice> notices_;
   bool is_open_ = false;
   bool changed_ = false;

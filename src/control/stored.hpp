@@ -52,7 +52,10 @@ struct NodeRecord {
   std::optional<bool> single_machine;
   /// If its machine gets no blocks until the operator resumes it: the job whose check it failed.
   std::optional<JobId> barred;
-  ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine, barred)
+  Duration absent_for{};  ///< As far as leaders have counted it.
+  bool lapsed = false;    ///< It has `left` by staying away, so even the same process may return.
+  ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine, barred, absent_for,
+               lapsed)
 };
 
 /// A user, and what made their submission unique.

@@ -150,6 +150,11 @@ void Guard::set_view(const View& view) {
   }
 }
 
+void Guard::introduce(const NodeName& node, const std::string& address) {
+  survey_.suggest(node, address);
+  introduced_.insert(node);
+}
+
 void Guard::await(const NodeName& keeper) {
   survey_.forget(keeper);
   life_.awaited.insert(keeper);
@@ -248,6 +253,7 @@ bool Guard::is_concerned() const {
 std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   const Origin& origin = settings_.origin;
   std::set<NodeName> nodes = life_.verdict.needed;
+  nodes.merge(std::exchange(introduced_, {}));
   nodes.insert(standoff_.asked.begin(), standoff_.asked.end());
   if (obedience_) nodes.insert(obedience_->asked().begin(), obedience_->asked().end());
   if (life_.verdict.kind == Verdict::Kind::lost) nodes.merge(survey_.askers());

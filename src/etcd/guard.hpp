@@ -44,6 +44,8 @@ class Guard {
   bool is_keeper() const { return life_.has_served; }
   RecordsHealth health() const;
   void set_view(const View& view);
+  /// Asks this node once, though neither the cluster's file nor a roster may say where it is.
+  void introduce(const NodeName& node, const std::string& address);
   void once_in_two_zones(Callback saved) { witnesses_.then(std::move(saved)); }
   /// Whether the node has read its disk, without which it can judge no order.
   bool is_open() const { return life_.state != Report::State::opening; }
@@ -146,6 +148,7 @@ class Guard {
                        std::bind_front(&Survey::ask_to_witness, &survey_)};
   bool has_read_disk_ = false;    ///< Or has tried, and failed.
   std::set<NodeName> strangers_;  ///< They follow rival lines.
+  std::set<NodeName> introduced_;
   Standoff standoff_;
   std::optional<Obedience> obedience_;
   Obeyed obeyed_;

@@ -170,6 +170,10 @@ std::uint64_t Keeper::bytes_to_leave_free() const { return parts_->bytes_to_leav
 
 std::uint64_t Keeper::bytes_for_records() const { return parts_->allowance.whole; }
 
+void Keeper::introduce(const NodeName& node, const std::string& address) {
+  parts_->guard.introduce(node, address);
+}
+
 bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 
 void Keeper::load(const std::string& prefix,

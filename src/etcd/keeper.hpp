@@ -34,6 +34,9 @@ class Keeper final : public Records {
   /// Of the whole disk.
   std::uint64_t bytes_for_records() const;
 
+  /// See Guard::introduce().
+  void introduce(const NodeName& node, const std::string& address);
+
   bool is_keeper() const override;
   void load(const std::string& prefix,
             std::function<void(std::optional<std::vector<Record>>)> done) override;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "leader/call_handler.hpp"
+#include "leader/dead_nodes.hpp"
 #include "leader/scheduler.hpp"
 #include "placement/observed.hpp"
 #include "placement/rebalancer.hpp"
@@ -71,6 +72,8 @@ class Leader::Parts {
         named_inputs_(host_, context.records, recorder, job_table_),
         results_(host_, context.records, recorder),
         lost_results_(host_, results_, context.services, job_table_),
+        dead_nodes_({host_, context.settings, context.records, context.services, members_,
+                     copy_watch_, job_table_, results_}),
         status_builder_(host_, context.records, members_, copy_watch_, detector_, job_table_,
                         lost_results_),
         calls_({host_, context.settings, context.records, recorder, publisher_, context.services,
@@ -239,6 +242,7 @@ class Leader::Parts {
   queues::NamedInputs named_inputs_;
   queues::ResultReader results_;
   queues::LostResults lost_results_;
+  DeadNodes dead_nodes_;
   StatusBuilder status_builder_;
   std::optional<archive::ClusterArchive> cluster_archive_;
   CallHandler calls_;

@@ -66,7 +66,10 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
 
 void MemberTable::load(const Record& record) {
   const NodeName name = record.key.substr(std::string_view(control::keys::node).size());
-  const MemberEntry& node = nodes_[name] = {control::from_record<control::NodeRecord>(record)};
+  MemberEntry& node = nodes_[name] = {control::from_record<control::NodeRecord>(record)};
+  // A backup can bring back a node whose slot another has taken since.
+  if (slots_.contains(node.record.slot)) node.record.slot = lowest_free_slot();
+  slots_.insert(node.record.slot);
   host_.learn_address(name, node.record.offer.address);
   were_recorded_ = true;
   const auto is_old_and_elsewhere = [&](const auto& other) {
@@ -143,20 +146,21 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
     fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
   }
-  MemberEntry& node = nodes_[name];
+  if (is_new) nodes_.emplace(name, MemberEntry{{.slot = take_slot()}});
+  MemberEntry& node = nodes_.at(name);
   control::NodeRecord& record = node.record;
   node.challenges = 0;
   // A new process must look before it knows, but the time of one machine does not come back.
   if (!is_new && !single_machine_ && !may_hold_single_copies(record))
     offer.copies = control::Copies::two;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
-  if (same_process && (record.left || !record.down)) {
+  if (same_process && !record.lapsed && (record.left || !record.down)) {
     const bool had_notice = record.offer.has_notice;
     offer.has_notice |= had_notice;  // An earlier offer may come late.
     record.offer = offer;
     return offer.has_notice == had_notice ? write(name, record) : store(name, node);
   }
-  if (is_new) record.slot = static_cast<std::uint32_t>(nodes_.size() - 1);
+  node.is_vacant = false;
   if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
   if (!is_new && node.answers()) events_.lost(name, name + " was restarted", {});
   spdlog::info("{} joined, at {}", name, offer.address);
@@ -178,6 +182,36 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
     record.offer.copies = control::Copies::two;
   store(name, node);
   if (grew) events_.grew();
+}
+
+std::uint32_t MemberTable::lowest_free_slot() const {
+  std::uint32_t slot = 0;
+  for (auto taken = slots_.begin(); taken != slots_.end() && *taken == slot; ++taken) ++slot;
+  return slot;
+}
+
+/// Every node erases the entry as it hears of the slot's new holder.
+std::uint32_t MemberTable::take_slot() {
+  const auto vacant =
+      std::ranges::find_if(nodes_, [](const auto& one) { return one.second.is_vacant; });
+  if (vacant == nodes_.end()) return *slots_.insert(lowest_free_slot()).first;
+  recorder_.change({.erases = {control::keys::node + vacant->first}});
+  return nodes_.extract(vacant).mapped().record.slot;
+}
+
+void MemberTable::add_absence(const NodeName& name, Duration time) {
+  control::NodeRecord& record = nodes_.at(name).record;
+  record.absent_for += time;
+  write(name, record);
+}
+
+void MemberTable::let_lapse(const NodeName& name) {
+  MemberEntry& node = nodes_.at(name);
+  ADHEX_CHECK(!node.answers());
+  spdlog::info("{} is forgotten: it has long been away, and holds nothing that is needed", name);
+  node.record.left = node.record.lapsed = true;
+  node.marked_down.reset();
+  store(name, node);
 }
 
 /// A machine may have another name after a restart, so the records of other nodes prove nothing.
@@ -233,7 +267,7 @@ void MemberTable::lift_bar(const std::string& machine) {
 void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   using Action = jobs::ChangeNode::Action;
   if (was_keeper && change.action == Action::forget && !nodes_.contains(change.node)) {
-    const auto slot = static_cast<std::uint32_t>(nodes_.size());
+    const std::uint32_t slot = take_slot();
     MemberEntry& unknown = nodes_[change.node] = {{.slot = slot, .down = true, .left = true}};
     return store(change.node, unknown);
   }

@@ -24,6 +24,7 @@ struct MemberEntry {
   std::optional<std::pair<std::string, Duration>> twin;
   int challenges = 0;  ///< That it has not answered.
   Duration challenged{};
+  bool is_vacant = false;  ///< See MemberTable::vacate().
 
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }
@@ -60,6 +61,12 @@ class MemberTable {
   /// Throws a bad-input Failure if the change does not apply. `was_keeper`: it may be forgotten
   /// though it has no record, as after the restore of a backup from before it joined.
   void change(const jobs::ChangeNode& change, bool was_keeper);
+  // For leader/dead_nodes.hpp.
+  void add_absence(const NodeName& name, Duration time);
+  void let_lapse(const NodeName& name);
+  /// Lets a newcomer take the slot of a node that has lapsed, whose entry is then erased.
+  void vacate(const NodeName& name) { nodes_.at(name).is_vacant = true; }
+
   NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
   /// Tells every node of the disks and links whose verdicts have changed.
   void publish_health();
@@ -84,6 +91,9 @@ class MemberTable {
   static Member member(const NodeName& name, const MemberEntry& node);
 
  private:
+  std::uint32_t lowest_free_slot() const;
+  /// For a node that has no entry yet.
+  std::uint32_t take_slot();
   void write(const NodeName& name, control::NodeRecord& record);
   void store(const NodeName& name, MemberEntry& node);
   bool is_on_second_machine(const control::Offer& offer) const;
@@ -99,6 +109,7 @@ class MemberTable {
   bool were_recorded_ = false;
   Events events_;
   std::map<NodeName, MemberEntry> nodes_;
+  std::set<std::uint32_t> slots_;
 };
 
 }  // namespace adhex::membership

@@ -228,6 +228,11 @@ void Agent::step_down(std::uint64_t term, const std::optional<std::string>& obst
   }));
 }
 
+void Agent::introduce(const NodeName& node, const std::string& address) {
+  host_.learn_address(node, address);
+  send(host_, node, control::Seek{settings_.address});
+}
+
 void Agent::may_read(const User& user, JobId job, std::function<void(bool)> answer) {
   const Bytes request = jobs::encode_request(jobs::Status{job});
   forwarder_.ask(user, request, [answer = std::move(answer)](const Bytes& bytes) {

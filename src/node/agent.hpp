@@ -37,6 +37,8 @@ class Agent {
   void report_copies() { copy_reporter_.wake(); }
   void take_notice() { joiner_.take_notice(); }
   const View& view() const { return *view_; }
+  bool has_leader() const { return joiner_.admitted() && !tree_.orphaned(); }
+  void introduce(const NodeName& node, const std::string& address);
   bool leads() const { return leader_ && leader_->serves(); }
 
  private:

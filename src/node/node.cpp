@@ -30,7 +30,7 @@ class Node::Parts final : public control::LocalServices {
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
   }
 
-  const Agent& agent() const { return agent_; }
+  Agent& agent() { return agent_; }
 
   void take_notice(const Callback& handed_over) {
     agent_.take_notice();
@@ -128,6 +128,12 @@ Node::~Node() = default;
 const View& Node::view() const { return parts_->agent().view(); }
 
 void Node::take_notice(const Callback& handed_over) { parts_->take_notice(handed_over); }
+
+bool Node::has_leader() const { return parts_->agent().has_leader(); }
+
+void Node::introduce(const NodeName& node, const std::string& address) {
+  parts_->agent().introduce(node, address);
+}
 
 bool Node::leads() const { return parts_->agent().leads(); }
 

@@ -18,6 +18,10 @@ class Node {
   /// The last view that it got. Its term is 0 until it has found a leader.
   const View& view() const;
   bool leads() const;
+  /// Whether a leader counts it as a member, and is heard from.
+  bool has_leader() const;
+  /// Has it ask this node who leads.
+  void introduce(const NodeName& node, const std::string& address);
   /// The process will soon end. `handed_over` runs once nodes that stay have its blocks, its seat
   /// among the keepers and copies of its pieces, which may be never.
   void take_notice(const Callback& handed_over);

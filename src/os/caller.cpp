@@ -20,7 +20,7 @@ constexpr std::size_t most_idle = 256;
 
 Credential credential_in(const ClusterConfig& cluster) {
   if (cluster.user) return *cluster.user;
-  return issue(cluster.authority, {Role::cluster_operator, std::string(operator_name)});
+  return issue(cluster.authority, {Role::owner, std::string(operator_name)});
 }
 
 /// A lookup can't be interrupted, so a name gets a thread that can be left behind.
@@ -39,7 +39,7 @@ class Caller::Pool {
  public:
   explicit Pool(const ClusterConfig& cluster)
       : tls_(cluster.authority.certificate, credential_in(cluster)),
-        user_{tls_.holder().name, tls_.holder().role == Role::cluster_operator} {}
+        user_{tls_.holder().name, tls_.holder().is_operator()} {}
 
   static std::shared_ptr<Pool> of(const ClusterConfig& cluster) {
     static constinit ForkSafeMutex mutex;
@@ -128,7 +128,9 @@ Caller::Reached Caller::reach(std::span<const std::string> addresses, Duration g
     // The new one takes an old one's place, so that a long outage does not fill the pool.
     if (connection && afresh) pool_->take_idle(connection->address());
   }
-  if (connection) pool_->keep(std::move(connection));
+  if (!connection) return reached;
+  reached.name = connection->name();
+  pool_->keep(std::move(connection));
   return reached;
 }
 

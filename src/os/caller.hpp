@@ -30,6 +30,7 @@ class Caller {
   struct Reached {
     std::optional<std::string> address;
     std::vector<Miss> missed;
+    NodeName name;  ///< Of the node at `address`.
   };
   /// The first of `addresses` to greet: see Race. If a connection to the first is kept, that
   /// counts, unless the caller has reason to ask `afresh`.

@@ -97,14 +97,14 @@ ClusterConfig for_operator(const ClusterConfig& cluster) {
   return for_client(cluster, {Role::cluster_operator, std::string(operator_name)});
 }
 
-ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name) {
+ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name, Role role) {
   check_user_name(name);
   if (cluster.revokes(name)) bad_input("the user '{}' is revoked; choose another name", name);
-  return for_client(cluster, {Role::researcher, name});
+  return for_client(cluster, {role, name});
 }
 
 ClusterConfig without_researcher(ClusterConfig cluster, const std::string& name) {
-  check_user_name(name);
+  if (name != operator_name) check_user_name(name);
   if (cluster.user)
     bad_input("this is a client's file; only the operator's cluster.toml can revoke a user");
   if (!cluster.revokes(name)) cluster.revoked_users.push_back(name);

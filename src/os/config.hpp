@@ -60,10 +60,11 @@ ClusterConfig make_cluster(std::vector<ListedNode> nodes, bool rehearsal);
 /// The file for the operator's everyday commands. It can't make a node or a user, or reach etcd.
 ClusterConfig for_operator(const ClusterConfig& cluster);
 
-/// The file to hand to the researcher `name`.
-ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name);
+/// The file to hand to the researcher `name`, who may also be given an operator's role.
+ClusterConfig for_researcher(const ClusterConfig& cluster, const std::string& name,
+                             Role role = Role::researcher);
 
-/// The operator's file with `name` among its revoked users.
+/// The operator's file with `name` among its revoked users. `operator_name` stands for client.toml.
 ClusterConfig without_researcher(ClusterConfig cluster, const std::string& name);
 
 /// Names of nodes and users become names of files and queues, so anything but 1 to 63 letters,

@@ -14,7 +14,8 @@ bool Connection::greet() {
     if (ip_.wait_for(Duration()) != std::future_status::ready) return false;
     socket_ = start_connecting({ip_.get(), Address::parse(address_).port});
     tune_connection(socket_.get(), patience_with_nodes);
-    wire_.emplace(tls_, socket_.get(), Side::dialler, [](const Holder& /*node*/) {});
+    wire_.emplace(tls_, socket_.get(), Side::dialler,
+                  [this](const Holder& node) { name_ = node.name; });
   }
   std::optional<Bytes> unasked;
   turn(unasked);

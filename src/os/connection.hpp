@@ -26,6 +26,8 @@ class Connection {
   Connection(const TlsContext& tls, std::string address, std::shared_future<std::string> ip);
 
   const std::string& address() const { return address_; }
+  /// The node's, once it has greeted.
+  const NodeName& name() const { return name_; }
 
   /// Goes on as far as it can, and returns whether the node has said hello.
   bool greet();
@@ -45,6 +47,7 @@ class Connection {
 
   const TlsContext& tls_;
   std::string address_;
+  NodeName name_;
   std::shared_future<std::string> ip_;
   Descriptor socket_;
   std::optional<Wire> wire_;

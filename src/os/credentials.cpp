@@ -14,7 +14,7 @@ namespace adhex::os {
 namespace {
 
 /// A certificate's organisational unit, in the order of Role.
-constexpr std::array<std::string_view, 3> role_names = {"node", "operator", "researcher"};
+constexpr std::array<std::string_view, 4> role_names = {"node", "operator", "researcher", "owner"};
 
 void add_to_subject(X509& certificate, int field, std::string_view value) {
   const auto* text = reinterpret_cast<const unsigned char*>(value.data());

@@ -16,12 +16,19 @@ struct Credential {
   bool operator==(const Credential&) const = default;
 };
 
-enum class Role : std::uint8_t { node, cluster_operator, researcher };
+enum class Role : std::uint8_t {
+  node,
+  cluster_operator,
+  researcher,
+  owner,  ///< An operator who has the authority's key, and so can't be revoked.
+};
 
 struct Holder {
   Role role = Role::researcher;
   std::string name;
   bool operator==(const Holder&) const = default;
+
+  bool is_operator() const { return role == Role::cluster_operator || role == Role::owner; }
 };
 
 /// A new self-signed authority with a P-256 key.

@@ -7,7 +7,8 @@
 namespace adhex::os {
 
 void Services::adopt(const Holder& client, Link& link) {
-  if (std::count(revoked_users_.begin(), revoked_users_.end(), client.name) != 0) {
+  if (client.role != Role::owner &&
+      std::count(revoked_users_.begin(), revoked_users_.end(), client.name) != 0) {
     fail("the credentials of '{}' are revoked", client.name);
   }
   Account& account = accounts_[client.name];
@@ -16,7 +17,7 @@ void Services::adopt(const Holder& client, Link& link) {
     refuse("'{}' has {} connections to this node, which is the limit", client.name,
            limits_.connections);
   }
-  const User user{client.name, client.role == Role::cluster_operator};
+  const User user{client.name, client.is_operator()};
   const auto session = std::make_shared<Session>(Session{user, link.weak_from_this(), account});
   account.sessions.insert(session.get());
   link.hand_to({

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <asio/ip/udp.hpp>
 
 #include <algorithm>
 #include <cerrno>
@@ -57,15 +58,30 @@ std::uint16_t port_of(const Descriptor& socket) {
   return endpoint.port();
 }
 
-std::string resolve(const std::string& host) {
+std::string resolve(const std::string& host) { return resolve_all(host).front(); }
+
+std::vector<std::string> resolve_all(const std::string& host) {
   asio::io_context io;
   std::error_code error;
   const auto found = tcp::resolver(io).resolve(host, "", tcp::resolver::flags(), error);
   if (found.empty()) throw Unreachable(fmt::format("cannot find {}: {}", host, error.message()));
-  const auto ipv4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
-    return entry.endpoint().address().is_v4();
-  });
-  return (ipv4 != found.end() ? ipv4 : found.begin())->endpoint().address().to_string();
+  std::vector<std::string> numbers;
+  for (const bool ipv4 : {true, false}) {
+    for (const auto& entry : found) {
+      const asio::ip::address number = entry.endpoint().address();
+      if (number.is_v4() == ipv4) numbers.push_back(number.to_string());
+    }
+  }
+  return numbers;
+}
+
+std::string source_towards(const std::string& number) {
+  asio::io_context io;
+  asio::ip::udp::socket socket(io);
+  std::error_code error;
+  socket.connect({asio::ip::make_address(number), default_port}, error);
+  if (error) throw Unreachable(fmt::format("cannot reach {}: {}", number, error.message()));
+  return socket.local_endpoint().address().to_string();
 }
 
 Descriptor start_connecting(const Address& address) {

@@ -29,6 +29,12 @@ std::uint16_t port_of(const Descriptor& socket);
 /// The IP address of `host`: IPv4 if it has one, since that is what a named node listens on. It
 /// blocks. Throws Unreachable if it has none.
 std::string resolve(const std::string& host);
+/// All of them, those of IPv4 first.
+std::vector<std::string> resolve_all(const std::string& host);
+
+/// The IP address from which this machine would send to that one. It sends nothing, and throws
+/// Unreachable if there is no route.
+std::string source_towards(const std::string& number);
 
 /// Starts to connect to an address whose host is a number. A refusal shows in the first read.
 Descriptor start_connecting(const Address& address);

@@ -84,7 +84,6 @@ def test_a_data_folder_serves_one_node_only(cluster: LastingCluster) -> None:
 
 def test_an_unlisted_node_joins_by_its_address(cluster: LastingCluster, tmp_path: Path) -> None:
     node = ["node", "--cluster", cluster.file, "--name", "extra", "--data", tmp_path / "extra"]
-    assert "--address" in adhex(*node, code=2).stderr
     # Another loopback address, so that the ports of a running node are known to be free on it.
     taken = tomllib.loads(cluster.file.read_text())["nodes"][0]["address"]
     extra = start(*node, "--threads", 1, "--address", taken.replace("127.0.0.1", "127.0.0.2"))

@@ -74,7 +74,7 @@ struct Fleet {
   void catch_up() {
     const auto is_behind = [this] { return status().archive.value().jobs_behind > 0; };
     for (int tries = 0; tries < 600 && is_behind(); ++tries) world.run_for(500ms);
-    EXPECT_FALSE(is_behind());
+    EXPECT_FALSE(is_behind()) << testing::PrintToString(status().warnings);
   }
   /// Every node restarts, without the files whose names have `word`.
   void lose_all_copies(std::string_view word) {
@@ -281,6 +281,26 @@ TEST_F(ClusterArchives, OneThatFailsStopsNoJobAndCatchesUp) {
   fleet.catch_up();
   EXPECT_THAT(fleet.status().warnings, IsEmpty());
   EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 4U);
+}
+
+TEST_F(ClusterArchives, AResultFollowsItsInputsUnlessThoseAreLost) {
+  for (const bool are_lost : {false, true}) {
+    archive.folders.clear();
+    Fleet fleet(1, archive, 4);
+    fleet.world.run_for(5s);
+    archive.is_read_only = true;
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    archive.is_read_only = false;
+    if (are_lost) fleet.lose_all_copies("input");
+    const auto has = [&](const char* stage) {
+      return std::ranges::any_of(objects(1, stage),
+                                 [](const auto& one) { return one.second.ends_with("entry"); });
+    };
+    fleet.world.run_until([&] { return !objects(1).empty(); }, 10min);
+    fleet.cluster.kill(fleet.cluster.nodes().back());
+    EXPECT_TRUE(fleet.world.run_until([&] { return has("result"); }, 10min));
+    EXPECT_EQ(has("inputs"), !are_lost);
+  }
 }
 
 TEST_F(ClusterArchives, RemovingAJobFreesItEvenIfTheArchiveIsFull) {

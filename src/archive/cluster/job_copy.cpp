@@ -14,6 +14,8 @@ namespace {
 
 /// A caller that waits for its job removes it at once, and an optimiser has thousands of those.
 constexpr Duration wait_with_attended_job = 10s;
+/// They take about two minutes.
+constexpr int tries_for_inputs = 10;
 constexpr Duration longest_between_iterations = 1min;
 
 template <class T>
@@ -122,7 +124,8 @@ void JobCopy::open_folder(const JobRecord& record, const LiveJob* live) {
   });
 }
 
-/// Inputs that no node has must not keep a result or an iteration out of the archive.
+/// A job that is restored without its inputs is of little use, so they come first. But inputs that
+/// no node has must not keep the rest out of the archive for good.
 void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
   StoredRecords records;
   if (live != nullptr) {
@@ -131,8 +134,10 @@ void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
   }
   folder_->write(*folder_->shelf().job, 0, std::move(records),
                  [this](const Writer::Written& written) {
-                   if (written.error && written.error->kind != ArchiveError::Kind::cluster)
-                     return stop(written);
+                   const bool may_be_lost =
+                       written.error && written.error->kind == ArchiveError::Kind::cluster;
+                   inputs_failures_ = may_be_lost ? inputs_failures_ + 1 : 0;
+                   if (written.error && inputs_failures_ < tries_for_inputs) return stop(written);
                    inputs_error_ = written.error;
                    has_inputs_ = !written.error;
                    go_on();

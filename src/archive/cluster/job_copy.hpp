@@ -52,6 +52,7 @@ class JobCopy {
 
   std::optional<Duration> behind_since_;
   std::optional<ArchiveError> error_;  ///< Of the last try.
+  int inputs_failures_ = 0;            ///< In a row, and for no fault of the archive's.
   bool is_doubted_ = false;
   bool is_busy_ = false;
   std::optional<ArchiveError> inputs_error_;          ///< In the present try.

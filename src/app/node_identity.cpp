@@ -1,0 +1,147 @@
+#include "app/node_identity.hpp"
+
+#include <spdlog/spdlog.h>
+#include <asio/ip/host_name.hpp>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "client/discovery.hpp"
+#include "client/lasting_cluster.hpp"
+#include "os/socket.hpp"
+
+namespace adhex::app {
+namespace {
+
+constexpr int data_format = 1;
+
+/// Empty for a new folder.
+NodeName name_in_folder(const std::filesystem::path& data) {
+  std::set<NodeName> names;
+  for (const char* file : {"identity", "identity-again"}) {
+    std::string word;
+    if (NodeName name; std::ifstream(data / file) >> word >> name && word == "node")
+      names.insert(name);
+  }
+  if (names.size() > 1) {
+    bad_input("{} is damaged, and names both {:.63} and {:.63}; give --name", data.string(),
+              *names.begin(), *names.rbegin());
+  }
+  return names.empty() ? "" : *names.begin();
+}
+
+/// A loopback address is every machine's, so it says nothing. But a machine may find one under its
+/// own name.
+bool is_this_machine(const os::Address& listed) {
+  try {
+    const std::string number = listed.is_loopback() ? "" : os::resolve(listed.host);
+    return !number.empty() &&
+           (os::Address{number}.is_loopback() || os::source_towards(number) == number);
+  } catch (const os::Unreachable&) {
+    return false;
+  }
+}
+
+/// Empty unless exactly one is listed for this address, or without one for this machine.
+NodeName listed_name(const os::ClusterConfig& cluster, const std::string& address) {
+  std::vector<os::ListedNode> nodes = cluster.nodes;
+  std::erase_if(nodes, [&](const os::ListedNode& node) {
+    return address.empty() ? !is_this_machine(os::Address::parse(node.address))
+                           : node.address != address;
+  });
+  return nodes.size() == 1 ? nodes.front().name : "";
+}
+
+/// Clones of one image may share their host name, and later machines may get it again.
+NodeName new_name() {
+  const std::string host = asio::ip::host_name();
+  const auto end = std::ranges::find_if(
+      host, [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '-'; });
+  const std::string start(host.begin(), end);
+  return fmt::format("{:.50}-{:08x}", start.empty() || start.front() == '-' ? "node" : start,
+                     std::random_device()());
+}
+
+std::string own_number(const os::ClusterConfig& cluster) {
+  std::vector<std::string> others = client::Discovery(cluster).look(std::chrono::seconds(5));
+  for (const os::ListedNode& node : cluster.nodes) others.push_back(node.address);
+  std::string failure;
+  for (const std::string& text : others) {
+    try {
+      const os::Address other = os::Address::parse(text);
+      const os::Address own{os::source_towards(os::resolve(other.host))};
+      if (other.is_loopback() || !own.is_loopback()) return own.host;
+    } catch (const os::Unreachable& error) {
+      failure = error.what();
+    }
+  }
+  bad_input("this machine has no route to another node, so give its --address. {}", failure);
+}
+
+}  // namespace
+
+void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings) {
+  if (!settings.address.empty()) settings.address = os::Address::parse(settings.address).text();
+  if (settings.name.empty()) settings.name = name_in_folder(settings.data);
+  if (settings.name.empty()) settings.name = listed_name(cluster, settings.address);
+  if (settings.name.empty()) settings.name = new_name();
+  os::check_name("node", settings.name);
+  if (!settings.address.empty()) return;
+  if (const os::ListedNode* listed = cluster.find(settings.name)) {
+    settings.address = listed->address;
+    return;
+  }
+  const std::string& usual = cluster.dns.empty() ? cluster.nodes.front().address : cluster.dns;
+  os::Address own{own_number(cluster), os::Address::parse(usual).port};
+  if (own.is_loopback()) {
+    settings.listener = client::listen_on_free_ports(cluster.nodes);
+    own = {client::loopback, os::port_of(settings.listener)};
+  }
+  settings.address = own.text();
+}
+
+/// Another node's pieces and records would be taken for this one's, and then removed as garbage.
+/// But a keeper that stays away can stop a cluster, and one flipped bit can spell another node's
+/// name. So the folder says twice whose it is, and one sound copy mends the other.
+void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                       const std::filesystem::path& data) {
+  const std::string ours =
+      fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
+  std::optional<std::string> failure;
+  const auto read = [&](const char* file) -> std::string {
+    try {
+      if (std::filesystem::exists(data / file))
+        return std::string(os::read_file(data / file).view());
+    } catch (const std::exception& error) {
+      failure = error.what();
+    }
+    return "";
+  };
+  const auto is_blank = [&](const std::string& text) {
+    return ours.starts_with(text.substr(0, text.find_last_not_of('\0') + 1));
+  };
+  const std::string first = read("identity");
+  const std::string second = read("identity-again");
+  if (first != ours && second != ours && !(is_blank(first) && is_blank(second))) {
+    const auto line = [](const std::string& text) { return text.substr(0, text.find('\n')); };
+    bad_input("{} belongs to {:.200}; this is {}", data.string(),
+              line(is_blank(first) ? second : first), line(ours));
+  }
+  if (first != ours && second != ours) {
+    if (failure) fail("cannot tell whose folder {} is: {}", data.string(), *failure);
+    os::write_file(data / "identity", ours);
+    return os::write_file(data / "identity-again", ours);
+  }
+  if (first == second) return;
+  const std::filesystem::path other = data / (first == ours ? "identity-again" : "identity");
+  try {
+    os::write_file(other, ours);
+    if (first != ours) spdlog::warn("{} was damaged, and is written again", other.string());
+  } catch (const std::exception& error) {
+    spdlog::warn("{} is damaged, and can't be written again: {}", other.string(), error.what());
+  }
+}
+
+}  // namespace adhex::app

@@ -1,0 +1,18 @@
+// A lasting node's name and address, and the data folder that goes with them.
+#pragma once
+
+#include "os/real_host.hpp"
+
+namespace adhex::app {
+
+/// Fills in the name and the address, where they are empty.
+///
+/// The name is the data folder's, or that of the node which is listed for this machine, or else a
+/// new one. The address is the listed one, or else that from which this machine reaches the others.
+void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings);
+
+/// Throws a bad-input Failure if the folder is another node's.
+void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                       const std::filesystem::path& data);
+
+}  // namespace adhex::app

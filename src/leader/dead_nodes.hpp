@@ -1,0 +1,44 @@
+// Forgets nodes that have been down for long, so that a fleet can turn over without an operator.
+//
+// It does so only while they can hold nothing that is needed: all that the kept jobs need is on
+// nodes that answer, with all its copies, and no job waits for more nodes. Nothing is deleted, and
+// a forgotten node that returns joins again.
+#pragma once
+
+#include "membership/copy_watch.hpp"
+#include "queues/job_table.hpp"
+#include "queues/result_reader.hpp"
+
+namespace adhex::leader {
+
+class DeadNodes {
+ public:
+  struct Parts {
+    Host& host;
+    const control::NodeSettings& settings;
+    const Records& records;
+    control::LocalServices& services;
+    membership::MemberTable& members;
+    const membership::CopyWatch& copy_watch;
+    const queues::JobTable& job_table;
+    queues::ResultReader& results;
+  };
+  explicit DeadNodes(Parts parts);
+
+ private:
+  void tick();
+  bool is_absent(const NodeName& name, const membership::MemberEntry& node) const;
+  std::vector<NodeName> long_dead() const;
+  void vacate_places();
+  bool is_calm() const;
+  /// Goes on to forget them once the pieces of all later jobs have been found.
+  void search_after(JobId last);
+
+  Parts context_;
+  Duration period_;
+  std::set<NodeName> absent_;  ///< At the last tick.
+  bool is_searching_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::leader

@@ -1,0 +1,91 @@
+"""Machines come and go, and the cluster's first file must go on working."""
+
+import json
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+from harness import PROGRAM, LastingCluster, adhex, adhex_json, lasting_cluster, wait_until
+
+
+@pytest.fixture
+def start_node(tmp_path):
+    """Starts a node with nothing but the cluster's file and a folder."""
+    with ExitStack() as stack:
+
+        def start(file, folder):
+            command = [PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder]
+            log = stack.enter_context((tmp_path / f"{folder}.log").open("a"))
+            process = stack.enter_context(
+                subprocess.Popen([*command, "--threads", "1"], stderr=log)
+            )
+            stack.callback(process.terminate)
+            return process
+
+        yield start
+
+
+def names_up(cluster):
+    return {node["name"] for node in cluster.json("status")["nodes"] if node["state"] == "up"}
+
+
+@pytest.mark.parametrize("way", ["archive", "dns"])
+def test_the_first_file_finds_a_cluster_that_its_nodes_have_left(way, start_node, job, tmp_path):
+    more = ("--archive", tmp_path / "archive") if way == "archive" else ()
+    with lasting_cluster(tmp_path / "c", 3, more=more) as cluster:
+        adhex("user", "add", "ada", "--cluster", cluster.file, "--out", tmp_path / "ada.toml")
+        made = cluster.submit(job, "--queue", "shared")
+        digest = cluster.result(made, tmp_path / "before")["digest"]
+        newcomers = [start_node(cluster.file, folder) for folder in "def"]
+        wait_until(lambda: cluster.count_up() == 6)
+        for node in cluster.nodes:
+            cluster.run("cluster", "drain", node)
+        for node in cluster.nodes:
+            wait_until(lambda node=node: "drained" in (cluster.member(node)["note"] or ""))
+        names = names_up(cluster)
+        port = cluster.member(min(names))["address"].split(":")[1]
+    for file in (cluster.file, tmp_path / "ada.toml") if way == "dns" else ():
+        file.write_text(f'dns = "localhost:{port}"\n' + file.read_text())
+
+    as_ada = "--cluster", tmp_path / "ada.toml"
+    assert adhex_json("result", made, "--out", tmp_path / "after", *as_ada)["digest"] == digest
+    latest = start_node(cluster.file, "g")
+    (name,) = wait_until(lambda: names_up(cluster) - names)
+    latest.terminate()
+    latest.wait()
+    wait_until(lambda: cluster.member(name)["state"] == "down")
+    start_node(cluster.file, "g")
+    assert wait_until(lambda: names_up(cluster) - names) == {name}
+    assert all(process.poll() is None for process in newcomers)
+
+
+def test_a_listed_nodes_folder_gives_its_name_unless_that_is_damaged(cluster, start_node, tmp_path):
+    cluster.signal("n2")
+    wait_until(lambda: cluster.member("n2")["state"] == "down")
+    shutil.move(cluster.data("n2"), tmp_path / "moved")
+    identity = tmp_path / "moved/identity"
+    identity.write_text(identity.read_text().replace("n2", "n0"))
+    assert "give --name" in cluster.run("node", "--data", identity.parent, code=2).stderr
+    identity.unlink()
+    start_node(cluster.file, "moved")
+    wait_until(lambda: cluster.member("n2")["state"] == "up")
+
+
+def test_an_operators_file_can_be_revoked_and_replaced(tmp_path):
+    with lasting_cluster(tmp_path / "ports", 1) as borrowed:
+        address = borrowed.member("n0")["address"]
+    made = adhex_json("cluster", "init", "--hosts", address, "--dir", tmp_path / "c")
+    cluster = LastingCluster(tmp_path / "c")
+    cluster.run("user", "revoke", "operator")
+    cluster.run("user", "add", "olga", "--operator", "--out", tmp_path / "olga.toml")
+    command = [PROGRAM, "node", "--cluster", cluster.file, "--data", tmp_path / "data"]
+    with subprocess.Popen([*command, "--address", address], stderr=subprocess.DEVNULL) as node:
+        try:
+            assert wait_until(lambda: names_up(cluster)) == set(made["nodes"])
+            assert "revoked" in adhex("status", "--cluster", made["client"], code=1).stderr
+            drain = "cluster", "drain", made["nodes"][0], "--json"
+            drained = json.loads(adhex(*drain, "--cluster", tmp_path / "olga.toml").stdout)
+            assert drained["nodes"][0]["state"] == "draining"
+        finally:
+            node.terminate()
