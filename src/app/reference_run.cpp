@@ -40,6 +40,11 @@ Outcome outcome_of(const model::ReferenceResult& found, const setup::PreparedWho
                              beat.gain, beat.unreached, std::nullopt, beat.computed_share,
                              beat.ran_densely, std::nullopt, beat.signal_rms,
                              beat.held_out_signal_rms, beat.signal_gain});
+    if (beat.unrepolarised) {
+      outcome.beats.back().repolarisation = {*beat.unrepolarised, beat.repolarisation_rms,
+                                             beat.held_out_repolarisation_rms,
+                                             beat.unreached_repolarisation};
+    }
     outcome.dense_reruns += beat.ran_densely ? 1 : 0;
   }
   for (const auto& [name, values] : found.outputs) outcome.outputs.push_back({name, name});
@@ -50,7 +55,9 @@ void require_finite(const model::ReferenceResult& found) {
   const auto finite = [](double value) { return std::isfinite(value); };
   if (!finite(found.loss)) refuse("the computation overflowed: the loss is {}", found.loss);
   for (const auto& [name, values] : found.outputs) {
-    const bool may_be_nan = sweep::Item::named(name).kind == sweep::Item::Kind::times;
+    using Kind = sweep::Item::Kind;
+    const Kind kind = sweep::Item::named(name).kind;
+    const bool may_be_nan = kind == Kind::times || kind == Kind::repolarisation;
     if (may_be_nan || std::ranges::all_of(values, finite)) continue;
     refuse("the computation overflowed: {} is not finite", name);
   }

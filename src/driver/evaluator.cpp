@@ -66,7 +66,19 @@ Evaluator::Evaluator(const Assignment& assignment, const CheckpointPlan& plan, S
 
 Batch Evaluator::batch() const {
   const auto first = static_cast<int>(state_.evaluation.beats.size());
-  return Batch::from(first, problem_, plan_.teams(), saves_.rest());
+  return Batch::from(first, problem_, most_beats_at_once(), saves_.rest());
+}
+
+bool Evaluator::films() const {
+  const JobKind kind = assignment_.job.kind;
+  if (kind == JobKind::fit) return state_.ending && !state_.ending->outputs.empty();
+  return kind != JobKind::verify && problem_.frame_count() > 0;
+}
+
+Digest Evaluator::digest_of_frames() const {
+  Digest all;
+  for (const auto& [beat, digest] : frame_digests_) all.add(digest);
+  return all;
 }
 
 /// What the finished beats of this evaluation have left for later.
@@ -76,6 +88,8 @@ sweep::Names Evaluator::carried(bool reverse) const {
   for (const std::string& name : variables(problem_)) {
     if (reverse && finished > 0) names.push_back(model::gradient_name(name));
   }
+  for (int beat = 0; reverse && std::cmp_less(beat, finished); ++beat)
+    std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
   return names;
 }
 
@@ -87,12 +101,12 @@ void Evaluator::plan_ahead(bool reverse) {
 
 void Evaluator::plan_evaluation(bool reverse) {
   const std::uint64_t whole_batch = plan_.cell_steps(plan_.whole(), reverse);
-  whole_evaluation_ = whole_batch * ((problem_.beats.size() + plan_.teams() - 1) / plan_.teams());
+  whole_evaluation_ = whole_batch * ((problem_.beats.size() - 1) / most_beats_at_once() + 1);
   planned_ += plan_.cell_steps(saves_.schedule(), reverse);
   for (int beat = batch().end(); beat < std::ssize(problem_.beats);) {
     const CheckpointPlan::Rest* rest = saves_.rest_of(beat);
     planned_ += rest != nullptr ? plan_.cell_steps(rest->schedule, reverse) : whole_batch;
-    beat = Batch::from(beat, problem_, plan_.teams(), rest).end();
+    beat = Batch::from(beat, problem_, most_beats_at_once(), rest).end();
   }
 }
 
@@ -149,6 +163,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (tick < far_tick) co_await find_far_beats(now, forward);
   co_await stages_.run_sharing(std::move(forward), measured, std::max(tick, far_tick),
                                turning_tick);
+  frame_digests_[now.first] = measured.digest;
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   const bool pauses = assignment_.pause == Pause::wanted && !state_.repeats_densely;
   if (reverse && !pauses) co_await add_paths(now, measured, tick, passages);
@@ -192,6 +207,8 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing_);
     BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, best));
     state.outcome.findings = std::move(screened[team].findings);
+    if (auto& repolarisation = state.outcome.repolarisation)
+      repolarisation->findings = std::move(screened[team].of_repolarisation);
     state.outcome.computed_share =
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
@@ -242,6 +259,9 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
   forward.width = width_;
   forward.phases = phases_of(problem_);
   forward.shown = assignment_.pause == Pause::wanted;
+  forward.films = films() && !problem_.beats[batch.first].frames.empty();
+  if (forward.films) saves_.film();
+  if (forward.films && problem_.sleeps) state_.evaluation.dense.insert(batch.first);
   TeamOps ops;
   for (int team = 0; team < plan_.teams(); ++team) {
     forward.saved_by = batch.follows(team);
@@ -254,6 +274,7 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
     if (sorts_arrivals(forward.beat, reverse))
       ops.back().emplace_back(sweep::SortArrivals{given_offset(beat), first_arrival_sum(team)});
     forward.carried.clear();
+    forward.films = false;
   }
   return ops;
 }
@@ -328,7 +349,9 @@ Ops Evaluator::hand_in(const Batch& batch, bool reverse) const {
   const std::size_t givers = batch.beats - 1;
   std::vector<sweep::HandIn> lists;
   for (std::size_t giver = 0; giver < givers && wants_maps(reverse); ++giver) {
-    const auto names = model::readout_names(problem_, batch.first + 1 + static_cast<int>(giver));
+    const int beat = batch.first + 1 + static_cast<int>(giver);
+    sweep::Names names = model::readout_names(problem_, beat);
+    if (reverse) std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
     if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
     for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
   }

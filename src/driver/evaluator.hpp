@@ -45,6 +45,9 @@ class Evaluator {
   const model::TissueSizes& tissue() const { return tissue_; }
   const model::BandWidth& width() const { return width_; }
 
+  /// Of the frames that this epoch has written.
+  Digest digest_of_frames() const;
+
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
   std::uint64_t planned_cell_steps() const { return planned_; }
@@ -55,6 +58,9 @@ class Evaluator {
  private:
   /// The one that is under way, or is next.
   Batch batch() const;
+  /// Whether the evaluation writes frames. Only the first team can, so its beats run one by one.
+  bool films() const;
+  int most_beats_at_once() const { return films() ? 1 : plan_.teams(); }
   void plan_evaluation(bool reverse);
   sweep::Names carried(bool reverse) const;
   bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
@@ -90,6 +96,7 @@ class Evaluator {
   Stages& stages_;
   std::function<Progress()> point_;
   std::map<int, sweep::BandTotals> bands_;  ///< By beat.
+  std::map<int, Digest> frame_digests_;     ///< Likewise.
   Awake awake_;
   int beats_at_once_ = 1;
   double smoothing_ = 0;  ///< The present request's least.

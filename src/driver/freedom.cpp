@@ -16,6 +16,8 @@ Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
       freedom.points += values_in_trace * static_cast<double>(beat.receivers.size());
     if (beat.has_recorded_signals())
       freedom.points += values_in_trace * static_cast<double>(problem.signals.value().leads.size());
+    if (const auto& repolarisation = beats[number].outcome.repolarisation)
+      freedom.points += repolarisation->findings.value_or(fit::Findings()).fitted();
     if (beat.fit_offset) ++freedom.unknowns;
   }
   const bool sheet = std::ranges::min(problem.grid.shape) == 1;

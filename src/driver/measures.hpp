@@ -17,15 +17,34 @@ inline BeatSums sums_of(const sweep::Totals& measured, int team) {
 
 /// Offsets count from Beat::clock, but for that of a BeatOutcome.
 inline double given_offset(const model::Beat& beat) {
-  if (beat.fit_offset || beat.observation == model::Observation::cotangent) return 0;
-  return beat.offset - beat.clock;
+  const bool shifts_nothing =
+      beat.observation == model::Observation::cotangent && !beat.shifts_repolarisation();
+  return beat.fit_offset || shifts_nothing ? 0 : beat.offset - beat.clock;
+}
+
+/// The first two derivatives of a beat's misfit by its offset.
+struct OffsetSlopes {
+  double first = 0;
+  double second = 0;
+};
+
+inline OffsetSlopes offset_slopes(const model::Beat& beat, const BeatSums& sums) {
+  OffsetSlopes slopes;
+  const auto add = [&](const model::LossSums& of, double term_weight) {
+    const double weight = of.weight.value();
+    if (weight <= 0) return;
+    slopes.first += term_weight * (of.residual.value() / weight);
+    slopes.second += term_weight;
+  };
+  if (beat.observation != model::Observation::cotangent) add(sums.times, 1);
+  if (beat.shifts_repolarisation()) add(sums.repolarisation, beat.repolarisation.value().weight);
+  return slopes;
 }
 
 /// `sums` are those with the given_offset().
 inline double final_offset(const model::Beat& beat, const BeatSums& sums) {
-  const double weight = sums.times.weight.value();
-  if (!beat.fit_offset || weight <= 0) return given_offset(beat);
-  return -sums.times.residual.value() / weight;
+  const auto [first, second] = offset_slopes(beat, sums);
+  return beat.fit_offset && second > 0 ? -first / second : given_offset(beat);
 }
 
 /// The RMS residual of the times with the final_offset(), from the same sums. NaN without any.

@@ -97,6 +97,31 @@ void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState
 
 }  // namespace
 
+std::optional<fit::RepolarisationMisfit> pooled_repolarisation(const model::Problem& problem,
+                                                               std::span<const BeatState> beats) {
+  fit::RepolarisationMisfit pooled;
+  Mean fitted;
+  Mean held_out;
+  Mean usual;
+  double variance = 0;
+  for (std::size_t number = 0; number < beats.size(); ++number) {
+    const std::optional<RepolarisationOutcome>& found = beats[number].outcome.repolarisation;
+    if (!found || !found->findings) continue;
+    const double weight = problem.beats[number].repolarisation.value().weight;
+    fitted.add_square(found->rms);
+    held_out.add_square(found->held_out_rms);
+    usual.add(found->usual);
+    variance += weight * weight / std::max(found->findings->points, 1.0);
+    pooled.weight += weight;
+  }
+  if (pooled.weight == 0) return std::nullopt;
+  pooled.rms = fitted.root().value_or(0);
+  pooled.held_out_rms = held_out.root();
+  pooled.pull = std::sqrt(variance);
+  pooled.usual = usual.value();
+  return pooled;
+}
+
 fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome) {
   using State = fit::Front::State;
   constexpr double unexplained = 0.9;  // Traces that stay at 0 leave a relative residual of 1.
@@ -117,6 +142,12 @@ fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatStat
   for (const BeatState& beat : beats)
     result.fronts.insert(result.fronts.end(), beat.sites.begin(), beat.sites.end());
   add_waveform_pulls(problem, beats, result);
+  result.repolarisation = pooled_repolarisation(problem, beats);
+  const auto has_times = [](const BeatState& beat) { return beat.weight > 0; };
+  if (result.repolarisation && std::ranges::none_of(beats, has_times)) {
+    result.rms = result.repolarisation->rms;
+    result.held_out_rms = result.repolarisation->held_out_rms;
+  }
   return result;
 }
 

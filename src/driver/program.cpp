@@ -4,6 +4,7 @@
 
 #include "base/fingerprint.hpp"
 #include "halo/exchange.hpp"
+#include "model/observables/names.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
 
@@ -39,6 +40,8 @@ Routine Program::run() {
     for (const std::string& name : differentiated(problem_)) {
       if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
     }
+    for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
+      std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(outputs));
     co_await finish(std::move(outputs));
   }
   outcome_.misfit = misfit();
@@ -133,12 +136,19 @@ Routine Program::finish(sweep::Names outputs) {
     items.push_back(kept.find(fitted) != nullptr ? fitted : name);
     outcome_.outputs.push_back({name, items.back()});
   }
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    for (std::size_t frame = 0; frame < problem_.beats[beat].frames.size(); ++frame)
+      outcome_.outputs.push_back({model::frame_name(beat, frame), model::frame_name(beat, frame)});
+  }
   Ops ops{saves_.keep(items, std::nullopt), sweep::Seal{outputs}};
+  // Reading them back also finds any that have been lost, which are then made again.
+  if (problem_.frame_count() > 0) ops.emplace_back(sweep::SealFrames{saves_.inherited_frames()});
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   outcome_.digest = sealed_digest(totals, outcome_);
+  outcome_.digest.add(evaluator_.digest_of_frames());
   co_await await_kept();
-  outcome_.manifest = saves_.manifest();
+  outcome_.manifest = saves_.result_manifest();
   outcome_.saved = !assignment_.single_machine;
 }
 

@@ -110,6 +110,8 @@ class Program {
   /// Of the fitted fields, as they are.
   Routine appraise(const fit::Objective& objective, const fit::Evaluated& at, double& loss);
   Routine end_fit(bool restored);
+  /// One more forward evaluation of the fitted fields, which writes the frames.
+  Routine film_fitted(bool restored);
   /// Forgets the optimiser, and has `ops` drop what it kept.
   void end_search(Ops& ops);
   sweep::Names fitted_registers() const;
@@ -135,7 +137,8 @@ class Program {
   Routine sum_over_regions(std::string name, Ops& ops);
   Routine add_probe(Ops& ops);
   bool is_heart() const;
-  /// Whether its recordings show tissue that is far from them, as waves and leads do.
+  /// Whether its recordings show tissue that is far from them, as waves and leads do. So does
+  /// repolarisation, which the currents between cells smooth over some mm.
   bool sees_from_afar() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;

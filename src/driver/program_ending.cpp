@@ -151,6 +151,10 @@ sweep::Names Program::kept_in_ending() {
     std::ranges::copy(summed_squares(), std::back_inserter(names));
     return names;
   }
+  if (const sweep::Names& outputs = ending().outputs; !outputs.empty()) {
+    names.insert(names.end(), outputs.begin() + std::ssize(names), outputs.end());
+    return names;
+  }
   std::ranges::copy(fit::trust_names(settings), std::back_inserter(names));
   for (const fit::ErrorBar& bar : error_bars()) {
     if (ending().members > 0) names.push_back(bar.squares_name(ending().members));
@@ -167,7 +171,7 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
   const model::Beat& given = problem_.beats[beat];
   const BeatOutcome& fitted = ending().beats[beat].outcome;
   const std::string name = fmt::format("rerecorded.{}", beat);
-  const model::ByOutput<const char*> parts{".times", ".traces", ".signals"};
+  const model::ByOutput<const char*> parts{".times", ".traces", ".signals", ".repolarisation"};
   sweep::Rerecord op{beat,
                      Digest::key(draw + name),
                      {fitted.offset - given.clock, {1, fitted.gain, fitted.signal_gain}}};
@@ -193,13 +197,28 @@ Routine Program::substitute(Ops ops, std::vector<sweep::Rerecord> recordings) {
   co_await stages_.run(std::move(all), totals, saves_.first_tick());
 }
 
+Routine Program::film_fitted(bool restored) {
+  Ops ops;
+  if (!restored) co_await commit(ops);
+  add_fitted(ops);
+  co_await substitute(std::move(ops), {});
+  co_await evaluate(Ops(), false);
+}
+
 Routine Program::end_fit(bool restored) {
-  const bool in_ensemble = ending().has_trust;
-  if (!in_ensemble) co_await find_trust(restored);
-  sweep::Names outputs = outputs_of_beats(problem_);
-  std::ranges::copy(differentiated(problem_), std::back_inserter(outputs));
-  std::ranges::copy(fit::trust_names(assignment_.job.fit), std::back_inserter(outputs));
-  co_await find_error_bars(in_ensemble, outputs);
+  sweep::Names outputs = ending().outputs;
+  const bool was_filming = !outputs.empty();
+  if (!was_filming) {
+    const bool in_ensemble = ending().has_trust;
+    if (!in_ensemble) co_await find_trust(restored);
+    outputs = fitted_registers();
+    std::ranges::copy(fit::trust_names(assignment_.job.fit), std::back_inserter(outputs));
+    co_await find_error_bars(in_ensemble, outputs);
+  }
+  if (problem_.frame_count() > 0) {
+    ending().outputs = outputs;
+    co_await film_fitted(was_filming);
+  }
   Ops ops;
   add_fitted(ops);
   co_await substitute(std::move(ops), {});

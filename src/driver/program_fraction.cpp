@@ -56,7 +56,7 @@ double Program::fraction_of_verify(std::uint64_t cell_steps) const {
   const double saved = before(static_cast<std::size_t>(verified_before_.next),
                               verified_before_.shifted_misfits.size());
   return (saved + static_cast<double>(cell_steps)) /
-         before(runs.size(), 2 * variables(problem_).size());
+         before(runs.size(), 2 * variables_and_states(problem_).size());
 }
 
 }  // namespace adhex::driver

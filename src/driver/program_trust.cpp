@@ -98,6 +98,12 @@ sweep::Rerecord Program::probing(int beat, double total_weight) const {
   sizes.traces =
       for_waveforms(given.receivers.size(), fitted.trace_weight, fitted.outcome.trace_rms) /
       given.trace_weight;
+  if (const auto& found = fitted.outcome.repolarisation; found && found->findings) {
+    const double noise = std::max(found->rms.value_or(0), fit::least_repolarisation_noise);
+    sizes.repolarisation = size *
+                           std::sqrt(found->findings->points * fitted.repolarisation_weight) /
+                           (noise * given.repolarisation.value().weight);
+  }
   if (given.signals && problem_.signals) {
     // Smoothing multiplies a slow signal by its width, so the squares are of larger values.
     const double width =
@@ -210,7 +216,9 @@ bool Program::is_heart() const {
 }
 
 bool Program::sees_from_afar() const {
-  return !is_heart() || std::ranges::any_of(problem_.beats, &model::Beat::has_recorded_signals);
+  return !is_heart() || std::ranges::any_of(problem_.beats, [](const model::Beat& beat) {
+    return beat.has_recorded_signals() || beat.has_recorded_repolarisation();
+  });
 }
 
 bool Program::has_too_few_points() const {

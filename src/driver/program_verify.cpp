@@ -112,7 +112,8 @@ sweep::Names Program::kept_in_verify() {
       std::ranges::transform(compared.names, std::back_inserter(names), dense_name);
     return names;
   }
-  std::ranges::transform(variables(problem_), std::back_inserter(names), sweep::direction_name);
+  std::ranges::transform(variables_and_states(problem_), std::back_inserter(names),
+                         sweep::direction_name);
   if (has_sources(problem_)) names.emplace_back(model::sources_name);
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     if (next == Next::tangent && observed) names.push_back(pull_name(beat));
@@ -165,7 +166,7 @@ Routine Program::verify_exchange(bool integers) {
 std::map<std::string, Program::Compared> Program::compared_outputs(bool observed) const {
   std::map<std::string, Compared> outputs{
       {"activation times", {outputs_of_beats(problem_), false}}};
-  for (const std::string& name : observed ? variables(problem_) : sweep::Names()) {
+  for (const std::string& name : observed ? variables_and_states(problem_) : sweep::Names()) {
     outputs["gradient by " + model::array_of(name)].names.push_back(model::gradient_name(name));
   }
   return outputs;
@@ -219,7 +220,7 @@ Routine Program::direct_sources(bool observed) {
 }
 
 void Program::append_dots_with_direction(Ops& ops) const {
-  for (const std::string& name : variables(problem_)) {
+  for (const std::string& name : variables_and_states(problem_)) {
     ops.emplace_back(sweep::Dot{model::gradient_name(name), sweep::direction_name(name)});
   }
 }
@@ -308,7 +309,7 @@ Routine Program::verify_taylor(double loss) {
   std::map<std::string, std::pair<sweep::Names, double>> arrays;
   double all = 0;
   auto slope = verification().slopes.begin();
-  for (const std::string& name : variables(problem_)) {
+  for (const std::string& name : variables_and_states(problem_)) {
     auto& [names, sum] = arrays[model::array_of(name)];
     names.push_back(name);
     sum += *slope;
@@ -339,8 +340,8 @@ Routine Program::compare_wide_difference(model::Jump jump, std::size_t& runs, Ch
   constexpr double tolerance = 0.01;
   double above = 0;
   double below = 0;
-  co_await shifted_misfit(variables(problem_), step, runs, above);
-  co_await shifted_misfit(variables(problem_), -step, runs, below);
+  co_await shifted_misfit(variables_and_states(problem_), step, runs, above);
+  co_await shifted_misfit(variables_and_states(problem_), -step, runs, below);
   check = agreement(
       fmt::format(
           "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",

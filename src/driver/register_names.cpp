@@ -20,6 +20,19 @@ sweep::Names differentiated(const model::Problem& problem) {
   return names;
 }
 
+sweep::Names variables_and_states(const model::Problem& problem) {
+  sweep::Names names = variables(problem);
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat)
+    std::ranges::move(differentiated_states(problem, beat), std::back_inserter(names));
+  return names;
+}
+
+sweep::Names gradients_of_beat(const model::Problem& problem, int beat) {
+  sweep::Names names = differentiated_states(problem, beat);
+  std::ranges::transform(names, names.begin(), model::gradient_name);
+  return names;
+}
+
 sweep::Names variables(const model::Problem& problem) {
   sweep::Names names = differentiated(problem);
   if (has_sources(problem)) names.emplace_back(model::sources_name);

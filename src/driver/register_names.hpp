@@ -11,6 +11,11 @@ sweep::Names differentiated(const model::Problem& problem);
 /// Those, and the sources if there are any: the registers that have a gradient.
 sweep::Names variables(const model::Problem& problem);
 
+/// Those, and each beat's initial states that have a gradient.
+sweep::Names variables_and_states(const model::Problem& problem);
+/// The gradients by a beat's initial states. No other beat adds to them.
+sweep::Names gradients_of_beat(const model::Problem& problem, int beat);
+
 /// The register with d loss / d readout.
 inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
 /// Those of `verify`: a tangent run's readouts, and an output of the dense run.

@@ -16,9 +16,9 @@ constexpr double far_shift = 1000;
 /// `sums` were taken with an offset that may not be the best one for the points that they count.
 double least_misfit(const model::Beat& beat, const BeatSums& sums) {
   const saves::BeatState state = saves::beat_state(beat, sums, {});
-  if (!beat.fit_offset || state.weight == 0) return state.outcome.misfit;
-  const double mean = sums.times.residual.value() / state.weight;
-  return state.outcome.misfit - mean * mean / 2;
+  const auto [first, second] = offset_slopes(beat, sums);
+  if (!beat.fit_offset || second == 0) return state.outcome.misfit;
+  return state.outcome.misfit - first * first / second / 2;
 }
 
 }  // namespace
@@ -66,6 +66,12 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);
     const fit::Findings& found =
         screened[team].findings.emplace(before.screenings[team].findings(shift));
+    if (beat.has_recorded_repolarisation()) {
+      fit::Screening& screening = before.repolarisation_screenings.at(team);
+      screening.screen_gathered(false);
+      screened[team].of_repolarisation =
+          screening.findings(beat.shifts_repolarisation() ? shift : 0);
+    }
     if (found.set_aside == set_aside[beat_of(team)]) continue;
     screened[team].misfit_as_before = least_misfit(beat, sums_of(before, team));
   }

@@ -12,6 +12,7 @@ namespace adhex::driver {
 
 struct Screened {
   std::optional<fit::Findings> findings;
+  std::optional<fit::Findings> of_repolarisation;
   std::optional<double> misfit_as_before;
   std::vector<fit::Front> sites;
 };

@@ -8,9 +8,16 @@ namespace adhex::driver {
 namespace {
 
 sweep::Totals unpacked(sweep::PackedTotals packed) {
-  return {packed.sums.unpacked(),       packed.receipt,          packed.digest,
-          std::move(packed.screenings), std::move(packed.bands), std::move(packed.maxima),
-          packed.coarse_sums.unpacked()};
+  return {packed.sums.unpacked(),
+          packed.receipt,
+          packed.digest,
+          std::move(packed.screenings),
+          std::move(packed.bands),
+          std::move(packed.maxima),
+          packed.coarse_sums.unpacked(),
+          {},
+          {},
+          std::move(packed.repolarisation_screenings)};
 }
 
 bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::TakeTotals>(op); }

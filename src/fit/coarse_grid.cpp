@@ -173,7 +173,8 @@ bool may_coarsen(const model::Problem& problem, const Settings& settings) {
 
 bool suits_coarse_grid(const model::Problem& problem, const Settings& settings) {
   const auto has_times_alone = [](const model::Beat& beat) {
-    return !beat.traced() && !beat.has_recorded_signals() &&
+    return !beat.traced() && !beat.has_recorded_signals() && !beat.has_recorded_repolarisation() &&
+           (!beat.states || beat.states->initial.empty()) &&
            (beat.observation == model::Observation::map ||
             beat.observation == model::Observation::electrodes);
   };

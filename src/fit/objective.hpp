@@ -20,6 +20,8 @@ struct Extent {
 
 /// No recorded time is taken to be more exact than this, in ms.
 inline constexpr double least_noise = 0.02;
+/// Nor is a recorded repolarisation, whose slope is far flatter.
+inline constexpr double least_repolarisation_noise = 0.1;
 /// Nor does a trace's residual count as less than this share of it.
 inline constexpr double least_trace_residual = 1e-3;
 

@@ -16,11 +16,22 @@
 
 namespace adhex::fit {
 
+/// Of the recorded repolarisation times and durations of all beats.
+struct RepolarisationMisfit {
+  double rms = 0;  ///< ms
+  std::optional<double> held_out_rms;
+  /// The deviation of the misfit's derivative by a delay of all of them, for each ms of noise.
+  double pull = 0;
+  double weight = 0;  ///< Its second derivative by that delay.
+  double usual = 0;   ///< How long they are, in ms.
+  ADHEX_FIELDS(rms, held_out_rms, pull, weight, usual)
+};
+
 /// What a gradient evaluation found.
 struct Evaluated {
   double misfit = 0;
-  /// Weighted, over the recorded times in the loss, in ms. With no times, it is the traces' or
-  /// else the signals'.
+  /// Weighted, over the recorded times in the loss, in ms. With no activation times, it is
+  /// that of the repolarisation, or else the traces', or else the signals'.
   double rms = 0;
   std::optional<double> held_out_rms;
   double unreached = 0;             ///< The share of observations that no front reached.
@@ -40,12 +51,14 @@ struct Evaluated {
   std::vector<Front> fronts;         ///< By beat. In a history, only the last row has them.
   std::optional<double> signal_rms;  ///< Relative.
   std::optional<double> held_out_signal_rms;
+  std::optional<RepolarisationMisfit> repolarisation;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
                misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
-               signal_rms, held_out_signal_rms)
+               signal_rms, held_out_signal_rms, repolarisation)
   std::uint32_t unwritten_fields() const {
-    if (signal_rms) return 0;
-    return !fronts.empty() ? 2 : (pull_on_size > 0 ? 3 : 5);
+    if (repolarisation) return 0;
+    if (signal_rms) return 1;
+    return !fronts.empty() ? 3 : (pull_on_size > 0 ? 4 : 6);
   }
 };
 

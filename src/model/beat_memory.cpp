@@ -81,6 +81,30 @@ std::uint64_t bytes_of_signals(const Problem& problem, bool reversed, bool is_fi
          (problem.signals->electrodes() * of_sum + problem.signals->leads.size() * of_value);
 }
 
+/// A round's frames are taken while those of the round before are written, here and on a holder.
+std::uint64_t frames_in_memory(const Problem& problem, const Beat& beat) {
+  std::ptrdiff_t most = 0;
+  for (auto first = beat.frames.begin(); first != beat.frames.end(); ++first) {
+    const auto end = std::upper_bound(first, beat.frames.end(), *first + problem.round_steps);
+    most = std::max(most, end - first);
+  }
+  return 3 * most;
+}
+
+/// For each owned cell, while a beat runs. Its outputs count among the registers.
+std::uint64_t bytes_of_further_outputs(const Problem& problem, const Beat& beat, bool reversed) {
+  // The loss's copy, the pull as it is put together, and the copies in a save and at its holder.
+  constexpr std::uint64_t for_loss = 4;
+  constexpr std::uint64_t in_saves = 3;
+  std::uint64_t fields = frames_in_memory(problem, beat);
+  if (beat.states) {
+    fields += 2 + for_loss * beat.states->weighed.size() +
+              (reversed ? in_saves * beat.states->written.size() : 0);
+  }
+  if (!beat.repolarisation) return fields * sizeof(double);
+  return (fields + for_loss) * sizeof(double) + (reversed ? 4 : 3) * sizeof(Sample);
+}
+
 class Counter {
  public:
   Counter(const Problem& problem, bool reversed)
@@ -103,8 +127,10 @@ class Counter {
   }
 
   void add(const Beat& beat) {
+    const std::uint64_t further = bytes_of_further_outputs(problem_, beat, reversed_);
     for (std::size_t i = 0; i < of_beat_.size(); ++i) {
-      of_beat_[i] = {.readout = beat.timed() ? problem_.blocks[i].cells : 0};
+      const std::uint64_t cells = problem_.blocks[i].cells;
+      of_beat_[i] = {.bytes = further * cells, .readout = beat.timed() ? cells : 0};
     }
     for (const Stimulus& stimulus : beat.stimuli) add(stimulus);
     for (const Receiver& receiver : beat.receivers) {
@@ -203,6 +229,15 @@ class Counter {
 };
 
 }  // namespace
+
+std::uint64_t further_fields(const Problem& problem) {
+  std::uint64_t count = 0;
+  for (const Beat& beat : problem.beats) {
+    if (beat.repolarisation) ++count;
+    if (beat.states) count += beat.states->written.size() + beat.states->differentiated.size();
+  }
+  return count;
+}
 
 std::vector<BeatMemory> beat_memory(const Problem& problem, bool reversed) {
   Counter counter(problem, reversed);

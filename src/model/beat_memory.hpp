@@ -16,6 +16,9 @@ struct BeatMemory {
   std::uint64_t readout = 0;  ///< The most values, and so samples, of any beat's readout.
 };
 
+/// How many fields the beats yield beside their activation times and their frames.
+std::uint64_t further_fields(const Problem& problem);
+
 /// For each block. Its sources have an adjoint if the problem is `reversed`.
 std::vector<BeatMemory> beat_memory(const Problem& problem, bool reversed);
 

@@ -62,6 +62,18 @@ std::uint64_t BlockState::unpack(Vector vector, const halo::Route& route,
   return hash;
 }
 
+void BlockState::read(Vector vector, int number, const halo::Route& route,
+                      std::span<double> values) {
+  ADHEX_CHECK(values.size() == route.size());
+  field(vector, number).pack(route, {}, 0, values.data());
+}
+
+void BlockState::write(Vector vector, int number, const halo::Route& route,
+                       std::span<const double> values) {
+  ADHEX_CHECK(values.size() == route.size());
+  field(vector, number).unpack(route, {}, 0, values.data());
+}
+
 // Within a tile, a run along z is contiguous in the arrays of a stepper whose tiles sleep.
 void BlockState::fill(const Box& box, std::span<const double> state) {
   Parity changes = 0;

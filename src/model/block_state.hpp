@@ -34,6 +34,10 @@ class BlockState {
   std::uint64_t unpack(Vector vector, const halo::Route& route, const halo::Selection& tiles,
                        std::span<const double> values);
 
+  /// One field, along all of a route.
+  void read(Vector vector, int number, const halo::Route& route, std::span<double> values);
+  void write(Vector vector, int number, const halo::Route& route, std::span<const double> values);
+
   /// For an equation whose tiles sleep: gives one state to the simulated cells of a box in a tile.
   void fill(const Box& box, std::span<const double> state);
 

@@ -34,6 +34,10 @@ struct Sample {
   double after;   ///< v[step + 1]
 };
 
+/// A cell crosses its threshold upwards as it activates, and another downwards as it repolarises.
+enum class Way : bool { down, up };
+inline Way way_of(const Sample& crossing) { return Way{crossing.before < crossing.after}; }
+
 struct Round {
   int first_step;
   int steps;  ///< k, or fewer in the last round.

@@ -73,6 +73,12 @@ bool is_held_out(const Beat& beat, const Grid& grid, std::uint64_t pixel) {
                      patch_at(beat, grid, grid.position(grid.box().cell(pixel))).value_or(pixel));
 }
 
+std::size_t Problem::frame_count() const {
+  std::size_t count = 0;
+  for (const Beat& beat : beats) count += beat.frames.size();
+  return count;
+}
+
 Point position_of(const Grid& grid, const Electrode& electrode) {
   Point position = grid.position(electrode.element);
   for (int axis = 0; axis < 3; ++axis)

@@ -151,6 +151,25 @@ struct Recording {
   std::uint32_t unwritten_fields() const { return centred ? 0 : 1; }
 };
 
+/// When each cell's voltage first falls through a threshold, after the cell has activated.
+struct Repolarisation {
+  double threshold = 0;
+  Observation observation = Observation::none;
+  bool of_durations = false;  ///< Whether the recorded times count from each cell's activation.
+  bool weighted = false;      ///< Whether a map comes with weights.
+  double weight = 1;          ///< What its misfit is multiplied by.
+  ADHEX_FIELDS(threshold, observation, of_durations, weighted, weight)
+};
+
+/// The states at the two ends of a beat, by their names. Each list is in the model's order.
+struct EndStates {
+  std::vector<std::string> initial;         ///< Those that start from an input.
+  std::vector<std::string> differentiated;  ///< Those of them whose gradient is wanted.
+  std::vector<std::string> written;         ///< After the last step: all, or none.
+  std::vector<std::string> weighed;         ///< Those of them that have a cotangent.
+  ADHEX_FIELDS(initial, differentiated, written, weighed)
+};
+
 struct Beat {
   std::vector<Stimulus> stimuli;
   Observation observation = Observation::none;
@@ -170,15 +189,21 @@ struct Beat {
   /// stamp, a simulated time would lose most of its digits.
   double clock = 0;
   std::optional<Term> signals;  ///< Set in all beats of a problem that has Signals.
+  /// Only cardiac models take these three. Their arrays are named in observables/names.hpp.
+  std::optional<Repolarisation> repolarisation;
+  std::optional<EndStates> states;
+  std::vector<int> frames;  ///< The steps before which the voltage is written, in order.
   ADHEX_FIELDS(stimuli, observation, weighted, offset, fit_offset, held_out, receivers,
-               trace_observation, trace_weight, gain, fit_gain, recording, clock, signals)
+               trace_observation, trace_weight, gain, fit_gain, recording, clock, signals,
+               repolarisation, states, frames)
   /// A job that needs none of them keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (signals) return 0;
-    if (clock != 0) return 1;
-    if (recording) return 2;
-    if (fit_gain || gain != 1) return 3;
-    return trace_observation ? 5 : 7;
+    if (repolarisation || states || !frames.empty()) return 0;
+    if (signals) return 3;
+    if (clock != 0) return 4;
+    if (recording) return 5;
+    if (fit_gain || gain != 1) return 6;
+    return trace_observation ? 8 : 10;
   }
 
   bool centred() const { return recording && recording->centred; }
@@ -196,6 +221,18 @@ struct Beat {
   bool has_waveforms() const { return traced() || signals; }
 
   Observation of_times() const { return timed() ? observation : Observation::none; }
+  Observation of_repolarisation() const {
+    return repolarisation ? repolarisation->observation : Observation::none;
+  }
+  bool has_recorded_repolarisation() const {
+    return of_repolarisation() == Observation::map ||
+           of_repolarisation() == Observation::electrodes;
+  }
+  bool has_recorded_durations() const { return repolarisation && repolarisation->of_durations; }
+  /// Whether it has recorded repolarisation times, to which the offset and the clock apply too.
+  bool shifts_repolarisation() const {
+    return has_recorded_repolarisation() && !has_recorded_durations();
+  }
   Observation of_traces() const {
     return traced() ? trace_observation.value_or(observation) : Observation::none;
   }
@@ -285,6 +322,8 @@ struct Problem {
   Partition partition() const {
     return {grid, block_counts, sleeps || kept_awake ? band::tile_side : 1};
   }
+  /// Of all beats.
+  std::size_t frame_count() const;
   int rounds() const { return (steps + round_steps - 1) / round_steps; }
 };
 

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include "base/error.hpp"
+#include "model/observables/names.hpp"
 
 namespace adhex::model {
 
@@ -36,8 +37,14 @@ std::vector<Sample> Readout::seeds(std::span<const Sample> samples, const Values
 std::vector<std::string> readout_names(const Problem& problem, int beat) {
   std::vector<std::string> names;
   for (const Observable& output : observables_of(problem.beats[beat]))
-    names.push_back(output.output_name(beat));
+    std::ranges::move(output.output_names(problem.beats[beat], beat), std::back_inserter(names));
   return names;
+}
+
+std::vector<std::string> differentiated_states(const Problem& problem, int beat) {
+  const std::optional<EndStates>& states = problem.beats[beat].states;
+  if (!states) return {};
+  return names_of_states(initial_name, states->differentiated, beat);
 }
 
 // All such names end in their beat's number.
@@ -48,6 +55,7 @@ std::optional<BeatArray> beat_array(const Problem& problem, std::string_view arr
   if (number < 0 || number >= std::ssize(problem.beats)) return std::nullopt;
   const Beat& beat = problem.beats[number];
   for (const Observable& output : observables_of(beat)) {
+    if (!output.traits().is_sampled) continue;
     if (array == output.output_name(number) || array == output.input_names(beat, number).front())
       return BeatArray{&output, &beat};
   }

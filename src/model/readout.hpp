@@ -38,7 +38,10 @@ class Readout {
 /// The names of the beat's outputs.
 std::vector<std::string> readout_names(const Problem& problem, int beat);
 
-/// An output of a beat, or the recording or the cotangent that goes with it.
+/// The inputs with the beat's initial states whose gradient is wanted.
+std::vector<std::string> differentiated_states(const Problem& problem, int beat);
+
+/// A sampled output of a beat, or the recording or the cotangent that goes with it.
 struct BeatArray {
   const Observable* of;
   const Beat* beat;

@@ -6,149 +6,15 @@
 #include "base/numerics.hpp"
 #include "model/band/choice.hpp"
 #include "model/parameter_names.hpp"
-#include "model/reference/electrodes.hpp"
+#include "model/reference/beat_run.hpp"
 #include "model/reference/misfit.hpp"
-#include "model/reference/recorder.hpp"
-#include "model/reference/sleep.hpp"
 #include "model/reference/stencil_reference.hpp"
 
 namespace adhex::model {
 namespace {
 
+using reference::BeatRun;
 using reference::Simulation;
-using reference::State;
-
-/// The first step in which a cell's voltage rose through the threshold.
-struct Crossing {
-  int step = -1;  ///< If there was none.
-  double before = 0;
-  double after = 0;
-};
-
-/// One beat's passes. The forward pass stores the state at the start of each segment, and the
-/// reverse pass recomputes one segment at a time.
-class BeatRun {
- public:
-  BeatRun(const Problem& problem, Simulation& simulation, std::size_t cells,
-          reference::Recorder& recorder, reference::Electrodes& electrodes)
-      : problem_(problem),
-        simulation_(simulation),
-        recorder_(recorder),
-        electrodes_(electrodes),
-        segment_(static_cast<int>(std::sqrt(problem.steps)) + 1),
-        crossings_(cells) {}
-
-  /// Returns false, having given up, if a premise of the band fails. `sleep` is null, or has been
-  /// started. `before_step` is called with each step's number.
-  bool forward(int beat, ReferencePass pass, reference::Sleep* sleep,
-               const std::function<void(int)>& before_step = {}) {
-    std::ranges::fill(crossings_, Crossing{});
-    checkpoints_.clear();
-    cell_steps_ = 0;
-    State state =
-        simulation_.start(problem_.beats[beat], sleep != nullptr ? &sleep->rule() : nullptr);
-    for (int step = 0; step < problem_.steps; ++step) {
-      if (before_step) before_step(step);
-      if (sleep != nullptr) sleep->look(step, state);
-      if (sleep != nullptr && !sleep->rule().holds()) return false;
-      const State before = state;
-      if (pass == ReferencePass::gradient && step % segment_ == 0) checkpoints_.push_back(state);
-      recorder_.read(step, state);
-      simulation_.advance(state, step);
-      electrodes_.read(step, simulation_.last_product());
-      cell_steps_ += simulation_.awake_cells();
-      note_crossings(step, before, state, sleep);
-    }
-    if (!std::ranges::all_of(state, [](double x) { return std::isfinite(x); })) {
-      refuse("the simulation blew up: some values are no longer finite");
-    }
-    return true;
-  }
-
-  /// `missing` stands for a cell that was not activated.
-  Values times(double missing) const {
-    Values times(crossings_.size(), missing);
-    for (std::size_t i = 0; i < times.size(); ++i) {
-      const auto [step, before, after] = crossings_[i];
-      if (step < 0) continue;
-      times[i] = problem_.dt * (step + (simulation_.threshold(i) - before) / (after - before));
-    }
-    return times;
-  }
-
-  /// As Paths needs them.
-  Values rises() const {
-    Values rises;
-    for (const auto& [step, before, after] : crossings_)
-      rises.push_back(step < 0 ? 0 : problem_.dt / (after - before));
-    return rises;
-  }
-
-  void count_cells(ReferenceBeat& summary) const {
-    summary.computed_share =
-        static_cast<double>(cell_steps_) / static_cast<double>(crossings_.size() * problem_.steps);
-    for (const Crossing& crossing : crossings_) {
-      if (crossing.step < 0) ++summary.unactivated;
-      if (crossing.step >= std::int64_t{problem_.steps} * 19 / 20) ++summary.late;
-    }
-  }
-
-  void reverse(const Values& by_time, const Values& by_trace, const Values& by_signal) {
-    State adjoint(simulation_.voltage(crossings_.size()));
-    for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
-      const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
-      const int last = std::min(first + segment_, problem_.steps) - 1;
-      std::vector<State> states{checkpoints_.back()};
-      for (int step = first; step < last; ++step) {
-        states.push_back(states.back());
-        simulation_.advance(states.back(), step);
-      }
-      for (int step = last; step >= first; --step) {
-        seed(step, End::after, by_time, adjoint);
-        simulation_.reverse(states[step - first], step, electrodes_.by_product(step, by_signal),
-                            adjoint);
-        seed(step, End::before, by_time, adjoint);
-        recorder_.seed(step, by_trace, adjoint);
-      }
-    }
-  }
-
- private:
-  enum class End : std::uint8_t { before, after };
-
-  void note_crossings(int step, const State& before, const State& after, reference::Sleep* sleep) {
-    for (std::size_t i = 0; i < crossings_.size(); ++i) {
-      const Crossing now{step, before[simulation_.voltage(i)], after[simulation_.voltage(i)]};
-      const double threshold = simulation_.threshold(i);
-      if (crossings_[i].step < 0 && now.before < threshold && threshold <= now.after) {
-        crossings_[i] = now;
-        if (sleep != nullptr) sleep->note_crossing(i, step);
-      }
-    }
-  }
-
-  /// Adds the loss's derivative by the voltage at one end of `step`, for the cells that cross in
-  /// it.
-  void seed(int step, End end, const Values& by_time, State& adjoint) const {
-    for (std::size_t i = 0; i < crossings_.size(); ++i) {
-      const auto [crossed, before, after] = crossings_[i];
-      if (crossed != step) continue;
-      const double threshold = simulation_.threshold(i);
-      const double slope = end == End::before ? threshold - after : before - threshold;
-      adjoint[simulation_.voltage(i)] +=
-          by_time[i] * problem_.dt * slope / ((after - before) * (after - before));
-    }
-  }
-
-  const Problem& problem_;
-  Simulation& simulation_;
-  reference::Recorder& recorder_;
-  reference::Electrodes& electrodes_;
-  int segment_;
-  std::vector<Crossing> crossings_;
-  std::vector<State> checkpoints_;
-  std::uint64_t cell_steps_ = 0;
-};
 
 TissueSizes tissue_sizes(const Problem& problem, const Cells& cells,
                          const ReferenceInputs& inputs) {
@@ -213,11 +79,11 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
   passages.assign(problem.beats.size(), {});
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     reference::Recorder recorder(problem, problem.beats[beat], cells, equation.info());
-    BeatRun run(problem, simulation, cells.owned_count(), recorder, electrodes);
+    BeatRun run(problem, beat, cells, inputs, simulation, recorder, electrodes);
     const auto misfit = [&](Arrivals* arrivals) {
       return reference::beat_misfit(problem, beat, cells, inputs,
                                     run.times(problem.dt * problem.steps), recorder.traces(),
-                                    arrivals);
+                                    arrivals, run.repolarisation(problem.dt * problem.steps));
     };
     const auto look_at_residuals = [&](int step) {
       if (care != Care::least || step == 0 || step != width.far_step) return;
@@ -227,7 +93,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
           is_far_from_a_fit(problem, problem.beats[beat], arrivals.sums()));
     };
     if (sleep) sleep->rule().start(beat, width);
-    bool held = !dense && run.forward(beat, pass, sleep ? &*sleep : nullptr, look_at_residuals);
+    bool held = !dense && run.forward(pass, sleep ? &*sleep : nullptr, look_at_residuals);
     if (held && sleep) held = std::isfinite(sleep->rule().amplification());
     if (held && sleep && pass == ReferencePass::gradient) {
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
@@ -239,19 +105,19 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
       passages[beat].is_far = sleep->rule().width().is_far;
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
-    if (!held) run.forward(beat, pass, nullptr);
+    if (!held) run.forward(pass, nullptr);
     reference::Misfit found = misfit(nullptr);
     add_signals(problem, beat, inputs, electrodes.signals(), found);
-    auto& [summary, by_time, by_trace, by_signal] = found;
+    ReferenceBeat& summary = found.summary;
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
-      run.reverse(by_time, by_trace, by_signal);
+      run.reverse(found);
       std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));
     }
     result.loss += summary.misfit;
     result.beats.push_back(summary);
-    result.outputs[activation_name(beat)] = run.times(std::numeric_limits<double>::quiet_NaN());
+    result.outputs.merge(run.take_outputs());
     if (problem.beats[beat].traced()) result.outputs[traces_name(beat)] = recorder.traces();
     if (problem.signals) result.outputs[signals_name(beat)] = electrodes.signals();
   }

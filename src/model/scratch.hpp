@@ -7,7 +7,16 @@
 namespace adhex::model {
 
 /// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
-enum class Scratch : std::uint8_t { wavefront, tile, forcing, windows, carries, crossings, count };
+enum class Scratch : std::uint8_t {
+  wavefront,
+  tile,
+  forcing,
+  windows,
+  carries,
+  crossings,
+  falls,
+  count
+};
 double* scratch(Scratch use, std::size_t count);
 
 }  // namespace adhex::model

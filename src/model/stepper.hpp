@@ -10,6 +10,13 @@ namespace adhex::model {
 
 enum class Taped : bool { no, yes };
 
+/// A frame while it is taken: the first state of the owned cells, before a step.
+struct Exposure {
+  int step = 0;
+  Values voltage;     ///< An owned vector, which is zero at first.
+  Parity parity = 0;  ///< A running one.
+};
+
 /// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
 /// parts of a round to that thread's helpers: see base/pipeline.hpp.
 class Stepper {
@@ -51,9 +58,11 @@ class Stepper {
 
   /// Takes the state, with filled ghosts, through one round. If it is taped, records what
   /// reverse() needs. Appends to `samples`, sorted by (step, cell), the owned cells that cross the
-  /// threshold for the first time, every receiver and every electrode. A recomputation passes no
-  /// `samples`.
+  /// threshold for the first time or repolarise, every receiver and every electrode. A
+  /// recomputation passes no `samples`.
   virtual void advance(Round round, Taped taped, std::vector<Sample>* samples) = 0;
+  /// Has the next advance() fill these, whose steps lie within its round or at its ends.
+  virtual void expose(std::span<Exposure> frames) { ADHEX_CHECK(frames.empty()); }
   /// Electrodes' samples are computed a few steps' at a time, and are 0 until then. This computes
   /// all that are left, as the last round does. It keeps the list's parity, since it writes each
   /// value as both `before` and `after`. No bit depends on when it is called.
@@ -69,6 +78,8 @@ class Stepper {
 
   /// Zeroes the adjoint and the gradient's accumulators.
   virtual void start_adjoint() = 0;
+  /// An owned vector of what each cell's adjoint is scaled by. Beats with EndStates need it.
+  virtual Values adjoint_factors() const { return {}; }
   /// After that: all of the beat's seeds, which stay in place. A stepper may work ahead on them.
   virtual void preview_seeds(std::span<const Sample> /*seeds*/) {}
 

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include <regex>
 #include "driver/register_names.hpp"
 #include "fit/error_bars.hpp"
 #include "fit/registers.hpp"
 #include "fit/trust.hpp"
 #include "formats/result/names.hpp"
+#include "model/observables/names.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 #include "protocol/speed_curve.hpp"
@@ -50,9 +52,10 @@ bool has_a_stem(const std::string& name) {
       stem_of(model::weights_name(0)), stem_of(setup::region_name(0, 0)),
       stem_of(driver::pull_name(0)),   stem_of(driver::change_name(0))};
   static const NameSet before_numbers{
-      stem_of(model::pixels_name(0)), stem_of(model::centres_name(0)),
-      stem_of(model::signals_name(0)), stem_of(model::lead_field_name(0)),
-      stem_of(formats::held_out_name(0))};
+      stem_of(model::pixels_name(0)),     stem_of(model::centres_name(0)),
+      stem_of(model::signals_name(0)),    stem_of(model::lead_field_name(0)),
+      stem_of(formats::held_out_name(0)), stem_of(model::repolarisation_name(0))};
+  if (std::regex_match(name, std::regex(R"((initial_\w+|final_\w*|voltage_\d+)_\d+)"))) return true;
   return std::ranges::any_of(before_any,
                              [&](const auto& stem) { return name.starts_with(stem); }) ||
          (stem_of(name) != name && before_numbers.contains(stem_of(name)));

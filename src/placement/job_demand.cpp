@@ -109,7 +109,9 @@ Demand demand_of(const Job& job, Awake awake) {
   }
   price_exchanges(job, demand);
   demand.savings = mean_savings(job, demand.awake, prints);
-  if (job.kind != JobKind::verify) demand.beats = static_cast<int>(problem.beats.size());
+  // Only the first team writes frames, and a fit does so only in its last evaluation.
+  const bool films = job.kind != JobKind::fit && problem.frame_count() > 0;
+  if (job.kind != JobKind::verify && !films) demand.beats = static_cast<int>(problem.beats.size());
   return demand;
 }
 

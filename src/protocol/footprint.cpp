@@ -169,13 +169,14 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   const std::uint64_t wanted =
       std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
   const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size() - inputs_of_signals(job);
+  const std::uint64_t readouts = problem.beats.size() + model::further_fields(problem);
   // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
   // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
-  const std::uint64_t for_ending = (job.kind == JobKind::fit ? 3 * problem.beats.size() : 0) +
-                                   (job.fit.members > 0 ? 6 * wanted + 1 : 0);
+  const std::uint64_t for_ending =
+      (job.kind == JobKind::fit ? 3 * readouts : 0) + (job.fit.members > 0 ? 6 * wanted + 1 : 0);
   // With several starts it keeps the best one's fields, and copies of the stand-ins for inputs.
   const std::uint64_t for_starts = job.fit.inside.empty() ? 0 : wanted + 3 * job.fit.inside.size();
-  const std::uint64_t outputs = problem.beats.size() + wanted + for_ending + for_starts;
+  const std::uint64_t outputs = readouts + wanted + for_ending + for_starts;
   const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
 
   const std::uint64_t geometry =
@@ -202,6 +203,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.disk =
       print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
+  print.disk += owned * problem.frame_count();
   print.save = save;
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
   return print;

@@ -7,6 +7,8 @@
 
 #include "fit/curvature.hpp"
 #include "fit/starts.hpp"
+#include "model/beat_memory.hpp"
+#include "model/observables/names.hpp"
 #include "model/readout.hpp"
 #include "protocol/piece.hpp"
 
@@ -26,12 +28,18 @@ std::uint64_t output_bytes(const Job& job) {
   const model::Problem& problem = job.problem;
   std::uint64_t field = 0;
   for (const model::BlockInfo& block : problem.blocks) field += block.cells * sizeof(double);
-  std::uint64_t readouts = 0;
+  // Frames are written beside the beat's own saves, which can't be given up for them.
+  const std::uint64_t frames = problem.frame_count();
+  const std::uint64_t beside_frames = frames == 0 || job.resources.save_every == 0
+                                          ? 0
+                                          : 8 * equation_of(problem).info().states.size();
+  std::uint64_t readouts = (model::further_fields(problem) + frames + beside_frames) * field;
   for (const model::Beat& beat : problem.beats) {
     for (const model::Observable& output : observables_of(beat)) {
       const std::optional<model::Table> table = output.table(problem, beat);
-      readouts += table ? table->size() * sizeof(double) : field;
+      if (table) readouts += table->size() * sizeof(double);
     }
+    if (beat.timed()) readouts += field;
   }
   if (job.kind == JobKind::forward) return readouts;
   const std::uint64_t wanted =
@@ -83,6 +91,8 @@ std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>
   for (int number = 0; const model::Beat& beat : problem.beats) {
     const std::string recorded = model::recorded_name(beat, number);
     if (beat.listed()) lists.insert({recorded, fit::inside_name(recorded)});
+    if (beat.of_repolarisation() == model::Observation::electrodes)
+      lists.insert(model::observed_repolarisation_name(number));
     if (beat.traced()) traced[model::observed_traces_name(beat, number)] = &beat;
     ++number;
   }

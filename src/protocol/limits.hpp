@@ -29,6 +29,10 @@ inline constexpr std::size_t leads = 4096;  ///< And electrodes of signals.
 inline constexpr std::size_t lead_fields = 256;
 /// Leads or electrodes, times samples, times beats. Their exact sums still fit a message.
 inline constexpr std::uint64_t signal_values = std::uint64_t{1} << 23;
+inline constexpr std::size_t frames_per_beat = 1000;
+/// Of a job. A save's record names every frame, and has a checksum of each block's piece of it.
+inline constexpr std::size_t frames = 8000;
+inline constexpr std::size_t frame_pieces = 1 << 19;
 inline constexpr std::size_t inputs = 512;
 inline constexpr int iterations = 5000;
 inline constexpr int regions = 4096;

@@ -132,6 +132,17 @@ struct Capture {
   bool operator==(const Capture&) const = default;
 };
 
+/// Its members are as those of a BeatOutcome for activation times.
+struct RepolarisationOutcome {
+  std::uint64_t unrepolarised = 0;
+  std::optional<double> rms;  ///< Set if times or durations were recorded.
+  std::optional<double> held_out_rms;
+  double unreached = 0;
+  std::optional<fit::Findings> findings;
+  double usual = 0;  ///< ms. The RMS of the simulated times or durations, where they were recorded.
+  ADHEX_FIELDS(unrepolarised, rms, held_out_rms, unreached, findings, usual)
+};
+
 struct BeatOutcome {
   double misfit = 0;
   double offset = 0;
@@ -151,9 +162,10 @@ struct BeatOutcome {
   std::optional<double> signal_rms;  ///< These three are as those of the traces.
   std::optional<double> held_out_signal_rms;
   double signal_gain = 1;
+  std::optional<RepolarisationOutcome> repolarisation;
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
                gain, unreached, findings, computed_share, ran_densely, at_guess, signal_rms,
-               held_out_signal_rms, signal_gain)
+               held_out_signal_rms, signal_gain, repolarisation)
 };
 
 /// One of `verify`'s tests.

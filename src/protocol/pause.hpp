@@ -15,7 +15,7 @@ enum class Pause : std::uint8_t { none, wanted, over };
 
 using Inputs = decltype(Job::inputs);
 
-/// Only a gradient of one beat, whose losses are all cotangents.
+/// Only a gradient of one beat without frames, whose losses are all cotangents.
 bool can_pause(const Job& job);
 
 /// The inputs of such a job that may be replaced.

@@ -6,6 +6,7 @@
 #include <array>
 #include <span>
 
+#include <set>
 #include "protocol/in_openssl.hpp"
 #include "protocol/work_meter.hpp"
 #include "sweep/item.hpp"
@@ -72,8 +73,9 @@ PieceId Manifest::piece(const ItemId& item, std::uint32_t block) const {
 
 Manifest Manifest::only(const std::vector<std::string>& names) const {
   Manifest part;
+  const std::set<std::string_view> wanted(names.begin(), names.end());
   for (const ItemId& item : items) {
-    if (std::ranges::count(names, item.name) == 0) continue;
+    if (!wanted.contains(item.name)) continue;
     part.items.push_back(item);
     part.placements.try_emplace(item.epoch, placements.at(item.epoch));
     if (const auto found = sums.find(item.name); found != sums.end()) part.sums.insert(*found);
@@ -81,7 +83,10 @@ Manifest Manifest::only(const std::vector<std::string>& names) const {
   return part;
 }
 
+// A driver lists the items by name, and a movie has thousands.
 const ItemId* Manifest::find(std::string_view name) const {
+  const auto sorted = std::ranges::lower_bound(items, name, {}, &ItemId::name);
+  if (sorted != items.end() && sorted->name == name) return &*sorted;
   const auto item = std::ranges::find(items, name, &ItemId::name);
   return item == items.end() ? nullptr : &*item;
 }

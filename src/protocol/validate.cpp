@@ -9,7 +9,9 @@
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
 #include "model/larchmont.hpp"
+#include "model/observables/names.hpp"
 #include "model/sources.hpp"
+#include "model/tissue.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/work_meter.hpp"
@@ -193,6 +195,70 @@ void validate_signals(const Job& job) {
   }
 }
 
+void validate_repolarisation(const Job& job, const model::Repolarisation& asked, int beat) {
+  using enum model::Observation;
+  const double threshold = job.problem.parameters[model::threshold_parameter].uniform.value();
+  positive("the threshold less the repolarisation's", threshold - asked.threshold);
+  positive("the repolarisation's weight", asked.weight);
+  const bool is_recorded = job.problem.beats[beat].has_recorded_repolarisation();
+  if (asked.observation >= traces || (asked.of_durations && !is_recorded))
+    bad_input("a beat's observation does not suit its repolarisation");
+  if (asked.observation != none) require_input(job, model::observed_repolarisation_name(beat));
+  if (asked.weighted) require_input(job, model::repolarisation_weights_name(beat));
+}
+
+/// Whether `part` has some of the names of `all`, in their order.
+bool is_part_of(const std::vector<std::string>& part, const std::vector<std::string>& all) {
+  auto next = all.begin();
+  return std::ranges::all_of(part, [&](const std::string& name) {
+    next = std::find(next, all.end(), name);
+    return next != all.end() && *next++ == name;
+  });
+}
+
+/// A state's name is part of the names of files, on the nodes and in the result.
+void validate_end_states(const Job& job, const model::EndStates& states, int beat) {
+  std::vector<std::string> all;
+  for (const model::StateInfo& state : equation_of(job.problem).info().states) {
+    const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_'; };
+    if (!std::ranges::all_of(state.name, is_plain) || std::ranges::count(all, state.name) > 0) {
+      bad_input(
+          "to be given or written, each state needs a name of its own, of letters, digits and '_', "
+          "unlike \"{}\"",
+          state.name);
+    }
+    all.push_back(state.name);
+  }
+  const bool has_gradient = job.kind == JobKind::gradient || job.kind == JobKind::verify;
+  if (!is_part_of(states.initial, all) || !is_part_of(states.differentiated, states.initial) ||
+      !is_part_of(states.written, all) || !is_part_of(states.weighed, states.written) ||
+      (!has_gradient && !states.differentiated.empty()) ||
+      (job.kind == JobKind::fit && !states.weighed.empty())) {
+    bad_input("a beat's initial and final states do not suit its job");
+  }
+  for (const std::string& state : states.initial)
+    require_input(job, model::initial_name(state, beat));
+  for (const std::string& state : states.weighed)
+    require_input(job, model::final_cotangent_name(state, beat));
+}
+
+void validate_further_outputs(const Job& job, int number) {
+  const model::Problem& problem = job.problem;
+  const model::Beat& beat = problem.beats[number];
+  if (!beat.repolarisation && !beat.states && beat.frames.empty()) return;
+  if (equation_of(problem).scalar_cell() == nullptr)
+    bad_input("only cardiac models have repolarisation, snapshots, and initial and final states");
+  if (beat.repolarisation) validate_repolarisation(job, *beat.repolarisation, number);
+  if (beat.states) validate_end_states(job, *beat.states, number);
+  within("a beat's number of frames", beat.frames.size(), std::size_t{0}, limits::frames_per_beat);
+  within("the job's number of frames", problem.frame_count(), std::size_t{0}, limits::frames);
+  within("the number of frames times that of blocks", problem.frame_count() * problem.blocks.size(),
+         std::size_t{0}, limits::frame_pieces);
+  int last = 0;
+  for (const int step : beat.frames)
+    within("a frame's step", step, std::exchange(last, step), problem.steps);
+}
+
 void validate_beats(const Job& job, const model::EquationInfo& equation) {
   within("the number of beats", job.problem.beats.size(), std::size_t{1}, limits::beats);
   int number = 0;
@@ -210,6 +276,7 @@ void validate_beats(const Job& job, const model::EquationInfo& equation) {
       require_input(job, model::observed_traces_name(beat, number));
     }
     validate_readout(job.problem, beat, equation.readout);
+    validate_further_outputs(job, number);
     if (beat.recording && beat.recording->pixelated) require_input(job, model::pixels_name(number));
     if (beat.centred()) require_input(job, model::centres_name(number));
     if (beat.weighted) require_input(job, model::weights_name(number));

@@ -50,6 +50,17 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   outcome.signal_gain = alignment.gains.signals;
   if (beat.has_recorded_signals()) outcome.signal_rms = terms.signals.outcome.rms;
   outcome.held_out_signal_rms = terms.signals.outcome.held_out_rms;
+  if (!beat.repolarisation) return state;
+
+  RepolarisationOutcome& found = outcome.repolarisation.emplace();
+  found.unrepolarised = static_cast<std::uint64_t>(sums.repolarisation.never.value());
+  const BeatState& term = terms.repolarisation;
+  if (!beat.has_recorded_repolarisation() || term.weight <= 0) return state;
+  state.repolarisation_weight = term.weight;
+  found.rms = term.outcome.rms;
+  found.held_out_rms = term.outcome.held_out_rms;
+  found.unreached = term.outcome.unreached;
+  found.usual = std::sqrt(sums.repolarisation.simulated_square.value() / term.weight);
   return state;
 }
 

@@ -26,9 +26,13 @@ struct BeatState {
   model::Passage passage;                  ///< Of a beat that slept, if its gradient is handed out.
   std::vector<fit::Front> sites;           ///< In a fit's search. See fit/site_fronts.hpp.
   double signal_weight = 0;                ///< As trace_weight, after smoothing.
+  double repolarisation_weight = 0;        ///< As `weight`.
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
-               passage, sites, signal_weight)
-  std::uint32_t unwritten_fields() const { return signal_weight != 0 ? 0 : sites.empty() ? 2 : 1; }
+               passage, sites, signal_weight, repolarisation_weight)
+  std::uint32_t unwritten_fields() const {
+    if (repolarisation_weight != 0) return 0;
+    return signal_weight != 0 ? 1 : sites.empty() ? 3 : 2;
+  }
 };
 
 /// From the sums of a Measure with this alignment.
@@ -60,8 +64,10 @@ struct Ending {
   std::vector<fit::Texture> textures;  ///< For each unknown.
   int members = 0;                     ///< Finished ones.
   std::optional<double> loss;          ///< Of the fitted fields, if it is not the last iteration's.
+  /// Once only the frames are left to write: the names of all other outputs.
+  std::vector<std::string> outputs;
   ADHEX_FIELDS(history, verdict, beats, unused, ended_early, radius, probes, has_trust, textures,
-               members, loss)
+               members, loss, outputs)
 };
 
 /// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.

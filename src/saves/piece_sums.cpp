@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/beat_memory.hpp"
 #include "protocol/limits.hpp"
 #include "sweep/saves.hpp"
 
@@ -28,6 +29,7 @@ std::uint8_t sum_length(const Assignment& assignment, int depth) {
   const std::size_t items =
       depth + sweep::chunk_ends(problem, 2 * problem.rounds()).size() + other_items_of_passes +
       problem.beats.size() * (fits ? most_items_of_fitted_beat : items_of_beat) +
+      model::further_fields(problem) * (fits ? 3 : 1) + problem.frame_count() +
       fields * (fits ? most_items_of_fitted_field : 1);
   const std::size_t blocks = assignment.placement.node_of_block.size();
   const std::size_t wanted = longest_short_sum / (blocks <= most_blocks_with_long_sums ? 1 : 2);

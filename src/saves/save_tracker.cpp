@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "model/observables/names.hpp"
 #include "saves/fixed_saves.hpp"
 #include "saves/job_state.hpp"
 #include "sweep/saves.hpp"
@@ -56,7 +57,8 @@ SaveTracker::SaveTracker(const Assignment& assignment, const CheckpointPlan& pla
   if (!last_) return;
   for (const ItemId& id : last_->manifest.items) {
     if (role_of(id.name) == Role::kept) kept_[id.name] = id;
-    if (role_of(id.name) == Role::carried) carried_[id.name] = id;
+    if (role_of(id.name) == Role::carried)
+      (Item::named(id.name).kind == Item::Kind::frame ? frames_ : carried_)[id.name] = id;
   }
   take_up(rest_of(last_->position.beat));
 }
@@ -187,6 +189,34 @@ sweep::Forward SaveTracker::begin_beat(const Progress& point, int end, const swe
   return op;
 }
 
+void SaveTracker::film() {
+  const model::Problem& problem = assignment_.job.problem;
+  const Beat& beat = beat_.value();
+  const int number = beat.point.position.beat;
+  ADHEX_CHECK(beat.end == number + 1);
+  for (std::size_t frame = 0; const int step : problem.beats[number].frames) {
+    const std::string name = model::frame_name(number, frame++);
+    const int tick = sweep::frame_tick(problem, step);
+    if (tick > first_tick()) frames_[name] = item(beat.first_save + tick, name);
+    ADHEX_CHECK(frames_.contains(name));
+  }
+}
+
+SaveTracker::Items SaveTracker::with_frames(Items items, std::uint32_t save) const {
+  for (const auto& [name, id] : frames_) {
+    if (id.epoch < assignment_.epoch || id.save <= save) items[name] = id;
+  }
+  return items;
+}
+
+sweep::Names SaveTracker::inherited_frames() const {
+  sweep::Names names;
+  for (const auto& [name, id] : frames_) {
+    if (id.epoch < assignment_.epoch) names.push_back(name);
+  }
+  return names;
+}
+
 void SaveTracker::end_beat(bool last) {
   // A finished beat's map never changes, but the gradient does with each beat.
   std::erase_if(carried_, [&](const auto& entry) {
@@ -296,7 +326,8 @@ std::optional<Progress> SaveTracker::next_record() {
     const bool of_start =
         tick == opening_tick && !is_lossless(schedule().shape.segments, schedule().work, tick);
     if (!of_start) progress.position = plan_.at_tick(progress.position, tick);
-    progress.manifest = manifest_of(of_start ? items_at_start() : items_at(tick));
+    progress.manifest =
+        manifest_of(with_frames(of_start ? items_at_start() : items_at(tick), latest));
     std::erase_if(progress.manifest.first_beats,
                   [&](const auto& of) { return of.second == progress.position.beat; });
     progress.left_over = left_over();
@@ -335,6 +366,11 @@ std::optional<Progress> SaveTracker::make_room() {
       *waiting > last_number() + 2 && std::ranges::any_of(last.manifest.items, is_carried);
   Progress progress = keeps_beats ? before_beat(last) : before_evaluation(last);
   progress.save = *waiting - (keeps_beats ? 2 : 1);
+  if (!frames_.empty()) {  // No block has them any more, and the result is about to name them.
+    Items left;
+    for (const ItemId& id : progress.manifest.items) left[id.name] = id;
+    progress.manifest = manifest_of(with_frames(std::move(left), progress.save));
+  }
   progress.holds_last = false;
   return progress;
 }

@@ -31,6 +31,11 @@ class SaveTracker {
   /// Of the kept registers.
   Manifest manifest() const { return manifest_of(kept_); }
 
+  /// Those, and the frames.
+  Manifest result_manifest() const { return manifest_of(with_frames(kept_, next_)); }
+  /// The frames that earlier epochs have written.
+  sweep::Names inherited_frames() const;
+
   /// Orders the saving of registers within a beat, for a client to read. No record names them, and
   /// none frees them before the beat has ended. A later keep() does not write them again.
   sweep::Keep show(const sweep::Names& registers);
@@ -53,6 +58,8 @@ class SaveTracker {
   /// Opens the saves of the beats from `point` to `end`. Returns their op, for the first team.
   sweep::Forward begin_beat(const Progress& point, int end, const sweep::Names& carried,
                             bool reverse);
+  /// Says that the open beat, which runs alone, writes its frames.
+  void film();
   /// With `last`, the evaluation ends too.
   void end_beat(bool last);
   /// Ends the beat, so that it can begin again in another way.
@@ -106,6 +113,8 @@ class SaveTracker {
   std::vector<schedule::Checkpoint> checkpoints_at(int tick);
   /// Whether that is before the last record, unless the beat has been begun again since.
   bool goes_back(const Position& to) const;
+  /// `items`, and the frames that have been written by the save of this number.
+  Items with_frames(Items items, std::uint32_t save) const;
   Items items_at_start() const;
   Items items_at(int tick);
 
@@ -128,6 +137,7 @@ class SaveTracker {
   std::optional<Progress> commit_;
   std::optional<Beat> beat_;
   Items carried_;
+  Items frames_;  ///< Of the finished beats, and all that the open one will have.
   std::optional<ItemId> all_samples_;
   Items inherited_;  ///< The checkpoints and chunks that the beat goes on from.
 };

@@ -13,7 +13,8 @@ struct BeatData {
   std::vector<model::Sample> samples;
   std::vector<Bytes> checkpoints;  ///< By slot. Each is held to its state's hash when it is used.
   std::vector<model::Sample> seeds;
-  Fields gradient;  ///< Padded, and without what the stepper's accumulators hold.
+  Fields gradient;                  ///< Padded, and without what the stepper's accumulators hold.
+  std::vector<Bytes> final_states;  ///< From a save, on their way into the registers.
 
   Parity samples_parity = 0;
   Parity seeds_parity = 0;

@@ -8,6 +8,7 @@
 #include "fit/starts.hpp"
 #include "model/grain.hpp"
 #include "model/larchmont.hpp"
+#include "model/observables/names.hpp"
 #include "model/sources.hpp"
 #include "sweep/observer.hpp"
 
@@ -184,6 +185,9 @@ void Block::check_size(const std::string& input, const Values& values) const {
     const model::Beat& given = problem_->beats[beat];
     const std::string recorded = model::recorded_name(given, beat);
     if (given.listed() && (input == recorded || input == fit::inside_name(recorded))) return;
+    if (given.of_repolarisation() == model::Observation::electrodes &&
+        input == model::observed_repolarisation_name(beat))
+      return;
   }
   const std::size_t size = model::piece_size(*problem_, input, *cells_);
   if (values.size() != size) {
@@ -260,17 +264,10 @@ Routine Block::run(const Keep& op) {
   co_await context_.port.ask(&save);
 }
 
-Values Block::shifted(const std::string& name, double shift) const {
-  Values values = get(name);
-  if (shift == 0) return values;
-  const Values& direction = get(direction_name(name));
-  for (std::size_t i = 0; i < values.size(); ++i) values[i] += shift * direction[i];
-  return values;
-}
-
 Routine Block::run(const Prepare& op) {
   ghosts_->set_evaluation(op.evaluation);
   ghosts_->set_beat(0);
+  passes_->ends().prepare(op);
   const auto shifts = [&](const std::string& name) {
     return std::ranges::count(op.shifted, name) != 0;
   };
@@ -278,11 +275,12 @@ Routine Block::run(const Prepare& op) {
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.uniform) continue;
     Values moved;
-    if (shifts(parameter.name)) moved = shifted(parameter.name, op.shift);
+    if (shifts(parameter.name)) moved = shifted(registers_, parameter.name, op.shift);
     co_await pad(parameter.name, moved.empty() ? get(parameter.name) : moved, fields);
   }
   if (registers_.contains(model::sources_name)) {
-    const Values numbers = shifted(model::sources_name, shifts(model::sources_name) ? op.shift : 0);
+    const Values numbers =
+        shifted(registers_, model::sources_name, shifts(model::sources_name) ? op.shift : 0);
     change_problem([&](model::Problem& own) { model::place_sources(numbers, own); });
   }
   for (const model::Beat& beat : problem_->beats) {
@@ -303,6 +301,7 @@ Routine Block::run(const Prepare& op) {
 
 Routine Block::run(const Forward& op) {
   co_await passes_->forward(op);
+  totals_.digest.add(passes_->digest_of_frames());
   totals_.bands.resize(context_.team.number + 1);
   totals_.bands.back() = passes_->band_totals(info_.id);
   if (op.reversed && model::may_round_adjoint(*problem_, problem_->beats[op.beat])) {
@@ -343,9 +342,12 @@ Routine Block::run(const Reverse& op) {
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.differentiate) gradient.padded[parameter.name].resize(info_.padded);
   }
-  auto seeds = outputs_->seeds(get(op.pull));
+  const Values& pull = get(op.pull);
+  auto seeds = outputs_->seeds(pull);
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
-  co_await passes_->reverse(std::move(seeds), gradient, op.scale);
+  const std::span<const double> final_pull = outputs_->on_final_states(pull);
+  if (problem_->beats[passes_->beat()].states) get(op.pull);  // So that it is checked once more.
+  co_await passes_->reverse(std::move(seeds), final_pull, gradient, op.scale);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   Parity stored = 0;  // A scatter-add leaves zeros in the ghosts, so the owned cells have it all.
   for (auto& entry : gradient.padded) {
@@ -381,6 +383,17 @@ Routine Block::run(const Seal& op) {
   }
   add_count(broken);
   co_return;
+}
+
+Routine Block::run(const SealFrames& op) {
+  for (const std::string& name : op.frames) {
+    Fetch fetch;
+    fetch.names.push_back(name);
+    co_await context_.port.ask(&fetch);
+    const Values values = fetch.pieces.front().to_vector<double>();
+    if (values.size() != info_.cells) throw Unreadable(name, "it has another number of cells");
+    totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
+  }
 }
 
 Routine Block::run(const fit::CellOp& op) {

@@ -53,6 +53,7 @@ class Block {
   Routine run(const Reverse& op);
   Routine run(const Settle& op);
   Routine run(const Seal& op);
+  Routine run(const SealFrames& op);
   Routine run(const fit::FieldOp& op);
   Routine run(const fit::CellOp& op);
   // In block_look.cpp.
@@ -63,7 +64,7 @@ class Block {
   Routine run(const Weigh& op);
   Routine run(const CountReceivers& op);
   Routine run(const MeasureShared& op);
-  Routine rerecord_times(const Rerecord& op);
+  Routine rerecord_times(const Rerecord& op, model::Output kind);
   void rerecord_waveforms(const Rerecord& op, const model::Observable& of);
   void restore_inputs();
   // In block_teams.cpp.
@@ -72,7 +73,8 @@ class Block {
   // In block_screen.cpp.
   Routine run(const SetAside& op);
   Routine run(const Screen& op);
-  fit::Screening screen(const Screen& op) const;
+  fit::Screening screen(const Screen& op, model::Output kind) const;
+  void add_screening(const Screen& op, model::Output kind, std::vector<fit::Screening>& to) const;
   Routine note_site_leads();
   // In block_checks.cpp.
   Routine run(const Direct& op);
@@ -113,8 +115,6 @@ class Block {
 
   void build(const Bytes& mask, const Hosts& hosts = {});
   void check_cells() const;
-  /// A register, moved by `shift` times its direction.
-  Values shifted(const std::string& name, double shift) const;
   void check_size(const std::string& input, const Values& values) const;
   const Values& get(const std::string& name) const { return registers_.read(name); }
   /// These cover the coarse block that it hosts too. See fit::Registers.

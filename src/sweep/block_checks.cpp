@@ -31,21 +31,26 @@ Values small_integers(Values values) {
 }  // namespace
 
 Routine Block::run(const Direct& /*op*/) {
+  Names names;
   for (const model::Parameter& parameter : problem_->parameters) {
-    if (!parameter.differentiate) continue;
-    Values direction = noise(*cells_, cells_->owned(), Digest::key(parameter.name));
-    const Values& values = get(parameter.name);
-    const std::string of_gradient = model::gradient_name(parameter.name);
+    if (parameter.differentiate) names.push_back(parameter.name);
+  }
+  for (int beat = 0; beat < std::ssize(problem_->beats); ++beat)
+    std::ranges::move(differentiated_states(*problem_, beat), std::back_inserter(names));
+  for (const std::string& name : names) {
+    Values direction = noise(*cells_, cells_->owned(), Digest::key(name));
+    const Values& values = get(name);
+    const std::string of_gradient = model::gradient_name(name);
     const Values* gradient = registers_.contains(of_gradient) ? &get(of_gradient) : nullptr;
     for (std::size_t i = 0; i < direction.size(); ++i) {
       // Uphill, so that gradient times direction does not cancel.
       const bool falls = gradient != nullptr && (*gradient)[i] < 0;
       // A share of the value would leave a 0 where it is, and only stretch a fibre along an axis.
-      const bool absolute = values[i] == 0 || model::is_fibre(parameter.name);
+      const bool absolute = values[i] == 0 || model::is_fibre(name);
       direction[i] =
           (falls ? -1 : 1) * (absolute ? 1 : std::abs(values[i])) * (0.75 + direction[i] / 4);
     }
-    registers_[direction_name(parameter.name)] = std::move(direction);
+    registers_[direction_name(name)] = std::move(direction);
   }
   co_return;
 }
@@ -62,8 +67,9 @@ Routine Block::run(const Tangent& op) {
   std::vector<model::Sample> tangents;
   co_await passes_->tangent(op, direction.padded, tangents);
   direction.check();
-  registers_[op.into] =
-      model::Readout(*problem_, op.beat, *cells_).tangent(passes_->samples(), tangents);
+  const model::Readout readout(*problem_, op.beat, *cells_);
+  Values& change = registers_[op.into] = readout.tangent(passes_->samples(), tangents);
+  passes_->ends().end_tangent(std::span(change).subspan(readout.start(model::Output::states)));
 }
 
 Routine Block::run(const Dot& op) {

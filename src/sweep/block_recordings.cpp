@@ -16,27 +16,31 @@ std::string replaced_name(const std::string& input) { return "replaced." + input
 
 }  // namespace
 
-Routine Block::rerecord_times(const Rerecord& op) {
-  const model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat));
-  const std::string name = model::activation_name(op.beat);
+Routine Block::rerecord_times(const Rerecord& op, model::Output kind) {
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat), kind);
+  const Names names = observable(kind).compared_names(problem_->beats[op.beat], op.beat);
+  const double offset = loss.offset_in(op.alignment);
+  const std::uint64_t seed = op.seed + static_cast<std::uint64_t>(kind);
   Values times;
   Values errors;
   if (!op.sizes) {
-    co_await outputs_->read_for(loss, fitted_name(name), times);
+    Names fitted(names.size());
+    std::ranges::transform(names, fitted.begin(), fitted_name);
+    co_await outputs_->read_all_for(loss, fitted, times);
     loss.rerecorded(times, [&](const Recorded& at) {
       constexpr double most_by_noise = 4;  // A wrong annotation stays one, and so does a misfit.
-      const double residual = at.simulated + op.alignment.offset - at.observed;
+      const double residual = at.simulated + offset - at.observed;
       const double noise = at.weight > 0 ? op.noise / std::sqrt(at.weight) : 0;
       const double size = std::abs(residual) > most_by_noise * noise ? residual : noise;
-      return errors.emplace_back(fit::seeded_sign(op.seed, at.point) * size);
+      return errors.emplace_back(fit::seeded_sign(seed, at.point) * size);
     });
   }
-  co_await outputs_->read_for(loss, name, times);
+  co_await outputs_->read_all_for(loss, names, times);
   auto error = errors.begin();
-  registers_[op.into.times] = loss.rerecorded(times, [&](const Recorded& at) {
-    if (!op.sizes) return at.simulated + op.alignment.offset + *error++;
-    const double size = at.weight > 0 ? op.sizes->times / std::sqrt(at.weight) : 0;
-    return at.simulated + op.alignment.offset + fit::seeded_sign(op.seed, at.place) * size;
+  registers_[op.into[kind]] = loss.rerecorded(times, [&](const Recorded& at) {
+    if (!op.sizes) return at.simulated + offset + *error++;
+    const double size = at.weight > 0 ? (*op.sizes)[kind] / std::sqrt(at.weight) : 0;
+    return at.simulated + offset + fit::seeded_sign(seed, at.place) * size;
   });
 }
 
@@ -60,7 +64,8 @@ void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) 
 
 Routine Block::run(const Rerecord& op) {
   ghosts_->set_beat(op.beat);
-  if (!op.into.times.empty()) co_await rerecord_times(op);
+  if (!op.into.times.empty()) co_await rerecord_times(op, model::Output::times);
+  if (!op.into.repolarisation.empty()) co_await rerecord_times(op, model::Output::repolarisation);
   const model::Beat& beat = problem_->beats[op.beat];
   for (const model::Observable& of : observables_of(beat)) {
     if (of.table(*problem_, beat) && !op.into[of.kind()].empty()) rerecord_waveforms(op, of);

@@ -75,41 +75,52 @@ Routine Block::note_site_leads() {
   }
 }
 
+// It sorts and copies its points, which no parity can follow. But it is rare, so it is done twice.
+void Block::add_screening(const Screen& op, model::Output kind,
+                          std::vector<fit::Screening>& to) const {
+  to.resize(context_.team.number);
+  const fit::Screening& first = to.emplace_back(screen(op, kind));
+  if (encode(screen(op, kind)) != encode(first)) model::throw_corrupted("screened points");
+}
+
 Routine Block::run(const Screen& op) {
   const model::Beat& beat = problem_->beats[passes_->beat()];
-  totals_.screenings.resize(context_.team.number);
-  // It sorts and copies its points, which no parity can follow. But it is rare, so it is done
-  // twice.
-  const fit::Screening& first = totals_.screenings.emplace_back(screen(op));
-  if (encode(screen(op)) != encode(first)) model::throw_corrupted("screened points");
+  add_screening(op, model::Output::times, totals_.screenings);
+  if (beat.has_recorded_repolarisation())
+    add_screening(op, model::Output::repolarisation, totals_.repolarisation_screenings);
   if (fit::has_several_sites(beat)) co_await note_site_leads();
 }
 
-fit::Screening Block::screen(const Screen& op) const {
+/// Recorded repolarisation is only measured, and none of it is set aside.
+fit::Screening Block::screen(const Screen& op, model::Output kind) const {
+  const bool of_activation = kind == model::Output::times;
+  const model::TimeLoss& loss = outputs_->time_loss(kind);
   const model::Beat& beat = problem_->beats[passes_->beat()];
   fit::Screening screening(fit::most_set_aside(*problem_));
   std::optional<Point> spacing;
-  if (!outputs_->time_loss().reads_ghosts() && !(beat.recording && beat.recording->pixelated))
+  if (!loss.reads_ghosts() && !(of_activation && beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
-  const bool gathers = fit::gathers(*problem_, beat);
+  const bool gathers = of_activation && fit::gathers(*problem_, beat);
+  const bool rejects = of_activation && fit::sets_aside(beat);
   std::vector<model::Residual> pool;  // Of the tiles that are not screened alone.
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
-    auto points = outputs_->time_loss().residuals(outputs_->times(), op.alignment.offset, tile);
+    auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), tile);
     std::erase_if(points, fit::takes_no_part);
     note_conductivity(*problem_, *cells_, registers_, points);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
     if (!spacing) model::join_pixels(points);
     if (!gathers && are_enough(points))
-      return screening.screen(std::move(points), fit::sets_aside(beat), spacing);
+      return screening.screen(std::move(points), rejects, spacing);
     pool.insert(pool.end(), points.begin(), points.end());
   });
-  !gathers&& are_enough(pool) ? screening.screen(std::move(pool), fit::sets_aside(beat))
+  !gathers&& are_enough(pool) ? screening.screen(std::move(pool), rejects)
                               : screening.gather(std::move(pool));
-  for (const model::Output kind : {model::Output::traces, model::Output::signals}) {
-    outputs_->for_each_value(kind, op.alignment, [&](const model::TraceValue& value) {
-      screening.add_waveform_value(value, kind);
+  if (!of_activation) return screening;
+  for (const model::Output waves : {model::Output::traces, model::Output::signals}) {
+    outputs_->for_each_value(waves, op.alignment, [&](const model::TraceValue& value) {
+      screening.add_waveform_value(value, waves);
     });
   }
   return screening;

@@ -77,6 +77,7 @@ void GradientParts::begin_beat() {
 
 void GradientParts::restart_chain() {
   base_.clear();
+  base_parity_ = 0;
   base_round_ = problem_.rounds();
 }
 
@@ -104,14 +105,18 @@ GradientParts::Change GradientParts::code(const Fields& gradient, int round, boo
   for (const auto& [name, field] : gradient) {
     if (extends_chain) base_[name].resize(field.size());
     double* base = base_.empty() ? nullptr : base_.at(name).data();
+    if (guessed > 0) plant_flip("flip-in-the-gradients-base", base_.at(name));
     const double* now = field.data();
     for_each_run(tiles, [&](std::size_t offset, std::size_t place, std::size_t count) {
       copy_run(now + offset, count, &values[place]);
       if (guessed > 0) copy_run(base + offset, count, &guesses[place]);
       if (extends_chain) copy_run(now + offset, count, base + offset);
     });
+    // The base has taken the values in place of the guesses, or of zeros.
+    if (extends_chain) base_parity_ ^= parity_of(std::as_bytes(std::span(start, size + guessed)));
     change.coded[name] = encode_field(values, strides_of(problem_, cells_), guesses);
   }
+  guarded().check();
   return change;
 }
 
@@ -141,6 +146,7 @@ void GradientParts::restore(std::span<const Change> chain, const Change& rest, F
     chain_bytes_ += bytes_of(change);
   }
   if (base_round_ < problem_.rounds()) base_ = gradient;
+  base_parity_ = guarded().actual_parity();
   apply(rest, gradient);
 }
 
@@ -166,6 +172,12 @@ Parity GradientParts::round_off(Fields& gradient, int round) {
     });
   }
   return changes;
+}
+
+model::Guarded GradientParts::guarded() const {
+  model::Guarded base{"saved gradient", base_parity_};
+  for (const auto& [name, values] : base_) base.add(values);
+  return base;
 }
 
 std::uint64_t GradientParts::hash(const Fields& gradient) {

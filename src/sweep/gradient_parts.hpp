@@ -40,6 +40,9 @@ class GradientParts {
   /// Of all its cells, whatever the sign of a zero.
   static std::uint64_t hash(const Fields& gradient);
 
+  /// The base rests from one chunk to the next. It is checked whenever a change is coded.
+  model::Guarded guarded() const;
+
  private:
   const halo::Route& route();
   /// Those that are awake in any of the rounds [first, end).
@@ -54,6 +57,7 @@ class GradientParts {
   const Band& band_;
   std::optional<halo::Route> route_;  ///< Made when it is first needed.
   Fields base_;                       ///< Empty while it is zero.
+  Parity base_parity_ = 0;
   int base_round_ = problem_.rounds();
   std::uint64_t chain_bytes_ = 0;
 };

@@ -6,22 +6,37 @@
 namespace adhex::sweep {
 namespace {
 
-enum class Suffix : std::uint8_t { none, number, name };
+enum class Suffix : std::uint8_t { none, number, name, name_and_number, two_numbers };
 struct Form {
   std::string_view stem;
   Suffix suffix;
 };
 /// In the order of Item::Kind.
-constexpr std::array<Form, 10> forms{{{"state.", Suffix::number},
+constexpr std::array<Form, 13> forms{{{"state.", Suffix::number},
                                       {"chunk.", Suffix::number},
                                       {"samples", Suffix::none},
                                       {"adjoint", Suffix::none},
                                       {"activation_", Suffix::number},
                                       {"traces_", Suffix::number},
                                       {"signals_", Suffix::number},
+                                      {"repolarisation_", Suffix::number},
+                                      {"final_", Suffix::name_and_number},
+                                      {"voltage_", Suffix::two_numbers},
                                       {"grad_", Suffix::name},
                                       {"coarse.", Suffix::name},
                                       {"", Suffix::name}}};
+
+bool is_whole_number(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+/// Whether `rest` is a suffix that is kept as text.
+bool is_text_of(Suffix suffix, std::string_view rest) {
+  if (suffix <= Suffix::name) return suffix == Suffix::name;
+  const std::size_t last = rest.rfind('_');
+  return last != std::string_view::npos && is_whole_number(rest.substr(last + 1)) &&
+         (suffix == Suffix::name_and_number || is_whole_number(rest.substr(0, last)));
+}
 
 }  // namespace
 
@@ -32,7 +47,8 @@ Item Item::named(std::string_view name) {
     if (!name.starts_with(stem)) continue;
     const std::string_view rest = name.substr(stem.size());
     Item item{static_cast<Kind>(kind)};
-    if (suffix == Suffix::name) item.of = rest;
+    if (is_text_of(suffix, rest)) item.of = rest;
+    if (suffix > Suffix::name && item.of.empty()) continue;
     if (suffix == Suffix::number) std::from_chars(rest.begin(), rest.end(), item.number);
     if (item.name() == name) return item;
   }

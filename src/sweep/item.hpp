@@ -19,6 +19,9 @@ struct Item {
     times,
     traces,
     signals,
+    repolarisation,
+    final_state,
+    frame,  ///< It is an output like these, but never rests in a register.
     gradient,
     coarse,  ///< One of a fit's coarse grid.
     other,

@@ -58,7 +58,7 @@ struct Keep {
 };
 
 /// Fills the parameters' ghosts, and gives them to the kernel. Those in `shifted`, where the
-/// sources may be too, are first moved by `shift` times their direction.
+/// sources and initial states may be too, are first moved by `shift` times their direction.
 struct Prepare {
   int evaluation = 0;
   double shift = 0;
@@ -85,8 +85,9 @@ struct Forward {
   /// rest, and tells only whether the beat `is_far`.
   enum class Part : std::uint8_t { whole, opening, rest };
   Part part = Part::whole;
+  bool films = false;   ///< Whether it writes the beat's frames, and hands over their digest.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, width, part)
+               shown, width, part, films)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -111,7 +112,7 @@ struct Screen {
 struct Pull {
   model::Alignment alignment;
   std::string into;
-  model::ByOutput<double> total_weights{1, 1, 1};
+  model::ByOutput<double> total_weights{1, 1, 1, 1, 1};
   ADHEX_FIELDS(alignment, into, total_weights)
 };
 
@@ -350,12 +351,18 @@ struct GaugePaths {
   ADHEX_FIELDS()
 };
 
-using Op =
-    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
-                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
-                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
-                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
-                 MeasureShared, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths>;
+/// Hands over the digest of frames that earlier epochs have written. It reads one at a time.
+struct SealFrames {
+  Names frames;
+  ADHEX_FIELDS(frames)
+};
+
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
+                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
+                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
+                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals, TakeTotals,
+                        FindPaths, CarryWeights, GaugePaths, SealFrames>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }
@@ -406,7 +413,10 @@ struct TotalsOf {
   std::vector<std::pair<BlockId, BlockId>> links;
   /// Of each team in turn, after a Forward or a Pull of a beat with outputs that are summed.
   PackedSums shares;
-  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares)
+  /// As `screenings`, for recorded repolarisation. The last teams may have none.
+  std::vector<fit::Screening> repolarisation_screenings;
+  ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares,
+               repolarisation_screenings)
 
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
@@ -417,6 +427,7 @@ struct TotalsOf {
     coarse_sums.add(other.coarse_sums);
     shares.add(other.shares);
     add_each(screenings, other.screenings);
+    add_each(repolarisation_screenings, other.repolarisation_screenings);
     add_each(bands, other.bands);
     maxima.resize(std::max(maxima.size(), other.maxima.size()));
     for (std::size_t i = 0; i < other.maxima.size(); ++i)

@@ -6,7 +6,7 @@ using model::Observable;
 
 namespace {
 
-/// The register of the last beat's values with their ghosts, if their loss reads those.
+/// The register of the last beat's values as their loss reads them, if that needs a copy.
 std::string padded_name(model::Output kind) {
   return "padded." + std::to_string(static_cast<int>(kind));
 }
@@ -26,6 +26,21 @@ Routine Outputs::read_for(const model::Loss& loss, std::string name, Values& val
   if (!loss.reads_ghosts()) co_return;
   values = cells_.pad(values);
   co_await ghosts_.fill(name, values);
+}
+
+Routine Outputs::read_all_for(const model::Loss& loss, Names names, Values& values) {
+  values.clear();
+  for (const std::string& name : names) {
+    Values more;
+    Values& next = values.empty() ? values : more;
+    co_await read_for(loss, name, next);
+    values.insert(values.end(), more.begin(), more.end());
+  }
+}
+
+bool Outputs::needs_copy(model::Output kind) const {
+  const Observable& output = observable(kind);
+  return losses_[kind]->reads_ghosts() || !output.traits().is_sampled || output.origin(beat());
 }
 
 void Outputs::reset() {
@@ -56,11 +71,12 @@ Routine Outputs::write(Values& shares) {
       shares.insert(shares.end(), values.begin(), values.end());
       continue;
     }
-    put(name, std::move(values));
+    if (output.traits().is_sampled) put(name, std::move(values));
     registers_.erase(padded_name(output.kind()));
-    if (!losses_[output.kind()]->reads_ghosts()) continue;
+    if (!needs_copy(output.kind())) continue;
+    const Names compared = output.compared_names(beat(), passes_.beat());
     Values padded;
-    co_await read_for(*losses_[output.kind()], name, padded);
+    co_await read_all_for(*losses_[output.kind()], compared, padded);
     registers_[padded_name(output.kind())] = std::move(padded);
   }
   passes_.check_samples();
@@ -91,9 +107,8 @@ const Values& Outputs::values_for_loss(model::Output kind) const {
   static const Values none;
   inputs(passes_.beat());  // The loss is about to read them, so they must be checked.
   if (!observable(kind).is_in(beat())) return none;
-  return registers_.read(losses_[kind]->reads_ghosts()
-                             ? padded_name(kind)
-                             : observable(kind).output_name(passes_.beat()));
+  return registers_.read(needs_copy(kind) ? padded_name(kind)
+                                          : observable(kind).output_name(passes_.beat()));
 }
 
 model::BeatSums Outputs::sums(const model::Alignment& alignment) const {
@@ -116,6 +131,10 @@ Routine Outputs::pull(Pull op, Values& shares) {
       co_await ghosts_.scatter_add(op.into, part);
       part = cells_.unpad(part);
     }
+    if (const std::optional<model::Output> origin = output.origin(beat())) {
+      const std::span of_origin = std::span(all).subspan(readout_.value().start(*origin));
+      for (std::size_t i = 0; i < part.size(); ++i) of_origin[i] -= part[i];
+    }
     if (output.traits().is_summed) {
       if (holds(output))
         std::ranges::copy(output.to_totals(problem_, part), std::back_inserter(shares));
@@ -131,6 +150,10 @@ Routine Outputs::pull(Pull op, Values& shares) {
 
 std::vector<model::Sample> Outputs::seeds(const Values& pull) const {
   return readout_.value().seeds(passes_.samples(), pull);
+}
+
+std::span<const double> Outputs::on_final_states(const Values& pull) const {
+  return std::span(pull).subspan(readout_.value().start(model::Output::states));
 }
 
 void Outputs::for_each_value(model::Output kind, const model::Alignment& alignment,

@@ -25,20 +25,30 @@ class Outputs {
   /// In the block that holds the summed outputs, `shares` gets the pull on their totals.
   Routine pull(Pull op, Values& shares);
   std::vector<model::Sample> seeds(const Values& pull) const;
+  /// From where its part for the final states begins.
+  std::span<const double> on_final_states(const Values& pull) const;
   void for_each_value(model::Output kind, const model::Alignment& alignment,
                       const std::function<void(const model::TraceValue&)>& visit) const;
 
-  /// The loss on the activation times, which a fit screens, and the times as it reads them.
-  model::TimeLoss& time_loss() const { return static_cast<model::TimeLoss&>(*losses_.times); }
-  const Values& times() const { return values_for_loss(model::Output::times); }
+  /// The loss on a kind of times, which a fit screens, and the times as it reads them.
+  model::TimeLoss& time_loss(model::Output kind = model::Output::times) const {
+    return dynamic_cast<model::TimeLoss&>(*losses_[kind]);
+  }
+  const Values& times(model::Output kind = model::Output::times) const {
+    return values_for_loss(kind);
+  }
 
   /// The registers, for a beat's losses to read their inputs from.
   const Fields& inputs(int beat) const;
   /// A register, with its ghosts if the loss reads those.
   Routine read_for(const model::Loss& loss, std::string name, Values& values);
+  /// The same for several, one after another.
+  Routine read_all_for(const model::Loss& loss, Names names, Values& values);
 
  private:
   const model::Beat& beat() const { return problem_.beats[passes_.beat()]; }
+  /// Whether its loss reads anything but its output as that is.
+  bool needs_copy(model::Output kind) const;
   bool holds(const model::Observable& summed) const;
   void put(const std::string& name, Values values);
   /// Empty if the beat yields none.

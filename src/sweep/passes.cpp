@@ -24,7 +24,7 @@ std::vector<const halo::Route*> routes_of(const Ghosts& ghosts, const Snapshots&
 }  // namespace
 
 Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
-               Band& band, Ghosts& ghosts, Context& context, const fit::Registers& registers)
+               Band& band, Ghosts& ghosts, Context& context, fit::Registers& registers)
     : problem_(problem),
       cells_(cells),
       stepper_(stepper),
@@ -34,7 +34,9 @@ Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper
       snapshots_(problem, cells, stepper.state(), band),
       guard_(stepper, beat_, routes_of(ghosts, snapshots_)),
       saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, guard_, context,
-             registers) {}
+             registers),
+      ends_(problem, stepper, snapshots_.route(), registers),
+      movie_(problem, cells, stepper, context) {}
 
 model::Round Passes::steps_of(int round) const {
   const int first = round * problem_.round_steps;
@@ -83,6 +85,7 @@ Routine Passes::forward(Forward op) {
   }
   start_beat(std::move(op));
   if (op_.from.tick > 0) co_await saver_.restore_samples();
+  if (op_.from.tick > problem_.rounds()) ends_.restore(std::exchange(beat_.final_states, {}));
   const int end = op_.part == Forward::Part::opening ? far_round : problem_.rounds();
   if (op_.from.tick < end) co_await first_sweep(op_.from.tick, end);
 }
@@ -100,6 +103,8 @@ void Passes::start_beat(Forward op) {
   ghosts_.forget_weights();
   fold_weights_.clear();
   saver_.begin_beat(op_);
+  ends_.set_beat(op_.beat);
+  movie_.begin_beat(op_);
   band_.start(op_.beat, op_.dense, op_.width);
   beat_.checkpoints.assign(op_.shape.slots, {});
   clear_samples();
@@ -173,7 +178,7 @@ void Passes::share_memory() {
 Routine Passes::load(int round, Bytes& coded) {
   if (in_reverse_) guard_.check();  // A new start would hide a flip in what has been recomputed.
   stepper_.start(op_.beat, beat_.samples);
-  if (round == 0) co_return;
+  if (round == 0) co_return ends_.start_state();
   const auto& saved = op_.from.checkpoints;
   const auto place = std::ranges::lower_bound(saved, round);
   const bool goes_back = round != op_.from.tick && place != saved.begin();
@@ -250,6 +255,7 @@ Routine Passes::first_sweep(int first, int end) {
       context_.timed(&Spent::computing, [&] { stepper_.complete_samples(beat_.samples); });
       Saver::Checkpoints checkpoints(1, {round, round});
       if (cursor_) checkpoints = cursor_->saved_at(round);
+      co_await movie_.flush();
       co_await saver_.save_forward(std::move(checkpoints));
     }
     if (action_->kind == Kind::record) {
@@ -258,8 +264,12 @@ Routine Passes::first_sweep(int first, int end) {
       ghosts_.cache_from_next();
     }
     co_await fill_ghosts(Pass::forward, round);
+    const bool has_frames = movie_.aim(round);
     advance(&beat_.samples);
+    if (has_frames) co_await movie_.write(round);
   }
+  co_await movie_.flush();
+  ends_.end_state();
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
   blew_up_ = (!op_.reversed || op_.shown) && !snapshots_.state_is_finite();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
@@ -303,6 +313,9 @@ Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>
   band_.start(op.beat, op.dense, op.width);
   stepper_.start(op.beat, {});
   stepper_.start_tangent(direction);
+  ends_.set_beat(op.beat);
+  ends_.start_state();
+  ends_.start_tangent();
   clear_samples();
   for (int round = 0; round < problem_.rounds(); ++round) {
     const model::Round steps = steps_of(round);
@@ -361,13 +374,15 @@ Routine Passes::reverse_segment() {
   }
 }
 
-Routine Passes::reverse(std::vector<Sample> seeds, InTransit& gradient, double scale) {
+Routine Passes::reverse(std::vector<Sample> seeds, std::span<const double> final_pull,
+                        InTransit& gradient, double scale) {
   ghosts_.grain().set_scale(scale);
   beat_.gradient = std::move(gradient.padded);
   beat_.gradient_parity = gradient.parity;
   beat_.seeds = std::move(seeds);
   beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
   stepper_.start_adjoint();
+  ends_.start_adjoint(final_pull);
   stepper_.preview_seeds(beat_.seeds);
   guard_.set_reverse(true);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
@@ -380,6 +395,7 @@ Routine Passes::reverse(std::vector<Sample> seeds, InTransit& gradient, double s
   }
   co_await ghosts_.finish(Pass::reverse);
   ghosts_.cache().clear();
+  ends_.end_adjoint();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
   drop_beat();
   beat_.seeds = std::vector<Sample>();

@@ -9,8 +9,10 @@
 #include <optional>
 #include <vector>
 
+#include "sweep/beat_ends.hpp"
 #include "sweep/ghosts.hpp"
 #include "sweep/in_transit.hpp"
+#include "sweep/movie.hpp"
 #include "sweep/saver.hpp"
 
 namespace adhex::sweep {
@@ -18,15 +20,16 @@ namespace adhex::sweep {
 class Passes {
  public:
   Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper, Band& band,
-         Ghosts& ghosts, Context& context, const fit::Registers& registers);
+         Ghosts& ghosts, Context& context, fit::Registers& registers);
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
   /// The stepper's tangent starts from `direction`.
   Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
-  /// `scale` is a Reverse's.
-  Routine reverse(std::vector<model::Sample> seeds, InTransit& gradient, double scale);
+  /// `final_pull` is on the final states, and `scale` is a Reverse's.
+  Routine reverse(std::vector<model::Sample> seeds, std::span<const double> final_pull,
+                  InTransit& gradient, double scale);
 
   /// Gives the memory of the tape and the checkpoints to the node's other blocks.
   void drop_beat();
@@ -35,6 +38,8 @@ class Passes {
 
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
+  const Digest& digest_of_frames() const { return movie_.digest(); }
+  BeatEnds& ends() { return ends_; }
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
   /// After they have been used. Throws halo::Corrupted if they have changed.
@@ -83,6 +88,8 @@ class Passes {
   BeatData beat_;
   Guard guard_;
   Saver saver_;
+  BeatEnds ends_;
+  Movie movie_;
 
   Forward op_;
   std::optional<schedule::Cursor> cursor_;

@@ -69,7 +69,13 @@ struct Save {
   std::vector<Piece> pieces;
 };
 
-using Request = std::variant<Await*, Fetch*, Flush*, Save*>;
+/// Answer once the pieces that the block delivered last are on two machines, and then write these
+/// in the background. They are of the result, so none is ever given up.
+struct Deliver {
+  std::vector<Save::Piece> pieces;
+};
+
+using Request = std::variant<Await*, Fetch*, Flush*, Save*, Deliver*>;
 
 /// Thrown if the block's piece of a saved item can't be decoded.
 struct Unreadable : std::runtime_error {

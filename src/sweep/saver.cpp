@@ -3,6 +3,7 @@
 #include "base/codec.hpp"
 #include "base/numerics.hpp"
 #include "base/planted.hpp"
+#include "model/observables/names.hpp"
 #include "sweep/sample_codec.hpp"
 
 namespace adhex::sweep {
@@ -27,7 +28,8 @@ struct SamplesPiece {
   Bytes samples;                               ///< Since the last chunk.
   Bytes band;
   StateHashes::Packed hashes;
-  ADHEX_FIELDS(numerics, ledger, listed_hashes, samples, band, hashes)
+  std::vector<Bytes> final_states;  ///< Only in reverse.
+  ADHEX_FIELDS(numerics, ledger, listed_hashes, samples, band, hashes, final_states)
 };
 
 struct AdjointPiece {
@@ -154,10 +156,19 @@ Bytes Saver::chunk(int end) {
 }
 
 Bytes Saver::samples_piece(const halo::Ledger& ledger) {
-  return encode(SamplesPiece{.ledger = ledger,
-                             .samples = new_samples(),
-                             .band = band_.save(beat_.samples),
-                             .hashes = snapshots_.hashes().pack()});
+  SamplesPiece piece{.ledger = ledger,
+                     .samples = new_samples(),
+                     .band = band_.save(beat_.samples),
+                     .hashes = snapshots_.hashes().pack()};
+  const std::optional<model::EndStates>& states = problem_.beats[op_.beat].states;
+  if (!states || context_.tick < problem_.rounds()) return encode(piece);
+  for (const std::string& state : states->written) {
+    const Values& values = registers_.read(model::final_name(state, op_.beat));
+    piece.final_states.emplace_back(nullptr, values.data(), values.size() * sizeof(double));
+  }
+  Bytes encoded = encode(piece);
+  registers_.check();
+  return encoded;
 }
 
 Bytes Saver::adjoint_piece(int round) {
@@ -220,6 +231,7 @@ Routine Saver::restore_samples() {
             [&] { decode<SomeSamples>(request.pieces[i]).add_to(beat_.samples); });
   }
   beat_.samples_parity = beat_.guarded_samples().actual_parity();
+  beat_.final_states = piece.final_states;
   ledger_ = piece.ledger;
   reading(samples_item, [&] {
     snapshots_.hashes() = StateHashes(piece.hashes);

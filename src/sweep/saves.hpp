@@ -13,6 +13,9 @@
 //
 // An item has the number of the first save that can hold it: that of tick 0 if it is carried, and
 // else that of its own tick. It is written once, with the first save that does hold it.
+//
+// Frames are items too, but are written as they are made. Every save holds all those before it, and
+// a block hands over its part only once they are on two machines.
 #pragma once
 
 #include <algorithm>
@@ -40,6 +43,11 @@ inline std::vector<int> chunk_ends(const model::Problem& problem, int tick) {
     if (2 * rounds - round <= tick) ends.push_back(2 * rounds - round);
   }
   return ends;
+}
+
+/// The tick at which a block has the frame of the voltage before `step`.
+inline int frame_tick(const model::Problem& problem, int step) {
+  return std::max(step - 1, 0) / problem.round_steps + 1;
 }
 
 /// The driver orders only saves that are schedule::is_lossless(), and one at a beat's first tick.

@@ -186,6 +186,7 @@ void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
   std::visit(Overloaded{[](sweep::Await*) { ADHEX_CHECK(false); },
                         [&](sweep::Fetch* fetch) { save_io_.fetch(index, *fetch, go_on); },
                         [&](sweep::Flush* flush) { save_io_.flush(index, *flush, go_on); },
+                        [&](sweep::Deliver* pieces) { save_io_.deliver(index, *pieces, go_on); },
                         [&](sweep::Save* save) {
                           const bool halts = halt_ != 0 && save->number == halt_ && !save->precious;
                           save_io_.save(index, std::move(*save));

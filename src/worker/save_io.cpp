@@ -82,7 +82,11 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
   ++saving.blocks;
   if (save.precious) {
     saving.pending += save.pieces.size();
-    for (const sweep::Save::Piece& piece : save.pieces) put_precious(block, save.number, piece);
+    const auto written = [this, number = save.number] {
+      --saving_.at(number).pending;
+      settle(number);
+    };
+    for (const auto& piece : save.pieces) put_precious(block, save.number, piece, written);
   } else {
     ++saving.pending;
     ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
@@ -90,6 +94,24 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
     write_next(block);
   }
   settle(save.number);
+}
+
+void SaveIo::deliver(std::size_t block, sweep::Deliver& request, Callback done) {
+  Delivery& delivery = deliveries_[block];
+  const auto go_on = [&delivery] {
+    if (delivery.pending == 0 && delivery.next) std::exchange(delivery.next, {})();
+  };
+  delivery.next = [this, block, go_on, &delivery, &request, done = std::move(done)] {
+    delivery.pending = request.pieces.size();
+    for (const sweep::Save::Piece& piece : request.pieces) {
+      put_precious(block, piece.number, piece, [&delivery, go_on] {
+        --delivery.pending;
+        go_on();
+      });
+    }
+    done();
+  };
+  go_on();
 }
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
@@ -123,7 +145,8 @@ void SaveIo::note_written(const PieceId& id, std::size_t size) {
   saved_bytes_ += size;
 }
 
-void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece) {
+void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece,
+                          const Callback& written) {
   put(block, piece, store::Worth::precious, piece.number == save, [=, this](const auto& error) {
     const std::tuple key(block, save, piece.name);
     without_room_.erase(key);
@@ -137,11 +160,10 @@ void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Sa
         failing_since_.reset();
       }
       return host_.after(retry_delay,
-                         lifetime_.bind([=, this] { put_precious(block, save, piece); }));
+                         lifetime_.bind([=, this] { put_precious(block, save, piece, written); }));
     }
     failing_since_.reset();
-    --saving_.at(save).pending;
-    settle(save);
+    written();
   });
 }
 

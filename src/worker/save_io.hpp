@@ -26,6 +26,8 @@ class SaveIo {
   /// `request` must stay in place until `done`.
   void flush(std::size_t block, sweep::Flush& request, Callback done);
 
+  /// Likewise.
+  void deliver(std::size_t block, sweep::Deliver& request, Callback done);
   void forget_up_to(std::uint32_t save);
   void add_to(Report& report) const;
   void add_to(timeline::Reading& reading) const;
@@ -49,12 +51,20 @@ class SaveIo {
     Callback flushed;
   };
 
+  /// A block's last Deliver.
+  struct Delivery {
+    std::size_t pending = 0;
+    Callback next;  ///< Takes up the block's next one, which waits.
+  };
+
   PieceId saved_piece(std::size_t block, std::optional<int> beat, const std::string& name) const;
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth, bool is_new,
            store::PutDone done);
   void note_written(const PieceId& id, std::size_t size);
-  void put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece);
+  /// Tries until the piece is `written`.
+  void put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece,
+                    const Callback& written);
   void write_next(std::size_t block);
   void settle(std::uint32_t save);
 
@@ -67,6 +77,7 @@ class SaveIo {
   Callback changed_;
   std::map<std::uint32_t, Saving> saving_;
   std::map<std::size_t, Writer> writers_;
+  std::map<std::size_t, Delivery> deliveries_;
   std::set<std::uint32_t> complete_;
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;

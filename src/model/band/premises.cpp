@@ -33,7 +33,10 @@ bool may_sleep(const Problem& problem) {
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
-  return band_of(problem) && std::ranges::none_of(problem.beats, &Beat::has_waveforms);
+  const auto needs_all_cells = [](const Beat& beat) {
+    return beat.has_waveforms() || beat.repolarisation || beat.states;
+  };
+  return band_of(problem) && std::ranges::none_of(problem.beats, needs_all_cells);
 }
 
 }  // namespace adhex::model

@@ -33,17 +33,21 @@ void StripCrossings::append_to(std::vector<std::span<const Found>>& slices) cons
     slices.emplace_back(found_.data() + std::exchange(first, end), found_.data() + end);
 }
 
-void FirstCrossings::start(const Box& owned, std::span<const Sample> sampled) {
+void FirstCrossings::start(const Box& owned, bool repolarises, std::span<const Sample> sampled) {
   crossed_.assign((owned.size() + 63) / 64, 0);
+  fallen_.assign(repolarises ? crossed_.size() : 0, 0);
   parity_ = 0;
   for (const Sample& sample : sampled) {
-    if (sample.cell < static_cast<std::uint64_t>(owned.size())) note(sample.cell);
+    if (sample.cell < static_cast<std::uint64_t>(owned.size())) note(sample);
   }
 }
 
-bool FirstCrossings::note(std::uint32_t cell) {
-  const std::uint64_t fresh = ~crossed_[cell / 64] & std::uint64_t{1} << cell % 64;
-  crossed_[cell / 64] ^= fresh;
+bool FirstCrossings::note(const Sample& crossing) {
+  const std::uint32_t word = crossing.cell / 64;
+  const std::uint64_t bit = std::uint64_t{1} << crossing.cell % 64;
+  const bool rises = fallen_.empty() || way_of(crossing) == Way::up;
+  const std::uint64_t fresh = bit & (rises ? ~crossed_[word] : crossed_[word] & ~fallen_[word]);
+  (rises ? crossed_ : fallen_)[word] ^= fresh;
   parity_ ^= fresh;
   return fresh != 0;
 }
@@ -51,6 +55,7 @@ bool FirstCrossings::note(std::uint32_t cell) {
 Guarded FirstCrossings::guarded() const {
   Guarded flags{"crossings", parity_};
   flags.add(crossed_);
+  flags.add(fallen_);
   return flags;
 }
 
@@ -61,7 +66,7 @@ void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<
   std::ranges::sort(slices, {}, [](const auto& slice) { return rank_of(slice.front().sample); });
   for (const auto& slice : slices) {
     for (const StripCrossings::Found& found : slice) {
-      if (!note(found.sample.cell)) continue;
+      if (!note(found.sample)) continue;
       samples.push_back(found.sample);
       if (tangents != nullptr) tangents->push_back(found.tangent);
     }

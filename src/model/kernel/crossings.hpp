@@ -1,4 +1,5 @@
-// The first time that each owned cell's voltage rises through the threshold.
+// The first time that each owned cell's voltage rises through the threshold, and the first time
+// after that at which it repolarises.
 #pragma once
 
 #include <vector>
@@ -37,8 +38,8 @@ class alignas(line_bytes) StripCrossings {
 
 class FirstCrossings {
  public:
-  /// `sampled` are the beat's samples so far.
-  void start(const Box& owned, std::span<const Sample> sampled);
+  /// `sampled` are the beat's samples so far. Only a beat that `repolarises` has falls.
+  void start(const Box& owned, bool repolarises, std::span<const Sample> sampled);
 
   /// Appends the crossings of cells that have none yet, sorted by (step, cell).
   void append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
@@ -47,10 +48,11 @@ class FirstCrossings {
   Guarded guarded() const;
 
  private:
-  /// Returns whether it is the cell's first.
-  bool note(std::uint32_t cell);
+  /// Returns whether it is the cell's first rise, or its first fall after that.
+  bool note(const Sample& crossing);
 
   std::vector<std::uint64_t> crossed_;  ///< A bit for each Sample::cell.
+  std::vector<std::uint64_t> fallen_;
   Parity parity_ = 0;
 };
 

@@ -4,6 +4,8 @@
 
 #include "base/error.hpp"
 #include "model/grain.hpp"
+#include "model/kernel/camera.hpp"
+#include "model/kernel/falls.hpp"
 #include "model/kernel/seeds.hpp"
 
 namespace adhex::model {
@@ -126,8 +128,9 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   }
   state_.parity(Vector::state) = 0;  // Each field has an even number of equal values.
   choose_beat(beat);
-  probes_.start(problem_.beats[beat]);
-  crossings_.start(rows_.cells().owned(), sampled);
+  beat_ = &problem_.beats[beat];
+  probes_.start(*beat_);
+  crossings_.start(rows_.cells().owned(), beat_->repolarisation.has_value(), sampled);
 }
 
 void MonodomainStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
@@ -169,6 +172,10 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   const bool takes_signals = potentials_ && samples != nullptr;
   if (takes_signals) potentials_->begin(round, awake_, *samples, pass == Pass::tangent);
+  const Camera camera(rows_, arrays_.state, round, std::exchange(frames_, {}));
+  std::optional<FallSearch> falls;
+  if (samples != nullptr && beat_->repolarisation)
+    falls = {kernel, beat_->repolarisation->threshold, pass == Pass::tangent};
   wavefront.for_each([&](Slice& slice) {
     if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
@@ -178,7 +185,9 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
     slice.parities = &parities[slice.strip];
     if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
     Crossing* const first = StripCrossings::room(slice);
-    Crossing* const end = kernel(arrays_, slice, first);
+    Crossing* const end = falls ? fall_kernel(kernels_.vectors)(*falls, arrays_, slice, first)
+                                : kernel(arrays_, slice, first);
+    camera.note(slice, step);
     if (samples == nullptr) return;
     probes_.note(slice);
     strips[slice.strip].keep(rows_, slice.x, step, {first, end});
@@ -201,6 +210,14 @@ void MonodomainStepper::start_adjoint() {
   arrays_.adjoint = reverse_.data();
   arrays_.sensitivities = reverse_.data() + vector_size();
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
+}
+
+Values MonodomainStepper::adjoint_factors() const {
+  Values factors(rows_.cells().owned_count());
+  rows_.cells().for_each(rows_.cells().owned(), [&](Index cell, std::size_t i) {
+    factors[i] = rates_[rows_.offset(rows_.local(cell))];
+  });
+  return factors;
 }
 
 void MonodomainStepper::preview_seeds(std::span<const Sample> seeds) {

@@ -45,11 +45,13 @@ class MonodomainStepper final : public Stepper {
   void choose_beat(int beat) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
+  void expose(std::span<Exposure> frames) override { frames_ = frames; }
   void complete_samples(std::span<Sample> samples) override;
   void start_tangent(const Fields& padded_direction) override;
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void start_adjoint() override;
+  Values adjoint_factors() const override;
   void preview_seeds(std::span<const Sample> seeds) override;
   void reverse(Round round, std::span<const Sample> seeds) override;
   Parity fold(Fields& padded_gradient) override;
@@ -99,6 +101,8 @@ class MonodomainStepper final : public Stepper {
   Stimuli stimuli_;
   Probes probes_{rows_, rates_};
   FirstCrossings crossings_;
+  const Beat* beat_ = nullptr;              ///< The one that was started last.
+  std::span<Exposure> frames_;              ///< Of the next round.
   std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.
 
   Pages forward_;  ///< The state, then the coefficients.

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/planted.hpp"
 #include "model/kernel/probes.hpp"
 #include "model/kernel/source.hpp"
 #include "model/observables/signals.hpp"
@@ -208,13 +209,16 @@ void Potentials::expand_seeds(Round round, const Selection& awake) {
   in_groups(held_, [&](Range group) {
     std::vector<double*> arrays;
     Values seeds(std::size_t{1} * signals().electrodes() * group.size());
+    Parity of_seeds = 0;
     for (int i = 0; i < group.size(); ++i) {
       arrays.push_back(array_of(group.begin + i));
       const Sample* next = &seeds_[place_of(group.begin + i, seeds_)];
       for (std::size_t at = i; at < seeds.size(); at += group.size())
-        seeds[at] = factor * next++->before;
+        replace(seeds[at], factor * next++->before, of_seeds);
     }
+    plant_flip("flip-in-an-electrodes-seed", seeds);
     parity_ ^= fields_.expand(awake, seeds, arrays);
+    if (parity_of(std::as_bytes(std::span(seeds))) != of_seeds) throw_corrupted("seeds");
   });
 }
 

@@ -17,7 +17,8 @@ double misfit_of(const Term& term, const LossSums& sums) {
 
 const Observable& observable(Output kind) {
   static const ByOutput<const Observable*> all{&activation_observable(), &traces_observable(),
-                                               &signals_observable()};
+                                               &signals_observable(), &repolarisation_observable(),
+                                               &states_observable()};
   return *all[kind];
 }
 

@@ -75,6 +75,7 @@ class Observable {
     /// Whether a Sampler's values are only the block's share of totals over all blocks. The output
     /// is then a table that one block holds. Such kinds come last.
     bool is_summed = false;
+    bool is_sampled = true;  ///< If not, the pass itself writes its outputs.
   };
 
   explicit Observable(Traits traits) : traits_(traits) {}
@@ -85,7 +86,18 @@ class Observable {
 
   virtual bool is_in(const Beat& beat) const = 0;
   virtual Term term(const Beat& beat) const = 0;
+  /// Of its only output. It is empty for a kind that has several.
   virtual std::string output_name(int beat) const = 0;
+  virtual std::vector<std::string> output_names(const Beat& /*beat*/, int number) const {
+    return {output_name(number)};
+  }
+  /// The outputs that its loss reads, one after another in one vector.
+  virtual std::vector<std::string> compared_names(const Beat& beat, int number) const {
+    return output_names(beat, number);
+  }
+  /// The earlier kind from whose values its loss counts its own, if any. That kind's values then
+  /// get the opposite of its pull.
+  virtual std::optional<Output> origin(const Beat& /*beat*/) const { return std::nullopt; }
   /// The inputs that its loss may read. The first has the recorded values, or the cotangent.
   virtual std::vector<std::string> input_names(const Beat& beat, int number) const = 0;
 
@@ -118,9 +130,11 @@ class Observable {
 const Observable& activation_observable();
 const Observable& traces_observable();
 const Observable& signals_observable();
+const Observable& repolarisation_observable();
+const Observable& states_observable();
 
 const Observable& observable(Output kind);
-/// Those that the beat yields, in the order of Output.
+/// Those that the beat yields, in the order of all_outputs.
 std::vector<std::reference_wrapper<const Observable>> observables_of(const Beat& beat);
 
 /// Whether the beat has any term of the loss.

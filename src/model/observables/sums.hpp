@@ -12,18 +12,22 @@
 namespace adhex::model {
 
 /// The kinds of output that a beat may yield. Each has an Observable.
-enum class Output : std::uint8_t { times, traces, signals };
-inline constexpr std::array all_outputs{Output::times, Output::traces, Output::signals};
+enum class Output : std::uint8_t { times, traces, signals, repolarisation, states };
+/// Those that are summed over the blocks come last.
+inline constexpr std::array all_outputs{Output::times, Output::traces, Output::repolarisation,
+                                        Output::states, Output::signals};
 
 template <class T>
 struct ByOutput {
   T times{};
   T traces{};
   T signals{};
-  ADHEX_FIELDS(times, traces, signals)
+  T repolarisation{};
+  T states{};
+  ADHEX_FIELDS(times, traces, signals, repolarisation, states)
 
   T& operator[](Output kind) {
-    return *std::array{&times, &traces, &signals}[static_cast<int>(kind)];
+    return *std::array{&times, &traces, &signals, &repolarisation, &states}[static_cast<int>(kind)];
   }
   const T& operator[](Output kind) const { return const_cast<ByOutput&>(*this)[kind]; }
 };
@@ -39,7 +43,7 @@ struct LossSums {
   ExactSum held_out_square;
   ExactSum unreached_weight;
   ExactSum product;           ///< Of the simulated and the recorded values.
-  ExactSum simulated_square;  ///< With `product`, it gives the best gain.
+  ExactSum simulated_square;  ///< With `product`, it gives the best gain. Of times: w t^2.
   /// w^2, w^2 r and w^2 r^2 of the times that a front has reached, which have a derivative.
   ExactSum pull_weight;
   ExactSum pull_residual;
@@ -63,7 +67,7 @@ struct BeatSums : ByOutput<LossSums> {
 /// Beat::clock, and waveforms by a gain.
 struct Alignment {
   double offset = 0;
-  ByOutput<double> gains{1, 1, 1};
+  ByOutput<double> gains{1, 1, 1, 1, 1};
   double least_smoothing = 0;  ///< ms. A fit begins with more than its beats' own Term::smoothing.
   ADHEX_FIELDS(offset, gains, least_smoothing)
 };

@@ -71,18 +71,24 @@ struct TimeLoss::Reading {
   bool reached = true;
 };
 
-TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs)
-    : beat_(problem.beats[beat]), cells_(cells), problem_(problem) {
-  if (beat_.of_times() == Observation::none) return;
-  const Values& observed = input_named(inputs, recorded_name(beat_, beat));
-  if (beat_.listed()) {
-    listed_ =
-        beat_.centred() ? checked_centres(observed, cells) : checked_electrodes(observed, cells);
+TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs,
+                   Output kind)
+    : beat_(problem.beats[beat]),
+      cells_(cells),
+      problem_(problem),
+      kind_(kind),
+      observation_(observable(kind).term(beat_).observation) {
+  if (observation_ == Observation::none) return;
+  const std::vector<std::string> names = observable(kind).input_names(beat_, beat);
+  const Values& observed = input_named(inputs, names[0]);
+  if (reads_ghosts()) {
+    listed_ = is_centred() ? checked_centres(observed, cells) : checked_electrodes(observed, cells);
     return;
   }
   observed_ = &observed;
-  if (beat_.weighted) weights_ = &input_named(inputs, weights_name(beat));
-  if (beat_.recording && beat_.recording->pixelated)
+  if (kind == Output::times ? beat_.weighted : beat_.repolarisation.value().weighted)
+    weights_ = &input_named(inputs, names[1]);
+  if (kind == Output::times && beat_.recording && beat_.recording->pixelated)
     pixels_ = &input_named(inputs, pixels_name(beat));
   const auto outside = [&](double pixel) {
     return !(pixel >= 0 && pixel < static_cast<double>(cells.grid().box().size()));
@@ -103,10 +109,15 @@ bool TimeLoss::is_set_aside(const Reading& term) const {
 
 template <class Visit>
 void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) const {
+  const double end = problem_.dt * problem_.steps;
+  const auto or_end = [end](double time) { return std::isnan(time) ? end : time; };
+  const double* const starts = is_of_durations() ? times.data() + times.size() / 2 : nullptr;
+  const double clock = this->clock();
   const auto interpolate = [&](Reading term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
-      term.time += term.shares[i] * (std::isnan(time) ? problem_.dt * problem_.steps : time);
+      const double start = starts == nullptr ? 0 : or_end(starts[term.places[i]]);
+      term.time += term.shares[i] * (or_end(time) - start);
       if (std::isnan(time) && term.shares[i] > 0) term.reached = false;
     }
     visit(term);
@@ -121,10 +132,10 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
       shares[i] = corners[i].second;
       places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
-    if (beat_.centred()) leave_out_unreached_blanks(listed, places, times, shares);
-    const bool held_out = beat_.centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
-                                          : is_held_out(beat_, cells_.grid(), electrode);
-    interpolate({places, shares, electrode.observed - beat_.clock, electrode.weight, held_out,
+    if (is_centred()) leave_out_unreached_blanks(listed, places, times, shares);
+    const bool held_out = is_centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
+                                       : is_held_out(beat_, cells_.grid(), electrode);
+    interpolate({places, shares, electrode.observed - clock, electrode.weight, held_out,
                  listed.pixel, &listed});
   }
   if (observed_ == nullptr) return;
@@ -133,13 +144,13 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
     const std::size_t i = cells_.owned_index(cell);
     const double observed = (*observed_)[i];
     if (std::isnan(observed)) return;
-    if (beat_.observation == Observation::cotangent) {
+    if (observation_ == Observation::cotangent) {
       return interpolate({{&i, 1}, {&whole, 1}, 0, observed, false});
     }
     const std::uint64_t pixel = pixel_at(cell, i);
     interpolate({{&i, 1},
                  {&whole, 1},
-                 observed - beat_.clock,
+                 observed - clock,
                  weights_ == nullptr ? 1 : (*weights_)[i],
                  is_held_out(beat_, cells_.grid(), pixel),
                  pixel,
@@ -151,7 +162,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
 std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
                                           const Box& box) const {
   std::vector<Residual> found;
-  if (beat_.observation == Observation::cotangent) return found;
+  if (observation_ == Observation::cotangent) return found;
   const Grid& grid = cells_.grid();
   for_each_term(times, box, [&](const Reading& term) {
     if (term.listed == nullptr && term.weight == 0) return;
@@ -174,7 +185,7 @@ std::vector<std::uint64_t> TimeLoss::weighed_points(const Values& times) const {
 }
 
 LossSums TimeLoss::sums(const Values& times, const Alignment& alignment) const {
-  const double offset = alignment.offset;
+  const double offset = offset_in(alignment);
   LossSums sums;
   for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (is_set_aside(term)) return;
@@ -183,6 +194,7 @@ LossSums TimeLoss::sums(const Values& times, const Alignment& alignment) const {
     (term.held_out ? sums.held_out_square : sums.square).add(term.weight * residual * residual);
     if (term.held_out) return;
     sums.residual.add(term.weight * residual);
+    if (kind_ != Output::times) sums.simulated_square.add(term.weight * term.time * term.time);
     if (!term.reached) return sums.unreached_weight.add(term.weight);
     const double pull = term.weight * residual;
     sums.pull_weight.add(term.weight * term.weight);
@@ -202,11 +214,11 @@ void TimeLoss::add_points(const Values& times, double offset, Arrivals& arrivals
 }
 
 Values TimeLoss::pull(const Values& times, const Alignment& alignment, double total_weight) const {
-  const double offset = alignment.offset;
-  Values pull(times.size());
+  const double offset = offset_in(alignment);
+  Values pull(times.size() / (is_of_durations() ? 2 : 1));
   for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (term.held_out || is_set_aside(term)) return;
-    const double slope = beat_.observation == Observation::cotangent
+    const double slope = observation_ == Observation::cotangent
                              ? term.weight
                              : term.weight * (term.time + offset - term.observed) / total_weight;
     for (std::size_t i = 0; i < term.places.size(); ++i) {
@@ -223,11 +235,11 @@ Values TimeLoss::rerecorded(const Values& times,
   for_each_term(times, cells_.owned(), [&](const Reading& term) {
     const bool listed = term.listed != nullptr;
     (listed ? centres[term.listed - listed_.data()].electrode.observed : map[term.places[0]]) =
-        beat_.clock + record({term.point, listed ? term.point : term.cell, term.weight,
-                              term.observed, term.time});
+        clock() + record({term.point, listed ? term.point : term.cell, term.weight, term.observed,
+                          term.time});
   });
-  if (!beat_.listed()) return map;
-  if (beat_.centred()) return Bytes::adopt(std::move(centres)).to_vector<double>();
+  if (!reads_ghosts()) return map;
+  if (is_centred()) return Bytes::adopt(std::move(centres)).to_vector<double>();
   std::vector<Electrode> electrodes(centres.size());
   std::ranges::transform(centres, electrodes.begin(), &Centre::electrode);
   return Bytes::adopt(std::move(electrodes)).to_vector<double>();

@@ -1,5 +1,8 @@
-// One block's share of the loss on a beat's activation times. All offsets and recorded times here
-// count from Beat::clock.
+// One block's share of the loss on a beat's activation times, or on its repolarisation times. All
+// offsets and recorded times here count from Beat::clock.
+//
+// If durations were recorded, `times` are the repolarisation times and then the activation times.
+// The pull is on the first of those, and neither the offset nor the clock applies.
 #pragma once
 
 #include <functional>
@@ -14,9 +17,14 @@ namespace adhex::model {
 class TimeLoss final : public Loss {
  public:
   /// `inputs` must outlive it. Throws a bad-input Failure if they do not fit the block.
-  TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs);
+  TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs,
+           Output kind = Output::times);
 
-  bool reads_ghosts() const override { return beat_.listed(); }
+  bool reads_ghosts() const override {
+    return is_centred() || observation_ == Observation::electrodes;
+  }
+  /// What it adds to the simulated times.
+  double offset_in(const Alignment& alignment) const { return is_shifted() ? alignment.offset : 0; }
   LossSums sums(const Values& times, const Alignment& alignment) const override;
   Values pull(const Values& times, const Alignment& alignment, double total_weight) const override;
 
@@ -41,7 +49,8 @@ class TimeLoss final : public Loss {
     double observed;
     double simulated;
   };
-  /// The input recorded_name(), with record() in place of each recorded time, in a fixed order.
+  /// The input that has the recording, with record() in place of each recorded time, in a fixed
+  /// order.
   Values rerecorded(const Values& times,
                     const std::function<double(const Recorded&)>& record) const;
 
@@ -49,12 +58,18 @@ class TimeLoss final : public Loss {
   struct Reading;
   template <class Visit>
   void for_each_term(const Values& times, const Box& box, Visit visit) const;
+  bool is_centred() const { return kind_ == Output::times && beat_.centred(); }
+  bool is_of_durations() const { return kind_ != Output::times && beat_.has_recorded_durations(); }
+  bool is_shifted() const { return observation_ != Observation::cotangent && !is_of_durations(); }
+  double clock() const { return is_shifted() ? beat_.clock : 0; }
   bool is_set_aside(const Reading& term) const;
   std::uint64_t pixel_at(const Index& cell, std::size_t place) const;
 
   const Beat& beat_;
   const Cells& cells_;
   const Problem& problem_;
+  Output kind_;
+  Observation observation_;
   const Values* observed_ = nullptr;
   const Values* weights_ = nullptr;
   const Values* pixels_ = nullptr;

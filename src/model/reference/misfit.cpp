@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/exact_sum.hpp"
+#include "model/observables/names.hpp"
 #include "model/reference/simulation.hpp"
 
 namespace adhex::model::reference {
@@ -27,21 +28,18 @@ struct Reading {
   double residual(double offset) const { return simulated + offset - observed; }
 };
 
+/// `weights` and `pixels` may be empty.
 std::vector<Reading> map_readings(const Problem& problem, int number, const Cells& cells,
-                                  const ReferenceInputs& inputs) {
+                                  const Values& observed, const Values& weights,
+                                  const Values& pixels) {
   const Beat& beat = problem.beats[number];
-  const Values observed = input_field(inputs, observed_name(number), cells);
-  const Values weights = beat.weighted ? input_field(inputs, weights_name(number), cells)
-                                       : Values(observed.size(), 1.0);
-  const bool pixelated = beat.recording && beat.recording->pixelated;
-  const Values pixels = pixelated ? input_field(inputs, pixels_name(number), cells) : Values();
   std::vector<Reading> readings;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
     if (std::isnan(observed[i])) return;
     const auto pixel =
-        pixelated ? static_cast<std::uint64_t>(pixels[i]) : problem.grid.global_index(cell);
+        pixels.empty() ? problem.grid.global_index(cell) : static_cast<std::uint64_t>(pixels[i]);
     const bool held_out = is_held_out(beat, problem.grid, pixel);
-    readings.push_back({{{i, 1.0}}, observed[i], weights[i], held_out});
+    readings.push_back({{{i, 1.0}}, observed[i], weights.empty() ? 1 : weights[i], held_out});
   });
   return readings;
 }
@@ -64,9 +62,9 @@ Reading electrode_reading(const Cells& cells, const Electrode& electrode, bool h
 }
 
 std::vector<Reading> electrode_readings(const Problem& problem, int beat, const Cells& cells,
-                                        const ReferenceInputs& inputs) {
+                                        const Bytes& listed) {
   std::vector<Reading> readings;
-  for (const Electrode& electrode : inputs.at(observed_name(beat)).to_vector<Electrode>()) {
+  for (const Electrode& electrode : listed.to_vector<Electrode>()) {
     const bool held_out = is_held_out(problem.beats[beat], problem.grid, electrode);
     readings.push_back(electrode_reading(cells, electrode, held_out));
   }
@@ -105,23 +103,30 @@ double total(const std::vector<Reading>& readings, bool held_out, const auto& te
   return sum.value();
 }
 
-/// A cell that never activates has the time `end`.
-Part least_squares(const Beat& beat, std::vector<Reading> readings, const Values& times, double end,
-                   Arrivals* arrivals) {
+double one(const Reading& /*reading*/) { return 1; }
+
+/// Gives each reading its simulated time, and has the recorded one count from `clock`.
+void read_times(std::vector<Reading>& readings, const Values& times, double clock) {
   for (Reading& reading : readings) {
-    reading.observed -= beat.clock;
+    reading.observed -= clock;
     for (const auto& [cell, share] : reading.shares) reading.simulated += share * times[cell];
   }
-  const auto one = [](const Reading& /*reading*/) { return 1.0; };
+}
+
+double mean_residual(const std::vector<Reading>& readings) {
+  return total(readings, false, [](const Reading& r) { return r.residual(0); }) /
+         total(readings, false, one);
+}
+
+/// A cell that has no time has `end` in `times`.
+Part least_squares(const std::vector<Reading>& readings, double offset, const Values& times,
+                   double end, Arrivals* arrivals) {
   const double weight = total(readings, false, one);
   if (!(weight > 0)) bad_input("a beat has no observation with any weight");
-  const double mean =
-      total(readings, false, [](const Reading& r) { return r.residual(0); }) / weight;
-  const double offset = beat.fit_offset ? -mean : beat.offset - beat.clock;
   const auto squared = [&](const Reading& r) { return r.residual(offset) * r.residual(offset); };
   const double variance = total(readings, false, squared) / weight;
 
-  Part misfit{{variance / 2, beat.clock + offset, std::sqrt(variance)}, Values(times.size())};
+  Part misfit{{variance / 2, 0, std::sqrt(variance)}, Values(times.size())};
   const auto unreached = [&](const Reading& r) {
     const auto never = [&](const auto& part) {
       return part.second > 0 && times[part.first] == end;
@@ -191,25 +196,74 @@ Part relative(const Beat& beat, const Term& term, std::size_t steps, const Value
   return misfit;
 }
 
-Part of_times(const Problem& problem, int beat, const Cells& cells, const ReferenceInputs& inputs,
-              const Values& times, Arrivals* arrivals) {
+std::vector<Reading> activation_readings(const Problem& problem, int beat, const Cells& cells,
+                                         const ReferenceInputs& inputs, const Values& times) {
   const Beat& settings = problem.beats[beat];
-  const double end = problem.dt * problem.steps;
   if (settings.centred())
-    return least_squares(settings, centre_readings(problem, beat, cells, inputs, times, end), times,
-                         end, arrivals);
-  switch (settings.of_times()) {
-    case Observation::map:
-      return least_squares(settings, map_readings(problem, beat, cells, inputs), times, end,
-                           arrivals);
-    case Observation::electrodes:
-      return least_squares(settings, electrode_readings(problem, beat, cells, inputs), times, end,
-                           arrivals);
-    case Observation::cotangent:
-      return linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
-    default:
-      return {{}, Values(times.size())};
+    return centre_readings(problem, beat, cells, inputs, times, problem.dt * problem.steps);
+  if (settings.of_times() == Observation::electrodes)
+    return electrode_readings(problem, beat, cells, inputs.at(observed_name(beat)));
+  if (settings.of_times() != Observation::map) return {};
+  const bool pixelated = settings.recording && settings.recording->pixelated;
+  return map_readings(problem, beat, cells, input_field(inputs, observed_name(beat), cells),
+                      settings.weighted ? input_field(inputs, weights_name(beat), cells) : Values(),
+                      pixelated ? input_field(inputs, pixels_name(beat), cells) : Values());
+}
+
+std::vector<Reading> repolarisation_readings(const Problem& problem, int beat, const Cells& cells,
+                                             const ReferenceInputs& inputs) {
+  const Repolarisation asked = problem.beats[beat].repolarisation.value_or(Repolarisation());
+  const std::string name = observed_repolarisation_name(beat);
+  if (asked.observation == Observation::electrodes)
+    return electrode_readings(problem, beat, cells, inputs.at(name));
+  if (asked.observation != Observation::map) return {};
+  return map_readings(
+      problem, beat, cells, input_field(inputs, name, cells),
+      asked.weighted ? input_field(inputs, repolarisation_weights_name(beat), cells) : Values(),
+      {});
+}
+
+/// The parts of the activation times and of the repolarisation times, which share the offset. The
+/// second's slopes have its term's weight.
+std::pair<Part, Part> of_times(const Problem& problem, int beat, const Cells& cells,
+                               const ReferenceInputs& inputs, const Values& times,
+                               const Values& repolarisation, Arrivals* arrivals) {
+  const Beat& settings = problem.beats[beat];
+  const Repolarisation asked = settings.repolarisation.value_or(Repolarisation());
+  const double end = problem.dt * problem.steps;
+  std::vector<Reading> rises = activation_readings(problem, beat, cells, inputs, times);
+  read_times(rises, times, settings.clock);
+  std::vector<Reading> falls = repolarisation_readings(problem, beat, cells, inputs);
+  Values compared = repolarisation;
+  if (asked.of_durations) std::ranges::transform(compared, times, compared.begin(), std::minus());
+  read_times(falls, compared, asked.of_durations ? 0 : settings.clock);
+
+  const bool has_rises = settings.centred() || settings.of_times() == Observation::map ||
+                         settings.of_times() == Observation::electrodes;
+  const double of_falls = settings.shifts_repolarisation() ? asked.weight : 0;
+  double offset = settings.fit_offset ? 0 : settings.offset - settings.clock;
+  if (settings.fit_offset && (has_rises || of_falls > 0)) {
+    const double slope = (has_rises ? mean_residual(rises) : 0) +
+                         (of_falls > 0 ? of_falls * mean_residual(falls) : 0);
+    offset = -slope / ((has_rises ? 1 : 0) + of_falls);
   }
+
+  Part up{{}, Values(times.size())};
+  if (has_rises) up = least_squares(rises, offset, times, end, arrivals);
+  if (settings.of_times() == Observation::cotangent)
+    up = linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
+  if (has_rises || of_falls > 0) up.summary.offset = settings.clock + offset;
+
+  Part down{{}, Values(repolarisation.size())};
+  if (settings.has_recorded_repolarisation())
+    down = least_squares(falls, asked.of_durations ? 0 : offset, repolarisation, end, nullptr);
+  if (asked.observation == Observation::cotangent)
+    down = linear(input_field(inputs, observed_repolarisation_name(beat), cells), repolarisation);
+  for (std::size_t i = 0; i < down.slopes.size(); ++i) {
+    down.slopes[i] *= asked.weight;
+    if (asked.of_durations) up.slopes[i] -= down.slopes[i];
+  }
+  return {std::move(up), std::move(down)};
 }
 
 Part of_traces(const Problem& problem, int beat, const ReferenceInputs& inputs,
@@ -245,9 +299,10 @@ Values triangle_sums(const Values& values, const Values& recorded, std::ptrdiff_
 
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
                    const ReferenceInputs& inputs, const Values& times, const Values& traces,
-                   Arrivals* arrivals) {
+                   Arrivals* arrivals, const Values& repolarisation) {
   const Beat& settings = problem.beats[beat];
-  auto [timed, by_time] = of_times(problem, beat, cells, inputs, times, arrivals);
+  auto [up, down] = of_times(problem, beat, cells, inputs, times, repolarisation, arrivals);
+  auto& [timed, by_time] = up;
   auto [traced, by_trace] = of_traces(problem, beat, inputs, traces);
   ReferenceBeat summary = settings.timed() ? timed : traced;
   summary.misfit = timed.misfit + settings.trace_weight * traced.misfit;
@@ -255,7 +310,12 @@ Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
   summary.held_out_trace_rms = traced.held_out_rms;
   summary.gain = traced.gain;
   for (double& slope : by_trace) slope *= settings.trace_weight;
-  return {summary, std::move(by_time), std::move(by_trace)};
+  if (settings.repolarisation)
+    summary.misfit += settings.repolarisation->weight * down.summary.misfit;
+  if (settings.has_recorded_repolarisation()) summary.repolarisation_rms = down.summary.rms;
+  summary.held_out_repolarisation_rms = down.summary.held_out_rms;
+  summary.unreached_repolarisation = down.summary.unreached;
+  return {summary, std::move(by_time), std::move(by_trace), {}, std::move(down.slopes)};
 }
 
 void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs,

@@ -160,7 +160,7 @@ ReferenceResult run_stencil(const Problem& problem, const Equation& equation, co
     if (!std::ranges::all_of(traces, [](double x) { return std::isfinite(x); })) {
       refuse("the simulation blew up: some traces are no longer finite");
     }
-    const auto [summary, by_time, by_trace, by_signal] =
+    const auto [summary, by_time, by_trace, by_signal, by_repolarisation] =
         beat_misfit(problem, beat, cells, inputs, {}, traces);
     if (pass == ReferencePass::gradient) run.reverse(by_trace);
     result.loss += summary.misfit;
