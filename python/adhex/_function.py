@@ -14,7 +14,7 @@ from ._arrays import Described, taken
 from ._cluster import Cluster
 from ._continued import FIBRE, FittedBeats, continues, with_fitted_fields
 from ._errors import BadInputError
-from ._job import Job, JobLike, as_job, prepare, turned_images
+from ._job import Job, JobLike, as_job, as_list, prepare, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
 from ._velocities import with_conductivities
@@ -24,6 +24,7 @@ Fields = Array  # One for each parameter, along the first axis.
 CONDUCTIVITIES = ("sigma_l", "sigma_t")
 # An optimiser's trial steps raise these, as a fit's do. They judge the first evaluation only.
 _DOUBTS_OF_FIELDS = ("coarse-grid", "coarse-step", "units")
+_SNAPSHOT_KEYS = {"snapshot_times", "snapshot_interval"}
 
 
 class Function:
@@ -33,6 +34,8 @@ class Function:
     _turned: Mapping[str, Any] = MappingProxyType({})
     _tuned_along = False
     _from_fit: frozenset[str] = frozenset()
+    # For each of the parameters that is an initial state, that state's name.
+    _states: Mapping[str, str] = MappingProxyType({})
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         self.parameters = _with_components(parameters)
@@ -54,6 +57,7 @@ class Function:
         self._tuned_along = self._job.tuned_along
         self._turned = turned_images(given, self._size["turned"])
         self.grid_shape: tuple[int, ...] = tuple(self._size["shape"])
+        self._states = _initial_states(given, self._size["states"], self.parameters)
         self._accepted = list(_as_names(self._job.keys.get("accept") or ()))
         self._evaluated = False
         self._cluster = cluster
@@ -111,7 +115,10 @@ class Function:
 
     def _job_with(self, fields: Fields, **changes: Any) -> Job:
         job = self._job.replace(**changes)
-        for name, field in self._by_key(fields).items():
+        by_key = self._by_key(fields)
+        initial = {state: on_grid(by_key.pop(name)) for name, state in self._states.items()}
+        job = _with_beats_from(job, initial)
+        for name, field in by_key.items():
             table = "model" if name in job.keys.get("model", {}) else "tissue"
             job = job.replace(**{table: {name: on_grid(field)}})
         if self._evaluated:
@@ -162,6 +169,24 @@ def on_grid(values: ArrayLike) -> Described:
 def same_axes(shape: Sequence[int], other: Sequence[int]) -> bool:
     """Whether two shapes differ only by axes of one cell."""
     return [n for n in shape if n != 1] == [n for n in other if n != 1]
+
+
+def _initial_states(job: Job, states: Sequence[str], parameters: Sequence[str]) -> dict[str, str]:
+    """A plug-in's parameter keeps its name, if that is also an initial state's."""
+    own = _core.parameter_units((job.keys.get("model") or {}).get("name"))
+    named = {f"initial_{state}": state for state in states}
+    return {name: named[name] for name in parameters if name in named and name not in own}
+
+
+def _with_beats_from(job: Job, initial: Mapping[str, Any]) -> Job:
+    """All beats start from these states. A function returns no frames, so they write none."""
+    beats = as_list(job.keys["beat"])
+    if not initial and not any(beat.keys() & _SNAPSHOT_KEYS for beat in beats):
+        return job
+    beats = [{k: v for k, v in beat.items() if k not in _SNAPSHOT_KEYS} for beat in beats]
+    for beat in beats if initial else []:
+        beat["initial"] = {**(beat.get("initial") or {}), **initial}
+    return job.replace(beat=beats)
 
 
 def _for_settling(job: Job) -> Job:

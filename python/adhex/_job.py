@@ -18,6 +18,8 @@ _LONGEST_LIST = 3
 _IMAGE_FILE = re.compile(r"\.(nii|nii\.gz|h5|hdf5|nc)(:|$)", re.IGNORECASE)
 _FIELD_KEY = re.compile(
     r"(tissue|model)\.\w+|grid\.mask|fit\.regions|beat.*\.(observed|weights|cotangent|region)"
+    r"|beat.*\.(observed_repolarisation|observed_apd|repolarisation_cotangent)"
+    r"|beat.*\.(initial|final_cotangent)\.\w+"
 )
 _UNITS = {
     "mm": (
@@ -40,6 +42,10 @@ _UNITS = {
         "trace_interval",
         "wavelet_interval",
         "signal_smoothing",
+        "observed_repolarisation",
+        "observed_apd",
+        "snapshot_times",
+        "snapshot_interval",
     ),
     "1/ms": ("frequency",),
     "m/s": ("speed",),
@@ -153,7 +159,7 @@ def prepare(
             return value
         given = value if isinstance(value, Input) else Described(np.asarray(value))
         try:
-            if isinstance(given, Described) and _is_short(given):
+            if isinstance(given, Described) and _is_list(given, key):
                 return _plain_numbers(given, job, key)
             inputs[f"<{key}>"] = given
             arrays.update(given.for_engine(f"<{key}>"))
@@ -296,8 +302,10 @@ def _own_value(value: Any, key: str) -> Any:
     return value if isinstance(value, int | float) else taken(value, key)
 
 
-def _is_short(given: Described) -> bool:
-    return given.values.ndim <= 1 and given.values.size <= _LONGEST_LIST
+def _is_list(given: Described, key: str) -> bool:
+    """Whether the engine takes it as numbers among the keys, and not as an array."""
+    is_short = given.values.size <= _LONGEST_LIST or key.endswith(".snapshot_times")
+    return given.values.ndim <= 1 and is_short
 
 
 def _plain_numbers(given: Described, job: Job, key: str) -> Any:

@@ -2,7 +2,9 @@
 
 import json
 import logging
+import re
 from dataclasses import dataclass, field
+from functools import reduce
 from pathlib import Path
 from typing import Any
 
@@ -108,6 +110,27 @@ class Result:
         """Times in ms; NaN where there is no tissue, or where no front came."""
         return self[f"activation_{beat}"]
 
+    def repolarisation(self, beat: int = 0) -> Array:
+        """Times in ms; NaN where there is no tissue, or where a cell did not repolarise."""
+        return self[f"repolarisation_{beat}"]
+
+    def apd(self, beat: int = 0) -> Array:
+        """The ms from each cell's activation to its repolarisation."""
+        return self.repolarisation(beat) - self.activation(beat)
+
+    def snapshots(self, beat: int = 0) -> tuple[Array, Array]:
+        """The frames' times in ms, and their voltages, of shape (frames, nx, ny, nz)."""
+        times = self.info["beats"][beat]["snapshot_times"]
+        frames = [self[f"voltage_{beat}_{frame:04}"] for frame in range(len(times))]
+        return np.array(times), np.stack(frames)
+
+    def final_state(self, beat: int = 0) -> dict[str, Array]:
+        """Each state after the last step, by its name. Another beat takes this as its `initial`."""
+        found = (re.fullmatch(rf"final_(\w+)_{beat}", name) for name in self.arrays)
+        if states := {match[1]: self[match[0]] for match in found if match}:
+            return states
+        raise KeyError(f"beat {beat} has no final state; give it final_state=True")
+
     def traces(self, beat: int = 0) -> Array:
         """Of a beat with receivers: a row for each receiver, and a column for each step."""
         return self[f"traces_{beat}"]
@@ -124,7 +147,13 @@ class Result:
         return list(self.info["beats"][beat].get("sources", []))
 
     def gradient(self, parameter: str) -> Array:
-        """The derivative of the loss with respect to the parameter's value in each cell."""
+        """The derivative of the loss with respect to the parameter's value in each cell.
+
+        That by an initial state, such as "initial_v", is the sum of all beats'.
+        """
+        if f"grad_{parameter}" not in self.arrays and parameter.startswith("initial_"):
+            beats = range(len(self.info["beats"]))
+            return reduce(np.add, (self[f"grad_{parameter}_{beat}"] for beat in beats))
         if parameter == "fibres":
             return np.stack([self[f"grad_fibre_{axis}"] for axis in "xyz"], axis=-1)
         return self[f"grad_{parameter}"]

@@ -30,9 +30,11 @@ _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
     *("observed_signals", "signal_cotangent", "signal_weight", "signal_gain", "signal_smoothing"),
+    *("repolarisation", "observed_repolarisation", "observed_apd", "repolarisation_weight"),
+    *("repolarisation_cotangent", "final_state", "final_cotangent"),
 )
 _CURE_FOR_UNREACHED = (
-    "Lengthen the run, or give activation_maps unreached=nan and leave those cells out of the loss"
+    "Lengthen the run, or give {} unreached=nan and leave those cells out of the loss"
 )
 
 
@@ -97,6 +99,9 @@ class Simulation(Function, ABC):
 
     `fields` has the shape (..., parameters, nx, ny, nz). Its leading axes run side by side.
     """
+
+    # Whether a cotangent would have an effect where the array has no value.
+    _seeds_gaps = False
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         super().__init__(job, parameters, cluster)
@@ -226,7 +231,7 @@ class Simulation(Function, ABC):
     def _backward_calls(
         self, fields: Array, one: _Pass, cotangent: Array
     ) -> list[Callable[[], Result]]:
-        if not np.isfinite(cotangent).all():
+        if self._seeds_gaps or not np.isfinite(cotangent).all():
             # A loss that skips cells with no time still sends NaN back to them.
             no_value = np.isnan(self._simulate(fields)) if one.no_value is None else one.no_value
             cotangent = np.where(no_value, 0, cotangent)
@@ -253,6 +258,10 @@ def _with_leading_axes(fields: Array, arrays: list[Array]) -> Array:
 class ActivationMaps(Simulation):
     """The activation times of all beats, of shape (beats, nx, ny, nz)."""
 
+    _NAME = "activation_maps"
+    _MISSING = "unactivated"  # Counts the cells that have no time, in a result's beats.
+    _FINDING = "no front reached {} cells of the tissue"
+
     def __init__(
         self,
         job: JobLike,
@@ -276,10 +285,13 @@ class ActivationMaps(Simulation):
 
     def _read(self, results: Sequence[Result]) -> Array:
         """Tissue without a time is a doubt, unless the caller has said what it gets."""
-        unactivated = sum(result.info["unactivated"] for result in results)
-        if unactivated and self._unreached is None:
-            self._doubt_unreached(unactivated)
-        return np.stack([r.activation(i) for r in results for i in range(len(r.info["beats"]))])
+        missing = sum(beat[self._MISSING] for result in results for beat in result.info["beats"])
+        if missing and self._unreached is None:
+            self._doubt_unreached(missing)
+        return np.stack([self._map(r, i) for r in results for i in range(len(r.info["beats"]))])
+
+    def _map(self, result: Result, beat: int) -> Array:
+        return result.activation(beat)
 
     def _seeded(self, beat: int, cotangent: Array) -> Beat:
         return self._beats[beat] | {"cotangent": on_grid(cotangent[beat])}
@@ -290,13 +302,74 @@ class ActivationMaps(Simulation):
 
     def _doubt_unreached(self, cells: int) -> None:
         finding = (
-            f"no front reached {cells} cells of the tissue, which would get the run's duration of "
+            f"{self._FINDING.format(cells)}, which would get the run's duration of "
             f"{self._duration:g} ms as their time, and no derivative"
         )
-        note = _core.raise_doubt(self._accepted, "unreached-tissue", finding, _CURE_FOR_UNREACHED)
+        cure = _CURE_FOR_UNREACHED.format(self._NAME)
+        note = _core.raise_doubt(self._accepted, "unreached-tissue", finding, cure)
         if not self._warned:
             self._warned = True
             logging.getLogger("adhex").warning("%s", note)
+
+
+class RepolarisationMaps(ActivationMaps):
+    """The repolarisation times of all beats, of shape (beats, nx, ny, nz)."""
+
+    _NAME = "repolarisation_maps"
+    _MISSING = "unrepolarised"
+    _FINDING = "{} cells of the tissue did not repolarise"
+
+    def _simulated_beats(self) -> list[Beat]:
+        return [beat | {"repolarisation": True} for beat in super()._simulated_beats()]
+
+    def _map(self, result: Result, beat: int) -> Array:
+        return result.repolarisation(beat)
+
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        return self._beats[beat] | {"repolarisation_cotangent": on_grid(cotangent[beat])}
+
+
+class ApdMaps(RepolarisationMaps):
+    """The times from activation to repolarisation, of shape (beats, nx, ny, nz)."""
+
+    _NAME = "apd_maps"
+    _seeds_gaps = True  # A cell that has not repolarised may have an activation time.
+
+    def _map(self, result: Result, beat: int) -> Array:
+        return result.apd(beat)
+
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        return super()._seeded(beat, cotangent) | {"cotangent": on_grid(-cotangent[beat])}
+
+
+class FinalStates(Simulation):
+    """The states after the last step, of shape (beats, states, nx, ny, nz); 0 outside the tissue."""
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self._size["beats"], len(self._size["states"]), *self.grid_shape)
+
+    def by_beat(self, values: Any) -> Any:
+        return {state: values[:, i] for i, state in enumerate(self._size["states"])}
+
+    def _simulated_beats(self) -> list[Beat]:
+        if not self._size["activation_times"]:
+            raise BadInputError(
+                f"{self._size['model']} is no cardiac model, so has no final states"
+            )
+        beats = self._beats_without(*_LOSS_KEYS, "receivers")
+        return [beat | {"final_state": True} for beat in beats]
+
+    def _read(self, results: Sequence[Result]) -> Array:
+        beats = [r.final_state(i) for r in results for i in range(len(r.info["beats"]))]
+        return np.array([[beat[state] for state in self._size["states"]] for beat in beats])
+
+    def _filled(self, values: Array) -> Array:
+        return np.nan_to_num(values)
+
+    def _seeded(self, beat: int, cotangent: Array) -> Beat:
+        fields = zip(self._size["states"], map(on_grid, cotangent[beat]), strict=True)
+        return self._beats[beat] | {"final_cotangent": dict(fields)}
 
 
 class Traces(Simulation):

@@ -1,4 +1,4 @@
-"""Activation maps, traces and signals as JAX functions, with reverse-mode derivatives.
+"""Maps, traces, signals and states as JAX functions, with reverse-mode derivatives.
 
 It needs `adhex[jax]`.
 """
@@ -14,7 +14,15 @@ from jax.typing import ArrayLike
 from ._cluster import Cluster
 from ._function import CONDUCTIVITIES
 from ._job import JobLike
-from ._simulations import ActivationMaps, Signals, Simulation, Traces
+from ._simulations import (
+    ActivationMaps,
+    ApdMaps,
+    FinalStates,
+    RepolarisationMaps,
+    Signals,
+    Simulation,
+    Traces,
+)
 
 
 def activation_maps(
@@ -30,6 +38,41 @@ def activation_maps(
     A cell without a time gets `unreached`. Without it, tissue that no front reaches is a doubt.
     """
     simulation = ActivationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def repolarisation_maps(
+    job: JobLike,
+    parameters: Sequence[str] = CONDUCTIVITIES,
+    cluster: Cluster | None = None,
+    *,
+    unreached: float | None = None,
+) -> Callable[..., jax.Array]:
+    """As `activation_maps`, but to the times at which the cells repolarise."""
+    simulation = RepolarisationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def apd_maps(
+    job: JobLike,
+    parameters: Sequence[str] = CONDUCTIVITIES,
+    cluster: Cluster | None = None,
+    *,
+    unreached: float | None = None,
+) -> Callable[..., jax.Array]:
+    """As `activation_maps`, but to the ms from each cell's activation to its repolarisation."""
+    simulation = ApdMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def final_states(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Callable[..., dict[str, jax.Array]]:
+    """As `activation_maps`, but to each state after the last step, by its name.
+
+    With parameters such as "initial_v", one run can follow another, and the gradient passes both.
+    """
+    simulation = FinalStates(job, parameters, cluster)
     return simulation.owned_by(_Function(simulation))
 
 

@@ -1,4 +1,4 @@
-"""Activation maps, traces and signals as PyTorch functions, with a backward pass.
+"""Maps, traces, signals and states as PyTorch functions, with a backward pass.
 
 It needs `adhex[torch]`.
 """
@@ -13,7 +13,15 @@ from ._cluster import Cluster
 from ._errors import BadInputError
 from ._function import CONDUCTIVITIES
 from ._job import JobLike
-from ._simulations import ActivationMaps, Signals, Simulation, Traces
+from ._simulations import (
+    ActivationMaps,
+    ApdMaps,
+    FinalStates,
+    RepolarisationMaps,
+    Signals,
+    Simulation,
+    Traces,
+)
 
 
 def _for_any_release(function: Any) -> Any:
@@ -103,6 +111,41 @@ def activation_maps(
     it, tissue that no front reaches is a doubt.
     """
     simulation = ActivationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def repolarisation_maps(
+    job: JobLike,
+    parameters: Sequence[str] = CONDUCTIVITIES,
+    cluster: Cluster | None = None,
+    *,
+    unreached: float | None = None,
+) -> Callable[..., torch.Tensor]:
+    """As `activation_maps`, but to the times at which the cells repolarise."""
+    simulation = RepolarisationMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def apd_maps(
+    job: JobLike,
+    parameters: Sequence[str] = CONDUCTIVITIES,
+    cluster: Cluster | None = None,
+    *,
+    unreached: float | None = None,
+) -> Callable[..., torch.Tensor]:
+    """As `activation_maps`, but to the ms from each cell's activation to its repolarisation."""
+    simulation = ApdMaps(job, parameters, cluster, unreached)
+    return simulation.owned_by(_Function(simulation))
+
+
+def final_states(
+    job: JobLike, parameters: Sequence[str] = CONDUCTIVITIES, cluster: Cluster | None = None
+) -> Callable[..., dict[str, torch.Tensor]]:
+    """As `activation_maps`, but to each state after the last step, by its name.
+
+    With parameters such as "initial_v", one run can follow another, and the gradient passes both.
+    """
+    simulation = FinalStates(job, parameters, cluster)
     return simulation.owned_by(_Function(simulation))
 
 

@@ -182,6 +182,9 @@ Json to_json(const formats::Prepared& prepared) {
   const SpeedError& error = prepared.job.provenance.appraisal.speed_error;
   const auto share = [](const std::optional<double>& one) { return one ? Json(*one) : Json(); };
   const bool timed = equation_of(problem).info().readout == model::ReadoutKind::activation;
+  std::vector<std::string> states;
+  for (const model::StateInfo& state : equation_of(problem).info().states)
+    states.push_back(state.name);
   return {{"kind", name_of(prepared.job.kind)},
           {"model", problem.model},
           {"shape", problem.grid.shape},
@@ -196,6 +199,8 @@ Json to_json(const formats::Prepared& prepared) {
           {"leads", leads},
           {"samples", problem.signals ? problem.signals->samples_before(problem.steps) : 0},
           {"activation_times", timed},
+          {"states", states},
+          {"frames", problem.frame_count()},
           {"steps", problem.steps},
           {"dt", problem.dt},
           {"stability_limit", prepared.stable_step},

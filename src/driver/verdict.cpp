@@ -110,6 +110,21 @@ std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found
              : patterned_waveforms("signals", beat.signal_rms, found.signals.correlation);
 }
 
+std::string unrepolarised(const BeatOutcome& beat, const fit::Findings& /*found*/) {
+  if (!beat.repolarisation || beat.repolarisation->unreached <= most_unreached) return {};
+  return fmt::format("{:.3g}% of the recorded points did not repolarise, so they were not fitted",
+                     100 * beat.repolarisation->unreached);
+}
+
+std::string patterned_repolarisation(const BeatOutcome& beat, const fit::Findings& /*of_times*/) {
+  if (!beat.repolarisation || !beat.repolarisation->findings) return {};
+  const fit::Findings& found = *beat.repolarisation->findings;
+  if (found.rms <= fit::least_repolarisation_noise) return {};
+  std::string clause = patterned(beat, found);
+  if (clause.empty()) clause = uneven(beat, found);
+  return clause.empty() ? "" : "in the repolarisation, " + clause;
+}
+
 std::string too_few(const fit::Findings& found, std::optional<double> noise) {
   if (found.points == 0 || noise) return {};
   if (found.fitted() >= fit::fewest_screened && (found.correlation || !matters(found))) return {};
@@ -159,6 +174,7 @@ std::vector<Fault> faults(const Evidence& evidence) {
       {unreached,
        "The front was blocked: check the mask, the scar and the spacing, or write NaN for those "
        "times."},
+      {unrepolarised, "Lengthen the run, or write NaN for those that no front reaches."},
       {many_suspects, "Check the annotations."},
       {[=](const auto& beat, const auto& found) { return noisier_than_given(beat, found, noise); },
        cure("It looks like noise all the same: leave fit.noise out.")},
@@ -169,6 +185,9 @@ std::vector<Fault> faults(const Evidence& evidence) {
             "detail: check the pacing sites, the fibres and the bounds.")},
       {uneven,
        cure("See where they lie: the model misses something there, or they need less weight.")},
+      {patterned_repolarisation,
+       cure("Check the annotations, model.repolarisation_threshold, the fitted fields and their "
+            "bounds.")},
       {patterned_traces, cure("Check the first guess, the stimuli and the bounds.")},
       {[=](const auto&, const auto& found) { return too_few(found, noise); }, "Give fit.noise."}};
 }
@@ -198,7 +217,9 @@ bool predicts_worse(const BeatOutcome& beat) {
     return held_out && fitted && *held_out > most_held_out_over_fitted * *fitted;
   };
   return exceeds(beat.held_out_rms, beat.rms) || exceeds(beat.held_out_trace_rms, beat.trace_rms) ||
-         exceeds(beat.held_out_signal_rms, beat.signal_rms);
+         exceeds(beat.held_out_signal_rms, beat.signal_rms) ||
+         (beat.repolarisation &&
+          exceeds(beat.repolarisation->held_out_rms, beat.repolarisation->rms));
 }
 
 std::string set_aside(std::span<const BeatOutcome> beats) {
@@ -288,7 +309,8 @@ bool misses_the_recordings(const Evidence& evidence) {
   return std::ranges::any_of(evidence.beats, [&](const BeatOutcome& beat) {
     const fit::Findings found = beat.findings.value_or(fit::Findings());
     return !(unreached(beat, found) + too_large(found, evidence.noise) + patterned(beat, found) +
-             uneven(beat, found) + patterned_traces(beat, found))
+             uneven(beat, found) + patterned_traces(beat, found) +
+             patterned_repolarisation(beat, found))
                 .empty();
   });
 }

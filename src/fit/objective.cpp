@@ -36,7 +36,23 @@ double Objective::pull_of_noise(const Unknown& unknown, const Evaluated& at) con
   // A field that sets no speed, such as a damping, only changes how large the waves are.
   const double on_field = unknown.lift() != 0 ? at.pull_on_speed : at.pull_on_size;
   const double of_traces = trace_share * on_field * extent_.radius;
-  return std::sqrt(of_times * of_times + of_traces * of_traces);
+  const double of_repolarisation = pull_of_repolarisation(unknown, at);
+  return std::sqrt(of_times * of_times + of_traces * of_traces +
+                   of_repolarisation * of_repolarisation);
+}
+
+// A field that sets the speed moves repolarisation as it moves activation. Any other is taken to
+// scale the durations.
+double Objective::delay_of_repolarisation(const Unknown& unknown, const Evaluated& at) const {
+  const bool sets_speed = unknown.lift() != 0 || unknown.is_fibre();
+  return sets_speed ? spread(at) / 2 : at.repolarisation.value().usual;
+}
+
+double Objective::pull_of_repolarisation(const Unknown& unknown, const Evaluated& at) const {
+  if (!at.repolarisation) return 0;
+  const std::optional<double> given = settings_.timed_beats == 0 ? settings_.noise : std::nullopt;
+  const double noise = given.value_or(std::max(at.repolarisation->rms, least_repolarisation_noise));
+  return noise * at.repolarisation->pull * delay_of_repolarisation(unknown, at) * extent_.radius;
 }
 
 double Objective::weight(const Unknown& unknown, const Evaluated& at) const {

@@ -50,6 +50,9 @@ class Objective {
   bool blurs(const Unknown& unknown) const { return settings_.blur > 0 && !unknown.is_fibre(); }
   void add_blurred(FieldOp source, std::vector<FieldOp>& ops) const;
   double spread(const Evaluated& at) const;
+  /// About the ms by which a unit of the unknown's level moves the recorded repolarisation.
+  double delay_of_repolarisation(const Unknown& unknown, const Evaluated& at) const;
+  double pull_of_repolarisation(const Unknown& unknown, const Evaluated& at) const;
 
   const Settings& settings_;
   double cells_;

@@ -12,7 +12,8 @@ adhex_layer(formats adhex_timeline nlohmann_json::nlohmann_json PkgConfig::file_
 target_compile_definitions(adhex_formats PRIVATE ZLIB_CONST)
 target_include_directories(adhex_formats SYSTEM PRIVATE ${NIFTI_INCLUDE})
 
+file(READ report/player.js player_script)
 file(READ report/viewer.js viewer_script)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/viewer.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/player.js report/viewer.js)
 configure_file(report/viewer_script.hpp.in formats/viewer_script.hpp @ONLY)
 target_include_directories(adhex_formats PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

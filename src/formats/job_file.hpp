@@ -95,6 +95,30 @@ struct SignalsSpec {
   model::Signals numbers;       ///< Only its radius, its bath and its scale.
 };
 
+struct RepolarisationSpec {
+  enum class Given : std::uint8_t { nothing, times, durations, cotangent };
+  Given given = Given::nothing;
+  std::optional<FieldSpec> field;  ///< A map, or electrodes.
+  double weight = 1;
+
+  bool is_recorded() const { return given == Given::times || given == Given::durations; }
+};
+
+/// Its fields go by their states' names.
+struct EndStatesSpec {
+  std::map<std::string, FieldSpec> initial;
+  bool writes_final = false;
+  std::map<std::string, FieldSpec> cotangents;
+};
+
+/// In ms. At most one of the two is given.
+struct SnapshotsSpec {
+  Values times;
+  std::optional<double> interval;
+
+  bool any() const { return interval || !times.empty(); }
+};
+
 struct BeatSpec {
   std::string key;
   std::vector<StimulusSpec> stimuli;
@@ -121,7 +145,20 @@ struct BeatSpec {
   bool offset_given = false;
   bool offset_taken = false;   ///< Whether it is the one that an earlier fit found.
   double electrode_reach = 5;  ///< mm: how far an electrode or a receiver may be moved.
+  std::optional<RepolarisationSpec> repolarisation;
+  EndStatesSpec states;
+  SnapshotsSpec snapshots;
 
+  bool gives(RepolarisationSpec::Given what) const {
+    return repolarisation && repolarisation->given == what;
+  }
+  bool has_recorded_repolarisation() const {
+    return repolarisation && repolarisation->is_recorded();
+  }
+  /// Whether it has any recording that the offset applies to.
+  bool has_clock() const {
+    return observed || electrodes || gives(RepolarisationSpec::Given::times);
+  }
   bool has_recorded_signals() const {
     return signal_term.observation == model::Observation::traces;
   }
@@ -235,6 +272,8 @@ struct JobFile {
   std::set<std::string> from_fit;
   double wall_reach = 2;  ///< mm: how far a wall cell may look for a value in an image.
   std::vector<std::string> differentiate;
+  std::vector<std::string> differentiated_states;  ///< In the model's order.
+  FieldSpec repolarisation_threshold;              ///< A number.
   std::vector<BeatSpec> beats;
   std::optional<SignalsSpec> signals;
   FitSpec fit;

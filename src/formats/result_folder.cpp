@@ -7,8 +7,10 @@
 #include "formats/report/report.hpp"
 #include "formats/result/assemble.hpp"
 #include "formats/result/draft.hpp"
+#include "formats/result/movies.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/residuals.hpp"
+#include "model/observables/names.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -100,6 +102,8 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
   Result noted = result;
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
     write_points(files, noted, beat, canvases, threads);
+    if (format == ArrayFormat::vti && canvases.contains(model::frame_name(beat, 0)))
+      files.write(model::movie_name(beat) + ".pvd", pvd_text(result.job.problem, beat));
   }
   files.write("result.json", result_json(noted));
   if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {

@@ -9,6 +9,7 @@
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/parallel.hpp"
+#include "model/observables/names.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
 #include "protocol/piece_calls.hpp"
@@ -106,10 +107,17 @@ class Preparation {
     return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
   }
 
-  bool has_receivers() const {
-    return std::ranges::any_of(file_.beats, [](const BeatSpec& beat) {
-      return !std::holds_alternative<std::monostate>(beat.receivers);
-    });
+  bool needs_all_cells() const {
+    return leads_ || has_end_states(file_) ||
+           std::ranges::any_of(file_.beats, [](const BeatSpec& beat) {
+             return beat.repolarisation || !std::holds_alternative<std::monostate>(beat.receivers);
+           });
+  }
+
+  /// Frames need all cells too, but a fit writes them only in its last evaluation.
+  bool always_films() const {
+    const auto films = [](const BeatSpec& beat) { return beat.snapshots.any(); };
+    return job_.kind != JobKind::fit && std::ranges::any_of(file_.beats, films);
   }
 
   void lay_out(bool as_one_block) {
@@ -143,8 +151,8 @@ class Preparation {
     if (tuning_) tuning_->judge(job_.accepted);
     if (file_.signals)
       job_.problem.signals = leads_.emplace(*file_.signals, shelf_, job_.problem).signals();
-    if (file_.time.cuts_on_tiles && !has_receivers() && !leads_)
-      sleep_if_sound(job_.problem, own_blocks(), file_.time.dense);
+    if (file_.time.cuts_on_tiles && !needs_all_cells())
+      sleep_if_sound(job_.problem, own_blocks(), file_.time.dense || always_films());
     for (int beat = 0; beat < std::ssize(file_.beats); ++beat) {
       make_sources(file_.beats[beat], job_.problem.grid, mask_.has_value());
       beats_.emplace_back(file_, beat, shelf_, job_.problem, mask_, leads_, threads_);
@@ -260,10 +268,13 @@ class Preparation {
   void measure_lists() {
     for (int number = 0; number < std::ssize(job_.problem.beats); ++number) {
       const model::Beat& beat = job_.problem.beats[number];
-      if (!beat.listed()) continue;
-      job_.lists.resize(masks_.size());
       const std::string recorded = model::recorded_name(beat, number);
-      for (const std::string& name : {recorded, fit::inside_name(recorded)}) {
+      std::vector<std::string> lists;
+      if (beat.listed()) lists = {recorded, fit::inside_name(recorded)};
+      if (beat.of_repolarisation() == model::Observation::electrodes)
+        lists.push_back(model::observed_repolarisation_name(number));
+      for (const std::string& name : lists) {
+        job_.lists.resize(masks_.size());
         auto sizes = job_.lists.begin();
         for (const std::uint64_t size : sizes_[name]) {
           *sizes = {sizes->all + size, std::max(sizes->longest, size)};

@@ -125,6 +125,20 @@ void weigh_square(const Array& array, const Reporter& reporter) {
                   "Head its columns with the receivers' names, or name its axis \"time\""});
 }
 
+/// Only the unit of a voltage in mV is known.
+std::optional<Use> use_of_state(const FieldSpec& spec, const EndStatesSpec& states,
+                                const JobFile& file) {
+  const auto is_it = [&](const auto& of_state) {
+    return of_state.second.key == spec.key && of_state.second.value == spec.value;
+  };
+  if (std::ranges::any_of(states.cotangents, is_it)) return Use{};
+  const auto initial = std::ranges::find_if(states.initial, is_it);
+  if (initial == states.initial.end()) return std::nullopt;
+  const model::EquationInfo& info = model::find_equation(file.model)->info();
+  const bool has_unit = info.is_in_millivolts() && initial->first == info.states.front().name;
+  return has_unit ? Use{Use::parameter, "mV"} : Use{};
+}
+
 }  // namespace
 
 Use use_of(const FieldSpec& spec, const JobFile& file) {
@@ -138,6 +152,10 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
       return {.kind = Use::recording, .interval = file.time.trace_interval};
     if (beat.observed && beat.observed->key == spec.key && beat.weights)
       return {.kind = Use::times, .weighted = true};
+    if (beat.has_recorded_repolarisation() &&
+        beat.repolarisation.value().field.value().key == spec.key)
+      return {.kind = Use::times, .weighted = beat.weights.has_value()};
+    if (const std::optional<Use> use = use_of_state(spec, beat.states, file)) return *use;
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
     if (beat.signals && beat.signals->key == spec.key) {
       return {.kind = beat.has_recorded_signals() ? Use::recording : Use::trace_factors,

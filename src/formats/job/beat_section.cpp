@@ -76,6 +76,10 @@ void read_sites(const Entry& sites, JobKind kind, bool continues, BeatSpec& beat
     const auto given = static_cast<int>(beat.stimuli.size());
     beat.sites = sites.whole(std::max(given, 1), static_cast<int>(limits::sources));
   }
+  if (!beat.states.initial.empty()) {
+    if (sites) bad_input("{}: a beat with an initial state finds no site", sites.key());
+    return;
+  }
   if (sites && !can_find) bad_input("{} needs a fit to recorded times", sites.key());
   beat.finds_sites = can_find && (sites || beat.stimuli.empty());
 }
@@ -103,6 +107,9 @@ void read_offset(const Entry& offset, BeatSpec& beat) {
   if (beat.fit_offset && offset.text() != "fit") offset.reject("a number or \"fit\"");
   if (!beat.fit_offset) beat.offset = offset.number();
   if (!beat.fit_offset && beat.offset == 0) return;
+  if (beat.gives(RepolarisationSpec::Given::times)) return;
+  if (beat.gives(RepolarisationSpec::Given::durations) && !beat.has_clock())
+    bad_input("{} shifts recorded times, and durations have no offset", offset.key());
   if (beat.cotangent) bad_input("{} has no meaning beside a cotangent", offset.key());
   if ((beat.observed_traces || beat.signals) && !beat.observed && !beat.electrodes) {
     bad_input("{} shifts activation times, and not {}; move the stimuli's start instead",
@@ -118,7 +125,8 @@ void read_times(const Section& table, BeatSpec& beat) {
   const int given = int{beat.observed.has_value()} + int{beat.electrodes.has_value()} +
                     int{beat.cotangent.has_value()};
   if (given > 1) bad_input("{} takes only one of observed, electrodes and cotangent", table.key());
-  if (beat.weights && !beat.observed) bad_input("{} needs an observed map", beat.weights->key);
+  if (beat.weights && !beat.observed && !beat.has_recorded_repolarisation())
+    bad_input("{} needs an observed map", beat.weights->key);
   if (table["offset"]) read_offset(table["offset"], beat);
   if (const Entry reach = table["electrode_reach"]) {
     beat.electrode_reach = reach.between(0, longest_reach);
@@ -145,24 +153,28 @@ void read_traces(const Section& table, BeatSpec& beat) {
 void require_recording(const Section& table, JobKind kind, const BeatSpec& beat) {
   std::optional<FieldSpec> cotangent = beat.cotangent ? beat.cotangent : beat.trace_cotangent;
   if (beat.signals && !beat.has_recorded_signals()) cotangent = beat.signals;
+  if (beat.gives(RepolarisationSpec::Given::cotangent))
+    cotangent = beat.repolarisation.value().field;
+  if (!beat.states.cotangents.empty()) cotangent = beat.states.cotangents.begin()->second;
   if (cotangent && kind == JobKind::fit) {
     bad_input("{}: a fit needs a recording instead", cotangent->key);
   }
-  const bool recorded =
-      beat.observed || beat.electrodes || beat.observed_traces || beat.has_recorded_signals();
+  const bool recorded = beat.observed || beat.electrodes || beat.observed_traces ||
+                        beat.has_recorded_signals() || beat.has_recorded_repolarisation();
   if (!recorded && !cotangent && kind != JobKind::forward) {
     bad_input("{} is missing: only a forward job can do without a recording",
               table["observed"].key());
   }
 }
 
-BeatSpec read_beat(const Entry& entry, const JobFile& job, bool continues, bool traced) {
+BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced) {
   Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
     keys.insert(keys.end(),
                 {"electrodes", "weights", "offset", "electrode_reach", "observed_traces",
                  "trace_cotangent", "trace_weight", "sites", "observed_signals", "signal_cotangent",
                  "signal_gain", "signal_weight", "signal_smoothing"});
+    std::ranges::move(keys_of_further_outputs(), std::back_inserter(keys));
   }
   const Section table = entry.section(keys);
   BeatSpec beat{.key = table.key(), .timed = !traced};
@@ -174,9 +186,10 @@ BeatSpec read_beat(const Entry& entry, const JobFile& job, bool continues, bool 
     bad_input("{} needs recorded traces", table["gain"].key());
   if (beat.observed_traces) std::tie(beat.gain, beat.fit_gain) = read_gain(table["gain"], job.kind);
   read_beat_signals(table, job, beat);
+  if (beat.timed) read_further_outputs(table, job, beat);
   if (beat.timed) read_times(table, beat);
   if (beat.timed) read_sites(table["sites"], job.kind, continues, beat);
-  if (beat.stimuli.empty() && !beat.finds_sites)
+  if (beat.stimuli.empty() && !beat.finds_sites && beat.states.initial.empty())
     bad_input("{} has no [[beat.stimulus]]", table.key());
   require_recording(table, job.kind, beat);
   return beat;

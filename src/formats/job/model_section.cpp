@@ -66,9 +66,12 @@ void read_fibres(const Entry& entry, JobFile& job) {
   }
 }
 
-Names differentiated(const Entry& list, const Names& varying) {
+std::string initial_key(const std::string& state) { return "initial_" + state; }
+
+Names differentiated(const Entry& list, const Names& varying, const Names& states) {
   Names choices = varying;
   if (contains(varying, fibre_names[0])) choices.emplace_back("fibres");
+  std::ranges::transform(states, std::back_inserter(choices), initial_key);
   Names names;
   for (const Entry& entry : list.list(choices.size())) {
     const std::string& name = choices[entry.choice(choices)];
@@ -82,6 +85,21 @@ Names differentiated(const Entry& list, const Names& varying) {
 }
 
 }  // namespace
+
+void check_repolarisation_threshold(const JobFile& job) {
+  const FieldSpec& own = job.repolarisation_threshold;
+  const double threshold = *job.parameters.at("threshold").number();
+  if (*own.number() < threshold) return;
+  bad_input("{} is {}, but must be below the threshold of {}", own.key, *own.number(), threshold);
+}
+
+Names state_names(const JobFile& job) {
+  const model::Equation& equation = *model::find_equation(job.model);
+  Names names;
+  if (equation.scalar_cell() == nullptr) return names;
+  for (const model::StateInfo& state : equation.info().states) names.push_back(state.name);
+  return names;
+}
 
 Names varying_parameters(const JobFile& job) {
   Names names;
@@ -107,6 +125,9 @@ void read_model(const Section& root, JobFile& job) {
     if (velocity_names.contains(info.name)) keys.push_back(velocity_names.at(info.name));
     if (info.name == fibre_names[0]) keys.emplace_back("fibres");
   }
+  const std::string of_repolarisation = "repolarisation_threshold";
+  const Names states = state_names(job);
+  if (!states.empty()) keys.push_back(of_repolarisation);
   const Section model = root["model"].section(keys);
   const Section tissue = root["tissue"].section({keys.begin() + 1, keys.end()});
   for (const model::ParameterInfo& info : equation.parameters) {
@@ -117,7 +138,17 @@ void read_model(const Section& root, JobFile& job) {
   if (const Entry reach = in_either(model, tissue, "wall_reach")) {
     job.wall_reach = reach.between(0, longest_reach);
   }
-  job.differentiate = differentiated(root["differentiate"], varying_parameters(job));
+  const Entry level = in_either(model, tissue, of_repolarisation);
+  job.repolarisation_threshold =
+      level ? FieldSpec{level.key(), level.number()}
+            : FieldSpec{model[of_repolarisation].key(), equation.is_in_millivolts() ? -70 : 0.1};
+  job.differentiate = differentiated(root["differentiate"], varying_parameters(job), states);
+  // A plug-in's parameter keeps its name, if that is also an initial state's.
+  std::ranges::copy_if(states, std::back_inserter(job.differentiated_states),
+                       [&](const auto& state) {
+                         return contains(job.differentiate, initial_key(state)) &&
+                                !job.parameters.contains(initial_key(state));
+                       });
 }
 
 }  // namespace adhex::formats

@@ -11,6 +11,9 @@ void read_model(const Section& root, JobFile& job);
 void read_signals(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
 void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat);
+/// A beat's keys for its repolarisation, its snapshots, and its initial and final states.
+Names keys_of_further_outputs();
+void read_further_outputs(const Section& table, JobFile& job, BeatSpec& beat);
 /// It needs the model.
 void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from);
 
@@ -18,6 +21,10 @@ PositionsSpec read_positions(const Entry& entry, std::size_t most);
 /// The gain of a recording, and whether it is fitted. The key may be missing.
 std::pair<double, bool> read_gain(const Entry& gain, JobKind kind);
 
+/// Refuses one that is not below the threshold of activation.
+void check_repolarisation_threshold(const JobFile& job);
+/// Of a cardiac model. Any other has none that a job may give.
+Names state_names(const JobFile& job);
 /// The parameters of the job's equation that may be fields.
 Names varying_parameters(const JobFile& job);
 /// The same with "fibres" in place of its components, which move only together.

@@ -75,14 +75,23 @@ class Drawing {
     }
   }
 
-  std::string svg() const {
+  std::string svg() const { return svg(colours()); }
+
+  /// A frame has so few pixels that many fit a page.
+  std::string movie_frame() const {
+    constexpr int most_across = 200;
+    return image([&](std::size_t i) { return opaque(map_.scale.colour(map_.values[i])); },
+                 (std::ranges::max(plane_.size) - 1) / most_across + 1);
+  }
+
+  std::string svg(const std::string& images) const {
     const std::string place =
         fmt::format("{} = {:.4g} mm", "xyz"[plane_.normal], first_[plane_.normal]);
     return fmt::format(
         R"(<svg class="plane" width="{0:.0f}" height="{1:.0f}" role="img" aria-label="{2}">)"
         R"(<text x="{3}" y="12">{2}</text>{4}{5}{6}{7}{8}</svg>)",
         left + std::max(extent_[0], 80.0) + 14, top + std::max(extent_[1] + 36, 48.0), place, left,
-        colours(), hatching(), lines(), axes(), marks());
+        images, hatching(), lines(), axes(), marks());
   }
 
  private:
@@ -98,14 +107,17 @@ class Drawing {
     return fmt::format(R"(x="{}" y="{}" width="{:.1f}" height="{:.1f}")", left, top, extent_[0],
                        extent_[1]);
   }
-  std::string image(const std::function<Rgba(std::size_t sample)>& colour) const {
-    std::vector<Rgba> pixels(plane_.pixels());
+  /// Of every `stride`-th column and row.
+  std::string image(const std::function<Rgba(std::size_t sample)>& colour, int stride = 1) const {
+    const std::array size{(plane_.size[0] - 1) / stride + 1, (plane_.size[1] - 1) / stride + 1};
+    std::vector<Rgba> pixels(static_cast<std::size_t>(size[0]) * size[1]);
     for (std::size_t i = 0; i < pixels.size(); ++i) {
-      const std::size_t sample = samples_.first_of(number_) + i;
+      const std::size_t sample =
+          samples_.first_of(number_) + stride * (i / size[0] * plane_.size[0] + i % size[0]);
       if (samples_.tissue()[sample] == 1) pixels[i] = colour(sample);
     }
     return fmt::format(R"(<image {} preserveAspectRatio="none" href="{}"/>)", frame(),
-                       png_address(pixels, plane_.size));
+                       png_address(pixels, size));
   }
 
   std::string colours() const {
@@ -238,6 +250,12 @@ std::string swatch(const std::string& fill) {
 
 std::string swatch(Colour colour) { return swatch(fmt::format("#{:06x}", colour)); }
 
+std::string figure_head(const Samples& samples, const Map& map) {
+  return fmt::format(R"(<figure class="map{}"><figcaption>{}</figcaption>{})",
+                     samples.planes().size() == 1 ? " single" : "", escaped(map.caption()),
+                     key_html(map));
+}
+
 }  // namespace
 
 std::string key_html(const Map& map) {
@@ -260,10 +278,29 @@ std::string key_html(const Map& map) {
   return R"(<div class="key">)" + html + "</div>";
 }
 
+std::string player_html(const Values& times) {
+  return fmt::format(R"(<p class="player" data-times="{:.6g}"><button>Play</button> )"
+                     R"(<input type="range" value="0" aria-label="Frame"> <span></span></p>)",
+                     fmt::join(times, " "));
+}
+
+void MovieFigure::add_frame() {
+  for (std::size_t plane = 0; plane < images_.size(); ++plane) {
+    images_[plane] += fmt::format(R"(<g class="frame" display="{}">{}</g>)",
+                                  images_[plane].empty() ? "inline" : "none",
+                                  Drawing(samples_, map_, plane).movie_frame());
+  }
+}
+
+std::string MovieFigure::html(const std::string& player) const {
+  std::string html = figure_head(samples_, map_) + player;
+  for (std::size_t plane = 0; plane < images_.size(); ++plane)
+    html += Drawing(samples_, map_, plane).svg(images_[plane]);
+  return html + "</figure>\n";
+}
+
 std::string figure(const Samples& samples, const Map& map) {
-  std::string html = fmt::format(R"(<figure class="map{}"><figcaption>{}</figcaption>{})",
-                                 samples.planes().size() == 1 ? " single" : "",
-                                 escaped(map.caption()), key_html(map));
+  std::string html = figure_head(samples, map);
   for (std::size_t plane = 0; plane < samples.planes().size(); ++plane) {
     html += Drawing(samples, map, plane).svg();
   }

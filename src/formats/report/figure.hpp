@@ -9,6 +9,27 @@ namespace adhex::formats {
 
 std::string figure(const Samples& samples, const Map& map);
 
+/// A map whose values change. Without a script it shows its first frame.
+class MovieFigure {
+ public:
+  /// Both must outlive it. The frames take their colours from the map's scale.
+  MovieFigure(const Samples& samples, const Map& map)
+      : samples_(samples), map_(map), images_(samples.planes().size()) {}
+
+  /// Adds the map's present values.
+  void add_frame();
+  /// `player` is from player_html().
+  std::string html(const std::string& player) const;
+
+ private:
+  const Samples& samples_;
+  const Map& map_;
+  std::vector<std::string> images_;  ///< For each plane, those of all frames.
+};
+
+/// The controls with which player.js plays frames at these times, in ms.
+std::string player_html(const Values& times);
+
 /// The colour bar, and what each mark means.
 std::string key_html(const Map& map);
 

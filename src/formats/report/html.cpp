@@ -42,6 +42,9 @@ svg .time{fill:#000;font-size:10px;stroke:#fff;stroke-width:2.5;paint-order:stro
 canvas{display:block;max-width:100%;cursor:grab;touch-action:none}
 select,output{font:inherit;max-width:100%;margin-right:1em}
 output{display:block;min-height:1.45em}
+.player{margin:.3em 0}
+.player button{font:inherit;width:5em}
+.player input{vertical-align:middle;width:240px}
 )";
 
 constexpr std::string_view patterns =

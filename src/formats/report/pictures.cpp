@@ -9,8 +9,11 @@
 #include "formats/report/field_maps.hpp"
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
+#include "formats/report/movie.hpp"
+#include "formats/report/repolarisation_maps.hpp"
 #include "formats/report/traces.hpp"
 #include "formats/report/viewer.hpp"
+#include "formats/viewer_script.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -115,6 +118,11 @@ class Painter {
         return draw(std::move(maps), sources_[beat], fmt::format("Beat {}: ", beat));
       });
     }
+    const std::string prefix = fmt::format("Beat {}: ", beat);
+    html += unless_lost([&] {
+      return draw(repolarisation_maps(result_, samples_, beat, canvases_), sources_[beat], prefix);
+    });
+    html += movie_figure(result_, samples_, beat, canvases_, viewer_, prefix);
     const model::Beat& own = result_.job.problem.beats[beat];
     for (const model::Observable& of : observables_of(own)) {
       const auto rows = canvases_.find(of.output_name(beat));
@@ -139,7 +147,8 @@ class Painter {
 Pictures pictures_of(const Result& result, const Canvases& canvases, int threads) {
   const Painter painter(result, canvases, threads);
   Pictures pictures{painter.findings(), painter.sources(), painter.view(), painter.figures()};
-  if (!pictures.view.empty()) pictures.script = Viewer::script();
+  if (result.job.problem.frame_count() > 0) pictures.script = player_script;
+  if (!pictures.view.empty()) pictures.script += viewer_script;
   return pictures;
 }
 

@@ -13,7 +13,7 @@ struct Pictures {
   std::string sources;   ///< A table of where the beats start.
   std::string view;      ///< In three dimensions. A sheet has none.
   std::string planes;
-  std::string_view script;  ///< What the view needs.
+  std::string script;  ///< What the view and the movies need.
 };
 
 Pictures pictures_of(const Result& result, const Canvases& canvases, int threads);

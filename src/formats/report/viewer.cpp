@@ -4,7 +4,6 @@
 
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
-#include "formats/viewer_script.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -69,6 +68,16 @@ void Viewer::add(const Map& map, const std::string& prefix) {
   keys_ += key_html(map);
 }
 
+void Viewer::add_movie(const Map& map, const std::string& prefix,
+                       std::span<const std::uint8_t> shares, const std::string& player) {
+  const std::size_t before = layers_.size();
+  add(map, prefix);
+  if (layers_.size() == before) return;
+  layers_.back()["frames"] = base64(std::as_bytes(shares));
+  layers_.back()["player"] = players_.size();
+  players_.push_back(player);
+}
+
 std::string Viewer::html() const {
   if (layers_.empty()) return {};
   const Surface& surface = samples_.surface();
@@ -90,14 +99,13 @@ std::string Viewer::html() const {
       R"(<div id="viewer" data-scene="{}"><p><select aria-label="Map">{}</select> )"
       R"(<label>Cut open <input type="range" value="0"></label> <output></output></p>)"
       R"(<div id="keys">{}</div><canvas width="1000" height="620" tabindex="0" role="img" )"
-      R"(aria-label="The tissue's surface"></canvas><small>Drag or use the arrow keys to turn it, )"
+      R"(aria-label="The tissue's surface"></canvas><div id="players">{}</div>)"
+      R"(<small>Drag or use the arrow keys to turn it, )"
       R"(and + or − to zoom. Point at it for a value. The surface is drawn in steps of {:.2g} mm, )"
       R"(and a cut through the wall is brown.</small>)"
       R"(<noscript><p>This view needs JavaScript. The planes below do not.</p></noscript></div>)",
       escaped(scene.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)), options_, keys_,
-      surface.detail());
+      fmt::join(players_, ""), surface.detail());
 }
-
-std::string_view Viewer::script() { return viewer_script; }
 
 }  // namespace adhex::formats

@@ -226,12 +226,21 @@ function draw() {
 
 // The controls.
 
+let stopMovie = () => {};
 function choose() {
   layer = scene.layers[menu.selectedIndex];
   [values, codes] = [decode(layer.values), words(layer.values.codes)];
   [...document.getElementById("keys").children].forEach((key, i) => (key.hidden = i !== menu.selectedIndex));
   reading.textContent = "";
-  draw();
+  stopMovie();
+  [...document.getElementById("players").children].forEach((one, i) => (one.hidden = i !== layer.player));
+  if (!layer.frames) return draw();
+  const shares = atob(layer.frames);
+  stopMovie = play(document.getElementById("players").children[layer.player], (frame) => {
+    const share = (vertex) => shares.charCodeAt(frame * codes.length + vertex) / 255;
+    values = values.map((_, vertex) => layer.low + (layer.high - layer.low) * share(vertex));
+    draw();
+  });
 }
 
 function describe(column, row) {

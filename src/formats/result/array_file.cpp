@@ -10,6 +10,7 @@
 #include "formats/mapping.hpp"
 #include "formats/result/names.hpp"
 #include "formats/text.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -73,7 +74,10 @@ Wrapping nifti_wrapping(const Frame& frame, int type = DT_FLOAT64) {
 }
 
 /// VTK's XML image, with the values appended raw.
-Wrapping vti_wrapping(const Frame& frame, const std::string& name) {
+Wrapping vti_wrapping(const Frame& frame, const std::string& array) {
+  // ParaView colours a movie by one name, which all its frames must have.
+  const bool is_of_movie = sweep::Item::named(array).kind == sweep::Item::Kind::frame;
+  const std::string name = is_of_movie ? "voltage" : array;
   const Grid& grid = frame.grid;
   const std::string head = fmt::format(
       R"(<?xml version="1.0"?>

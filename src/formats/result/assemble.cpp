@@ -16,14 +16,17 @@
 #include "formats/result/residuals.hpp"
 #include "formats/result/result_velocities.hpp"
 #include "model/readout.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex::formats {
 namespace {
 
 double value_outside_tissue(const Result& result, const std::string& output) {
   if (std::ranges::count(velocities_of(result), output, &Velocity::name) > 0) return NAN;
-  for (int beat = 0; beat < std::ssize(result.job.problem.beats); ++beat) {
-    if (output == model::activation_name(beat)) return NAN;
+  const sweep::Item item = sweep::Item::named(output);
+  using Kind = sweep::Item::Kind;
+  for (const Kind map : {Kind::times, Kind::repolarisation, Kind::final_state, Kind::frame}) {
+    if (item.kind == map) return NAN;
   }
   // A fitted field of 0 would pass for scar when it is interpolated. A fibre of 0 is no direction.
   const auto& parameters = result.job.problem.parameters;

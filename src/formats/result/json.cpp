@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "formats/job/record.hpp"
+#include "formats/result/movies.hpp"
 #include "formats/result/sources.hpp"
 #include "formats/result/trace.hpp"
 #include "formats/result_folder.hpp"
@@ -57,6 +58,11 @@ Json with_waveforms(Json json, const auto& found) {
   return json;
 }
 
+void add_repolarisation(double rms, std::optional<double> held_out_rms, Json& json) {
+  json["repolarisation_rms"] = rms;
+  json["held_out_repolarisation_rms"] = json_of(held_out_rms);
+}
+
 Json json_of(const BeatOutcome& beat) {
   Json json = with_waveforms({{"misfit", beat.misfit},
                               {"offset", beat.offset},
@@ -67,6 +73,10 @@ Json json_of(const BeatOutcome& beat) {
                              beat);
   if (beat.trace_rms) json["gain"] = beat.gain;
   if (beat.signal_rms) json["signal_gain"] = beat.signal_gain;
+  if (!beat.repolarisation) return json;
+  json["unrepolarised"] = beat.repolarisation->unrepolarised;
+  if (const std::optional<double>& rms = beat.repolarisation->rms)
+    add_repolarisation(*rms, beat.repolarisation->held_out_rms, json);
   return json;
 }
 
@@ -85,6 +95,8 @@ Json json_of(const fit::Iteration& iteration) {
        {"weight", iteration.weight},
        {"on_bound", iteration.on_bound}},
       iteration.evaluated);
+  if (const auto& found = iteration.evaluated.repolarisation)
+    add_repolarisation(found->rms, found->held_out_rms, json);
   if (iteration.smoothing > 0) json["signal_smoothing"] = iteration.smoothing;
   return json;
 }
@@ -151,6 +163,8 @@ Json beats_json(const Result& result) {
   }
   for (std::size_t i = 0; i < result.outcome.beats.size(); ++i) {
     const BeatOutcome& beat = result.outcome.beats[i];
+    if (i < problem.beats.size() && !problem.beats[i].frames.empty())
+      list[i]["snapshot_times"] = frame_times(problem, problem.beats[i]);
     if (!beat.findings) continue;
     list[i]["unreached"] = beat.unreached;
     list[i]["correlation"] = json_of(beat.findings->correlation);

@@ -12,6 +12,7 @@
 #include "formats/limits.hpp"
 #include "formats/result/assemble.hpp"
 #include "formats/result/draft.hpp"
+#include "model/observables/names.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::formats {
@@ -27,14 +28,13 @@ std::vector<Bytes> pieces_of(const Result& result, const std::string& name, std:
 
 /// In the order of the user's rows. One that had no time keeps its place, which decides whether the
 /// later ones are held out.
-std::string electrodes_csv(const Result& result, int beat) {
+std::string electrodes_csv(const Result& result, const std::string& name, bool centred,
+                           std::string_view heading) {
   const model::Problem& problem = result.job.problem;
-  const bool centred = problem.beats[beat].centred();
   std::map<std::uint64_t, model::Electrode> all;
   const auto add = [&](std::uint64_t number, const model::Electrode& one) {
     if (one.weight >= all[number].weight) all[number] = one;
   };
-  const std::string name = model::recorded_name(problem.beats[beat], beat);
   for (std::uint32_t place = 0; place < problem.blocks.size(); ++place) {
     for (const Bytes& piece : pieces_of(result, name, place)) {
       if (centred) {
@@ -45,7 +45,7 @@ std::string electrodes_csv(const Result& result, int beat) {
       }
     }
   }
-  std::string text = "x,y,z,lat,weight\n";
+  std::string text = fmt::format("x,y,z,{},weight\n", heading);
   std::uint64_t rows = 0;
   for (const auto& [number, one] : all) {
     const auto place = fmt::to_string(fmt::join(model::position_of(problem.grid, one), ","));
@@ -138,9 +138,15 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
     }
     if (!own.receivers.empty())
       draft.write(fmt::format("receivers_{}.csv", beat), receivers_csv(problem.grid, own));
+    if (own.of_repolarisation() == model::Observation::electrodes) {
+      const std::string name = model::observed_repolarisation_name(beat);
+      others.insert(name);
+      draft.write(name + ".csv", electrodes_csv(result, name, false, "time"));
+    }
     if (!own.listed()) continue;
     others.insert({model::observed_name(beat), model::weights_name(beat)});
-    draft.write(model::observed_name(beat) + ".csv", electrodes_csv(result, beat));
+    draft.write(model::observed_name(beat) + ".csv",
+                electrodes_csv(result, model::recorded_name(own, beat), own.centred(), "lat"));
   }
   if (problem.signals && !problem.signals->positions.empty())
     draft.write("positions.csv", positions_csv(problem.signals->positions));

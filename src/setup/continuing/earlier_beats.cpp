@@ -149,7 +149,8 @@ std::vector<WrittenBeat> written_beats(const Json& keys) {
     WrittenBeat& beat = beats.emplace_back();
     for (const Entry& stimulus : table.peek("stimulus").list(limits::stimuli_per_beat))
       beat.stimuli.push_back(written_stimulus(stimulus));
-    for (const char* key : {"observed_signals", "observed_traces", "electrodes", "observed"}) {
+    for (const char* key : {"observed_apd", "observed_repolarisation", "observed_signals",
+                            "observed_traces", "electrodes", "observed"}) {
       if (table.peek(key).is_text()) beat.recording = table.peek(key).text();
     }
     beat.gives_gain = static_cast<bool>(table.peek("gain"));

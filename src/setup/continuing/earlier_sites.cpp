@@ -248,7 +248,7 @@ class BeatTaker {
       const Json& value = stated.is_number() ? stated : given;
       return value.is_number() ? std::optional(value.get<double>()) : std::nullopt;
     };
-    if ((spec.observed || spec.electrodes) && !spec.offset_given) {
+    if (spec.has_clock() && !spec.offset_given) {
       spec.offset = number_of("offset").value_or(0);
       spec.fit_offset = !number_of("offset");
       spec.offset_taken = true;

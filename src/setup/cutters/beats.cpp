@@ -10,6 +10,7 @@
 #include "model/stencil/source_shares.hpp"
 #include "setup/cutters/electrodes.hpp"
 #include "setup/cutters/pixel_centres.hpp"
+#include "setup/cutters/snapshots.hpp"
 #include "setup/cutters/stimuli.hpp"
 #include "setup/cutters/wavelets.hpp"
 
@@ -48,13 +49,8 @@ Spread touched_by_shape(const model::Stimulus& stimulus, const Cells& cells) {
 
 bool is_scored(const BeatSpec& beat) {
   return beat.observed || beat.electrodes || beat.cotangent || beat.observed_traces ||
-         beat.trace_cotangent || beat.signals;
-}
-
-/// A table that could be either is a map if it has the grid's shape and no header says otherwise.
-bool holds_electrodes(const ArrayPtr& array, const Grid& grid) {
-  return array &&
-         (array->electrodes || (may_be_electrodes(*array) && !Volume::of(array, grid.shape, 1)));
+         beat.trace_cotangent || beat.signals || !beat.states.cotangents.empty() ||
+         (beat.repolarisation && beat.repolarisation->field);
 }
 
 /// Whether recorded times, which it cannot be, were probably meant as traces.
@@ -88,7 +84,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     : spec_(file.beats[number]),
       mask_(mask),
       number_(number),
-      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out} {
+      beat_{.offset = spec_.offset, .fit_offset = spec_.fit_offset, .held_out = file.fit.held_out},
+      states_(file, number, shelf, problem.grid) {
+  beat_.states = states_.states();
   take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
   if (leads) beat_.signals = spec_.signal_term;
@@ -104,6 +102,12 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     beat_.weighted = spec_.weights.has_value();
     if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
   }
+  if (spec_.repolarisation) {
+    beat_.repolarisation =
+        repolarisation_.emplace(file, number, shelf, problem, mask, threads).settings();
+  }
+  if (spec_.weights && !beat_.weighted && beat_.of_repolarisation() != Observation::map)
+    bad_input("{} is for a map; electrodes have theirs in a fifth column", spec_.weights->key);
   if (const auto& recorded = spec_.electrodes ? spec_.electrodes : spec_.observed) {
     if (const ArrayPtr times = shelf.get(*recorded)) time_numbers_ = TimeNumbers::of(*times);
   }
@@ -168,22 +172,10 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
 void BeatCutter::take_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
                                  const Partition& partition, const std::optional<Field>& mask,
                                  int threads) {
-  if (spec_.weights) {
-    bad_input("{} is for a map; electrodes have theirs in a fifth column", spec_.weights->key);
-  }
   beat_.observation = Observation::electrodes;
   observed_name_ = describe(spec);
-  const ArrayPtr table = shelf.get(spec);
-  PlacedElectrodes placed = blaming(observed_name_, [&] {
-    auto found = place_electrodes(table, partition.grid, mask, spec_.electrode_reach, threads);
-    weigh_seams(found.moves.given, partition.grid, shelf.reporter_for(spec));
-    return found;
-  });
-  if (!placed.note.empty()) notes_.push_back(observed_name_ + ": " + placed.note);
-  for (const model::Electrode& electrode : placed.electrodes) {
-    electrodes_[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
-  }
-  placed_ = std::move(placed);
+  electrodes_ = read_electrodes(spec, shelf, partition, mask, spec_.electrode_reach, threads);
+  if (!electrodes().note.empty()) notes_.push_back(observed_name_ + ": " + electrodes().note);
 }
 
 void BeatCutter::cut_times(const Block& block, RecordedTimes& into) const {
@@ -210,9 +202,7 @@ void BeatCutter::cut_times_paced_by(const std::vector<StimulusSpec>& spheres,
 
 void BeatCutter::cut_times(const Block& block, const PacedCells& paced, RecordedTimes& into) const {
   if (observed_) return into.cut_map(*observed_, weights_, mask_, paced, block);
-  const auto held = electrodes_.find(block.id);
-  into.cut_electrodes(held == electrodes_.end() ? std::vector<model::Electrode>() : held->second,
-                      paced, block);
+  into.cut_electrodes(electrodes_.of(block.id), paced, block);
 }
 
 std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) const {
@@ -237,16 +227,6 @@ void BeatCutter::drop_idle_weights(const ForEachBlock& blocks) {
   times_.drop_weights_below(idle_share * weights[few]);
 }
 
-void BeatCutter::cut_cotangent(const Field& cotangent, const Block& block) const {
-  Values values = cotangent.read(block.cells, block.cells.owned());
-  const auto bad = std::ranges::find_if_not(values, [](double v) { return std::isfinite(v); });
-  if (bad != values.end()) {
-    reject_value(cotangent, block.cells, block.cells.owned(), bad - values.begin(),
-                 fmt::format("has {}, but a cotangent must be finite", *bad));
-  }
-  block.emit(model::observed_name(number_), Bytes::adopt(std::move(values)));
-}
-
 void BeatCutter::cut(const Block& block) {
   for (Source& source : sources_) {
     if (source.region) {
@@ -264,8 +244,11 @@ void BeatCutter::cut(const Block& block) {
     source.covered.add(covered_by_shape(with_slack(shape, block.cells.grid()), block.cells));
     source.without_slack.add(covered_by_shape(shape, block.cells));
   }
-  if (observed_ && beat_.observation == Observation::cotangent) cut_cotangent(*observed_, block);
+  if (observed_ && beat_.observation == Observation::cotangent)
+    cut_finite(*observed_, "a cotangent", model::observed_name(number_), block);
   if (has_times(beat_)) cut_times(block, times_);
+  if (repolarisation_) repolarisation_->cut(block);
+  states_.cut(block);
 }
 
 void BeatCutter::lay_traces(const model::Problem& problem, const TimeSpec& time, Notes& notes) {
@@ -286,10 +269,7 @@ void BeatCutter::finish_times(model::Beat& beat, Notes& notes) const {
         "off, or set fit.screen = false to fit them all the same",
         observed_name_, times_.paced());
   }
-  if (times().count == 0) {
-    bad_input("{}: no recorded time in the tissue has any weight{}", observed_name_,
-              beat.held_out > 0 ? ", once fit.held_out has taken its share" : "");
-  }
+  times_.require_some(observed_name_);
   if (beat.recording) beat.recording->points = times_.points();
   if (10 * times_.paced() <= recorded_times()) return;
   notes.push_back(fmt::format(
@@ -334,7 +314,10 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
                                 spec.key, problem.steps, problem.dt));
   }
   if (has_times(beat)) finish_times(beat, notes);
+  if (repolarisation_) repolarisation_->finish(notes);
+  if (beat.shifts_repolarisation()) beat.clock = clock_of(repolarisation_.value().times(), problem);
   if (has_times(beat)) beat.clock = clock_of(times_, problem);
+  beat.frames = steps_of_frames(spec_, problem);
   notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
 }

@@ -8,8 +8,10 @@
 #include "model/problem.hpp"
 #include "setup/cutters/cutting.hpp"
 #include "setup/cutters/electrodes.hpp"
+#include "setup/cutters/end_states.hpp"
 #include "setup/cutters/recorded_signals.hpp"
 #include "setup/cutters/recorded_times.hpp"
+#include "setup/cutters/repolarisation.hpp"
 #include "setup/cutters/time_numbers.hpp"
 #include "setup/cutters/traces.hpp"
 
@@ -54,7 +56,8 @@ class BeatCutter {
   /// The usual distance between a fit's recorded points, in mm.
   double points_apart() const { return times_.apart(); }
 
-  const PlacedElectrodes& electrodes() const { return placed_; }
+  const PlacedElectrodes& electrodes() const { return electrodes_.placed; }
+  const std::optional<RepolarisationCutter>& repolarisation() const { return repolarisation_; }
   const Moves& receiver_moves() const { return receiver_moves_; }
   std::uint64_t covered_cells(std::size_t stimulus) const {
     return sources_[stimulus].covered.total().count;
@@ -83,7 +86,6 @@ class BeatCutter {
   model::Stimulus settled(const StimulusSpec& spec, const Source& source,
                           const model::Problem& problem) const;
   void finish_times(model::Beat& beat, Notes& notes) const;
-  void cut_cotangent(const Field& cotangent, const Block& block) const;
 
   const BeatSpec& spec_;
   const std::optional<Field>& mask_;
@@ -92,11 +94,12 @@ class BeatCutter {
   std::deque<Source> sources_;
   std::optional<Field> observed_;
   std::optional<Field> weights_;
-  std::map<BlockId, std::vector<model::Electrode>> electrodes_;
-  PlacedElectrodes placed_;
+  ElectrodesByBlock electrodes_;
   Moves receiver_moves_;
   std::optional<TraceCutter> traces_;
   std::optional<SignalCutter> signals_;
+  std::optional<RepolarisationCutter> repolarisation_;
+  EndStateCutter states_;
   std::string observed_name_;
   TimeNumbers time_numbers_;
   Notes notes_;

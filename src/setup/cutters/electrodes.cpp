@@ -5,6 +5,7 @@
 
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/unit.hpp"
+#include "formats/blame.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/limits.hpp"
@@ -302,6 +303,25 @@ PlacedReceivers place_receivers(const std::vector<Point>& positions, const Grid&
     moves.push_back(spot->distance);
   }
   return {std::move(placed), note_on_moves("receiver", moves, std::identity()), {positions, moves}};
+}
+
+bool holds_electrodes(const ArrayPtr& array, const Grid& grid) {
+  return array &&
+         (array->electrodes || (may_be_electrodes(*array) && !Volume::of(array, grid.shape, 1)));
+}
+
+ElectrodesByBlock read_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
+                                  const Partition& partition, const std::optional<Field>& mask,
+                                  double reach, int threads) {
+  const ArrayPtr table = shelf.get(spec);
+  ElectrodesByBlock found;
+  blaming(describe(spec), [&] {
+    found.placed = place_electrodes(table, partition.grid, mask, reach, threads);
+    weigh_seams(found.placed.moves.given, partition.grid, shelf.reporter_for(spec));
+  });
+  for (const model::Electrode& electrode : found.placed.electrodes)
+    found.lists[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
+  return found;
 }
 
 }  // namespace adhex::setup

@@ -33,6 +33,23 @@ struct PlacedElectrodes {
 PlacedElectrodes place_electrodes(const ArrayPtr& table, const Grid& grid,
                                   const std::optional<Field>& mask, double reach, int threads);
 
+/// A table that could be either is a map if it has the grid's shape and no header says otherwise.
+bool holds_electrodes(const ArrayPtr& array, const Grid& grid);
+
+struct ElectrodesByBlock {
+  PlacedElectrodes placed;
+  std::map<BlockId, std::vector<model::Electrode>> lists;
+
+  std::vector<model::Electrode> of(BlockId block) const {
+    return lists.contains(block) ? lists.at(block) : std::vector<model::Electrode>();
+  }
+};
+
+/// Reads and places those of a job's key.
+ElectrodesByBlock read_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
+                                  const Partition& partition, const std::optional<Field>& mask,
+                                  double reach, int threads);
+
 /// Positions do not wrap, as stimuli don't. One beyond a periodic seam raises "moved-electrodes".
 void weigh_seams(const std::vector<Point>& given, const Grid& grid, const Reporter& reporter);
 

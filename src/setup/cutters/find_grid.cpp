@@ -111,6 +111,12 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     hear(beat.cotangent);
     const ArrayPtr observed = beat.observed ? shelf.get(*beat.observed) : nullptr;
     if (observed && !may_be_electrodes(*observed)) hear(beat.observed);
+    const std::optional<FieldSpec> late = beat.repolarisation.value_or(RepolarisationSpec()).field;
+    const ArrayPtr recorded = late ? shelf.get(*late) : nullptr;
+    if (recorded && !may_be_electrodes(*recorded)) hear(late);
+    for (const auto* fields : {&beat.states.initial, &beat.states.cotangents}) {
+      for (const auto& [state, field] : *fields) hear(field);
+    }
   }
   hear_replaced([](const auto& /*key*/) { return true; });
   for (const auto& [name, guess] : file.fit.replaced) {

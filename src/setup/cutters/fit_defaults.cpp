@@ -17,6 +17,8 @@ double blur(const std::list<BeatCutter>& beats, const Grid& grid) {
   double apart = INFINITY;
   for (const BeatCutter& beat : beats) {
     if (beat.times().count > 1) apart = std::min(apart, beat.points_apart());
+    if (const auto& late = beat.repolarisation(); late && late->times().fitted().count > 1)
+      apart = std::min(apart, late->times().apart());
   }
   double finest = INFINITY;
   for (int axis = 0; axis < 3; ++axis) {
@@ -50,6 +52,7 @@ void settle_fixed_weights(const std::list<BeatCutter>& beats, Job& job, Notes& n
 void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job& job) {
   std::size_t number = 0;
   for (const BeatCutter& beat : beats) {
+    // With repolarisation times alone, a clock could not be told from longer durations.
     if (!file.beats[number].offset_given && beat.times().count >= times_for_a_clock) {
       job.problem.beats[number].fit_offset = true;
     }
@@ -83,7 +86,8 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
   settings.staged = true;
   const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
-    return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals();
+    return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals() ||
+           beat.has_recorded_repolarisation();
   });
   // A given weight changes nothing else, unless it is 0: then there is no regulariser at all.
   settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&

@@ -39,6 +39,12 @@ void RecordedTimes::add(Part& part) {
   few_.add(part.few);
 }
 
+void RecordedTimes::require_some(const std::string& name) const {
+  if (fitted().count > 0) return;
+  bad_input("{}: no recorded time in the tissue has any weight{}", name,
+            beat_.held_out > 0 ? ", once fit.held_out has taken its share" : "");
+}
+
 void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weights,
                             const std::optional<Field>& mask, const PacedCells& paced,
                             const Block& block) {

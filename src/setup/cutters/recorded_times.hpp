@@ -28,6 +28,9 @@ class RecordedTimes {
   void cut_electrodes(std::vector<model::Electrode> electrodes, const PacedCells& paced,
                       const Block& block);
 
+  /// Once all blocks are cut: refuses the recording `name` if none of it counts in the loss.
+  void require_some(const std::string& name) const;
+
   /// Those that count in the loss.
   Spread fitted() const { return fitted_.total(); }
   /// The median of a sample of them, which wrong annotations hardly move. There must be one.

@@ -110,6 +110,12 @@ class Examination {
     const Grid& grid = job_.problem.grid;
     raise(doubt_moves(beat.cutter.electrodes().moves, grid, beat.cutter.observed_name()));
     raise(doubt_moves(beat.cutter.receiver_moves(), grid, beat.spec.key + ".receivers"));
+    if (const auto& late = beat.cutter.repolarisation()) {
+      raise(doubt_moves(late->moves(), grid, late->name()));
+      if (job_.kind == JobKind::fit) raise(doubt_recorded_repolarisation(beat));
+    }
+    // The other doubts suppose that all fronts start at the stimuli, in tissue at rest.
+    if (!beat.spec.states.initial.empty()) return;
     raise(doubt_weak_stimulus(beat));
     if (survey_.is_divided()) raise(doubt_cut_off_tissue(beat));
     raise(doubt_repeated_activation(beat));

@@ -30,6 +30,8 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
   // Traces mean something below the threshold too, unless the recorded ones are quite others.
   const bool only_traces = beat.traced() && beat.of_times() == model::Observation::none &&
                            outcome.trace_rms.value_or(0) < 0.9;
+  // A stimulus may well meet refractory tissue there, and there need be none.
+  if (beat.states && !beat.states->initial.empty()) return std::nullopt;
   if (only_traces || is_trial_run(job, beat) || outcome.late > 0 ||
       activated > outcome.unactivated ||
       2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
@@ -86,11 +88,26 @@ std::optional<Doubt> doubt_silence(const BeatOutcome& outcome, std::size_t numbe
                "that it has NaN where nothing was recorded"};
 }
 
+/// A fit can learn nothing from those. Any other job's loss is defined for them, so it gets a note.
+std::optional<Doubt> doubt_repolarisation(const BeatOutcome& outcome, std::size_t number,
+                                          double most) {
+  if (!outcome.repolarisation || outcome.repolarisation->unreached <= most) return std::nullopt;
+  return Doubt{
+      "unreached-tissue",
+      fmt::format("in beat {}, {:.3g}% of the recorded points did not repolarise, and count "
+                  "as doing so at the run's end",
+                  number, 100 * outcome.repolarisation->unreached),
+      "Lengthen the run, or write NaN for those that no front reaches"};
+}
+
 std::optional<Doubt> doubt_beat(const Job& job, const BeatOutcome& outcome, std::size_t number) {
   if (number < job.provenance.appraisal.paced_cells.size()) {
     if (auto doubt = doubt_capture(job, outcome, number)) return doubt;
     if (auto doubt = doubt_capture_at_guess(job, outcome, number)) return doubt;
     if (auto doubt = doubt_reach(job, outcome, number)) return doubt;
+  }
+  if (job.kind == JobKind::fit) {
+    if (auto doubt = doubt_repolarisation(outcome, number, most_unreached_in_fit)) return doubt;
   }
   return doubt_silence(outcome, number);
 }
@@ -119,6 +136,8 @@ void examine_outcome(Result& result, bool even_if_doubted) {
   const std::size_t beats = std::min(job.problem.beats.size(), result.outcome.beats.size());
   for (std::size_t beat = 0; beat < beats; ++beat) {
     const auto doubt = doubt_beat(job, result.outcome.beats[beat], beat);
+    const auto late = doubt_repolarisation(result.outcome.beats[beat], beat, most_unreached);
+    if (late && job.kind != JobKind::fit) result.notes.push_back(late->finding);
     try {
       if (doubt) result.notes.push_back(raise_doubt(accepted, *doubt));
     } catch (const Failure& failure) {

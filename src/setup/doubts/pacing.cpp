@@ -113,7 +113,7 @@ Pacing::Pacing(const model::Problem& problem, int number, const BeatSpec& spec,
   const bool one_number = (spec.observed && spec.observed->number() != nullptr) ||
                           (all.least == all.most && all.least > 0 && !beat.fit_offset &&
                            beat.observation == model::Observation::map);
-  if (sites.empty() || !tissue.conducts() || one_number) return;
+  if (sites.empty() || !tissue.conducts() || one_number || !spec.states.initial.empty()) return;
   for (const RecordedTime& time : found.times.items()) arrivals.push_back(arrival_of(time, *this));
   for (const RecordedTime& time : paced) at_sites.push_back(arrival_of(time, *this));
 }

@@ -77,4 +77,7 @@ std::optional<Doubt> doubt_weak_stimulus(const Pacing& pacing);
 std::optional<Doubt> doubt_cut_off_tissue(const Pacing& pacing);
 std::optional<Doubt> doubt_moves(const Moves& moves, const Grid& grid, const std::string& name);
 
+/// For a fit: repolarisation times or durations that no tissue could explain within the run.
+std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing);
+
 }  // namespace adhex::setup

@@ -1,0 +1,26 @@
+// Checks and cuts a beat's initial states, and the cotangents of its final ones.
+#pragma once
+
+#include "model/problem.hpp"
+#include "setup/cutters/cutting.hpp"
+
+namespace adhex::setup {
+
+/// Whether any beat of the job has model::EndStates.
+bool has_end_states(const JobFile& file);
+
+class EndStateCutter {
+ public:
+  EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf, const Grid& grid);
+
+  const std::optional<model::EndStates>& states() const { return states_; }
+  void cut(const Block& block) const;
+
+ private:
+  std::optional<model::EndStates> states_;
+  /// Each under its input's name.
+  std::map<std::string, Field> initial_;
+  std::map<std::string, Field> cotangents_;
+};
+
+}  // namespace adhex::setup

@@ -1,0 +1,56 @@
+#include "setup/cutters/repolarisation.hpp"
+
+#include "model/observables/names.hpp"
+
+namespace adhex::setup {
+
+RepolarisationCutter::RepolarisationCutter(const JobFile& file, int number, ArrayShelf& shelf,
+                                           const model::Problem& problem,
+                                           const std::optional<Field>& mask, int threads)
+    : number_(number), holding_out_{.held_out = file.fit.held_out} {
+  const BeatSpec& beat = file.beats[number];
+  const RepolarisationSpec& spec = beat.repolarisation.value();
+  settings_ = {.threshold = *file.repolarisation_threshold.number(),
+               .of_durations = spec.given == RepolarisationSpec::Given::durations,
+               .weight = spec.weight};
+  if (!spec.field) return;
+  if (file.kind == JobKind::fit) holding_out_.recording = file.fit.recording;
+  name_ = describe(*spec.field);
+  if (spec.is_recorded() && holds_electrodes(shelf.get(*spec.field), problem.grid)) {
+    settings_.observation = model::Observation::electrodes;
+    electrodes_ = read_electrodes(*spec.field, shelf, problem.partition(), mask,
+                                  beat.electrode_reach, threads);
+    return;
+  }
+  settings_.observation =
+      spec.is_recorded() ? model::Observation::map : model::Observation::cotangent;
+  map_.emplace(*spec.field, shelf, problem.grid);
+  if (spec.is_recorded() && beat.weights) weights_.emplace(*beat.weights, shelf, problem.grid);
+  settings_.weighted = weights_.has_value();
+}
+
+void RepolarisationCutter::cut(const Block& block) {
+  const std::string recorded = model::observed_repolarisation_name(number_);
+  const auto rename = [&](const std::string& input, Bytes piece) {
+    const bool is_weights = input == model::weights_name(number_);
+    block.emit(is_weights ? model::repolarisation_weights_name(number_) : recorded,
+               std::move(piece));
+  };
+  const Block renamed{block.id, block.cells, rename};
+  const PacedCells none(block.cells);  // No stimulus decides when a cell repolarises.
+  if (settings_.observation == model::Observation::cotangent)
+    cut_finite(map_.value(), "a cotangent", recorded, block);
+  if (settings_.observation == model::Observation::map)
+    times_.cut_map(map_.value(), weights_, std::nullopt, none, renamed);
+  if (settings_.observation == model::Observation::electrodes)
+    times_.cut_electrodes(electrodes_.of(block.id), none, renamed);
+}
+
+void RepolarisationCutter::finish(Notes& notes) const {
+  const bool is_recorded = settings_.observation == model::Observation::map ||
+                           settings_.observation == model::Observation::electrodes;
+  if (is_recorded) times_.require_some(name_);
+  if (!electrodes_.placed.note.empty()) notes.push_back(name_ + ": " + electrodes_.placed.note);
+}
+
+}  // namespace adhex::setup

@@ -1,0 +1,37 @@
+#include "setup/doubts/pacing.hpp"
+
+namespace adhex::setup {
+
+std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing) {
+  // In ms. No action potential is as short as the first, in a run that needs as long as the second.
+  constexpr double shortest = 2;
+  constexpr double long_run = 20;
+  const model::Beat& beat = pacing.beat;
+  if (!beat.has_recorded_repolarisation() || (beat.shifts_repolarisation() && beat.fit_offset))
+    return std::nullopt;
+  const RepolarisationCutter& cutter = pacing.cutter.repolarisation().value();
+  const double offset = beat.shifts_repolarisation() ? beat.offset : 0;
+  const Spread all = cutter.times().fitted();
+  const double run = pacing.problem.dt * pacing.problem.steps;
+  if (all.least - offset <= 0) {
+    return Doubt{"time-marks",
+                 fmt::format("{} has a value of {:g} ms, by which no cell can have repolarised",
+                             cutter.name(), all.least),
+                 "Write NaN where nothing was recorded"};
+  }
+  if (all.most - offset < shortest && run > long_run) {
+    return Doubt{
+        "units",
+        fmt::format("{} looks like seconds: its largest value is {:.3g}", cutter.name(), all.most),
+        "Give it in ms"};
+  }
+  const double usual = cutter.times().usual() - offset;
+  if (usual <= run) return std::nullopt;
+  return Doubt{"short-run",
+               fmt::format("half of the cells in {} take {:.4g} ms or more to repolarise, and the "
+                           "run lasts {:g} ms",
+                           cutter.name(), usual, run),
+               "Lengthen the run"};
+}
+
+}  // namespace adhex::setup
