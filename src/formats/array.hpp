@@ -13,6 +13,7 @@
 #include <variant>
 #include <vector>
 
+#include <map>
 #include "formats/arrays/unit.hpp"
 
 namespace adhex::formats {
@@ -87,6 +88,15 @@ struct NameList {
   bool main = false;  ///< Whether it is meant to: a header, an axis's labels or a column "name".
 };
 
+/// What a column of times in a table of points may hold, beside activation times.
+enum class LaterTimes : std::uint8_t { repolarisation, durations };
+
+/// A table as it is read for such times, or else why it can't be.
+struct LaterReading {
+  ArrayPtr points;
+  std::string fault;
+};
+
 struct Array {
   ArrayView view;                ///< Its strides are never empty.
   std::optional<Affine> affine;  ///< Only images have one. Other arrays have the grid's shape.
@@ -109,6 +119,7 @@ struct Array {
   /// For points, the columns beside x, y and z. For a matrix, each row of its header.
   std::vector<NameList> lists;
   std::string title;  ///< The text above a matrix that has no cell for each column.
+  std::map<LaterTimes, LaterReading> later;  ///< Where that is not the array itself.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.

@@ -31,6 +31,8 @@ class Model(ABC):
 
 
 class Heart(Model):
+    states: ClassVar[tuple[str, str]] = ("v", "w")
+
     @abstractmethod
     def rates(self, p: Fields, v: Array, w: Array) -> tuple[Array, Array]: ...
 
@@ -62,6 +64,7 @@ class MitchellSchaeffer(Heart):
         "gate_width": 0.05,
     }
     rest = (0, 1)
+    states = ("v", "h")
 
     def rates(self, p: Fields, v: Array, w: Array) -> tuple[Array, Array]:
         x = (v - p["v_gate"]) / p["gate_width"] + 0.5

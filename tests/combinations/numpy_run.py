@@ -23,12 +23,15 @@ class Simulation:
     stride: int
     threshold: float
     leads: Leads | None = None
+    repolarisation_threshold: float = 0.1
 
     def readouts(self, p: Fields, beats: list[Beat]) -> Fields:
-        """Activation times, traces and signals, by their names in a result."""
+        """All that the beats yield, by their names in a result."""
         step, found = self.model.stepper(p, self.dt), {}
         for number, beat in enumerate(beats):
             first, second = np.outer(self.model.rest, np.ones(self.model.mesh.size))
+            if "initial" in beat:
+                first, second = beat["initial"]
             history = [first]
             for source in beat["sources"]:
                 first, second = step(first, second, source)
@@ -40,7 +43,21 @@ class Simulation:
                 found[f"signals_{number}"] = self.leads.signals(self.model.mesh, p, sampled)
             if isinstance(self.model, Heart):
                 found[f"activation_{number}"] = self.activation(np.array(history))
+                found |= self.further_outputs(self.model, beat, number, np.array(history), second)
         return found
+
+    def further_outputs(
+        self, model: Heart, beat: Beat, number: int, history: Array, last_gate: Array
+    ) -> Fields:
+        frames = enumerate(beat.get("snapshot_times", []))
+        found = {f"voltage_{number}_{k:04}": history[round(t / self.dt)] for k, t in frames}
+        if beat.get("final_state"):
+            for state, values in zip(model.states, (history[-1], last_gate), strict=True):
+                found[f"final_{state}_{number}"] = values
+        if beat.get("repolarisation"):
+            found[f"repolarisation_{number}"] = self.repolarisation(history).ravel()
+        mesh = model.mesh
+        return {k: np.where(mesh.live, v, np.nan).reshape(mesh.shape) for k, v in found.items()}
 
     def traces(self, history: Array, receivers: Array) -> Array:
         mesh, rest = self.model.mesh, self.model.rest[0]
@@ -50,17 +67,30 @@ class Simulation:
             rest + Between(mesh, self.model.radius).receivers(receivers) @ (history[:-1] - rest).T
         )
 
+    def rises(self, history: Array) -> Array:
+        return (history[:-1].real < self.threshold) & (history[1:].real >= self.threshold)
+
     def activation(self, history: Array) -> Array:
-        crosses = (history[:-1].real < self.threshold) & (history[1:].real >= self.threshold)
+        return self.first_time(history, self.rises(history), self.threshold)
+
+    def repolarisation(self, history: Array) -> Array:
+        level = self.repolarisation_threshold
+        falls = (history[:-1].real >= level) & (history[1:].real < level)
+        return self.first_time(history, falls & (self.rises(history).cumsum(0) > 0), level)
+
+    def first_time(self, history: Array, crosses: Array, level: float) -> Array:
         reached, n, cells = crosses.any(0), crosses.argmax(0), np.arange(history.shape[1])
         rise = np.where(reached, history[n + 1, cells] - history[n, cells], 1)
-        times = self.dt * (n + (self.threshold - history[n, cells]) / rise)
+        times = self.dt * (n + (level - history[n, cells]) / rise)
         return np.where(reached, times, np.nan).reshape(self.model.mesh.shape)
 
     def loss(self, beats: list[Beat], found: Fields) -> Any:
         return sum(
             self.loss_on_traces(beat, found.get(f"traces_{number}"))
-            + self.loss_on_times(beat, found.get(f"activation_{number}"))
+            + self.loss_on_times(
+                beat, found.get(f"activation_{number}"), found.get(f"repolarisation_{number}")
+            )
+            + self.loss_on_states(beat, found, number)
             + loss_on_signals(beat, found.get(f"signals_{number}"), self.stride * self.dt)
             for number, beat in enumerate(beats)
         )
@@ -83,18 +113,45 @@ class Simulation:
         squares = ((gain * traces - recorded) ** 2).sum()
         return beat["trace_weight"] * squares / (recorded @ recorded) / 2
 
-    def loss_on_times(self, beat: Beat, times: Array) -> Any:
-        if not {"cotangent", "observed"} & set(beat):
+    def loss_on_states(self, beat: Beat, found: Fields, number: int) -> Any:
+        return sum(
+            (cotangent * found[f"final_{state}_{number}"].ravel())[self.model.mesh.live].sum()
+            for state, cotangent in beat.get("final_cotangent", {}).items()
+        )
+
+    def loss_on_times(self, beat: Beat, times: Array, falls: Array) -> Any:
+        """`beat["later"]` is to the repolarisation as the beat is to the activation."""
+        if times is None:
             return 0
-        mesh = self.model.mesh
-        times = np.where(np.isnan(times), self.dt * self.steps, times).ravel()
-        if "cotangent" in beat:
-            return (beat["cotangent"] * times)[mesh.live].sum()
-        used = ~np.isnan(beat["observed"])
-        if "electrodes" in beat:
-            times = mesh.trilinear(beat["electrodes"]) @ times
+        times, later = self.filled(times), beat.get("later", {})
+        terms = [(beat, times, 1)]
+        if later:
+            terms.append((later, self.filled(falls) - times * later["is_apd"], later["weight"]))
+        loss, shifted = 0, []
+        for term, values, weight in terms:
+            if "cotangent" in term:
+                loss += (term["cotangent"] * values)[self.model.mesh.live].sum()
+            elif term.get("is_apd"):
+                errors, shares = self.errors(term, values)
+                loss += weight * shares @ errors**2 / 2
+            elif "observed" in term:
+                errors, shares = self.errors(term, values)
+                shifted.append((errors, weight * shares))
+        if not shifted:
+            return loss
+        errors, shares = map(np.concatenate, zip(*shifted, strict=True))
+        offset = -np.average(errors, weights=shares) if beat["offset"] == "fit" else beat["offset"]
+        return loss + shares @ (errors + offset) ** 2 / 2
+
+    def filled(self, times: Array) -> Array:
+        return np.where(np.isnan(times), self.dt * self.steps, times).ravel()
+
+    def errors(self, term: Beat, times: Array) -> tuple[Array, Array]:
+        """Of the recorded times, with their shares of the weight."""
+        used = ~np.isnan(term["observed"])
+        if "electrodes" in term:
+            times = self.model.mesh.trilinear(term["electrodes"]) @ times
         else:
-            used &= mesh.live
-        errors, weights = (times - beat["observed"])[used], beat["weights"][used]
-        offset = -np.average(errors, weights=weights) if beat["offset"] == "fit" else beat["offset"]
-        return np.average((errors + offset) ** 2, weights=weights) / 2
+            used &= self.model.mesh.live
+        weights = term["weights"][used]
+        return (times - term["observed"])[used], weights / weights.sum()

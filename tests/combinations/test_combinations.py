@@ -20,6 +20,7 @@ from numpy_models import MODELS, Heart
 from numpy_run import Beat
 from numpy_source import source_values
 from random_case import Case
+from random_outputs import CaseWithOutputs
 from random_signals import CaseWithSignals
 from random_stimuli import Keys
 
@@ -83,6 +84,20 @@ def compare_with_a_complex_step(case: Case, run: Run, key: str) -> None:
     assert_close(f"slope by {key}", np.sum(terms), loss.imag / 1e-40, 1e-8, floor)
 
 
+def compare_by_initial_state(case: Case, run: Run, key: str) -> None:
+    assert isinstance(case.model, Heart)
+    state, beats, terms = case.model.states.index(key.removeprefix("initial_")), [], []
+    for number, beat in enumerate(case.beats):
+        way = case.dice.uniform(-1, 1, case.mesh.size)
+        initial = list(beat["initial"])
+        initial[state] = initial[state] + 1e-40j * way
+        beats.append(beat | {"initial": initial})
+        terms.append(run.arrays[f"grad_{key}_{number}"].ravel() * way)
+    loss = case.simulation.loss(beats, case.simulation.readouts(case.p, beats))
+    floor = max(np.abs(terms).sum(), 1e-6 * abs(loss))
+    assert_close(f"slope by {key}", np.sum(terms), loss.imag / 1e-40, 1e-8, floor)
+
+
 def compare_runs(run: Run, other: Run) -> None:
     """Times and traces have the same bits, and all sums over cells agree to 1e-12."""
     assert run.arrays.keys() == other.arrays.keys()
@@ -98,7 +113,8 @@ def compare_runs(run: Run, other: Run) -> None:
 def check_gradient(case: Case, run: Run) -> None:
     compare_with_numpy(case, run, case.p, case.beats)
     for key in case.job["differentiate"]:
-        compare_with_a_complex_step(case, run, key)
+        is_state = key.startswith("initial_")
+        (compare_by_initial_state if is_state else compare_with_a_complex_step)(case, run, key)
     compare_runs(run, Run(case, case.job, "--reference"))
     compare_runs(run, Run(case, case.with_other_blocks()))
     limit = command("check", case, case.job)["stability_limit"]
@@ -211,3 +227,13 @@ def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
 @pytest.mark.parametrize("seed", OF_HEARTS)
 def test_a_random_job_with_signals_follows_the_manual(seed: int, tmp_path: Path) -> None:
     check(CaseWithSignals(seed, tmp_path))
+
+
+@pytest.mark.parametrize("seed", OF_HEARTS)
+def test_a_random_job_with_frames_states_and_repolarisation_follows_the_manual(
+    seed: int, tmp_path: Path
+) -> None:
+    case = CaseWithOutputs(seed, tmp_path)
+    check(case)
+    if not case.fit:  # It has finite differences too.
+        assert all(one["passed"] for one in command("verify", case, case.job)["checks"])

@@ -130,6 +130,11 @@ TEST(Parities, FindAFlipWithinARound) {
   expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-a-seed", 3, "seeds");
 }
 
+TEST(Parities, FindAFlipInTheGradientThatASaveIsCodedAgainst) {
+  expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-the-gradients-base", 6,
+                          "saved gradient");
+}
+
 TEST(Parities, FindAFlipBetweenThePasses) {
   Scene scene{
       .grid = {{10, 8, 6}, {0.25, 0.27, 0.23}},

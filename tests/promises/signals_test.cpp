@@ -1,6 +1,7 @@
 // Signals are sums over all blocks, and rest half-made between rounds. Neither changes a bit.
 #include <gmock/gmock.h>
 
+#include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "protocol/piece.hpp"
 #include "sweep/observer.hpp"
@@ -84,6 +85,15 @@ TEST(Signals, AFlipInTheirArraysIsFound) {
       EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr(std::string(name)));
     }
   }
+}
+
+TEST(Signals, AFlipInTheCopyOfTheirSeedsIsFound) {
+  const Digest calm = calm_digest(JobKind::gradient, 1);
+  const PlantBug plant("flip-in-an-electrodes-seed", 3);
+  Rig rig(job_with_signals(JobKind::gradient, 1, 14), 3);
+  EXPECT_EQ(final_digest(rig), calm);
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr("seeds"));
 }
 
 }  // namespace

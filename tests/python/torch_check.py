@@ -67,3 +67,11 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
     if hasattr(torch, "compiler"):
         compiled = torch.compile(times, backend="aot_eager")
         torch.testing.assert_close(torch.autograd.grad(compiled(sigma), sigma)[0], slope)
+
+    final = adhex.torch.final_states(tiny_job(), ["initial_h"], cluster)
+    brief = adhex.Job(tiny_job()).replace(model={"tau_out": 1, "repolarisation_threshold": 0.45})
+    durations = adhex.torch.apd_maps(brief, ["tau_close"], cluster, unreached=0)
+    for function in (lambda h: final(h)["v"].sum(), lambda tau: durations(2 * tau).sum()):
+        at = torch.tensor(0.9, dtype=torch.float64, requires_grad=True)
+        assert torch.autograd.grad(function(at), at)[0] != 0
+        assert torch.autograd.gradcheck(function, at)

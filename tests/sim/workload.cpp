@@ -29,6 +29,8 @@ struct Design {
   int beats = 1;
   bool masked = false;
   bool electrodes = false;
+  bool frames = false;
+  bool ends = false;  ///< Whether its beats have end states and repolarisation.
   std::string_view search = "iterations = 2";  ///< Of a fit.
 };
 
@@ -83,12 +85,22 @@ std::string job_text(const Design& design) {
         fmt::format("fit = {{parameters = ['sigma_l'], bounds = {{sigma_l = [0.1, 0.3]}}, {}}}\n",
                     design.search);
   }
+  if (design.ends) {
+    text +=
+        "differentiate = ['sigma_l', 'initial_h']\n"
+        "model = {tau_close = 1.5, tau_out = 1, repolarisation_threshold = 0.4}\n";
+  }
   for (int beat = 0; beat < design.beats; ++beat) {
     text += fmt::format(
         "[[beat]]\nobserved = 'observed'\n"
         "stimulus = [{{center = [{}, 0, 0], radius = 1.3, start = 0, duration = 2, amplitude = "
         "1}}]\n",
         beat * 0.8);
+    if (design.frames) text += fmt::format("snapshot_interval = {}\n", (3 + 4 * beat) * dt);
+    if (!design.ends) continue;
+    text += "observed_apd = 'observed'\ninitial = {h = 0.9}\n";
+    text += design.kind == std::string_view("fit") ? "final_state = true\n"
+                                                   : "final_cotangent = {v = 'sigma'}\n";
   }
   return text;
 }
@@ -132,6 +144,8 @@ Workload small_workload(std::uint64_t seed) {
     design.search = searches.at(mix(seed) % searches.size());
     if (design.kind == std::string_view("fit") && design.search == on_two_grids)
       design.periodic = {};
+    design.frames = mix(seed + 1) % 3 == 0;
+    design.ends = mix(~seed) % 4 == 0 && design.search != on_two_grids;
   }
   return build(design, random);
 }

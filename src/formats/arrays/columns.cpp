@@ -4,6 +4,7 @@
 #include <array>
 #include <cctype>
 
+#include <regex>
 #include "base/error.hpp"
 #include "formats/arrays/spellings.hpp"
 #include "formats/text.hpp"
@@ -12,6 +13,8 @@ namespace adhex::formats {
 namespace {
 
 constexpr std::array<const char*, 5> role_names{"x", "y", "z", "lat", "weight"};
+
+constexpr std::size_t longest_heading = 100;
 
 struct Name {
   Role role;
@@ -80,7 +83,7 @@ struct Meaning {
 /// A unit of one letter must be a word of its own: "times" is a plural, and "time_s" is not.
 std::optional<Meaning> understand(const std::string& heading) {
   static const std::map<std::string, Name> names = known_names();
-  if (heading.size() > 100) return std::nullopt;
+  if (heading.size() > longest_heading) return std::nullopt;
   const auto [text, last_word, garbled] = squashed(heading);
   for (std::size_t end = 1; end <= text.size(); ++end) {
     const auto name = names.find(text.substr(0, end));
@@ -136,6 +139,37 @@ Columns point_columns(const std::vector<std::string>& headings) {
 std::optional<Role> role_of_heading(const std::string& heading) {
   const auto meaning = understand(heading);
   return meaning ? std::optional(meaning->name.role) : std::nullopt;
+}
+
+std::optional<std::vector<std::string>> headings_for(LaterTimes times,
+                                                     std::vector<std::string> headings) {
+  // "APD90 (ms)" becomes "time (ms)".
+  static const std::regex of_durations(R"(^(apd|ari|duration)([ _-]?\d+)?)", std::regex::icase);
+  static const std::regex of_times(R"(^(rt|repol(ari[sz]ation)?([ _-]?time)?)([ _-]?\d+)?)",
+                                   std::regex::icase);
+  const bool wants_durations = times == LaterTimes::durations;
+  const char* const wanted = wants_durations ? "apd" : "rt";
+  int found = 0;
+  std::string of_activation;
+  for (std::string& heading : headings) {
+    if (heading.size() > longest_heading) continue;
+    if (role_of_heading(heading) == Role::time) {
+      const std::string text = squashed(heading).text;
+      if (text.starts_with('l') || text.starts_with('a')) of_activation = heading;
+      heading = "other " + heading;
+      continue;
+    }
+    const std::string plain =
+        std::regex_replace(heading, wants_durations ? of_durations : of_times, "time");
+    if (role_of_heading(plain) != Role::time) continue;
+    heading = plain;
+    ++found;
+  }
+  if (found > 1) bad_input("its header has {} columns of {}; remove all but one", found, wanted);
+  if (found == 1) return headings;
+  if (of_activation.empty()) return std::nullopt;
+  bad_input(R"(it has no column "{}", and its "{}" holds activation times)", wanted,
+            excerpt(of_activation));
 }
 
 bool may_head_weights(const std::string& heading) {

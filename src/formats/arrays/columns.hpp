@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/array.hpp"
 #include "formats/arrays/unit.hpp"
 
 namespace adhex::formats {
@@ -23,6 +24,11 @@ using Columns = std::map<Role, Column>;
 Columns point_columns(const std::vector<std::string>& headings);
 
 std::optional<Role> role_of_heading(const std::string& heading);
+
+/// The headings, changed so that the column of those times is the only one of times. Nothing if
+/// they need no change. Headings that name only activation times are bad input.
+std::optional<std::vector<std::string>> headings_for(LaterTimes times,
+                                                     std::vector<std::string> headings);
 
 /// Whether it has the word "weight", though perhaps among words that mean nothing here.
 bool may_head_weights(const std::string& heading);

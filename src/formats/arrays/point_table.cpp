@@ -188,18 +188,14 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
   }
 }
 
-}  // namespace
-
-std::optional<Array> points_in(const Table& table) {
-  const auto header = find_header(table);
-  if (!header) return std::nullopt;
-  const Columns columns = point_columns(header->headings);
-  if (columns.empty()) bad_input("line {} has an unknown unit", table[header->first_row - 1].line);
-  SideColumns side(header->headings);
-  const std::vector<Row> rows = rows_of_points(table, header->first_row, columns, side.name);
-  if (header->complete) check_widths(table, *header, rows);
-  if (!side.name && header->complete && starts_with_names(header->headings, rows)) side.name = 0;
-  find_flags(header->headings, rows, columns, side);
+Array read_points(const Table& table, const Header& header) {
+  const Columns columns = point_columns(header.headings);
+  if (columns.empty()) bad_input("line {} has an unknown unit", table[header.first_row - 1].line);
+  SideColumns side(header.headings);
+  const std::vector<Row> rows = rows_of_points(table, header.first_row, columns, side.name);
+  if (header.complete) check_widths(table, header, rows);
+  if (!side.name && header.complete && starts_with_names(header.headings, rows)) side.name = 0;
+  find_flags(header.headings, rows, columns, side);
   NumberReader numbers;
   BeatCheck beats;
   std::vector<double> values;
@@ -213,8 +209,29 @@ std::optional<Array> points_in(const Table& table) {
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
-  array.lists = side_lists(header->headings, rows, columns, side);
-  array.note = note_on_unused(header->headings, columns, side);
+  array.lists = side_lists(header.headings, rows, columns, side);
+  array.note = note_on_unused(header.headings, columns, side);
+  return array;
+}
+
+}  // namespace
+
+// A fault in a column of later times matters only to the key that takes those.
+std::optional<Array> points_in(const Table& table) {
+  const auto found = find_header(table);
+  if (!found) return std::nullopt;
+  Array array = read_points(table, *found);
+  for (const LaterTimes times : {LaterTimes::repolarisation, LaterTimes::durations}) {
+    try {
+      const auto headings = headings_for(times, found->headings);
+      if (!headings) continue;
+      Header other = *found;
+      other.headings = *headings;
+      array.later[times].points = std::make_shared<Array>(read_points(table, other));
+    } catch (const Failure& failure) {
+      array.later[times].fault = failure.what();
+    }
+  }
   return array;
 }
 

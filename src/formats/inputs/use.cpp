@@ -154,7 +154,11 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
       return {.kind = Use::times, .weighted = true};
     if (beat.has_recorded_repolarisation() &&
         beat.repolarisation.value().field.value().key == spec.key)
-      return {.kind = Use::times, .weighted = beat.weights.has_value()};
+      return {.kind = Use::times,
+              .weighted = beat.weights.has_value(),
+              .later = beat.gives(RepolarisationSpec::Given::durations)
+                           ? LaterTimes::durations
+                           : LaterTimes::repolarisation};
     if (const std::optional<Use> use = use_of_state(spec, beat.states, file)) return *use;
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
     if (beat.signals && beat.signals->key == spec.key) {
@@ -185,6 +189,11 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
 ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
                   const Reporter& reporter) {
   const std::optional<double> interval = use.interval ? use.interval : file.time.dt;
+  if (use.later && array.later.contains(*use.later)) {
+    const LaterReading reading = array.later.at(*use.later);
+    if (!reading.points) bad_input("{}", reading.fault);
+    array = *reading.points;
+  }
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
   weigh_gaps(use, array, file, reporter);
   if (use.kind == Use::times) {

@@ -24,10 +24,11 @@ struct Use {
     trace_factors
   };
   Kind kind = factors;
-  std::string unit;                ///< Of a parameter, or of recorded signals.
-  bool positive = false;           ///< Whether it is a parameter that can't be 0.
-  std::optional<double> interval;  ///< Between the values of a wavelet or a recording, if given.
-  bool weighted = false;           ///< Whether recorded times have weights under a key.
+  std::string unit;                 ///< Of a parameter, or of recorded signals.
+  bool positive = false;            ///< Whether it is a parameter that can't be 0.
+  std::optional<double> interval;   ///< Between the values of a wavelet or a recording, if given.
+  bool weighted = false;            ///< Whether recorded times have weights under a key.
+  std::optional<LaterTimes> later;  ///< Set for times that are not those of activation.
 
   bool is_field() const { return kind <= factors; }
   int components() const { return kind == fibres ? 3 : 1; }

@@ -99,8 +99,8 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   } else if (field) {
     beat_.observation = spec_.cotangent ? Observation::cotangent : Observation::map;
     observed_name_ = observed_.emplace(*field, shelf, problem.grid).name();
-    beat_.weighted = spec_.weights.has_value();
-    if (spec_.weights) weights_.emplace(*spec_.weights, shelf, problem.grid);
+    beat_.weighted = spec_.weights && spec_.observed;
+    if (spec_.weights && spec_.observed) weights_.emplace(*spec_.weights, shelf, problem.grid);
   }
   if (spec_.repolarisation) {
     beat_.repolarisation =

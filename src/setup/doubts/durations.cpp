@@ -27,7 +27,7 @@ std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing) {
   }
   const double usual = cutter.times().usual() - offset;
   if (usual <= run) return std::nullopt;
-  return Doubt{"short-run",
+  return Doubt{"unreached-tissue",
                fmt::format("half of the cells in {} take {:.4g} ms or more to repolarise, and the "
                            "run lasts {:g} ms",
                            cutter.name(), usual, run),
