@@ -343,7 +343,7 @@ class ApdMaps(RepolarisationMaps):
 
 
 class FinalStates(Simulation):
-    """The states after the last step, of shape (beats, states, nx, ny, nz); 0 outside the tissue."""
+    """The last step's states, of shape (beats, states, nx, ny, nz); 0 outside the tissue."""
 
     @property
     def shape(self) -> tuple[int, ...]:

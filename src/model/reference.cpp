@@ -109,6 +109,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     reference::Misfit found = misfit(nullptr);
     add_signals(problem, beat, inputs, electrodes.signals(), found);
     ReferenceBeat& summary = found.summary;
+    summary.misfit += run.term_of_final_states();
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {

@@ -141,6 +141,7 @@ struct RepolarisationOutcome {
   std::optional<fit::Findings> findings;
   double usual = 0;  ///< ms. The RMS of the simulated times or durations, where they were recorded.
   ADHEX_FIELDS(unrepolarised, rms, held_out_rms, unreached, findings, usual)
+  bool operator==(const RepolarisationOutcome&) const = default;
 };
 
 struct BeatOutcome {

@@ -26,7 +26,7 @@ def test_paraview_gets_a_list_of_the_frames_with_one_name_for_their_values(tmp_p
     job = sheet(snapshot_interval=17.51)
     times, frames = adhex.run(job).snapshots()
     adhex_json("run", written(job, tmp_path), "--out", tmp_path / "out", "--format", "vti")
-    listed = ET.parse(tmp_path / "out/voltage_0.pvd").findall("Collection/DataSet")  # noqa: S314
+    listed = ET.parse(tmp_path / "out/voltage_0.pvd").findall("Collection/DataSet")
     assert [float(one.get("timestep")) for one in listed] == list(times)
     np.testing.assert_allclose(times, [0, 17.5, 35, 52.55])
     for one, frame in zip(listed, frames, strict=True):

@@ -156,7 +156,7 @@ std::optional<std::vector<std::string>> headings_for(LaterTimes times,
     if (role_of_heading(heading) == Role::time) {
       const std::string text = squashed(heading).text;
       if (text.starts_with('l') || text.starts_with('a')) of_activation = heading;
-      heading = "other " + heading;
+      heading.insert(0, "other ");
       continue;
     }
     const std::string plain =

@@ -215,6 +215,7 @@ void TimeLoss::add_points(const Values& times, double offset, Arrivals& arrivals
 
 Values TimeLoss::pull(const Values& times, const Alignment& alignment, double total_weight) const {
   const double offset = offset_in(alignment);
+  const double term_weight = observable(kind_).term(beat_).weight;
   Values pull(times.size() / (is_of_durations() ? 2 : 1));
   for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (term.held_out || is_set_aside(term)) return;
@@ -222,7 +223,7 @@ Values TimeLoss::pull(const Values& times, const Alignment& alignment, double to
                              ? term.weight
                              : term.weight * (term.time + offset - term.observed) / total_weight;
     for (std::size_t i = 0; i < term.places.size(); ++i) {
-      pull[term.places[i]] += slope * term.shares[i];
+      pull[term.places[i]] += term_weight * slope * term.shares[i];
     }
   });
   return pull;

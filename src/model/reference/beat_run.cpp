@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/error.hpp"
+#include "base/exact_sum.hpp"
 #include "model/observables/names.hpp"
 
 namespace adhex::model::reference {
@@ -118,6 +119,16 @@ void BeatRun::count_cells(ReferenceBeat& summary) const {
     if (crossing.step >= std::int64_t{problem_.steps} * 19 / 20) ++summary.late;
   }
   if (beat_.repolarisation) summary.unrepolarised = std::ranges::count(falls_, -1, &Crossing::step);
+}
+
+double BeatRun::term_of_final_states() const {
+  ExactSum sum;
+  for (const std::string& name : ends_.weighed) {
+    const Values cotangent = input_field(inputs_, final_cotangent_name(name, number_), cells_);
+    const Values& state = outputs_.at(final_name(name, number_));
+    for (std::size_t i = 0; i < state.size(); ++i) sum.add(cotangent[i] * state[i]);
+  }
+  return sum.value();
 }
 
 void BeatRun::reverse(const Misfit& misfit) {

@@ -30,6 +30,8 @@ class BeatRun {
   /// As Paths needs them.
   Values rises() const;
   void count_cells(ReferenceBeat& summary) const;
+  /// Their sum, weighted with their cotangents.
+  double term_of_final_states() const;
   /// The maps, frames and final states, and after reverse() the gradients by the initial states.
   Fields take_outputs() { return std::exchange(outputs_, {}); }
 
