@@ -49,6 +49,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Rounding, for fewer bytes](rounding.md)
 - [Small blocks: cheap to pass on, dear to fetch](small-blocks.md)
 - [What the machines wait for](overlap.md)
+- [What lies between two rounds](rounds.md)
+- [Relaying edges and corners](relaying.md)
 - [The order of a node's tasks does not matter](task-order.md)
 - [The checkpoint schedule](checkpoint-schedule.md)
 - [What a save weighs, and planning for it](save-bytes.md)

@@ -85,7 +85,7 @@ struct Forward {
   /// rest, and tells only whether the beat `is_far`.
   enum class Part : std::uint8_t { whole, opening, rest };
   Part part = Part::whole;
-  bool films = false;   ///< Whether it writes the beat's frames, and hands over their digest.
+  bool films = false;  ///< Whether it writes the beat's frames, and hands over their digest.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
                shown, width, part, films)
 };

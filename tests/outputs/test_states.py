@@ -1,12 +1,14 @@
 """Initial and final states, and gradients that are chained through runs."""
 
 import importlib
+import re
+import runpy
 
 import adhex
 import numpy as np
 import pytest
 from brief_beats import NOISE, SHAPE, ionic, sheet, written
-from harness import adhex_json
+from harness import ROOT, adhex_json
 
 
 @pytest.mark.parametrize(("make", "form"), [(sheet, "npy"), (ionic, "nifti"), (ionic, "hdf5")])
@@ -131,3 +133,13 @@ def test_the_state_of_another_model_is_refused(tmp_path):
     adhex.run(ionic(final_state=True)).save(tmp_path / "ionic")
     with pytest.raises(adhex.BadInputError, match="that result's model is ten-tusscher"):
         sheet(initial_from=tmp_path / "ionic").check()
+
+
+@pytest.mark.usefixtures("doubting")
+def test_the_example_of_s1_s2_finds_shorter_durations_and_then_a_block(capsys):
+    runpy.run_path(str(ROOT / "examples/s1_s2.py"), run_name="__main__")
+    printed = capsys.readouterr().out
+    durations = np.array(re.findall(r"APD (\S+) ms", printed), float)
+    assert len(durations) == 4
+    assert (np.diff(durations) < -10).all()
+    assert printed.endswith("blocked\n")

@@ -1,12 +1,15 @@
 """Debian's Chromium, which opens files and can resolve no host."""
 
 import json
+import re
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from selenium.webdriver import Chrome, ChromeOptions, ChromeService
+import numpy as np
+from numpy.typing import NDArray
+from selenium.webdriver import ActionChains, Chrome, ChromeOptions, ChromeService
 
 FLAGS = (
     "--headless",
@@ -54,3 +57,13 @@ def show(browser: Chrome, page: Path) -> None:
     browser.get(page.resolve().as_uri())
     assert complaints(browser) == []
     assert requests(browser) == [page.resolve().as_uri()]
+
+
+def point_at(browser: Chrome, right: int = 0, down: int = 0) -> tuple[float, NDArray[np.float64]]:
+    """The value and the place that the page gives, so many pixels from the view's middle."""
+    canvas = browser.find_element("tag name", "canvas")
+    ActionChains(browser, 0).move_to_element_with_offset(canvas, right, down).perform()
+    text = browser.find_element("tag name", "output").text
+    found = re.match(r"(\S+) \S* ?at \((.*)\) mm", text)
+    assert found, text
+    return float(found[1]), np.array(found[2].split(", "), float)

@@ -1,11 +1,10 @@
 """The report's view in three dimensions, worked with the pointer and the keys."""
 
-import re
 from pathlib import Path
 
 import numpy as np
 import pytest
-from browser import complaints, requests, show
+from browser import complaints, point_at, requests, show
 from scipy import spatial
 from selenium.webdriver import ActionChains, Chrome, Keys
 from sheet import Array, pace, run, save, scored, sheet
@@ -23,16 +22,6 @@ def open_shell(browser: Chrome) -> Path:
     out = run(sheet(grid=grid, beat=[beat], time={"duration": 80}), "--threads=2")
     show(browser, out / "report.html")
     return out
-
-
-def point_at(browser: Chrome, right: int = 0, down: int = 0) -> tuple[float, Array]:
-    """The value and the place that the page gives, so many pixels from the view's middle."""
-    canvas = browser.find_element("tag name", "canvas")
-    ActionChains(browser, 0).move_to_element_with_offset(canvas, right, down).perform()
-    text = browser.find_element("tag name", "output").text
-    found = re.match(r"(\S+) \S* ?at \((.*)\) mm", text)
-    assert found, text
-    return float(found[1]), np.array(found[2].split(", "), float)
 
 
 def test_it_turns_and_opens_and_shows_each_places_own_time(browser: Chrome) -> None:

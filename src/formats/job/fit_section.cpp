@@ -131,7 +131,6 @@ std::vector<StimulusSpec*> movable_sites(JobFile& job) {
 }
 
 void read_pinned(const Section& table, JobFile& job) {
-  FitSpec& fit = job.fit;
   const std::vector<StimulusSpec*> sites = movable_sites(job);
   // Pinning a true site gives a closer field: 0.16% off, not 0.74%, on a noise-free sheet. It is
   // off because a pinned site that is 3 mm wrong gave a true field in only 3 of 10 sheets. Turn it

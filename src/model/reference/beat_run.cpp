@@ -47,7 +47,8 @@ void BeatRun::note_frames(int step, const State& state) {
   }
 }
 
-bool BeatRun::forward(ReferencePass pass, Sleep* sleep, const std::function<void(int)>& before_step) {
+bool BeatRun::forward(ReferencePass pass, Sleep* sleep,
+                      const std::function<void(int)>& before_step) {
   rises_.assign(cells_.owned_count(), {});
   falls_.assign(beat_.repolarisation ? rises_.size() : 0, {});
   checkpoints_.clear();
