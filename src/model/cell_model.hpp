@@ -21,9 +21,10 @@
 // voltage, add fastest_gate(parameter): a bound on their rates, in 1/ms. The reverse pass then runs
 // slow gates backwards through a round instead of reading them from the tape.
 //
-// A built-in model with one smooth switch may add switch_position(v, parameter), and a step() that
-// takes the switch's value as a fourth argument. That value must be 0 at positions below 0, and 1
-// above 1. Plug-ins should not: model/claims can't check it, and a mistake gives a wrong gradient.
+// A built-in model with one smooth switch may add switch_range(parameter), and a step() that takes
+// the switch's value as a fourth argument. That value must be exactly 0 at voltages below the
+// range, and 1 above it. Plug-ins should not: model/claims can't check it, and a mistake gives
+// wrong results.
 //
 // Tissue far from a front is left out only if the model adds band(parameter, threshold): a CellBand
 // for the values at which it has been shown to give a dense run's results, and nothing for others.

@@ -92,8 +92,8 @@ ADHEX_INLINE Side<N> upper_side(const Modes<N>& f, double q) {
 
 template <class N>
 ADHEX_INLINE Side<N> lower_side(const Side<N>& carry, const Modes<N>& f, double q) {
-  return {carry.sum - f.y, carry.x + fnma(q, f.xy, f.x), carry.z + fnma(q, f.yz, f.z),
-          carry.xz + fnma(q, f.xyz, f.xz)};
+  return {carry.sum - f.y, fnma(q, f.xy, carry.x + f.x), fnma(q, f.yz, carry.z + f.z),
+          fnma(q, f.xyz, carry.xz + f.xz)};
 }
 
 template <class N>

@@ -11,7 +11,7 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0x3eba30f0dfde66df;
+constexpr std::uint64_t known_digest = 0x6ae44c2d51f70805;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from fitting import FINISHED, UNFINISHED_FITS, Job
+from fitting import FINISHED, ITERATIONS, UNFINISHED_FITS, Job
 from harness import LastingCluster, lasting_cluster, read_result
 from old_results import assert_close_result, assert_same_result
 
@@ -24,13 +24,20 @@ def check_finished_jobs(cluster: LastingCluster, stored: Path) -> None:
         assert_same_result(*old_and_new(cluster, job, stored))
 
 
-def test_its_jobs_go_on_to_their_old_results(stored: Path) -> None:
+def test_its_jobs_go_on_to_their_old_results(stored: Path, archive: str) -> None:
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         check_finished_jobs(cluster, stored)
         assert_close_result(*old_and_new(cluster, Job.GRADIENT, stored))
         for job in UNFINISHED_FITS:
             old, new = old_and_new(cluster, job, stored)
             assert_close_result(old, new, within=1e-9)
+            result = read_result(new)
+            saved = result["recoveries"][0]["saved_evaluation"]
+            assert saved >= 2
+            if (archive, job) == ("fitting-4.tar.xz", Job.ENTERING):
+                # Its history is of a second search, which began after the upgrade.
+                assert cluster.json("status", job.value)["evaluation"] >= saved + ITERATIONS
+                continue
             # It had finished these, so they have the old bits.
             losses = [[row["loss"] for row in read_result(x)["history"][:2]] for x in (old, new)]
             assert losses[0] == losses[1]

@@ -5,6 +5,7 @@
 #include "model/kernel/batches.hpp"
 #include "model/kernel/cell_parameters.hpp"
 #include "model/kernel/products.hpp"
+#include "model/kernel/switch.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -59,6 +60,7 @@ class AdvancedCells {
       : arrays_(arrays),
         slice_(slice),
         parameters_(arrays),
+        switch_(parameters_, arrays.threshold),
         state_(arrays.state + slice.start, arrays.stride),
         taped_(moved(slice.tape.voltage, slice.live.begin * line_bytes)),
         crossings_(crossings) {}
@@ -72,7 +74,7 @@ class AdvancedCells {
       record_voltage(std::exchange(taped_, taped_ + line_width), state_[0], line, recorded_);
       if (!Parameters::rewinds) record_gates(listed);
     }
-    const std::uint8_t live = line.cells & slice_.live_lanes[line.z / line_width];
+    const std::uint8_t live = line.cells & slice_.live_lanes[line.z];
     if (is_small<Model> || live != 0) advance_line(line, live, inflows);
   }
 
@@ -103,54 +105,52 @@ class AdvancedCells {
   static constexpr int states = Model::states.size();
 
   ADHEX_INLINE void advance_line(const Line& line, std::uint8_t live, const N* inflows) {
-    const std::ptrdiff_t at = line.at.here;
-    N before[line_parts];
-    N after[line_parts];
-    unsigned risen = 0;
     for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
-      std::tie(before[part], after[part]) =
-          advance_part(at + part * lane_count, lanes_of(live, part), inflows[part]);
-      risen |=
-          rising(value_of(before[part]), widen<Lanes>(arrays_.threshold), value_of(after[part]))
-          << part * lane_count;
-    });
-    if (risen != 0) [[unlikely]] {
-      unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-        const int lane = part * lane_count;
-        crossings_ = append_crossings(crossings_, (risen >> lane) % (1U << lane_count),
-                                      line.place + lane, before[part], after[part]);
+      const int lane = part * lane_count;
+      const std::ptrdiff_t at = std::ptrdiff_t{line.at.here} + lane;
+      const LaneMask lanes = lanes_of(live, part);
+      const N before = read(0, at);
+      switch_.settle(lanes, value_of(before), [&](auto... settled) ADHEX_INLINE_LAMBDA {
+        const N after = advance_part(at, lanes, before, inflows[part], double{settled}...);
+        if ((settled || ...)) return;  // It is already above the threshold.
+        const Lanes level = widen<Lanes>(arrays_.threshold);
+        if (all_below(lanes, value_of(after), level)) [[likely]]
+          return;
+        const unsigned risen =
+            reaching(lanes & below(value_of(before), level), value_of(after), level);
+        crossings_ = append_crossings(crossings_, risen, line.place + lane, before, after);
       });
-    }
+    });
   }
 
-  /// Returns the voltage before and after the step. They are equal in a lane that is not live.
-  ADHEX_INLINE std::pair<N, N> advance_part(std::ptrdiff_t at, LaneMask live, const N& inflow) {
-    const auto changes = [&](int field) {
-      return is_dual<N> ? arrays_.tangent + slice_.start + field * arrays_.stride : nullptr;
-    };
-    auto now = tuple_of<states>([&](int i) { return held(Source<N>{state_[i], changes(i)}[at]); });
-    auto next = Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt);
+  ADHEX_INLINE double* changes(int field) const {
+    return is_dual<N> ? arrays_.tangent + slice_.start + field * arrays_.stride : nullptr;
+  }
+
+  ADHEX_INLINE N read(int field, std::ptrdiff_t at) const {
+    return held(Source<N>{state_[field], changes(field)}[at]);
+  }
+
+  /// Returns the voltage after the step.
+  ADHEX_INLINE N advance_part(std::ptrdiff_t at, LaneMask live, const N& voltage, const N& inflow,
+                              auto... settled) {
+    auto now = tuple_of<states>([&](int i) { return i == 0 ? voltage : read(i, at); });
+    auto next =
+        Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt, settled...);
     std::get<0>(next) = std::get<0>(next) + inflow;
     if (slice_.rounds_voltage) round_to_grain(std::get<0>(next), arrays_.voltage_shift);
-    Lanes voltage;
     unroll<states>([&](auto i) {
-      const Lanes value = widen<Lanes>(value_of(std::get<i>(next)));
-      const Lanes old = value_of(std::get<i>(now));
-      const Lanes stored = blend(live, value, old);
-      changes_.replace(state_[i] + at, old, stored);
-      if constexpr (i == 0) voltage = stored;
+      changes_.replace_where(live, state_[i] + at, value_of(std::get<i>(now)),
+                             widen<Lanes>(value_of(std::get<i>(next))));
       if (is_dual<N>) store_where(live, changes(i) + at, change_of(std::get<i>(next)));
     });
-    if constexpr (is_dual<N>) {
-      return {std::get<0>(now), {voltage, std::get<0>(next).partials}};
-    } else {
-      return {std::get<0>(now), voltage};
-    }
+    return std::get<0>(next);
   }
 
   Arrays arrays_;
   Slice slice_;
   Parameters parameters_;
+  Switch<Model, Parameters> switch_;
   States<Model> state_;
   double* taped_;
   Crossing* crossings_;
@@ -198,7 +198,7 @@ template <class Model, class N, class Parameters>
     }
     recorded.add_to(slice.parities->tape);
   }
-  Progress progress;
+  Progress progress = fetching_ahead<false>(arrays, slice);
   const bool whole = slice.portion == Portion::whole;
   const InflowKernels& kernels = arrays.inflows;
   const InflowKernel kernel = is_dual<N> ? kernels.tangent
@@ -207,7 +207,7 @@ template <class Model, class N, class Parameters>
   for_each_inflow<Model, N>(kernel, arrays, slice, low, progress, [](const Line&, const N*) {});
 
   // Only here are there enough registers for the elements and the cells in one loop.
-  if constexpr (one_loop && is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
+  if constexpr (is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     if (whole && slice.forcing == nullptr) {
       with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
         crossings =

@@ -13,7 +13,7 @@ inline constexpr bool is_small = Model::states.size() <= small_model_states;
 
 /// The lines whose cells are stepped in one go. A large model's loop is slow to start again.
 template <class Model>
-inline constexpr int group_lines = is_small<Model> ? batch_lines : 64;
+inline constexpr int group_lines = is_small<Model>&& one_loop ? 256 : 64;
 
 template <int size>
 ADHEX_INLINE void in_pieces(Range lines, const auto& visit) {
@@ -26,10 +26,7 @@ template <class Model, class N>
 ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
                                Range group, Progress& progress, const auto& take) {
   N inflows[group_lines<Model>][line_parts];
-  in_pieces<batch_lines>(group, [&](Range batch) ADHEX_INLINE_LAMBDA {
-    kernel(arrays, slice, batch, progress,
-           reinterpret_cast<double*>(inflows[batch.begin - group.begin]));
-  });
+  kernel(arrays, slice, group, progress, reinterpret_cast<double*>(inflows));
   const auto* parts = inflows;
   for (const Line& line : slice.lines_in(group)) take(line, *parts++);
 }

@@ -46,21 +46,22 @@ template <class N, Form form>
 class CoupledField {
  public:
   ADHEX_INLINE CoupledField(Source<N> field, const Slice& slice)
-      : plane_(field.shifted(slice.start)), lines_(slice.lines), last_(slice.live.end - 1) {}
+      : plane_(field.shifted(slice.start)), lines_(slice.lines), last_(entry(slice.live.end - 1)) {}
 
   ADHEX_INLINE Source<N> plane() const { return plane_; }
-  ADHEX_INLINE const Corners& corners(std::ptrdiff_t i) const { return lines_[i].at; }
+  ADHEX_INLINE const Line* entry(std::ptrdiff_t i) const { return lines_ + i; }
+  ADHEX_INLINE static const Corners& corners(const Line* line) { return line->at; }
 
   /// No element reaches past the last live line, so it does not matter that another thread may be
   /// writing what the next one reads. Only the sanitizer is spared that read, since the test is
   /// slow.
-  ADHEX_INLINE const Corners& after(std::ptrdiff_t i) const {
-    return corners(thread_sanitizer ? std::min(i + 1, last_) : i + 1);
+  ADHEX_INLINE const Corners& after(const Line* line) const {
+    return corners(thread_sanitizer && line == last_ ? line : line + 1);
   }
 
   /// What a later line reads of the row above its own.
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    const Corners& at = lines_[i + lines_ahead].at;
+  ADHEX_INLINE void fetch(const Line* line) const {
+    const Corners& at = line[lines_ahead].at;
     prefetch_soon<form>(plane_.values + at.next_y, 0);
     if (form != Form::sheet) prefetch_soon<form>(plane_.values + at.next_xy, 0);
   }
@@ -68,24 +69,26 @@ class CoupledField {
  private:
   Source<N> plane_;
   const Line* lines_;
-  std::ptrdiff_t last_;
+  const Line* last_;
 };
 
 template <Form form>
 class TapedVoltage {
  public:
   ADHEX_INLINE explicit TapedVoltage(const Slice& slice)
-      : tape_(slice.tape), taped_(slice.taped), last_(slice.live.end - 1) {}
+      : tape_(slice.tape), taped_(slice.taped), last_(entry(slice.live.end - 1)) {}
 
   ADHEX_INLINE Source<Lanes> plane() const { return {tape_.voltage}; }
-  ADHEX_INLINE const Corners& corners(std::ptrdiff_t i) const { return taped_[i]; }
-  /// What the line after the last live one reads may not be on the tape.
-  ADHEX_INLINE const Corners& after(std::ptrdiff_t i) const {
-    return corners(std::min(i + 1, last_));
+  ADHEX_INLINE const Corners* entry(std::ptrdiff_t i) const { return taped_ + i; }
+  ADHEX_INLINE static const Corners& corners(const Corners* line) { return *line; }
+  /// What the line after the last live one reads may not be on the tape. In one loop it costs less
+  /// to mask that than to avoid it.
+  ADHEX_INLINE const Corners& after(const Corners* line) const {
+    return line[one_loop || line != last_ ? 1 : 0];
   }
 
-  ADHEX_INLINE void fetch(std::ptrdiff_t i) const {
-    const double* line = tape_.voltage + i * line_width;
+  ADHEX_INLINE void fetch(const Corners* entry) const {
+    const double* line = tape_.voltage + entry[1].here;
     prefetch_soon<form>(line, 2 * lines_ahead * line_bytes);
     if (form == Form::sheet) return;
     prefetch_soon<form>(
@@ -96,24 +99,7 @@ class TapedVoltage {
  private:
   TapePlace tape_;
   const Corners* taped_;
-  std::ptrdiff_t last_;
-};
-
-/// A number for each cell of a batch, and of the line after it.
-template <class N>
-class Column {
- public:
-  ADHEX_INLINE N operator[](std::ptrdiff_t at) const {
-    return held(Source<N>{numbers_[0], numbers_[is_dual<N> ? 1 : 0]}[at]);
-  }
-
-  ADHEX_INLINE void set(std::ptrdiff_t at, const N& number) {
-    store(numbers_[0] + at, value_of(number));
-    if constexpr (is_dual<N>) store(numbers_[1] + at, change_of(number));
-  }
-
- private:
-  alignas(line_bytes) double numbers_[is_dual<N> ? 2 : 1][(batch_lines + 1) * line_width];
+  const Corners* last_;
 };
 
 /// Gives the modes of a batch's elements, one vector after another. It first stores all their
@@ -126,20 +112,21 @@ class StoredModes {
 
   ADHEX_INLINE StoredModes(const auto& field, Range batch, Room& room) : faces_(room) {
     std::ptrdiff_t to = 0;
-    for (std::ptrdiff_t i = batch.begin; i < batch.end; ++i, to += line_width) {
-      field.fetch(i);
-      const Corners at = field.corners(i);
+    const auto* const end = field.entry(batch.end);
+    for (const auto* line = field.entry(batch.begin); line != end; ++line, to += line_width) {
+      field.fetch(line);
+      const Corners at = field.corners(line);
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
         set(to + part * lane_count, face_at<form>(field.plane(), at, part));
       });
     }
-    set(to, face_at<form>(field.plane(), field.after(batch.end - 1), 0));
+    set(to, face_at<form>(field.plane(), field.after(end - 1), 0));
   }
 
-  ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, std::ptrdiff_t /*line*/) {
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, const auto* /*line*/) {
     const std::ptrdiff_t at = std::exchange(at_, at_ + lane_count);
     return modes(face_from<form>([&](const Column<N>& c) { return c[at]; }, faces_),
-                 face_from<form>([&](const Column<N>& c) { return c[at + 1]; }, faces_));
+                 face_from<form>([&](const Column<N>& c) { return held(c[at + 1]); }, faces_));
   }
 
  private:
@@ -162,9 +149,9 @@ class RunningModes {
   struct Room {};
 
   ADHEX_INLINE RunningModes(const auto& field, Range batch, Room& /*room*/)
-      : here_(face_at<form>(field.plane(), field.corners(batch.begin), 0)) {}
+      : here_(face_at<form>(field.plane(), field.corners(field.entry(batch.begin)), 0)) {}
 
-  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, std::ptrdiff_t line) {
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, const auto* line) {
     field.fetch(line);
     const Face<N> after = face_at<form>(field.plane(), field.after(line), 0);
     const Face<N> here = std::exchange(here_, after);

@@ -38,7 +38,7 @@ void copy_live_lines(const double* plane, const Slice& slice, double* to) {
     const double* const now = after + line.at.here;
     unsigned fallen = 0;
     for (int lane = 0; lane < line_width; lane += lane_count)
-      fallen |= rising(load(now + lane), level, load(old + lane)) << lane;
+      fallen |= reaching(below(load(now + lane), level), load(old + lane), level) << lane;
     for (; fallen != 0; fallen &= fallen - 1) {
       const int lane = __builtin_ctz(fallen);
       *end++ = {line.place + lane, old[lane], now[lane], changes == nullptr ? 0 : old[size + lane],

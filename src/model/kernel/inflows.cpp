@@ -1,7 +1,7 @@
 // This file is compiled once for each instruction set.
 
-#ifndef __clang__
-#pragma GCC optimize("schedule-insns", "sched-pressure")
+#if !defined(__clang__) && !defined(ADHEX_VECTORS_AVX512)
+#pragma GCC optimize("schedule-insns", "sched-pressure", "no-tree-reassoc")
 #endif
 
 #include "model/kernel/inflows.hpp"
@@ -29,33 +29,31 @@ template <class N, Form form, bool reverse, bool scales = true>
 }
 
 /// The elements above the live lines have no adjoint at any corner, and so no fluxes.
+struct NoFluxes {
+  struct Room {};
+  ADHEX_INLINE explicit NoFluxes(const auto&... /*unused*/) {}
+  ADHEX_INLINE static Modes<OrZero<Lanes>> next(const auto&... /*unused*/) { return {}; }
+  ADHEX_INLINE void end_batch(const Slice& /*slice*/) const {}
+};
+
 template <Form form, bool scales = true>
 [[gnu::flatten]] void collect(const Arrays& arrays, const Slice& slice, Range batch,
                               Progress& progress, double* inflows) {
-  Sums<Lanes, form, true, false, scales> sums(arrays, slice, progress);
-  for (const Line& line : slice.lines_in(batch)) {
-    Side<Lanes> sides[line_parts];
-    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      sides[part] = sums.along_y(line, part, Modes<OrZero<Lanes>>{});
-    });
-    sums.finish(line, sides, writing_to<Lanes>(inflows));
-  }
-  sums.end_batch();
+  conduct<Lanes, form, true, false, scales, NoFluxes>(arrays, slice, batch, progress,
+                                                      writing_to<Lanes>(inflows));
 }
 
 /// The carries along x are still zero. A sheet has one plane, and so no seams.
 template <Form form, bool reverse>
 void store_from_above(const Arrays& arrays, const Slice& slice) {
   if constexpr (form != Form::sheet) {
-    Progress progress;
-    const auto in_batches = [&](InflowKernel kernel, int first, int end) {
-      for (; first < end; first += batch_lines) {
-        kernel(arrays, slice, {first, first + batch_lines < end ? first + batch_lines : end},
-               progress, slice.from_above + std::ptrdiff_t{first} * line_width);
-      }
-    };
-    in_batches(store_inflows<Lanes, form, reverse, false>, slice.visited.begin, slice.live.end);
-    if (reverse) in_batches(collect<form, false>, slice.live.end, slice.visited.end);
+    Progress progress = fetching_ahead<reverse>(arrays, slice);
+    const auto from = [&](std::ptrdiff_t line) { return slice.from_above + line * line_width; };
+    const auto [first, end] = slice.visited;
+    const int above = slice.live.end;
+    store_inflows<Lanes, form, reverse, false>(arrays, slice, {first, above}, progress,
+                                               from(first));
+    if (reverse) collect<form, false>(arrays, slice, {above, end}, progress, from(above));
   }
 }
 

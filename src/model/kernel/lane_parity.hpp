@@ -14,7 +14,6 @@ class LaneParity {
 
   ADHEX_INLINE void add(Lanes a, Lanes b) {
 #if defined(ADHEX_VECTORS_AVX512)
-    constexpr int xor_of_three = 0x96;
     bits_ = __builtin_bit_cast(
         Bits, _mm512_ternarylogic_epi64(__builtin_bit_cast(__m512i, bits_), _mm512_castpd_si512(a),
                                         _mm512_castpd_si512(b), xor_of_three));
@@ -29,6 +28,18 @@ class LaneParity {
     store(place, value);
   }
   ADHEX_INLINE void replace(double* place, Lanes value) { replace(place, load(place), value); }
+  /// The other lanes keep `old`.
+  ADHEX_INLINE void replace_where(LaneMask lanes, double* place, Lanes old, Lanes value) {
+#if defined(ADHEX_VECTORS_AVX512)
+    bits_ = __builtin_bit_cast(
+        Bits, _mm512_mask_ternarylogic_epi64(__builtin_bit_cast(__m512i, bits_), lanes,
+                                             _mm512_castpd_si512(old), _mm512_castpd_si512(value),
+                                             xor_of_three));
+    store_where(lanes, place, value);
+#else
+    replace(place, old, blend(lanes, value, old));
+#endif
+  }
 
   ADHEX_INLINE void add_to(SpreadParity& sum) const {
     *reinterpret_cast<Bits*>(sum.lanes) ^= bits_;
@@ -36,6 +47,7 @@ class LaneParity {
 
  private:
   using Bits = Parity __attribute__((vector_size(sizeof(Lanes))));
+  [[maybe_unused]] static constexpr int xor_of_three = 0x96;
 
   Bits bits_{};
 };

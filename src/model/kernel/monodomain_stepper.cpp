@@ -229,7 +229,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   const Tape::Slot slot = tape_.release(round);
   ADHEX_CHECK(slot.values.size() == taped_size(awake_in_reverse_));
   accumulated_.add(awake_in_reverse_.tiles());
-  const Seeds filed(rows_, rates_, arrays_.adjoint, round, seeds);
+  const Seeds filed(rows_, rates_, stored_, arrays_.adjoint, round, seeds);
   probes_.take_seeds(seeds);
   Parity& adjoint_parity = state_.parity(Vector::adjoint);
   for (int x = 0; x < rows_.planes(); ++x)
@@ -262,6 +262,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   adjoint_parity ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
   slot.check(total(parities, &Parities::tape));
+  filed.check();
   probes_.check_seeds();
 }
 

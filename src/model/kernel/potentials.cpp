@@ -143,7 +143,6 @@ void Potentials::note(const Arrays& arrays, const Slice& slice, int step) {
   SpreadParity unchecked{};
   copy.x_carries_parity = &unchecked;
   copy.forcing = nullptr;
-  copy.lookahead = {};
   Arrays unscaled = arrays;
   unscaled.distinct_rates = unit_rates_.data();
   Progress progress;
@@ -227,7 +226,6 @@ void Potentials::conduct_seeds(const Arrays& arrays, const Slice& slice, int ste
   Arrays of_seeds = arrays;
   of_seeds.adjoint = array_of(sample);
   Slice copy = slice;
-  copy.lookahead = {};
   Progress progress;
   Parity changes = store_inflows(arrays.inflows.reverse, of_seeds, copy,
                                  {slice.visited.begin, slice.live.end}, progress, sample);

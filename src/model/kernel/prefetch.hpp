@@ -22,7 +22,7 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
 /// keeps up by itself, except in a sheet.
 template <Form form>
 ADHEX_INLINE void prefetch_soon(const void* array, std::ptrdiff_t bytes) {
-  if (line_parts == 1 || form == Form::sheet) prefetch(array, bytes);
+  if (one_loop || form == Form::sheet) prefetch(array, bytes);
 }
 
 /// Into the second level of the cache, for a later slice.
@@ -30,58 +30,76 @@ ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
   __builtin_prefetch(moved(array, offset * std::ptrdiff_t{sizeof(double)}), 0, 2);
 }
 
+/// The progress with which a slice begins, if it is to fetch its Lookahead.
+template <bool reverse>
+ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
+  const Lookahead& ahead = slice.lookahead;
+  const auto at = [](const double* array, std::ptrdiff_t offset) ADHEX_INLINE_LAMBDA {
+    return moved(array, offset * std::ptrdiff_t{sizeof(double)});
+  };
+  const double* const fields = (reverse ? arrays.adjoint : arrays.state) + ahead.start;
+  const std::ptrdiff_t tensors = ahead.start * record_lines(arrays.form);
+  const Range share = ahead.share.size() > 0 ? ahead.share : Range{};
+  return {
+      .fetches = {.next = ahead.lines + share.begin,
+                  .end = ahead.lines + share.end,
+                  .pace = ahead.pace,
+                  // A large model fetches its gates in its own loop, which has the time to wait.
+                  .gate_count = arrays.states <= small_model_states ? arrays.states - 1 : 0,
+                  .coupled = fields,
+                  .gates = at(fields, arrays.stride),
+                  .coefficients = arrays.coefficients + tensors,
+                  .sensitivities = at(arrays.sensitivities, tensors),
+                  .taped_gates = at(slice.tape.gates, ahead.taped + share.begin * line_width),
+                  .stride = arrays.stride,
+                  .taped_stride = slice.tape.stride}};
+}
+
 class Prefetcher {
  public:
-  ADHEX_INLINE Prefetcher(const Lookahead& lookahead, const Progress& progress)
-      : lookahead_(&lookahead),
-        next_(lookahead.share.begin + progress.fetched),
-        wait_(progress.wait) {}
+  ADHEX_INLINE explicit Prefetcher(Progress& progress)
+      : left_(progress.fetches), wait_(left_.wait) {}
 
-  ADHEX_INLINE void save(Progress& progress) const {
-    progress.fetched = static_cast<int>(next_ - lookahead_->share.begin);
-    progress.wait = wait_;
-  }
+  ADHEX_INLINE void end_batch() const { left_.wait = wait_; }
 
-  /// Once for each line that is computed. Says whether one is to be fetched now.
-  ADHEX_INLINE bool due() {
+  /// Once for each line that is computed.
+  template <Form form, bool reverse>
+  ADHEX_INLINE void count_line() {
     if (--wait_ != 0) [[likely]]
-      return false;
-    if (next_ >= lookahead_->share.end) return false;
-    wait_ = lookahead_->pace;
-    ++next_;
-    return true;
-  }
-
-  /// All that a step needs of that line. The coupled field is read one plane further on.
-  template <bool reverse>
-  ADHEX_INLINE void fetch(const Arrays& arrays, const TapePlace& tape, Form form) const {
-    const double* fields = reverse ? arrays.adjoint : arrays.state;
-    prefetch_later(fields, lookahead_->start + at().next_x);
-    // A large model fetches its gates in its own loop, which has the time to wait for them.
-    const int states = arrays.states <= small_model_states ? arrays.states : 1;
-    for (int i = 1; i < states; ++i) prefetch_later(fields, offset() + i * arrays.stride);
-    tensors(form, arrays.coefficients);
-    if (!reverse) return;
-    tensors(form, arrays.sensitivities);
-    for (int i = 0; i < tape.rewound_gates; ++i) {
-      prefetch_later(tape.gates, lookahead_->taped + (next_ - 1) * line_width + i * tape.stride);
-    }
+      return;
+    // Its members must stay in memory, since the loop has better uses for the registers.
+    Fetches* left = &left_;
+    asm volatile("" : "+r"(left));
+    if (left->next == left->end) return;
+    wait_ = left->pace;
+    fetch<form, reverse>(*left);
   }
 
  private:
-  ADHEX_INLINE void tensors(Form form, const double* array) const {
-    const int lines = record_lines(form);
-#pragma GCC unroll 6
-    for (int line = 0; line < lines; ++line) {
-      prefetch_later(array, offset() * lines + line * line_width);
+  /// All that a step needs of the next line. The coupled field is read one plane further on.
+  template <Form form, bool reverse>
+  ADHEX_INLINE static void fetch(Fetches& left) {
+    const Corners& at = left.next++->at;
+    const std::ptrdiff_t here = at.here;
+    prefetch_later(left.coupled, at.next_x);
+    constexpr int lines = record_lines(form);
+    const auto record = [&](const double* tensors) ADHEX_INLINE_LAMBDA {
+      const double* const first = held(tensors + here * lines);
+      unroll<lines>([&](int n) ADHEX_INLINE_LAMBDA { prefetch_later(first, n * line_width); });
+    };
+    record(left.coefficients);
+    if (reverse) record(left.sensitivities);
+    const double* const taped = left.taped_gates;
+    if (reverse) left.taped_gates = moved(taped, line_bytes);
+#pragma GCC unroll 4
+    for (int gate = 0; gate < small_model_states - 1; ++gate) {
+      if (gate == left.gate_count) break;
+      prefetch_later(left.gates, here + gate * left.stride);
+      if (reverse) prefetch_later(taped, gate * left.taped_stride);
     }
   }
 
-  ADHEX_INLINE const Corners& at() const { return lookahead_->lines[next_ - 1].at; }
-  ADHEX_INLINE std::ptrdiff_t offset() const { return lookahead_->start + at().here; }
-
-  const Lookahead* lookahead_;
-  std::ptrdiff_t next_;
+  Fetches& left_;
   int wait_;
 };
 

@@ -15,8 +15,6 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
-inline constexpr bool one_loop = line_parts == 1;
-
 template <class N>
 ADHEX_INLINE Modes<OrZero<N>> masked(LaneMask lanes, const Modes<OrZero<N>>& m) {
   const auto kept = [&](const OrZero<N>& a) { return OrZero<N>{only(lanes, a.value), a.zero}; };
@@ -50,12 +48,16 @@ class Sensitivities {
 
   ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
       : voltage_(slice),
+        entry_(voltage_.entry(batch.begin)),
         modes_(voltage_, batch, room),
         sums_(held(arrays.sensitivities + slice.start * record_lines(form))),
         q_(arrays.mean_square) {}
 
-  ADHEX_INLINE void add(std::ptrdiff_t line, std::ptrdiff_t record,
+  ADHEX_INLINE void add(std::ptrdiff_t record, LaneMask elements,
                         const Modes<OrZero<Lanes>>& adjoint) {
+    auto voltage = modes_.next(voltage_, entry_);
+    entry_ += one_loop ? 1 : 0;                         // Stored modes need none.
+    if (one_loop) voltage = masked(elements, voltage);  // See TapedVoltage::after().
     double* const sums = sums_ + record;
     Lanes lines[record_lines(form)];
     unroll<record_lines(form)>([&](int n)
@@ -63,7 +65,7 @@ class Sensitivities {
     note(lines);
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
         tensor_of<form, Lanes>([&](int place) { return lines[place / line_width]; }), adjoint,
-        modes_.next(voltage_, line), q_);
+        voltage, q_);
     const Lanes members[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
     unroll<tensor_members>([&](int m) ADHEX_INLINE_LAMBDA {
       if (has_member(form, m))
@@ -88,6 +90,7 @@ class Sensitivities {
   }
 
   TapedVoltage<form> voltage_;
+  const Corners* entry_;
   ModeReader<Lanes, form> modes_;
   double* sums_;
   double q_;
@@ -103,98 +106,159 @@ struct NoSensitivities {
   ADHEX_INLINE void fetch(std::ptrdiff_t /*record*/) const {}
 };
 
-/// Takes a batch from its fluxes to its inflows. It holds copies, which no store can alias.
-template <class N, Form form, bool reverse, bool may_force = !reverse, bool scales = true>
+/// Takes lines from their fluxes to their inflows. It holds copies, which no store can alias.
+template <class N, Form form, bool may_force, bool scales>
 class Sums {
  public:
-  ADHEX_INLINE Sums(const Arrays& arrays, const Slice& slice, Progress& progress)
-      : arrays_(arrays),
-        slice_(slice),
-        progress_(progress),
-        assembler_(arrays, slice, z_carry()),
-        prefetcher_(slice.lookahead, progress),
+  using Joiner = std::conditional_t<one_loop, RunningHalves<N, form>, StoredHalves<N, form>>;
+
+  ADHEX_INLINE Sums(const Arrays& arrays, const Slice& slice)
+      : assembler_(arrays, slice),
         rates_(arrays.distinct_rates),
+        first_place_(slice.first_place),
         forcing_{slice.forcing, is_dual<N> ? slice.forcing + slice.places : nullptr} {}
 
-  ADHEX_INLINE Side<N> along_y(const Line& line, int part, const Modes<OrZero<N>>& fluxes) {
-    return assembler_.along_y(line, part, fluxes);
+  /// Gives the joiner the halves of each part of the elements' next line, from `at` on. `line` is a
+  /// copy of the listed one.
+  template <int part = 0>
+  ADHEX_INLINE void begin(const Line* listed, const Line line, auto& elements, Joiner& joiner,
+                          std::ptrdiff_t at) {
+    joiner.set(at + part * lane_count,
+               assembler_.along_y(line, part, elements.next(listed, line, part)));
+    if constexpr (part + 1 < line_parts) begin<part + 1>(listed, line, elements, joiner, at);
   }
 
-  /// `sides` has what along_y() gave for each part of the line.
-  ADHEX_INLINE void finish(const Line& listed, const Side<N>* sides, const auto& take) {
-    if (prefetcher_.due()) prefetcher_.fetch<reverse>(arrays_, slice_.tape, form);
-    const Line line = listed;
+  /// From `at` on, the joiner has what begin() gave it for the line.
+  ADHEX_INLINE void finish(const Line line, Joiner& joiner, std::ptrdiff_t at, N* inflows) {
     N* const carries = assembler_.x_carries(line);
-    N inflows[line_parts]{};
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA { inflows[part] = N{}; });
     if (may_force && forcing_.values != nullptr) [[unlikely]] {
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-        inflows[part] = forcing_[line.place - slice_.first_place + part * lane_count];
+        inflows[part] = forcing_[line.place - first_place_ + part * lane_count];
       });
     }
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      const N sum = assembler_.along_z_and_x(sides[part], carries + part);
+      const N sum = assembler_.along_x(joiner.joined(at + part * lane_count), carries + part);
       inflows[part] =
           scales ? inflow(inflows[part], load(rates_ + line.rates + part * lane_count), sum) : sum;
     });
-    take(listed, inflows);
   }
 
-  ADHEX_INLINE void end_batch() {
-    z_carry() = assembler_.z_carry();
-    assembler_.x_changes().add_to(*slice_.x_carries_parity);
-    prefetcher_.save(progress_);
+  ADHEX_INLINE void end(const Slice& slice) const {
+    assembler_.x_changes().add_to(*slice.x_carries_parity);
   }
 
  private:
-  ADHEX_INLINE Edge<N>& z_carry() { return *reinterpret_cast<Edge<N>*>(progress_.z_carry); }
-
-  const Arrays& arrays_;
-  const Slice& slice_;
-  Progress& progress_;
   Assembler<N, form> assembler_;
-  Prefetcher prefetcher_;
   const double* rates_;
+  std::uint32_t first_place_;
   Source<N> forcing_;
 };
 
-/// Calls take(a line, the inflow of each of its parts) for each of the batch. `may_force` is false
-/// where the slice is known to have no stimulus. Unless it `scales`, it gives K v itself.
-template <class N, Form form, bool reverse, bool may_force = !reverse, bool scales = true>
-ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range batch, Progress& progress,
-                          const auto& take) {
+/// The fluxes of a batch's elements, one vector after another.
+template <class N, Form form, bool reverse>
+class Fluxes {
+ public:
   using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
-  constexpr std::ptrdiff_t size = record_lines(form);
-  const CoupledField<N, form> field({reverse ? arrays.adjoint : arrays.state, arrays.tangent},
-                                    slice);
-  typename ModeReader<N, form>::Room faces;
-  ModeReader<N, form> reader(field, batch, faces);
-  typename Accumulator::Room taped_faces;
-  Accumulator sensitivities(arrays, slice, batch, taped_faces);
-  const Source<N> tensors =
-      Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start * size);
-  Sums<N, form, reverse, may_force, scales> sums(arrays, slice, progress);
+  struct Room {
+    typename ModeReader<N, form>::Room faces;
+    typename Accumulator::Room taped_faces;
+  };
 
-  const Line* const lines = slice.lines;
-  Side<N> sides[one_loop ? 1 : batch_lines][line_parts];
-  for (std::ptrdiff_t i = batch.begin; i < batch.end; ++i) {
-    const std::ptrdiff_t later = lines[i + lines_ahead].at.here * size;
-    fetch_tensor<form>(tensors.values + later);
-    sensitivities.fetch(later);
-    const Line line = lines[i];
-    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      const std::ptrdiff_t record = line.at.here * size + part * lane_count;
-      auto modes = masked(lanes_of(line.elements, part), reader.next(field, i));
-      sensitivities.add(i, record, modes);
-      const auto tensor = tensor_of<form, N>(
-          [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors[record + place]); });
-      sides[one_loop ? 0 : i - batch.begin][part] = sums.along_y(line, part, fluxes(tensor, modes));
-    });
-    if (one_loop) sums.finish(lines[i], sides[0], take);
+  ADHEX_INLINE Fluxes(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
+      : field_({reverse ? arrays.adjoint : arrays.state, arrays.tangent}, slice),
+        reader_(field_, batch, room.faces),
+        sensitivities_(arrays, slice, batch, room.taped_faces),
+        tensors_(Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start *
+                                                                                    size)) {}
+
+  ADHEX_INLINE Modes<OrZero<N>> next(const Line* listed, const Line& line, int part) {
+    if (part == 0) {
+      const std::ptrdiff_t later = listed[lines_ahead].at.here * size;
+      fetch_tensor<form>(tensors_.values + later);
+      sensitivities_.fetch(later);
+    }
+    const std::ptrdiff_t record = line.at.here * size + part * lane_count;
+    const LaneMask elements = lanes_of(line.elements, part);
+    auto modes = masked(elements, reader_.next(field_, listed));
+    sensitivities_.add(record, elements, modes);
+    const auto tensor = tensor_of<form, N>(
+        [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors_[record + place]); });
+    return fluxes(tensor, modes);
   }
-  for (std::ptrdiff_t i = batch.begin; !one_loop && i < batch.end; ++i)
-    sums.finish(lines[i], sides[i - batch.begin], take);
-  sums.end_batch();
-  sensitivities.end_batch(slice);
+
+  ADHEX_INLINE void end_batch(const Slice& slice) const { sensitivities_.end_batch(slice); }
+
+ private:
+  static constexpr std::ptrdiff_t size = record_lines(form);
+
+  CoupledField<N, form> field_;
+  ModeReader<N, form> reader_;
+  Accumulator sensitivities_;
+  Source<N> tensors_;
+};
+
+/// Calls take(a line, the inflow of each of its parts) for each line of `range`. `may_force` is
+/// false where the slice is known to have no stimulus. Unless it `scales`, it gives K v itself.
+///
+/// Its loops are written out, since GCC 12 keeps in memory whatever nested lambdas capture.
+template <class N, Form form, bool reverse, bool may_force = !reverse, bool scales = true,
+          class Elements = Fluxes<N, form, reverse>>
+ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range, Progress& progress,
+                          const auto& take) {
+  using Joiner = typename Sums<N, form, may_force, scales>::Joiner;
+  Sums<N, form, may_force, scales> sums(arrays, slice);
+  Prefetcher prefetcher(progress);
+  Edge<N>& z_carry = *reinterpret_cast<Edge<N>*>(progress.z_carry);
+  typename Elements::Room faces;
+  typename Joiner::Room halves;
+  N inflows[line_parts];
+
+  for (int first = range.begin; first < range.end;) {
+    const Range batch{first, one_loop ? range.end : std::min(first + batch_lines, range.end)};
+    Elements elements(arrays, slice, batch, faces);
+    Joiner joiner(z_carry, halves);
+    if constexpr (one_loop) {
+      // A line is one long chain, so where there are registers for it, the next begins before it
+      // ends.
+      constexpr int lead = reverse || is_dual<N> ? 0 : 1;
+      const Line* line = slice.lines + first;
+      const Line* const end = slice.lines + batch.end - lead;
+      if (lead == 1) sums.begin(line, *line, elements, joiner, 0);
+      while (line != end) {
+        // With two turns in the loop, what a line leaves for the next need not be copied.
+#pragma GCC unroll 2
+        for (int turn = 0; turn < 2; ++turn, ++line) {
+          if (line == end) break;
+          if (lead == 1) sums.finish(*line, joiner, 0, inflows);
+          sums.begin(line + lead, line[lead], elements, joiner, 0);
+          if (lead == 0) sums.finish(*line, joiner, 0, inflows);
+          take(*line, inflows);
+          prefetcher.count_line<form, reverse>();
+        }
+      }
+      if (lead == 1) {
+        sums.finish(*line, joiner, 0, inflows);
+        take(*line, inflows);
+      }
+    } else {
+      std::ptrdiff_t at = 0;
+      for (const Line& line : slice.lines_in(batch)) {
+        sums.begin(&line, line, elements, joiner, std::exchange(at, at + line_width));
+        prefetcher.count_line<form, reverse>();
+      }
+      at = 0;
+      for (const Line& line : slice.lines_in(batch)) {
+        sums.finish(line, joiner, std::exchange(at, at + line_width), inflows);
+        take(line, inflows);
+      }
+    }
+    joiner.leave(std::ptrdiff_t{batch.size()} * line_width, z_carry);
+    elements.end_batch(slice);
+    first = batch.end;
+  }
+  sums.end(slice);
+  prefetcher.end_batch();
 }
 
 }  // namespace ADHEX_VECTORS_NAME

@@ -26,11 +26,26 @@ struct Arrays;
 struct Slice;
 struct Range;
 
+/// What is left to fetch of a Lookahead, and where each array has its plane.
+struct Fetches {
+  const Line* next = nullptr;
+  const Line* end = nullptr;
+  int wait = 1;  ///< The lines to compute until the next is fetched.
+  int pace = 1;
+  int gate_count = 0;
+  const double* coupled = nullptr;
+  const double* gates = nullptr;
+  const double* coefficients = nullptr;
+  const double* sensitivities = nullptr;
+  const double* taped_gates = nullptr;  ///< At the next line.
+  std::ptrdiff_t stride = 0;            ///< From gate to gate,
+  std::ptrdiff_t taped_stride = 0;      ///< and the same on the tape.
+};
+
 /// What a slice's batches of lines leave for the next ones.
 struct Progress {
   alignas(line_bytes) double z_carry[4 * line_width]{};
-  int fetched = 0;  ///< Of the Lookahead's share.
-  int wait = 1;     ///< The lines to compute until the next is fetched.
+  Fetches fetches;
 };
 
 /// Writes the inflow of each vector of a batch, which is followed by its change if there is one.
@@ -117,7 +132,7 @@ struct Slice {
   Range visited;
   Range live;
   Range live_next;                 ///< Those that the round's next step changes too.
-  const std::uint8_t* live_lanes;  ///< For each line of a full row.
+  const std::uint8_t* live_lanes;  ///< By Line::z.
 
   std::uint32_t first_place;  ///< The Line::place with which x_carries and forcing begin.
   std::uint32_t places;       ///< How many they have.

@@ -10,9 +10,11 @@ namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
 inline constexpr int line_parts = line_width / lane_count;
-/// The lines that an InflowKernel takes at once. What several loops hand on must stay in the first
-/// level of the cache. A single loop is slow to start again.
-inline constexpr int batch_lines = line_parts == 1 ? 256 : 8;
+/// See products.hpp.
+inline constexpr bool one_loop = line_parts == 1;
+/// The lines that several loops take at once. What they hand on must stay in the first level of the
+/// cache.
+inline constexpr int batch_lines = 16;
 /// A cell model with more states than this is large.
 inline constexpr int small_model_states = 4;
 
@@ -56,6 +58,23 @@ ADHEX_INLINE Tangent<Lanes> predecessors(const Tangent<Lanes>& previous, const T
   return {predecessors(previous.value, a.value),
           {{predecessors(change_of(previous), change_of(a))}}};
 }
+
+/// A number for each cell of a batch, and of the line after it.
+template <class N>
+class Column {
+ public:
+  ADHEX_INLINE N operator[](std::ptrdiff_t at) const {
+    return Source<N>{numbers_[0], numbers_[is_dual<N> ? 1 : 0]}[at];
+  }
+
+  ADHEX_INLINE void set(std::ptrdiff_t at, const N& number) {
+    store(numbers_[0] + at, value_of(number));
+    if constexpr (is_dual<N>) store(numbers_[1] + at, change_of(number));
+  }
+
+ private:
+  alignas(line_bytes) double numbers_[is_dual<N> ? 2 : 1][(batch_lines + 1) * line_width];
+};
 
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model

@@ -62,9 +62,10 @@ std::vector<Wavefront::Stage> Wavefront::make_stages(int steps) const {
     Stage& stage = stages.emplace_back(Stage{step, box(step), box(step + 1), box(step + 2)});
     // The uppermost cells are only read, unless they go on the tape or have an adjoint.
     if (pass_ == Pass::forward || pass_ == Pass::tangent) stage.visited.hi = stage.live.hi;
+    stage.live_lanes.resize(rows_.width());
     for (int z = 0; z < rows_.width(); z += line_width) {
       const auto below = [&](int end) { return (1U << std::clamp(end - z, 0, line_width)) - 1; };
-      stage.live_lanes.push_back(below(stage.live.hi[2]) & ~below(stage.live.lo[2]));
+      stage.live_lanes[z] = below(stage.live.hi[2]) & ~below(stage.live.lo[2]);
     }
   }
   return stages;

@@ -30,8 +30,12 @@ ADHEX_INLINE Lanes larger(Lanes a, Lanes b) { return _mm512_maskz_max_pd(0xff, a
 ADHEX_INLINE void bypass_cache(double* to, Lanes a) { _mm512_stream_pd(to, a); }
 ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
 ADHEX_INLINE bool all_lanes(LaneMask mask) { return mask == 0xff; }
-ADHEX_INLINE unsigned rising(Lanes before, Lanes level, Lanes after) {
-  return _mm512_mask_cmp_pd_mask(below(before, level), level, after, _CMP_LE_OQ);
+ADHEX_INLINE bool all_below(LaneMask lanes, Lanes a, Lanes b) {
+  const LaneMask others = _mm512_mask_cmp_pd_mask(lanes, a, b, _CMP_NLT_UQ);
+  return _kortestz_mask8_u8(others, others) != 0;
+}
+ADHEX_INLINE unsigned reaching(LaneMask lanes, Lanes a, Lanes level) {
+  return _mm512_mask_cmp_pd_mask(lanes, level, a, _CMP_LE_OQ);
 }
 ADHEX_INLINE LaneMask lanes_of(std::uint8_t bits, int /*part*/ = 0) { return bits; }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
@@ -84,9 +88,17 @@ ADHEX_INLINE LaneMask below(Lanes a, Lanes b) { return a < b; }
 ADHEX_INLINE bool all_lanes(LaneMask mask) {
   return sign_bits(__builtin_bit_cast(Lanes, mask)) == (1U << lane_count) - 1;
 }
-/// A bit for each lane where before < level <= after.
-ADHEX_INLINE unsigned rising(Lanes before, Lanes level, Lanes after) {
-  return sign_bits(__builtin_bit_cast(Lanes, (before < level) & (level <= after)));
+/// A bit for each of the lanes where a >= level.
+ADHEX_INLINE unsigned reaching(LaneMask lanes, Lanes a, Lanes level) {
+  return sign_bits(__builtin_bit_cast(Lanes, lanes & (level <= a)));
+}
+/// Whether a < b in all these lanes.
+ADHEX_INLINE bool all_below(LaneMask lanes, Lanes a, Lanes b) {
+#if defined(ADHEX_VECTORS_AVX2)
+  return _mm256_testc_pd(__builtin_bit_cast(Lanes, a < b), __builtin_bit_cast(Lanes, lanes)) != 0;
+#else
+  return all_lanes((a < b) | ~lanes);
+#endif
 }
 inline namespace ADHEX_VECTORS_NAME {
 /// For each byte, a lane for each of its bits. A mask then costs only a load.
