@@ -82,6 +82,9 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Neighbours judge a link, and a node judges its own disk](slow-machines.md)
 - [An error is not a loss](errors-and-loss.md)
 - [An archive is a backup of saves, and not a third place for them](archive.md)
+- [A cluster's archive is its jobs' archives, with their records inside](cluster-archive.md)
+- [A bucket is a second store under the same archive](buckets.md)
+- [A fleet turns over by introductions, and by reusing slots](turnover.md)
 - [Zones spread copies and seats, and a notice is a drain that keeps its copies](zones.md)
 - [On Slurm, one srun and its pipes make a temporary cluster](slurm.md)
 

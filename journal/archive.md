@@ -75,7 +75,7 @@ Two losses were fixed later: [new numerics](bugs/archives-1.md) and [shared pack
 
 ## Left
 
-- The archived inputs are read only after an upgrade, so damage to them goes unseen. They are for restoring a lasting cluster, which has no client to bring them.
+- A run's archived inputs are read only after an upgrade, so damage to them goes unseen. They also serve [a lasting cluster](cluster-archive.md), which has no client to bring them.
 - Packs of a killed write stay until a run gets further than they are, since nothing tells them from a write under way.
 - The leader talks to every node for each entry, and not through its tree.
 - No real NFS or Lustre was used. One that hides a new file from another machine for long makes a write count as failed.

@@ -10,18 +10,20 @@ using namespace std::chrono_literals;
 
 Scout::Scout(os::RealHost& host, const os::ClusterConfig& cluster, std::string address, Hooks hooks)
     : host_(host), cluster_(cluster), address_(std::move(address)), hooks_(std::move(hooks)) {
-  if (discovery_.has_sources()) search();
+  if (!discovery_.has_sources()) return;
+  background_ = std::make_unique<etcd::Background>(host, 1);
+  search();
 }
 
 void Scout::search() {
   constexpr int searches_until_warning = 5;
-  background_.run([this] { return find_one(); },
-                  [this](const std::optional<os::ListedNode>& found, const std::string& failure) {
-                    if (found && found->name != host_.name()) hooks_.introduce(*found);
-                    if (++searches_ == searches_until_warning && !found)
-                      spdlog::warn("no other node is found: {}", failure);
-                    search_later(std::min<Duration>(searches_ * 250ms, 10s));
-                  });
+  background_->run([this] { return find_one(); },
+                   [this](const std::optional<os::ListedNode>& found, const std::string& failure) {
+                     if (found && found->name != host_.name()) hooks_.introduce(*found);
+                     if (++searches_ == searches_until_warning && !found)
+                       spdlog::warn("no other node is found: {}", failure);
+                     search_later(std::min<Duration>(searches_ * 250ms, 10s));
+                   });
 }
 
 void Scout::search_later(Duration pause) {

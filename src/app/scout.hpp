@@ -34,7 +34,7 @@ class Scout {
   client::Discovery discovery_{cluster_};
   int searches_ = 0;  ///< Since the node last had a leader.
   std::atomic<bool> is_ending_ = false;
-  etcd::Background background_{host_, 1};
+  std::unique_ptr<etcd::Background> background_;
   Lifetime lifetime_;
 };
 

@@ -12,8 +12,7 @@ namespace {
 
 constexpr std::chrono::seconds between_lookups(2);
 
-std::vector<std::string> addresses_under(const std::string& dns) {
-  const os::Address name = os::Address::parse(dns);
+std::vector<std::string> addresses_under(const os::Address& name) {
   std::vector<std::string> found = os::resolve_all(name.host);
   for (std::string& host : found) host = os::Address{host, name.port}.text();
   return found;
@@ -26,7 +25,8 @@ std::vector<std::string> addresses_in_archive(const std::string& location) {
 }  // namespace
 
 Discovery::Discovery(const os::ClusterConfig& cluster) {
-  if (!cluster.dns.empty()) sources_.push_back({std::bind_front(addresses_under, cluster.dns)});
+  if (!cluster.dns.empty())
+    sources_.push_back({std::bind_front(addresses_under, os::Address::parse(cluster.dns))});
   if (!cluster.archive.empty())
     sources_.push_back({std::bind_front(addresses_in_archive, cluster.archive)});
 }

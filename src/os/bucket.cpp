@@ -123,7 +123,9 @@ class BucketStore final : public ObjectStore {
 BucketPath BucketPath::parse(const std::string& location) {
   // An object's whole name may have 1,024 bytes.
   constexpr std::size_t longest = 800;
-  static const std::regex form(R"(s3://(\w[\w.-]*)((?:/(?!\.\.?(?:/|$))[^/[:cntrl:]]+)*)/?)");
+  // It is never destroyed, since a thread that was left behind may use it as the process ends.
+  static const std::regex& form =
+      *new std::regex(R"(s3://(\w[\w.-]*)((?:/(?!\.\.?(?:/|$))[^/[:cntrl:]]+)*)/?)");
   std::smatch match;
   if (location.size() > longest || !std::regex_match(location, match, form)) {
     bad_input(

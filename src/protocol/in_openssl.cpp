@@ -15,6 +15,10 @@ struct ThreadsLeave {
 
 }  // namespace
 
-InOpenssl::InOpenssl() { thread_local const ThreadsLeave leave; }
+InOpenssl::InOpenssl() {
+  // A thread that waits for a bucket may be left behind, so nothing is freed as the process ends.
+  [[maybe_unused]] static const int started = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  thread_local const ThreadsLeave leave;
+}
 
 }  // namespace adhex

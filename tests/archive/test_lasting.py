@@ -96,6 +96,33 @@ def test_restores_whose_clusters_wrote_nothing_give_out_other_ids(job, tmp_path)
     assert ids[1] - ids[0] > 50_000_000
 
 
+def test_an_older_backup_takes_nothing_from_the_archive(fit, tmp_path):
+    backup = tmp_path / "backup"
+    # Its records lie in parts.
+    large = write_job(
+        tmp_path / "large", shape=(64, 64, 48), blocks=(16, 16, 12), steps=4, round_steps=1
+    )
+    with with_archive(tmp_path / "c", tmp_path / "archive") as cluster:
+        fitted = cluster.submit(fit[0])
+        wait_until(lambda: cluster.json("status", fitted)["history"])
+        cluster.run("records", "backup", backup, "--data", cluster.data("n0"))
+        cluster.result(fitted, tmp_path / "first")
+        later = cluster.submit(large)
+        digest = cluster.result(later, tmp_path / "later")["digest"]
+        catch_up(cluster)
+
+        cluster.run("records", "restore", backup, "--data", cluster.data("n0"))
+        result = cluster.result(fitted, tmp_path / "second")
+        assert result["digest"] == fit[1]["digest"]
+        assert any("archive" in recovery["cause"] for recovery in result["recoveries"])
+        catch_up(cluster)
+        assert cluster.json("status")["forgotten"] == [later]
+
+        assert restore(cluster)["restored"] == 2
+        assert cluster.result(later, tmp_path / "back")["digest"] == digest
+        assert cluster.result(fitted, tmp_path / "third")["recoveries"] == result["recoveries"]
+
+
 def test_it_is_private_holds_no_keys_and_is_freed(job, tmp_path):
     archive = tmp_path / "archive"
     with with_archive(tmp_path / "c", archive) as cluster:

@@ -1,7 +1,7 @@
 #include "archive/cluster/layout.hpp"
 
 #include <charconv>
-#include <regex>
+#include <sstream>
 
 #include "archive/entry.hpp"
 #include "base/codec.hpp"
@@ -28,10 +28,10 @@ std::string HeadName::text() const {
 }
 
 std::optional<HeadName> HeadName::parse(const std::string& text) {
-  static const std::regex form(R"((\d{19})-(\d{9})-([\da-f]{16})\.head(~\w*)?)");
-  std::smatch match;
-  if (!std::regex_match(text, match, form)) return std::nullopt;
-  return HeadName{std::stoull(match[1]), std::stoull(match[2]), std::stoull(match[3], nullptr, 16)};
+  HeadName name;
+  char dash = 0;
+  std::istringstream(text) >> name.term >> dash >> name.serial >> dash >> std::hex >> name.life;
+  return text.substr(0, text.find('~')) == name.text() ? std::optional(name) : std::nullopt;
 }
 
 std::vector<HeadName> heads_among(const std::vector<std::string>& names) {
