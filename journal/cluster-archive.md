@@ -1,0 +1,49 @@
+# A cluster's archive is its jobs' archives, with their records inside
+
+## The problem
+When a model destroyed a random third of 24 nodes, inputs and a result were lost in 3 of 10 trials. [Zones](zones.md) cover losses that follow a rack, and [a run's archive](archive.md) needs its command to be given again.
+A lasting cluster has many users and no command, so its archive must also hold the queues.
+
+## Choices
+Only the chosen designs were built. The others were rejected on paper, for the reasons given.
+
+**The backups.** `records backup` could run on a timer. But the records may have 1 GiB, and a backup is of use only with the very pieces that it names, so every iteration would need a whole one.
+Jobs depend on each other only in their order, which their ids give. So each job's entries hold its records, a small head holds the rest, and `restore` puts a backup together. A job is archived or not, whatever has become of the others.
+
+**One folder, or one for each job.** In one folder, jobs could share their inputs, but freeing would need a count of users that two leaders keep without a lock. With one each, the writer of a run serves unchanged, with its rules for a deposed leader, failed puts and a full disk.
+The price is that a sweep stores its mesh once for each job.
+
+**Reading a lost piece.** A node's store could read the archive when a search fails. But an input's name does not say which job has it, each piece would first cost two broadcasts, and the cluster would be left with no copy of its own.
+So the leader recalls a job's pieces together, in ranged reads, and they are stored as any others are. A node that misses one for a client asks for that, and looks again.
+
+**A fit's lost iteration** is seldom the one in the archive. The archive's has names that the leader has declared garbage, and such a notice may arrive at any later time. So it comes back under new names, as in a run, and the fit's own save is held in case its holders return.
+A restore uses the same path: its records have no save at all, so a damaged iteration falls back on the one before.
+
+**Ids.** We found three ways in which an id could come to mean another job.
+
+| way | cure |
+|---|---|
+| New machines with empty disks found a new cluster by themselves, and a waiting `submit` gets id 1 before anyone restores | A cluster gives out its first id only once its own head is in the archive, and no other cluster's |
+| The archive is behind, so the last ids are not in it | A restore already leaps 100 generations, and ids follow from the generation. Each head's name has the term, which holds it |
+| A restored cluster is lost before it has written, and the next restore leaps from the same place | `restore` first writes a mark with its generation |
+
+**The folder is not named for the cluster's id.** `cluster.toml` may be lost with the machines, and new machines seldom have the old names. So a new cluster may restore, if it has never had a job.
+
+## What was tried against it
+A model wrote and ran all of this.
+
+| trial | outcome |
+|---|---|
+| every disk of three real nodes lost, and then again with the cluster's file, in a folder and in a bucket | the results and a running fit came back, with their undisturbed digests |
+| a random third of 24 real nodes destroyed, 10 seeds | no result was lost, though three seeds lost every copy of some of its pieces. Six lost most keepers, and needed `records accept-loss`: the archive never votes |
+| 443 simulated storms with an archive that fails, some with zones or moves, and one of 216 machines | no promise broken, and it always caught up |
+| about 360 simulated stories of two to four fleets, each lost at a random moment | one fault, below |
+
+## Wrong guesses
+- **That a result should go ahead of inputs which could not be written,** as the more valuable. One silent node was enough for that, and the job was then restored without its inputs. They now get ten tries first.
+- **That a leader always has a waiting job's description.** It had just begun to read long queues after it serves, and a blank job would have been archived as complete. We saw that by reading, and no test had.
+
+## Left
+- Packs are not read back, so damage within one is found only when it is needed.
+- A small job's inputs are packed by up to one node for each block, however large the cluster.
+- A restore under a later release than the archive's was not run.
