@@ -14,7 +14,7 @@
 namespace adhex {
 namespace {
 
-/// Parts of living arrays that have not been touched, the oldest first.
+/// Parts of living arrays that have not been touched, the most urgent first.
 class Expected {
  public:
   static Expected& all() {
@@ -24,9 +24,9 @@ class Expected {
 
   bool waiting() const { return waiting_ && !touching_; }
 
-  void add(std::span<double> part) {
+  void add(std::span<double> part, bool urgent = false) {
     const std::lock_guard lock(mutex_);
-    parts_.push_back(part);
+    urgent ? parts_.push_front(part) : parts_.push_back(part);
     waiting_ = true;
   }
 
@@ -93,7 +93,7 @@ void prepare_heap() {
   if (!large || top <= old) return;
   char* const first = old - reinterpret_cast<std::uintptr_t>(old) % getpagesize();
   madvise(first, top - first, MADV_HUGEPAGE);
-  Expected::all().add({reinterpret_cast<double*>(top - stride), stride / sizeof(double)});
+  Expected::all().add({reinterpret_cast<double*>(top - stride), stride / sizeof(double)}, true);
 }
 
 }  // namespace adhex

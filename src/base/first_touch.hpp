@@ -14,8 +14,8 @@ bool memory_is_expected();
 /// Has the system provide a huge page of what is expected. It changes no contents.
 void touch_expected_memory();
 
-/// Call it often. Once the heap is large it grows in long strides, which get huge pages and are
-/// expected: a block that filled fresh pages would hold up all its neighbours.
+/// Call it after each task. Once the heap is large it grows in long strides, which get huge pages
+/// and are expected: a block that filled fresh pages would hold up all its neighbours.
 void prepare_heap();
 
 }  // namespace adhex

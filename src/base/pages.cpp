@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <mutex>
 #include <new>
@@ -15,6 +16,36 @@
 
 namespace adhex {
 namespace {
+
+constexpr std::size_t huge_page_bytes = 2 << 20;
+
+std::size_t in_whole_pages(std::size_t count) {
+  const std::size_t per_page = static_cast<std::size_t>(getpagesize()) / sizeof(double);
+  return (count + per_page - 1) / per_page * per_page;
+}
+
+/// Gives an array another size, and keeps its touched memory. If that fails, it is released.
+double* resize_mapping(double* data, std::size_t old_count, std::size_t count) {
+  const std::size_t old_bytes = old_count * sizeof(double);
+  const std::size_t bytes = in_whole_pages(count) * sizeof(double);
+  if (mremap(data, old_bytes, bytes, 0) != MAP_FAILED) return data;
+  // Huge pages stay whole only if they move by a multiple of their size.
+  auto* const room = static_cast<char*>(
+      mmap(nullptr, bytes + huge_page_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  if (room != MAP_FAILED) {
+    const std::size_t before =
+        (std::bit_cast<std::uintptr_t>(data) - std::bit_cast<std::uintptr_t>(room)) %
+        huge_page_bytes;
+    if (before > 0) munmap(room, before);
+    munmap(room + before + bytes, huge_page_bytes - before);
+    void* const moved =
+        mremap(data, old_bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, room + before);
+    if (moved != MAP_FAILED) return static_cast<double*>(moved);
+    // The room is left alone: a failed call may have freed it for another thread.
+  }
+  munmap(data, old_bytes);
+  return nullptr;
+}
 
 /// Freed arrays, by their size. They never make the process larger than it has been in use.
 class Spares {
@@ -35,34 +66,54 @@ class Spares {
     reserve_ = reserve;
   }
 
-  /// One of exactly this size, or a part of the reserve. If there is none, as much is released to
-  /// make room for a new one.
+  /// One of exactly this size, a part of the reserve, or one of about this size. The next job's or
+  /// epoch's blocks are seldom just like the last one's. As much as is lacking is released.
   double* take(std::size_t count) {
+    Arrays::node_type like;
     {
       const std::lock_guard lock(mutex_);
       if (const auto array = arrays_.extract(count)) return array.mapped();
-      const std::size_t per_page = static_cast<std::size_t>(getpagesize()) / sizeof(double);
-      const std::size_t whole_pages = (count + per_page - 1) / per_page * per_page;
-      if (whole_pages <= reserve_.size())
-        return std::exchange(reserve_, reserve_.subspan(whole_pages)).data();
+      if (in_whole_pages(count) <= reserve_.size())
+        return std::exchange(reserve_, reserve_.subspan(in_whole_pages(count))).data();
+      like = extract_like(count);
     }
-    release(count);
-    return nullptr;
+    const std::size_t found = like ? like.key() : 0;
+    if (found < count) release(count - found);
+    return like ? resize_mapping(like.mapped(), found, count) : nullptr;
   }
 
+  /// The smallest go first. Of a far larger one only the start goes, which a tape touches first.
   void release(std::size_t count) {
     set_reserve({});
     const std::lock_guard lock(mutex_);
-    for (std::size_t released = 0; released < count && !arrays_.empty();) {
-      const auto array = arrays_.extract(arrays_.begin());
-      munmap(array.mapped(), array.key() * sizeof(double));
-      released += array.key();
+    while (count > 0 && !arrays_.empty()) {
+      auto array = arrays_.extract(arrays_.begin());
+      const std::size_t size = array.key();
+      const std::size_t part = count < size / 2 ? std::min(in_whole_pages(count), size) : size;
+      munmap(array.mapped(), part * sizeof(double));
+      count -= std::min(count, part);
+      array.key() -= part;
+      array.mapped() += part;
+      if (part < size) arrays_.insert(std::move(array));
     }
   }
 
  private:
+  using Arrays = std::multimap<std::size_t, double*>;
+
+  /// The nearest in size, if it is within a factor of two.
+  Arrays::node_type extract_like(std::size_t count) {
+    const auto first = arrays_.upper_bound(count / 2);
+    const auto end = arrays_.lower_bound(2 * count);
+    if (first == end) return {};
+    auto best = arrays_.lower_bound(count);
+    if (best == end || (best != first && count - std::prev(best)->first < best->first - count))
+      --best;
+    return arrays_.extract(best);
+  }
+
   ForkSafeMutex mutex_;
-  std::multimap<std::size_t, double*> arrays_;
+  Arrays arrays_;
   std::span<double> reserve_;
 };
 

@@ -1,7 +1,7 @@
 // Large arrays of doubles, on huge pages where the system has them.
 //
 // On a virtual machine the first touch of memory can be fifty times slower than the second. So
-// memory that is freed stays with the process, for the next save or the next job of the same size,
+// memory that is freed stays with the process, for the next save or the next job of like size,
 // until release_spare_memory().
 #pragma once
 

@@ -11,7 +11,6 @@
 #include <random>
 #include <thread>
 
-#include "base/first_touch.hpp"
 #include "base/numerics.hpp"
 #include "os/compute_pool.hpp"
 #include "os/handshakes.hpp"
@@ -74,7 +73,6 @@ struct RealHost::Parts {
 
   /// It counts its own ticks, so that the time for which the process was paused does not count.
   void watch_tasks() {
-    if (settings.threads > 0) prepare_heap();
     for (const Callback& overdue : pool.age(task_watch_period)) {
       if (!overdue) {
         spdlog::critical("a checksum or the like has not ended, so this machine is unfit for work");

@@ -32,6 +32,24 @@ TEST(Pages, AreCutFromTheReserveUntilItIsUsedUp) {
   EXPECT_THAT(second.span(), testing::Each(7));
 }
 
+TEST(Pages, OfAboutTheSameSizeKeepTheirTouchedMemory) {
+  release_spare_memory();
+  constexpr std::size_t size = 1 << 20;
+  std::ranges::fill(Pages(size).span(), 7);
+  EXPECT_THAT(Pages::for_overwrite(size + size / 3).span().first(size), testing::Each(7));
+  EXPECT_THAT(Pages::for_overwrite(size - 1001).span(), testing::Each(7));
+  EXPECT_THAT(Pages(size + 1001).span(), testing::Each(0));
+}
+
+TEST(Pages, ASmallOneCostsALargeSpareOnlyItsOwnSize) {
+  release_spare_memory();
+  constexpr std::size_t size = 1 << 20;
+  std::ranges::fill(Pages(size).span(), 7);
+  const Pages small(size / 8);
+  Pages large = Pages::for_overwrite(size);
+  EXPECT_EQ(std::ranges::count(large.span(), 7), size - small.size());
+}
+
 int resident_pages(std::span<double> part) {
   std::vector<unsigned char> flags(part.size_bytes() / getpagesize());
   EXPECT_EQ(mincore(part.data(), part.size_bytes(), flags.data()), 0);
