@@ -52,6 +52,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [What lies between two rounds](rounds.md)
 - [Relaying edges and corners](relaying.md)
 - [The order of a node's tasks does not matter](task-order.md)
+- [What lies between two rounds](rounds.md)
+- [Relaying edges and corners](relaying.md)
 - [The checkpoint schedule](checkpoint-schedule.md)
 - [What a save weighs, and planning for it](save-bytes.md)
 - [Saves that write only what has changed](saving-changes.md)

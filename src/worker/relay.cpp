@@ -11,7 +11,7 @@ namespace {
 
 /// Two more hops take about as long as a thread needs to send and receive so many packets. See
 /// journal/relaying.md.
-constexpr double packets_worth_two_hops = 16;
+constexpr double packets_worth_two_hops = 8;
 
 }  // namespace
 
