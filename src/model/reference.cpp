@@ -55,7 +55,12 @@ PathSizes path_sizes(const Problem& problem, int beat, const Cells& cells,
     if (!given.uniform) fields[given.name] = reference::input_field(inputs, given.name, cells);
   }
   const Values times = run.times(std::numeric_limits<double>::quiet_NaN());
-  const Paths paths(problem, cells, fields, times, run.rises());
+  Paths::Tissue tissue;
+  for (std::size_t p = 0; p < tissue.size(); ++p) {
+    const Parameter& given = problem.parameters[p];
+    tissue[p] = given.uniform ? std::span(&*given.uniform, 1) : std::span(fields.at(given.name));
+  }
+  const Paths paths(problem, cells, tissue, times, run.rises());
   Values weights = weights_for_paths(
       weights_of_cells(problem, beat, cells, inputs, run.times(problem.dt * problem.steps)), times);
   Values flow(weights.size());

@@ -155,6 +155,12 @@ int ample_slots(const Job& job, const schedule::Segments& preferred) {
   return std::clamp(preferred.count(0, preferred.rounds) - 1, 1, most);
 }
 
+/// See model/band/paths.hpp. A padded cell has its time, number, rank and fork. An owned one has
+/// its weight, rise and transit.
+std::uint64_t memory_of_paths(const model::BlockInfo& block) {
+  return (8 + 5 + 4 + 32) * block.padded + (8 + 8 + 16) * block.cells;
+}
+
 /// What follows from the block's cells and ghosts, and the values of its `readout`.
 Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std::uint64_t readout) {
   const model::Problem& problem = job.problem;
@@ -199,6 +205,13 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     const std::uint64_t at_folds = std::max(save, reverse_save - kernel.accumulators);
     save = std::max(save, reverse_save);
     print.between_folds = 2 * (save - at_folds);
+    if (problem.sleeps) {
+      // The saver codes the gradient against a copy of it.
+      print.fixed += padded * wanted;
+      // Paths are followed before the reverse pass, in the room of its arrays and of one save.
+      const std::uint64_t unused = 2 * padded * wanted + samples + at_folds;
+      print.fixed += std::max(memory_of_paths(block), unused) - unused;
+    }
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
   print.disk =

@@ -23,12 +23,10 @@ Routine Block::run(const FindPaths& op) {
   const std::string times = model::activation_name(beat);
   InTransit vectors;
   co_await pad(times, get(times), vectors);
-  for (const model::Parameter& parameter :
-       std::span(problem_->parameters).first(model::Paths::parameters)) {
-    if (!parameter.uniform) co_await pad(parameter.name, get(parameter.name), vectors);
-  }
+  model::Paths::Tissue tissue;
+  for (std::size_t p = 0; p < tissue.size(); ++p) tissue[p] = stepper_->tissue(p);
   paths_ = std::make_unique<model::Paths>(
-      *problem_, *cells_, vectors.padded, vectors.padded.at(times),
+      *problem_, *cells_, tissue, vectors.padded.at(times),
       rises_of(model::Readout(*problem_, beat, *cells_), passes_->samples()));
   registers_[FindPaths::weights_name] = model::weights_for_paths(get(op.weights), get(times));
   registers_[flow_name] = Values(info_.cells);

@@ -40,12 +40,8 @@ Values weights_for_paths(Values weights, const Values& times) {
 /// Looks at one cell after another.
 class Paths::Survey {
  public:
-  Survey(const Paths& paths, const Problem& problem, const Fields& fields, const Values& times)
-      : paths_(paths), times_(times), upstroke_(upstroke_of(problem)) {
-    for (std::size_t p = 0; p < tissue_.size(); ++p) {
-      const Parameter& given = problem.parameters[p];
-      tissue_[p] = given.uniform ? std::span(&*given.uniform, 1) : std::span(fields.at(given.name));
-    }
+  Survey(const Paths& paths, const Problem& problem, const Tissue& tissue, const Values& times)
+      : paths_(paths), times_(times), upstroke_(upstroke_of(problem)), tissue_(tissue) {
     for (std::size_t n = 0; n < neighbours; ++n) {
       for (int axis = 0; axis < 3; ++axis)
         steps_[n][axis] = around.cell(n)[axis] * problem.grid.spacing[axis];
@@ -126,13 +122,13 @@ class Paths::Survey {
   const Paths& paths_;
   const Values& times_;
   double upstroke_;
-  std::array<std::span<const double>, parameters> tissue_;
+  Tissue tissue_;
   std::array<Point, neighbours> steps_{};
   std::uint32_t cell_ = 0;
   Sums sums_;
 };
 
-Paths::Paths(const Problem& problem, const Cells& cells, const Fields& fields, const Values& times,
+Paths::Paths(const Problem& problem, const Cells& cells, const Tissue& tissue, const Values& times,
              const Values& rises)
     : box_(cells.padded().grown({1, 1, 1})),
       numbers_(box_.size(), none),
@@ -144,6 +140,7 @@ Paths::Paths(const Problem& problem, const Cells& cells, const Fields& fields, c
   }
   const Box inner = cells.grid().pad(cells.owned(), cells.depth() - 1);
   std::vector<std::pair<double, std::uint32_t>> order;
+  order.reserve(cells.padded_count());
   cells.for_each(cells.padded(), [&](Index cell, std::size_t i) {
     if (std::isnan(times[i])) return;
     numbers_[box_.index(cell)] = static_cast<std::uint32_t>(i);
@@ -155,7 +152,7 @@ Paths::Paths(const Problem& problem, const Cells& cells, const Fields& fields, c
   std::exchange(order, {});
 
   forks_.resize(ranks.size());
-  Survey survey(*this, problem, fields, times);
+  Survey survey(*this, problem, tissue, times);
   const double range = voltage_range(problem);
   auto rank = ranks.begin();
   cells.for_each(inner, [&](Index cell, std::size_t /*i*/) {

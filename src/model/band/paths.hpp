@@ -34,10 +34,12 @@ class Paths {
  public:
   /// It reads so many of the tissue's: both conductivities, and the fibre.
   static constexpr std::size_t parameters = 5;
+  /// Each is a padded vector, or one value.
+  using Tissue = std::array<std::span<const double>, parameters>;
 
-  /// `times` is padded, with NaN where no front came, and so are the tissue's `fields`. `rises` is
+  /// `times` is padded, with NaN where no front came. `rises` is
   /// owned: the ms that a unit of voltage took as each cell crossed. `cells` must outlive it.
-  Paths(const Problem& problem, const Cells& cells, const Fields& fields, const Values& times,
+  Paths(const Problem& problem, const Cells& cells, const Tissue& tissue, const Values& times,
         const Values& rises);
 
   /// Carries padded `weights` upstream, and adds them to the `flow` of each cell on their way. What

@@ -36,6 +36,10 @@ class MonodomainStepper final : public Stepper {
   BlockState& state() override { return state_; }
   Tape& tape() override { return tape_; }
   void set_parameters(const Fields& padded) override;
+  std::span<const double> tissue(std::size_t parameter) const override {
+    const PaddedValues& values = parameters_.tissue().at(parameter);
+    return {values.values, values.field ? rows_.cells().padded_count() : 1};
+  }
   void set_lead_fields(std::span<const std::span<const double>> fields) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
   double departure(const Box& cells, double rest) const override {
