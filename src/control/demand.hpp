@@ -41,8 +41,10 @@ struct Demand {
   int save_every = 0;           ///< In rounds.
   LastingBytes lasting;
   schedule::Savings savings;  ///< Of the mean block.
+  double tape_of_all = 1;     ///< Savings::tape of all blocks together.
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
-               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting, savings)
+               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting, savings,
+               tape_of_all)
 
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }

@@ -46,6 +46,13 @@ double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * sec
 
 bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes; }
 
+/// A third job would make all recompute more, and fill no waits. So it gets no memory from two
+/// users' jobs while the first of them is about to end.
+bool awaits_its_turn(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  const std::optional<double> wait = seconds_until_unshared(plan, occupancy);
+  return wait && *wait < patience(expected_seconds(live, plan, occupancy));
+}
+
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
   int jobs = 1;
   double core_seconds = small.demand.core_seconds;
@@ -311,14 +318,18 @@ bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
   if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
     return false;
   std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
-  // It is out of turn, so it leaves memory for the jobs whose turn will come.
-  const auto wanted = plan ? halves_for(*plan, wanted_) : wanted_;
-  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0) {
-    blocks_held_ += live.demand.blocks.size();
-    return false;
+  // It is out of turn, so it leaves memory for the jobs whose turn will come. Only a user who is
+  // alone may run a pair of jobs that take all.
+  const bool may_take_all = pass.fair >= occupancy.threads() && occupancy.jobs().size() == 1;
+  for (const bool takes_all : {false, true}) {
+    if (!plan || (takes_all && !may_take_all)) break;
+    const auto wanted = takes_all ? wanted_ : halves_for(*plan, wanted_);
+    if (shortage_of(live, *plan, occupancy, wanted).lost > 0) continue;
+    begin(live, std::move(*plan), wanted, pass);
+    return true;
   }
-  begin(live, std::move(*plan), wanted, pass);
-  return true;
+  blocks_held_ += live.demand.blocks.size();
+  return false;
 }
 
 bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
@@ -431,8 +442,9 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
     const Occupancy::Use& use = occupancy.of(name);
     if (use.reserved + plan.weights[node].least() > use.capacity().memory) tight[name] = 0;
   }
-  if (!gains_by_half(live, plan, occupancy)) tight.clear();
   const double wait = seconds_until_it_fits(plan, occupancy);
+  if (!gains_by_half(live, plan, occupancy) || awaits_its_turn(live, plan, occupancy))
+    tight.clear();
   squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
 }
 
@@ -442,7 +454,7 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
   const placement::Shortage shortage = shortage_of(live, plan, pass.occupancy);
   bool squeezes = false;
   if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
-      gains_by_half(live, plan, pass.occupancy)) {
+      gains_by_half(live, plan, pass.occupancy) && !awaits_its_turn(live, plan, pass.occupancy)) {
     const std::vector<Share> shares = pass.occupancy.shares(live, plan, {});
     std::map<NodeName, std::uint64_t> kept;
     for (std::size_t node = 0; node < shares.size(); ++node) {

@@ -1,6 +1,8 @@
 #include "placement/job_demand.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "fit/trust.hpp"
@@ -58,7 +60,6 @@ Awake awake_in_teams(const Demand& demand, int teams) {
   return all;
 }
 
-/// A node's blocks are seldom busiest together, so it tends to save more than this.
 schedule::Savings mean_savings(const Job& job, const Awake& awake,
                                const std::vector<Footprint>& prints) {
   schedule::Savings sum{0, 0};
@@ -71,6 +72,16 @@ schedule::Savings mean_savings(const Job& job, const Awake& awake,
     weights += weight;
   }
   return {sum.tape / weights, sum.checkpoint / weights, sum.lent / prints.size()};
+}
+
+/// A node's blocks are chosen to be busiest at different times. So the more it has, the nearer its
+/// peak comes to that of all blocks together.
+schedule::Savings savings_of_node(const Demand& demand, const Weight& weight, double blocks) {
+  schedule::Savings savings = demand.savings;
+  if (savings.lent > 0) savings.lent = weight.between_folds;
+  const double of_all = std::min(demand.tape_of_all, savings.tape);
+  savings.tape = of_all + (savings.tape - of_all) / std::sqrt(std::max(blocks, 1.0));
+  return savings;
 }
 
 }  // namespace
@@ -112,6 +123,9 @@ Demand demand_of(const Job& job, Awake awake) {
   // Only the first team writes frames, and a fit does so only in its last evaluation.
   const bool films = job.kind != JobKind::fit && problem.frame_count() > 0;
   if (job.kind != JobKind::verify && !films) demand.beats = static_cast<int>(problem.beats.size());
+  std::vector<std::size_t> all(prints.size());
+  std::iota(all.begin(), all.end(), 0);
+  demand.tape_of_all = savings_of(job, demand.awake, prints, all).tape;
   return demand;
 }
 
@@ -164,12 +178,12 @@ double slowdown(const Demand& demand, const std::vector<Weight>& weights,
     return share.memory >= weight.ample;
   };
   if (std::ranges::equal(weights, shares, is_ample)) return 1;
+  const double blocks_each = 1.0 * demand.blocks.size() / weights.size();
   std::vector<schedule::Budget> given;
   std::vector<schedule::Budget> ample;
   for (std::size_t node = 0; node < weights.size(); ++node) {
     const Weight& weight = weights[node];
-    schedule::Savings savings = demand.savings;
-    if (savings.lent > 0) savings.lent = weight.between_folds;
+    const schedule::Savings savings = savings_of_node(demand, weight, blocks_each);
     given.push_back(
         {shares[node].memory - weight.fixed, weight.per_slot, weight.per_taped_round, savings});
     ample.push_back({weight.ample - weight.fixed, weight.per_slot, weight.per_taped_round});

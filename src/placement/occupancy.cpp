@@ -83,7 +83,12 @@ Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& liv
     : Occupancy(members, leader) {
   count_walk(live_jobs);
   for (const auto& [id, live] : live_jobs) {
-    if (holds_nodes(live)) add(live);
+    if (holds_nodes(live)) {
+      add(live);
+    } else if (waiting_.size() < 2 && !live.run.active && !is_small(live) &&
+               live.waiting.want != Waiting::Want::nodes) {
+      waiting_.push_back(id);
+    }
   }
 }
 
@@ -200,8 +205,13 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
   return nodes;
 }
 
-std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
-                                     const std::map<NodeName, std::uint64_t>& wanted) const {
+bool Occupancy::has_queue_beside(const LiveJob& live) const {
+  return std::ranges::any_of(waiting_,
+                             [&](JobId id) { return id != live.id && !jobs_.contains(id); });
+}
+
+std::vector<Share> Occupancy::shares_of_all_spare(
+    const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
   ADHEX_CHECK(!plan.weights.empty() && plan.weights.size() == plan.placement.nodes.size());
   std::vector<Share> shares;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
@@ -215,6 +225,52 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     const std::uint64_t most = within_limit(live.job, weight.least() + spare);
     shares.push_back({std::min(weight.ample, most), disk_for(weight, use), capacity.threads, most});
   }
+  return shares;
+}
+
+/// Two jobs on the same nodes fill each other's waits, so each takes half of the memory, or as
+/// little more as it can do with. They have no spare, and the headroom holds a lost node's blocks
+/// instead.
+std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
+    const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
+  const auto has_jobs = [this](const NodeName& node) { return !of(node).jobs.empty(); };
+  const bool is_second = wanted.empty() && std::ranges::any_of(plan.placement.nodes, has_jobs);
+  const bool others_wait = has_queue_beside(live);
+  if (is_small(live) || live.demand.tape_of_all >= 1 || !(others_wait || is_second))
+    return std::nullopt;
+  double mean_least = 0;
+  for (const control::Weight& weight : plan.weights)
+    mean_least += 1.0 * weight.least() / plan.weights.size();
+  std::vector<Share> shares = shares_of_all_spare(live, plan, {});
+  for (const double part : others_wait ? std::vector{0.5, 0.55, 0.6, 0.7} : std::vector{1.0}) {
+    bool fits = true;
+    for (std::size_t node = 0; node < shares.size(); ++node) {
+      const NodeName& name = plan.placement.nodes[node];
+      const control::Weight& weight = plan.weights[node];
+      const std::uint64_t memory = of(name).capacity().memory;
+      const std::uint64_t headroom = memory / headroom_divisor;
+      const std::uint64_t free =
+          minus(memory, of(name).reserved + (wanted.contains(name) ? wanted.at(name) : 0));
+      const auto usual =
+          std::min(static_cast<std::uint64_t>(part * (memory - headroom)), minus(free, headroom));
+      Share& share = shares[node];
+      share.most_memory = within_limit(live.job, std::min(usual + headroom, free));
+      const double crowding = live.run.epoch > 0 ? std::max(weight.least() / mean_least, 1.0) : 1;
+      share.memory = std::min(
+          {weight.ample, share.most_memory,
+           static_cast<std::uint64_t>(crowding > cost::tolerated_lag ? crowding * usual : usual)});
+      fits = fits && share.memory >= weight.least();
+    }
+    if (fits && slowdown(live.demand, plan.weights, shares) <= 1) return shares;
+  }
+  return std::nullopt;
+}
+
+std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
+                                     const std::map<NodeName, std::uint64_t>& wanted) const {
+  std::optional<std::vector<Share>> of_a_pair = shares_of_a_pair(live, plan, wanted);
+  std::vector<Share> shares =
+      of_a_pair ? std::move(*of_a_pair) : shares_of_all_spare(live, plan, wanted);
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save.
   const std::uint64_t largest = std::ranges::max(shares, {}, &Share::memory).memory;
   const auto is_spare = [&](const Candidate& node) {

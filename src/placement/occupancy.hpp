@@ -38,10 +38,13 @@ class Occupancy {
   /// job of `blocks` blocks would slow the others least.
   std::set<NodeName> least_harmed(std::size_t blocks, double threads) const;
   /// What the nodes give to a plan. `wanted` is memory that a waiting job needs. On a node that it
-  /// names, the plan takes only half of what is spare beyond that.
+  /// names, the plan takes only half of what is spare beyond that. While another large job waits,
+  /// one whose tiles sleep takes about half of each node, if it then recomputes no more.
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
 
+  /// Whether another large job waits for memory or for its turn.
+  bool has_queue_beside(const LiveJob& live) const;
   /// Those that it counts.
   const std::map<JobId, const LiveJob*>& jobs() const { return jobs_; }
   double threads() const;
@@ -87,10 +90,15 @@ class Occupancy {
  private:
   void count(const LiveJob& live, int sign);
   void level_speeds();
+  std::vector<Share> shares_of_all_spare(const LiveJob& live, const Plan& plan,
+                                         const std::map<NodeName, std::uint64_t>& wanted) const;
+  std::optional<std::vector<Share>> shares_of_a_pair(
+      const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const;
 
   NodeName leader_;
   std::map<NodeName, Use> uses_;
   std::map<JobId, const LiveJob*> jobs_;
+  std::vector<JobId> waiting_;  ///< Two of the large jobs that wait, if there are so many.
 };
 
 /// Whether the job's placement still reserves memory and threads.

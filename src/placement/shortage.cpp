@@ -29,11 +29,50 @@ bool has_room(const Plan& plan, const Occupancy& occupancy) {
   return std::ranges::equal(plan.placement.nodes, plan.weights, holds);
 }
 
+/// A running job's time, over what the cost model gives it with the threads that it gets.
+std::optional<double> lateness_of(const LiveJob& live, const Occupancy& occupancy) {
+  const double done = live.standing.fraction_done;
+  if (is_small(live) || !live.run.seconds || done <= 0.01) return std::nullopt;
+  double threads = 0;
+  for (const NodeName& node : live.run.placement.nodes) {
+    const Occupancy::Use& use = occupancy.of(node);
+    threads += use.jobs.at(live.id).busy * use.pace() * use.speed;
+  }
+  return *live.run.seconds / done * threads / live.demand.core_seconds;
+}
+
 }  // namespace
+
+double expected_seconds(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  // A job that is later still has stalled, and says nothing of the machines.
+  constexpr double most_lateness = 4;
+  std::optional<double> least;
+  for (const auto& [end, other] : ends_on(plan, occupancy)) {
+    if (const auto lateness = lateness_of(*other, occupancy))
+      least = std::min(least.value_or(most_lateness), *lateness);
+  }
+  return plan.seconds * evaluations(live.job) * std::max(least.value_or(1), 1.0);
+}
+
+std::optional<double> seconds_until_unshared(const Plan& plan, const Occupancy& occupancy) {
+  const auto is_shared = [&](const NodeName& node) {
+    std::set<std::string_view> users;
+    for (const auto& [id, use] : occupancy.of(node).jobs) {
+      if (!is_small(*use.live)) users.insert(use.live->user);
+    }
+    return users.size() >= 2;
+  };
+  if (2 * std::ranges::count_if(plan.placement.nodes, is_shared) <= std::ssize(plan.weights))
+    return std::nullopt;
+  for (const auto& [end, other] : ends_on(plan, occupancy)) {
+    if (!is_small(*other)) return end;
+  }
+  return std::nullopt;
+}
 
 Shortage shortage_of(const LiveJob& live, const Plan& plan, const Occupancy& occupancy,
                      const std::map<NodeName, std::uint64_t>& wanted) {
-  const double ample = plan.seconds * evaluations(live.job);
+  const double ample = expected_seconds(live, plan, occupancy);
   const double now =
       ample * slowdown(live.demand, plan.weights, occupancy.shares(live, plan, wanted));
   Shortage shortage{.alone = now};
@@ -52,7 +91,7 @@ Shortage shortage_of(const LiveJob& live, const Plan& plan, const Occupancy& occ
 }
 
 bool gains_by_half(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  const double ample = plan.seconds * evaluations(live.job);
+  const double ample = expected_seconds(live, plan, occupancy);
   Occupancy later = occupancy;
   double by_waiting = INFINITY;
   for (const auto& [end, other] : ends_on(plan, occupancy)) {

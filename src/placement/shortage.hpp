@@ -12,6 +12,13 @@ struct Shortage {
   double lost = 0;   ///< By how much that end is later than `alone` from now.
 };
 
+/// The seconds that the job would take with ample memory. The cost model's machines may be quicker
+/// than these, which the jobs that run on the plan's nodes show.
+double expected_seconds(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);
+
+/// If most of the plan's nodes run the large jobs of two users: the seconds until the first ends.
+std::optional<double> seconds_until_unshared(const Plan& plan, const Occupancy& occupancy);
+
 /// Supposes that no other job comes. `wanted` is as for Occupancy::shares().
 Shortage shortage_of(const LiveJob& live, const Plan& plan, const Occupancy& occupancy,
                      const std::map<NodeName, std::uint64_t>& wanted = {});
