@@ -24,12 +24,14 @@ foreach(module IN LISTS modules)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/adhex/${module} ${package}/${module} SYMBOLIC)
 endforeach()
 
-pybind11_add_module(adhex_python NO_EXTRAS core/connection.cpp core/inputs.cpp core/module.cpp)
+pybind11_add_module(adhex_python NO_EXTRAS core/connection.cpp core/inputs.cpp
+                    core/large_arrays.cpp core/module.cpp)
 set_target_properties(adhex_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package})
 target_include_directories(adhex_python PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(adhex_python PRIVATE adhex_app)
 # PyTorch has copies of fmt and of other libraries that this module has too.
-target_link_options(adhex_python PRIVATE LINKER:--exclude-libs,ALL)
+target_link_options(adhex_python PRIVATE LINKER:--exclude-libs,ALL
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/core/exports.map)
 
 if(SKBUILD)
   install(TARGETS adhex_python DESTINATION adhex COMPONENT wheel)

@@ -4,6 +4,7 @@ import json
 import logging
 import re
 import weakref
+from collections.abc import Collection
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -122,12 +123,18 @@ class Cluster:
             return self._collect([], submission, queue, inputs, keep_result=True, tie=tie)
 
     def _run(
-        self, job: Job, queue: str | None = None, *, keep_result: bool, closing: bool = False
+        self,
+        job: Job,
+        queue: str | None = None,
+        *,
+        keep_result: bool,
+        closing: bool = False,
+        arrays: Collection[str] | None = None,
     ) -> Result:
         submission, inputs = prepare(job, self._connection)
         queue = _core.private_queue() if queue is None else queue
         return self._collect(
-            [], submission, queue, inputs, keep_result=keep_result, closing=closing
+            [], submission, queue, inputs, keep_result=keep_result, closing=closing, arrays=arrays
         )
 
     def _collect(
@@ -140,12 +147,13 @@ class Cluster:
         keep_result: bool,
         closing: bool = False,
         tie: Tie = ATTENDED,
+        arrays: Collection[str] | None = None,
     ) -> Result:
         """One `try` lasts until the result is returned, since Ctrl-C may come at any line."""
         result = None
         try:
             self._see_through(jobs, submission, queue, tie, keep_result=keep_result)
-            result = replace(jobs[-1]._fetch(), inputs=inputs)
+            result = replace(jobs[-1]._fetch(arrays=arrays), inputs=inputs)
             self._log_once(result.info["notes"])
             if closing:
                 self.close()

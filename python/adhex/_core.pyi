@@ -106,7 +106,13 @@ class Connection:
     def last_survivor(self) -> str | None: ...
     def can_compute(self) -> bool: ...
     def fetch(
-        self, job: _Ref, preview: bool, paused: bool, even_if_doubted: bool, /
+        self,
+        job: _Ref,
+        preview: bool,
+        paused: bool,
+        even_if_doubted: bool,
+        wanted: set[str] | None,
+        /,
     ) -> tuple[str, dict[str, NDArray[np.float64]], bytes]: ...
     def fetch_timeline(self, job: _Ref, /) -> bytes: ...
     def write(

@@ -132,9 +132,9 @@ class Function:
         changes = {"kind": "gradient", "differentiate": self.parameters} | changes
         return self._job_with(fields, **changes)
 
-    def _run(self, job: Job) -> Result:
+    def _run(self, job: Job, arrays: list[str] | None = None) -> Result:
         with self._running() as cluster:
-            result = cluster._run(job, keep_result=False)
+            result = cluster._run(job, keep_result=False, arrays=arrays)
         self._evaluated = True
         return result
 
@@ -142,7 +142,11 @@ class Function:
         return self._run(self._job_with(fields, **changes))
 
     def _gradient(self, result: Result) -> Array:
-        return np.stack([result.gradient(name) for name in self.parameters])
+        parts = [result.gradient(name) for name in self.parameters]
+        return parts[0][np.newaxis] if len(parts) == 1 else np.stack(parts)
+
+    def _gradient_names(self) -> list[str]:
+        return [f"grad_{name}" for name in self.parameters]
 
     def _by_given_fibres(self, fields: Fields, gradient: Array) -> Array:
         """The engine's is by the unit fibre. A length of 0 or NaN is outside the tissue."""

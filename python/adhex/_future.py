@@ -1,11 +1,13 @@
 """A submitted job."""
 
 import json
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any, Literal
 
 from . import _core
 from ._arrays import Input
+from ._errors import BadInputError
 from ._job import StrPath
 from ._result import Result
 
@@ -55,10 +57,19 @@ class Future:
     # `even_if_doubted` gives a result that was held back, with no second run; that gain was not
     # measured. It is off because such a result is likely wrong. Turn it on once you have weighed
     # the doubt. See journal/doubts.md.
-    def result(self, timeout: float | None = None, *, even_if_doubted: bool = False) -> Result:
-        """Waits, then downloads the result. Raises RefusedError if the job gives none."""
+    def result(
+        self,
+        timeout: float | None = None,
+        *,
+        even_if_doubted: bool = False,
+        arrays: Collection[str] | None = None,
+    ) -> Result:
+        """Waits, then downloads the result, with all its arrays or with the named `arrays`.
+
+        Raises RefusedError if the job gives none.
+        """
         self.wait(timeout)
-        return self._fetch(even_if_doubted=even_if_doubted)
+        return self._fetch(even_if_doubted=even_if_doubted, arrays=arrays)
 
     def preview(self) -> Result:
         """A running fit's last finished iteration."""
@@ -105,10 +116,22 @@ class Future:
         return "abandoned" if abandoned else "paused" if paused else "released"
 
     def _fetch(
-        self, *, preview: bool = False, paused: bool = False, even_if_doubted: bool = False
+        self,
+        *,
+        preview: bool = False,
+        paused: bool = False,
+        even_if_doubted: bool = False,
+        arrays: Collection[str] | None = None,
     ) -> Result:
-        info, arrays, timeline = self._connection.fetch(self._ref, preview, paused, even_if_doubted)
-        return Result(json.loads(info), arrays, self._inputs, timeline)
+        wanted = None if arrays is None else {arrays} if isinstance(arrays, str) else set(arrays)
+        info, found, timeline = self._connection.fetch(
+            self._ref, preview, paused, even_if_doubted, wanted
+        )
+        if wanted is not None:
+            if unknown := sorted(wanted - found.keys()):
+                raise BadInputError(f"the result of job {self.id} has no array {unknown[0]!r}")
+            found = {name: values for name, values in found.items() if name in wanted}
+        return Result(json.loads(info), found, self._inputs, timeline)
 
 
 def _reconnected(

@@ -43,7 +43,7 @@ class Objective(Function):
         """The loss at `x`, and its gradient in the shape of `x`."""
         values = self._vector(x)
         fields = self._rows(values)
-        result = self._run(self._gradient_job(fields, **self._loss))
+        result = self._run(self._gradient_job(fields, **self._loss), self._gradient_names())
         gradient = self._by_given_fibres(fields, self._gradient(result))
         if fields.size != gradient.size:
             gradient = gradient.sum(axis=(1, 2, 3))
@@ -70,6 +70,8 @@ class Objective(Function):
         return dict(zip(self.parameters, whole.copy(), strict=True))
 
     def _vector(self, x: ArrayLike) -> Array:
+        if type(x) is np.ndarray and x.dtype == np.float64:
+            return x  # It is used only during the call, and so needs no copy.
         return self._plain(self.parameters[0] if len(self.parameters) == 1 else "x", x)
 
     def _layouts(self) -> list[tuple[int, ...]]:

@@ -58,17 +58,17 @@ class PausedJob:
         finally:
             del self._submission
 
-    def resume(self, cluster: Cluster, job: Job) -> Result:
+    def resume(self, cluster: Cluster, job: Job, arrays: list[str]) -> Result:
         """The result of the same job with another cotangent, wherever that has to begin."""
         if cluster is not self._cluster:
-            return cluster._run(job, keep_result=False)
+            return cluster._run(job, keep_result=False, arrays=arrays)
         queue = _core.private_queue()
         with self._attended():
             submission = prepare(job, cluster._connection)[0]
             future = cluster._submit(submission, queue, tie=Tie(resumes=self._future._ref))
         self._done_with = self.resumed = future._ref == self._future._ref
         self.discard()
-        return cluster._collect([future], submission, queue, {}, keep_result=False)
+        return cluster._collect([future], submission, queue, {}, keep_result=False, arrays=arrays)
 
     def discard(self) -> None:
         if not self._done_with:

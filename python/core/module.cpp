@@ -10,6 +10,7 @@
 #include "client/status_json.hpp"
 #include "core/connection.hpp"
 #include "core/inputs.hpp"
+#include "core/large_arrays.hpp"
 #include "formats/job/accepted.hpp"
 #include "formats/memo.hpp"
 #include "formats/result/names.hpp"
@@ -67,6 +68,7 @@ Submission prepare(const std::string& json, const std::filesystem::path& folder,
                    const std::map<std::string, Input>& arrays, const std::string& use,
                    bool tuned_along, const std::set<std::string>& from_fit,
                    formats::LatestMemo* memo, Connection* connection) {
+  const ReusingLargeArrays reusing;
   formats::Arrays found{.folder = folder, .memo = memo != nullptr ? memo->get() : nullptr};
   for (const auto& [name, input] : arrays) {
     found.memory[name] = input.array;
@@ -121,7 +123,9 @@ std::map<std::string, std::span<double>> allocate(const formats::Result& result,
   return memory;
 }
 
-py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool even_if_doubted) {
+py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool even_if_doubted,
+                const std::optional<std::set<std::string>>& wanted) {
+  const ReusingLargeArrays reusing;
   const client::Download download{
       .preview = preview, .even_if_doubted = even_if_doubted, .paused = paused};
   py::dict arrays;
@@ -130,6 +134,7 @@ py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool
   Bytes timeline;
   connection.call([&](Client& client) {
     client.with_result(job_of(job), download, [&](formats::Result& result) {
+      result.wanted = wanted;
       formats::assemble_outputs(result, allocate(result, arrays), client.streams());
       json = formats::result_json(result);
       unlisted = result.unlisted;

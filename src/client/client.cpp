@@ -76,7 +76,19 @@ Submission Client::prepare(formats::JobFile file) {
     if (!nodes && estimate(job).least_memory > large_job) nodes = capacities();
     check_fits(job, nodes.value_or(std::vector<Capacity>()));
   };
-  return {std::move(file), link_.patience(), Submission::default_kept_bytes, vet};
+  const Computing computing(*this);
+  EarlyUpload early(link_, last_inputs());
+  Submission submission(std::move(file), link_.patience(), Submission::default_kept_bytes, vet,
+                        std::bind_front(&EarlyUpload::offer, &early));
+  submission.set_sent_early(early.finish());
+  return submission;
+}
+
+std::set<Hash> Client::last_inputs() {
+  const std::scoped_lock lock(mutex_);
+  std::set<Hash> contents;
+  for (const auto& [name, pieces] : last_inputs_) contents.insert(pieces.begin(), pieces.end());
+  return contents;
 }
 
 /// Of the nodes that are down too, since a job would wait for them. None, until all have joined.
@@ -115,6 +127,9 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
     static_cast<jobs::Submitted&>(accepted) = send();
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
   }
+  accepted.uploaded_bytes += submission.sent_early();
+  const std::scoped_lock lock(mutex_);
+  last_inputs_ = std::move(request.job.inputs);
   return accepted;
 }
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 #include <string>
 
 #include "client/link.hpp"
@@ -55,6 +56,7 @@ class Client {
   Client(LocalCluster& cluster, Patience patience);
 
   /// Reads and checks the job's inputs, unless its grid shows that this cluster is far too small.
+  /// Those of a large job are sent meanwhile.
   Submission prepare(formats::JobFile file);
 
   /// Returns once the job and its inputs are on two machines. One `key` never makes two jobs, so a
@@ -120,6 +122,7 @@ class Client {
   Callback when_unreachable(Callback check_record);
 
   std::vector<Capacity> capacities();
+  std::set<Hash> last_inputs();
   void forget_ended_nodes(const Submission* source);
 
   std::atomic<int> computing_ = 0;  ///< Calls under way that need nodes which can run a job.
@@ -127,6 +130,9 @@ class Client {
   Survivors survivors_;
   Link link_;
   std::size_t first_nodes_;  ///< Those that the cluster was made with, and that compute.
+  std::mutex mutex_;
+  decltype(Job::inputs)
+      last_inputs_;  ///< Of the last job that it submitted. The mutex guards them.
 };
 
 }  // namespace adhex::client

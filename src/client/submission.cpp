@@ -12,11 +12,12 @@
 namespace adhex::client {
 
 Submission::Submission(formats::JobFile file, const Patience& patience, std::size_t kept_bytes,
-                       const setup::Vet& vet)
+                       const setup::Vet& vet, const setup::PieceSink& also)
     : file_(std::move(file)) {
   std::mutex mutex;
   const auto keep = [&](const setup::InputPiece& piece) {
     patience.check();
+    if (also) also(piece);
     const std::scoped_lock lock(mutex);
     if (piece.bytes.size() <= kept_bytes && kept_.emplace(piece.content, piece.bytes).second) {
       kept_bytes -= piece.bytes.size();

@@ -1,5 +1,4 @@
-// A job that has been checked whole, and whose pieces can be had again. Nothing is sent before all
-// of it is known to be sound, and then only what the cluster lacks.
+// A job that has been checked whole, and whose pieces can be had again.
 #pragma once
 
 #include <cstddef>
@@ -20,8 +19,10 @@ class Submission {
   static constexpr std::size_t default_kept_bytes = std::size_t{256} << 20;
 
   /// Keeps up to `kept_bytes` of pieces. The others are cut from the user's arrays again.
+  /// `also` gets each piece as it is cut.
   Submission(formats::JobFile file, const Patience& patience,
-             std::size_t kept_bytes = default_kept_bytes, const setup::Vet& vet = {});
+             std::size_t kept_bytes = default_kept_bytes, const setup::Vet& vet = {},
+             const setup::PieceSink& also = {});
   using Fetch = std::function<Bytes(const Hash& content)>;
   /// A job whose inputs the nodes make, or have already, or `fetch` gives.
   explicit Submission(Job job, Fetch fetch = {});
@@ -42,11 +43,16 @@ class Submission {
   /// Cells outside the tissue are left as they are.
   void read_field(const std::string& parameter, std::span<double> field) const;
 
+  /// The bytes that an EarlyUpload has sent.
+  std::uint64_t sent_early() const { return sent_early_; }
+  void set_sent_early(std::uint64_t bytes) { sent_early_ = bytes; }
+
  private:
   std::optional<formats::JobFile> file_;
   formats::Prepared prepared_;
   std::map<Hash, Bytes> kept_;
   Fetch fetch_;
+  std::uint64_t sent_early_ = 0;
 };
 
 }  // namespace adhex::client

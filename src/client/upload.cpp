@@ -8,6 +8,8 @@
 #include <map>
 #include <mutex>
 
+#include "protocol/limits.hpp"
+
 namespace adhex::client {
 namespace {
 
@@ -96,51 +98,126 @@ std::vector<Hash> inputs_of(const Job& job) {
   return contents;
 }
 
-/// No job names the inputs yet, so a long upload must keep its early pieces from being collected.
-class Lease {
- public:
-  Lease(Link& link, const Job& job) : link_(link), contents_(inputs_of(job)) {}
+}  // namespace
 
-  void renew_if_due() {
-    const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || Clock::now() - renewed_ < input_grace / 4) return;
-    renewed_ = Clock::now();
-    link_.find_missing(contents_);
+/// Any thread may call it, but for finish().
+class Sender {
+ public:
+  explicit Sender(Link& link) : link_(link), transfers_(link.streams()) {}
+
+  /// No job names the inputs yet, so a long upload must keep them from being collected.
+  void keep(std::span<const Hash> contents) {
+    const std::scoped_lock lock(mutex_);
+    kept_.insert(kept_.end(), contents.begin(), contents.end());
+  }
+
+  void send(const Hash& content, const Bytes& bytes) {
+    if (const auto batch = batches_.add(link_.first_holder(content), {content, bytes}))
+      send(*batch);
+  }
+
+  /// Returns the bytes sent, once all are on two machines.
+  std::uint64_t finish() {
+    for (const auto& [holder, batch] : batches_.rest()) send(batch);
+    transfers_.finish();
+    return sent_;
   }
 
  private:
-  Link& link_;
-  std::vector<Hash> contents_;
-  std::mutex mutex_;
-  Clock::time_point renewed_ = Clock::now();
-};
+  void send(const Batch& batch) {
+    transfers_.start(batch.bytes, [this, batch] {
+      link_.put_inputs(batch.request);
+      sent_ += batch.bytes;
+      renew_if_due();
+    });
+  }
 
-}  // namespace
+  void renew_if_due() {
+    std::unique_lock lock(mutex_);
+    if (Clock::now() - renewed_ < input_grace / 4) return;
+    renewed_ = Clock::now();
+    const std::vector<Hash> kept = kept_;
+    lock.unlock();
+    link_.find_missing(kept);
+  }
+
+  Link& link_;
+  std::mutex mutex_;  ///< Guards the next two.
+  std::vector<Hash> kept_;
+  Clock::time_point renewed_ = Clock::now();
+  std::atomic<std::uint64_t> sent_ = 0;
+  Batches batches_;
+  Transfers transfers_;  // Last, so that they end before the rest does.
+};
 
 std::uint64_t upload(Link& link, const Submission& submission, const std::vector<Hash>& missing) {
   link.refresh_view();
-  std::atomic<std::uint64_t> sent = 0;
-  Lease lease(link, submission.job());
-  Transfers transfers(link.streams());
-  const auto send = [&](const Batch& batch) {
-    transfers.start(batch.bytes, [&link, &sent, &lease, batch] {
-      link.put_inputs(batch.request);
-      sent += batch.bytes;
-      lease.renew_if_due();
-    });
-  };
-  Batches batches;
-  submission.supply({missing.begin(), missing.end()}, [&](const Hash& content, const Bytes& bytes) {
-    if (const auto batch = batches.add(link.first_holder(content), {content, bytes})) send(*batch);
-  });
-  for (const auto& [holder, batch] : batches.rest()) send(batch);
-  transfers.finish();
-  return sent;
+  Sender sender(link);
+  sender.keep(inputs_of(submission.job()));
+  submission.supply({missing.begin(), missing.end()},
+                    [&](const Hash& content, const Bytes& bytes) { sender.send(content, bytes); });
+  return sender.finish();
 }
 
 void upload_again(Link& link, const Submission& submission) {
   link.refresh_view();
   upload(link, submission, link.find_missing(inputs_of(submission.job())));
 }
+
+EarlyUpload::EarlyUpload(Link& link, std::set<Hash> present)
+    : link_(link), settled_(std::move(present)) {}
+
+EarlyUpload::~EarlyUpload() = default;
+
+void EarlyUpload::offer(const setup::InputPiece& piece) {
+  constexpr std::uint64_t large_job_bytes = std::uint64_t{64} << 20;
+  std::unique_lock lock(mutex_);
+  if (!settled_.insert(piece.content).second || is_refused_) return;
+  held_.push_back(piece);
+  offered_bytes_ += piece.bytes.size();
+  if (offered_bytes_ < large_job_bytes) return;
+  if (!sender_) {
+    link_.refresh_view();
+    sender_ = std::make_unique<Sender>(link_);
+  }
+  const std::vector<setup::InputPiece> pieces = std::exchange(held_, {});
+  lock.unlock();
+  for (const setup::InputPiece& next : pieces) {
+    if (!seems_missing(next) || !borrow_room(next.bytes.size())) continue;
+    sender_->keep({&next.content, 1});
+    sender_->send(next.content, next.bytes);
+  }
+}
+
+/// A question goes to many nodes, and an input is mostly all new or all known. So each answer
+/// serves for some more of its pieces: twice as many as the last, if that was the same.
+bool EarlyUpload::seems_missing(const setup::InputPiece& piece) {
+  std::unique_lock lock(mutex_);
+  Guess& guess = guesses_[piece.name];
+  if (guess.uses_left > 0) {
+    --guess.uses_left;
+    return guess.is_missing;
+  }
+  lock.unlock();
+  const bool is_missing = !link_.find_missing({piece.content}).empty();
+  lock.lock();
+  guess.uses = is_missing == guess.is_missing ? std::min(2 * guess.uses + 1, limits::blocks) : 0;
+  guess.uses_left = guess.uses;
+  return guess.is_missing = is_missing;
+}
+
+bool EarlyUpload::borrow_room(std::uint64_t bytes) {
+  constexpr std::uint64_t most_at_once = std::uint64_t{1} << 30;
+  const std::scoped_lock lock(mutex_);
+  if (room_ < bytes && !is_refused_) {
+    const auto more = static_cast<std::uint32_t>(std::min(offered_bytes_, most_at_once));
+    is_refused_ = !link_.call(jobs::BorrowRoom{more}).is_lent;
+    room_ += more;
+  }
+  if (!is_refused_) room_ -= bytes;
+  return !is_refused_;
+}
+
+std::uint64_t EarlyUpload::finish() { return sender_ ? sender_->finish() : 0; }
 
 }  // namespace adhex::client

@@ -147,6 +147,7 @@ Routine Program::finish(sweep::Names outputs) {
   co_await stages_.run(std::move(ops), totals);
   outcome_.digest = sealed_digest(totals, outcome_);
   outcome_.digest.add(evaluator_.digest_of_frames());
+  if (assignment_.job.kind != JobKind::fit) outcome_.digests = totals.digests;
   co_await await_kept();
   outcome_.manifest = saves_.result_manifest();
   outcome_.saved = !assignment_.single_machine;

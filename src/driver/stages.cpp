@@ -17,7 +17,8 @@ sweep::Totals unpacked(sweep::PackedTotals packed) {
           packed.coarse_sums.unpacked(),
           {},
           {},
-          std::move(packed.repolarisation_screenings)};
+          std::move(packed.repolarisation_screenings),
+          std::move(packed.digests)};
 }
 
 bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::TakeTotals>(op); }

@@ -47,6 +47,8 @@ struct Result {
   /// A running fit's fields: Outcome::outputs and history are set, and there is no digest to check.
   bool preview = false;
   std::set<int> unlisted;  ///< The beats whose recorded points were found to be lost.
+  /// If it is set, other arrays are left out where that can be done.
+  std::optional<std::set<std::string>> wanted;
 };
 
 /// One of a result's files: an output, or the three components of fitted fibres as its last axis.

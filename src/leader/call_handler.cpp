@@ -459,4 +459,10 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::RecallPieces& cal
   return std::nullopt;
 }
 
+CallHandler::Served CallHandler::serve(Open& /*open*/, const jobs::BorrowRoom& call) {
+  const placement::Occupancy idle(context_.members, context_.host.name());
+  return jobs::RoomLent{!context_.status_builder.too_few_machines() &&
+                        queues::lend_room(context_.job_table, call.bytes, idle)};
+}
+
 }  // namespace adhex::leader

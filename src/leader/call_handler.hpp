@@ -94,6 +94,7 @@ class CallHandler {
   Served serve(Open& open, const jobs::ChangeJob& call);
   Served serve(Open& open, const jobs::ChangeNode& call);
   Served serve(Open& open, const jobs::RecallPieces& call);
+  Served serve(Open& open, const jobs::BorrowRoom& call);
 
   Parts context_;
   queues::Attendance attendance_;

@@ -93,6 +93,19 @@ struct Submit {
   ADHEX_FIELDS(token, queue, job, after, tie, since)
 };
 
+struct RoomLent {
+  bool is_lent = false;
+  ADHEX_FIELDS(is_lent)
+};
+
+/// Asks whether so many bytes of inputs may be sent ahead of their job. They may while the disks
+/// have several times the room, so that no job can come to lack it.
+struct BorrowRoom {
+  using Reply = RoomLent;
+  std::uint32_t bytes = 0;
+  ADHEX_FIELDS(bytes)
+};
+
 /// Answered as soon as the job is released, or else after `patience`. With any, it attends the job.
 struct Status {
   using Reply = JobStatus;
@@ -189,7 +202,7 @@ struct RecallPieces {
 };
 
 using Request = std::variant<GetView, Submit, Status, GetCluster, GetResult, ListResults, ChangeJob,
-                             ChangeNode, RecallPieces>;
+                             ChangeNode, RecallPieces, BorrowRoom>;
 
 struct Rejected {
   FailureKind kind = FailureKind::other;
@@ -204,7 +217,7 @@ struct Unavailable {
 };
 
 using Reply = std::variant<Rejected, Unavailable, Done, View, Submitted, JobStatus, ClusterStatus,
-                           Result, Released, JobSummary>;
+                           Result, Released, JobSummary, RoomLent>;
 
 Bytes encode_request(const Request& request);
 Request decode_request(const Bytes& bytes);

@@ -205,9 +205,11 @@ struct Outcome {
   std::map<std::string, double> field_errors;
   Values source_gradient;  ///< A gradient job's, by its sources' numbers: see model/sources.hpp.
   Bytes timeline;          ///< See timeline/packing.hpp. Results from before 0.4.0 have none.
+  /// The parts of `digest`, by output, so that some can be fetched alone. It may be empty.
+  std::map<std::string, Digest> digests;
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads, dense_reruns, field_errors, source_gradient, timeline)
+               threads, dense_reruns, field_errors, source_gradient, timeline, digests)
 
   /// The mean of the beats'.
   double computed_share() const;

@@ -177,4 +177,20 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
   return std::nullopt;
 }
 
+/// Its job's result is unknown too, and may be far larger than its inputs. So it lends only while
+/// half of the disks' room for pieces is free, and keeps most of that free.
+bool lend_room(JobTable& job_table, std::uint64_t bytes, const placement::Occupancy& occupancy) {
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  const std::optional<std::uint64_t> size = room_after_removals(occupancy);
+  if (!room || !size || *room < *size / 2 || !job_table.unread().empty()) return false;
+  std::uint64_t largest = 0;
+  for (const auto& [id, live] : job_table.live())
+    largest = std::max(largest, live.demand.lasting.outputs);
+  count_walk(job_table.live());
+  FreshBytes& fresh = job_table.fresh_bytes();
+  if (bytes + fresh.sum() + results_of_running(job_table) + largest > *room / 3) return false;
+  fresh.add(bytes);
+  return true;
+}
+
 }  // namespace adhex::queues

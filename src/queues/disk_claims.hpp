@@ -22,4 +22,7 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
                                         const std::string& queue, std::span<const Hash> missing,
                                         const placement::Occupancy& occupancy);
 
+/// Counts inputs of a job that is not yet known as coming, unless the room might become short.
+bool lend_room(JobTable& job_table, std::uint64_t bytes, const placement::Occupancy& occupancy);
+
 }  // namespace adhex::queues

@@ -13,6 +13,7 @@
 #include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
 #include "protocol/piece_calls.hpp"
+#include "setup/content_hashes.hpp"
 #include "setup/cutters/beats.hpp"
 #include "setup/cutters/find_grid.hpp"
 #include "setup/cutters/fit_coarse.hpp"
@@ -179,7 +180,7 @@ class Preparation {
       bad_input("a block's piece of {} may have at most {} bytes, not {}: use more blocks", name,
                 largest_input_piece, bytes.size());
     }
-    const Hash content = content_hash(bytes);
+    const Hash content = recalled_content_hash(bytes);
     const std::uint64_t size = is_region(name) ? count_runs(bytes) : bytes.size();
     {
       const std::lock_guard lock(mutex_);

@@ -376,7 +376,9 @@ Routine Block::run(const Seal& op) {
   std::size_t broken = 0;
   for (const std::string& name : op.registers) {
     const Values& values = get(name);
-    totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
+    const Digest digest = model::digest_of(*problem_, name, *cells_, values);
+    totals_.digest.add(digest);
+    totals_.digests[name].add(digest);
     const auto output = model::beat_array(*problem_, name);
     if (output && output->of->traits().has_gaps) continue;
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });

@@ -415,8 +415,9 @@ struct TotalsOf {
   PackedSums shares;
   /// As `screenings`, for recorded repolarisation. The last teams may have none.
   std::vector<fit::Screening> repolarisation_screenings;
+  std::map<std::string, Digest> digests;  ///< The parts of `digest`, by array.
   ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares,
-               repolarisation_screenings)
+               repolarisation_screenings, digests)
 
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
@@ -434,6 +435,7 @@ struct TotalsOf {
       maxima[i] = std::max(maxima[i], other.maxima[i]);
     receipt.add(other.receipt);
     digest.add(other.digest);
+    for (const auto& [name, part] : other.digests) digests[name].add(part);
     links.insert(links.end(), other.links.begin(), other.links.end());
   }
 };

@@ -137,6 +137,13 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   return digest;
 }
 
+/// The record has its part of the digest, so the rest can be checked without it. A fit's has none,
+/// since its arrays are made from each other.
+bool is_left_out(const Result& result, const std::string& output) {
+  return result.wanted && !result.wanted->contains(output) &&
+         result.outcome.digests.contains(output);
+}
+
 /// That of the largest array's file. In any other, its pages would be written to again and again.
 std::vector<BlockId> painting_order(const Partition& partition, const Canvases& canvases) {
   std::array<std::size_t, 3> strides{};
@@ -161,6 +168,7 @@ std::vector<ResultArray> assembled_arrays(const Result& result) {
   });
   std::vector<ResultArray> arrays;
   for (const Output& output : outputs) {
+    if (is_left_out(result, output.name)) continue;
     std::vector<int> shape = model::array_shape(result.job.problem, output.name);
     if (!has_fibres || std::ranges::count(fibre_names, output.name) == 0) {
       arrays.push_back({output.name, {output.name}, shape});
@@ -226,6 +234,9 @@ Values owned_values(const Bytes& piece, const Cells& cells, const std::string& n
 void assemble(const Result& result, const Canvases& canvases, int threads) {
   std::mutex mutex;
   Digest digest = result.outcome.digest_of_numbers();
+  for (const auto& [output, part] : result.outcome.digests) {
+    if (is_left_out(result, output)) digest.add(part);
+  }
   const std::vector<BlockId> ids = painting_order(result.job.problem.partition(), canvases);
   parallel_for(ids.size(), threads, [&](std::size_t turn) {
     const Digest part = assemble_block(result, canvases, ids[turn]);
