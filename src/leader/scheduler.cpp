@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/trial.hpp"
 #include "placement/disk_room.hpp"
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
@@ -265,11 +264,6 @@ bool Scheduler::awaits_reading(LiveJob& live, Pass& pass) {
 }
 
 void Scheduler::admit(LiveJob& live, Pass& pass) {
-  const std::size_t most = is_on_trial("alone") ? 1 : is_on_trial("apart") ? 2 : SIZE_MAX;
-  if (pass.occupancy.jobs().size() >= most) {
-    live.waiting.reason = "its turn";
-    return;
-  }
   if (!is_due(live, pass)) {
     if (fill_gaps(live, pass)) return;
     live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
@@ -348,7 +342,7 @@ bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
 void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
                       Pass& pass) {
   ADHEX_CHECK(!pass.occupancy.jobs().contains(live.id));  // Or it would be counted twice.
-  if (!is_on_trial("compact")) plan = refined(live.demand, std::move(plan), live.run.placement);
+  plan = refined(live.demand, std::move(plan), live.run.placement);
   std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);

@@ -10,7 +10,6 @@
 #include "base/first_touch.hpp"
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
-#include "base/trial.hpp"
 #include "os/crash_note.hpp"
 
 namespace adhex::os {
@@ -121,10 +120,8 @@ Usage ComputePool::usage() {
 }
 
 ComputePool::Group* ComputePool::neediest() {
-  static const bool elder_first = is_on_trial("elder");
   Group* best = nullptr;
   for (auto& [id, group] : groups_) {
-    if (elder_first && !group.waiting.empty()) return &group;
     if (!group.waiting.empty() && (best == nullptr || group.used < best->used)) best = &group;
   }
   return best;

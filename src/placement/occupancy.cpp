@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/trial.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/work_meter.hpp"
@@ -207,7 +206,6 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
 }
 
 bool Occupancy::has_queue_beside(const LiveJob& live) const {
-  if (is_on_trial("alone") || is_on_trial("apart")) return false;
   return std::ranges::any_of(waiting_,
                              [&](JobId id) { return id != live.id && !jobs_.contains(id); });
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/sizes.hpp"
-#include "base/trial.hpp"
 #include "placement/cuts.hpp"
 #include "placement/disk_room.hpp"
 #include "placement/search.hpp"
@@ -92,11 +91,6 @@ std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy
                                  double entitled) const {
   const std::size_t blocks = live.demand.blocks.size();
   const double threads = std::min<double>(entitled, blocks);
-  if (is_on_trial("apart")) {
-    std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::idle);
-    nodes.resize(std::min(nodes.size(), (occupancy.uses().size() + 1) / 2));
-    return plan_on(live, std::move(nodes));
-  }
   std::optional<Plan> best;
   if (occupancy.idle_threads() >= threads) {
     best = plan_on(live, occupancy.candidates(live.job, Occupancy::Scope::idle));
