@@ -221,7 +221,7 @@ def _frozen(array: NDArray[Any]) -> NDArray[Any]:
     if not isinstance(base, np.ndarray):
         return array
     part = np.asarray(array[tuple(slice(None if stride else 1) for stride in array.strides)])
-    own = np.ndarray(
-        part.shape, part.dtype, part.tobytes("A"), order="F" if np.isfortran(part) else "C"
-    )
+    is_large = part.nbytes > 2**24 and part.flags.forc and part.dtype.kind in "fiu"
+    copied = _core.copy_to_bytes(part) if is_large else part.tobytes("A")
+    own = np.ndarray(part.shape, part.dtype, copied, order="F" if np.isfortran(part) else "C")
     return np.broadcast_to(own, array.shape)

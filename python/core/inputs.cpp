@@ -3,6 +3,7 @@
 #include <pybind11/numpy.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
+#include <sys/mman.h>
 
 #include "core/gil.hpp"
 #include "formats/arrays/axis_names.hpp"
@@ -17,6 +18,7 @@
 #include "formats/job/record.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
+#include "formats/parallel.hpp"
 #include "model/equation.hpp"
 #include "setup/cutters/electrodes.hpp"
 
@@ -181,6 +183,25 @@ std::map<std::string, std::string> parameter_units(const std::optional<std::stri
   return units;
 }
 
+/// Of a contiguous array. NumPy's tobytes() is slow on large ones, with one thread and small pages.
+py::bytes copy_to_bytes(const py::buffer& array) {
+  constexpr std::size_t part = std::size_t{2} << 20;
+  const py::buffer_info info = array.request();
+  const auto size = static_cast<std::size_t>(info.size * info.itemsize);
+  py::bytes copy(nullptr, size);
+  char* const out = PyBytes_AS_STRING(copy.ptr());
+  void* pages = out;
+  std::size_t room = size;
+  if (std::align(part, part, pages, room) != nullptr)
+    madvise(pages, room / part * part, MADV_HUGEPAGE);
+  formats::parallel_for((size + part - 1) / part, 0, [&](std::size_t number) {
+    const std::size_t first = number * part;
+    std::memcpy(out + first, static_cast<const char*>(info.ptr) + first,
+                std::min(part, size - first));
+  });
+  return copy;
+}
+
 }  // namespace
 
 void bind_inputs(py::module_& module) {
@@ -201,6 +222,7 @@ void bind_inputs(py::module_& module) {
   module.def("hash_of", [](const py::buffer& values) {
     return formats::hash_in_memory(borrow(values)).hex();
   });
+  module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
   module.def("refuse_mesh_of_text", formats::refuse_mesh_of_text);
   module.def("with_tables_unit", formats::with_tables_unit);

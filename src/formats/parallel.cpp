@@ -1,5 +1,7 @@
 #include "formats/parallel.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
 #include <map>
@@ -8,6 +10,16 @@
 #include <vector>
 
 namespace adhex::formats {
+namespace {
+
+int usable_cores() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0
+             ? CPU_COUNT(&allowed)
+             : static_cast<int>(std::thread::hardware_concurrency());
+}
+
+}  // namespace
 
 void parallel_for(std::size_t count, int threads, const std::function<void(std::size_t)>& work) {
   std::atomic<std::size_t> next = 0;
@@ -24,8 +36,7 @@ void parallel_for(std::size_t count, int threads, const std::function<void(std::
       }
     }
   };
-  const std::size_t wanted =
-      threads > 0 ? threads : std::min(std::thread::hardware_concurrency(), 16U);
+  const std::size_t wanted = threads > 0 ? threads : std::min(usable_cores(), 16);
   {
     std::vector<std::jthread> others;
     for (std::size_t i = 1; i < std::min(wanted, count); ++i) others.emplace_back(take_turns);

@@ -50,7 +50,7 @@ bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes;
 /// users' jobs while the first of them is about to end.
 bool awaits_its_turn(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
   const std::optional<double> wait = seconds_until_unshared(plan, occupancy);
-  return wait && *wait < patience(expected_seconds(live, plan, occupancy));
+  return live.run.epoch == 0 && wait && *wait < patience(expected_seconds(live, plan, occupancy));
 }
 
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
@@ -317,19 +317,28 @@ bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
   if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
     return false;
+  if (joins_own_job(live, pass)) return true;
   std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
-  // It is out of turn, so it leaves memory for the jobs whose turn will come. Only a user who is
-  // alone may run a pair of jobs that take all.
-  const bool may_take_all = pass.fair >= occupancy.threads() && occupancy.jobs().size() == 1;
-  for (const bool takes_all : {false, true}) {
-    if (!plan || (takes_all && !may_take_all)) break;
-    const auto wanted = takes_all ? wanted_ : halves_for(*plan, wanted_);
-    if (shortage_of(live, *plan, occupancy, wanted).lost > 0) continue;
-    begin(live, std::move(*plan), wanted, pass);
-    return true;
+  // It is out of turn, so it leaves memory for the jobs whose turn will come.
+  const auto wanted = plan ? halves_for(*plan, wanted_) : wanted_;
+  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0) {
+    blocks_held_ += live.demand.blocks.size();
+    return false;
   }
-  blocks_held_ += live.demand.blocks.size();
-  return false;
+  begin(live, std::move(*plan), wanted, pass);
+  return true;
+}
+
+/// A user who has the cluster alone may run both jobs of a pair, and so take all the memory.
+bool Scheduler::joins_own_job(LiveJob& live, Pass& pass) {
+  const Occupancy& occupancy = pass.occupancy;
+  if (pass.fair < occupancy.threads() || occupancy.jobs().size() != 1 ||
+      !occupancy.jobs().begin()->second->run.shares.front().is_paired) {
+    return false;
+  }
+  std::optional<Plan> plan = placer_.on_all(live, occupancy);
+  return plan && shortage_of(live, *plan, occupancy).lost == 0 &&
+         place(live, std::move(plan), pass);
 }
 
 bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
@@ -436,6 +445,7 @@ bool Scheduler::some_node_may_return() {
 
 /// A job that can soon have the memory of short jobs leaves that of the longer ones alone.
 void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  if (awaits_its_turn(live, plan, occupancy)) return wanted_.clear();
   std::map<NodeName, std::uint64_t> tight;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];
@@ -443,8 +453,7 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
     if (use.reserved + plan.weights[node].least() > use.capacity().memory) tight[name] = 0;
   }
   const double wait = seconds_until_it_fits(plan, occupancy);
-  if (!gains_by_half(live, plan, occupancy) || awaits_its_turn(live, plan, occupancy))
-    tight.clear();
+  if (!gains_by_half(live, plan, occupancy)) tight.clear();
   squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
 }
 

@@ -56,6 +56,7 @@ class Scheduler {
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
   bool fill_gaps(placement::LiveJob& live, Pass& pass);
+  bool joins_own_job(placement::LiveJob& live, Pass& pass);
   bool place(placement::LiveJob& live, std::optional<placement::Plan> plan, Pass& pass);
   void begin(placement::LiveJob& live, placement::Plan plan,
              const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);

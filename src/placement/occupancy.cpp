@@ -43,6 +43,10 @@ std::uint64_t disk_for(const control::Weight& weight, const Occupancy::Use& use)
   return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
 
+bool has_large_job(const Occupancy::Use& use) {
+  return !std::ranges::all_of(use.jobs, [](const auto& job) { return is_small(*job.second.live); });
+}
+
 }  // namespace
 
 bool is_small(const LiveJob& live) {
@@ -86,7 +90,7 @@ Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& liv
     if (holds_nodes(live)) {
       add(live);
     } else if (waiting_.size() < 2 && !live.run.active && !is_small(live) &&
-               live.waiting.want != Waiting::Want::nodes) {
+               live.demand.tape_of_all < 1 && live.waiting.want != Waiting::Want::nodes) {
       waiting_.push_back(id);
     }
   }
@@ -228,38 +232,42 @@ std::vector<Share> Occupancy::shares_of_all_spare(
   return shares;
 }
 
-/// Two jobs on the same nodes fill each other's waits, so each takes half of the memory, or as
-/// little more as it can do with. They have no spare, and the headroom holds a lost node's blocks
-/// instead.
+/// Two jobs on the same nodes fill each other's waits. So while others wait, a job takes half of
+/// the memory, or as little more as it can do with. The last in line takes what its partner has
+/// left.
 std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
     const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
-  const auto has_jobs = [this](const NodeName& node) { return !of(node).jobs.empty(); };
-  const bool is_second = wanted.empty() && std::ranges::any_of(plan.placement.nodes, has_jobs);
-  const bool others_wait = has_queue_beside(live);
-  if (is_small(live) || live.demand.tape_of_all >= 1 || !(others_wait || is_second))
-    return std::nullopt;
+  if (is_small(live) || live.demand.tape_of_all >= 1) return std::nullopt;
+  const std::vector<NodeName>& nodes = plan.placement.nodes;
+  const auto has_partner = [this](const NodeName& node) { return has_large_job(of(node)); };
+  std::vector<double> parts;
+  if (has_queue_beside(live)) {
+    parts = {0.5, 0.55, 0.6, 0.7};
+  } else if (wanted.empty() && std::ranges::any_of(nodes, has_partner)) {
+    parts = {1};
+  }
   double mean_least = 0;
   for (const control::Weight& weight : plan.weights)
-    mean_least += 1.0 * weight.least() / plan.weights.size();
-  std::vector<Share> shares = shares_of_all_spare(live, plan, {});
-  for (const double part : others_wait ? std::vector{0.5, 0.55, 0.6, 0.7} : std::vector{1.0}) {
+    mean_least += 1.0 * weight.least() / nodes.size();
+  for (const double part : parts) {
+    std::vector<Share> shares = shares_of_all_spare(live, plan, {});
     bool fits = true;
-    for (std::size_t node = 0; node < shares.size(); ++node) {
-      const NodeName& name = plan.placement.nodes[node];
-      const control::Weight& weight = plan.weights[node];
-      const std::uint64_t memory = of(name).capacity().memory;
+    for (std::size_t node = 0; node < nodes.size(); ++node) {
+      const std::uint64_t least = plan.weights[node].least();
+      const std::uint64_t memory = of(nodes[node]).capacity().memory;
       const std::uint64_t headroom = memory / headroom_divisor;
-      const std::uint64_t free =
-          minus(memory, of(name).reserved + (wanted.contains(name) ? wanted.at(name) : 0));
-      const auto usual =
-          std::min(static_cast<std::uint64_t>(part * (memory - headroom)), minus(free, headroom));
+      const std::uint64_t promised = wanted.contains(nodes[node]) ? wanted.at(nodes[node]) : 0;
+      const std::uint64_t free = minus(memory, of(nodes[node]).reserved + promised);
+      const auto usual = std::min<std::uint64_t>(part * (memory - headroom), minus(free, headroom));
+      // A pair leaves no spare, so the headroom holds a lost node's blocks.
+      const bool is_heir = live.run.epoch > 0 && least > cost::tolerated_lag * mean_least;
       Share& share = shares[node];
-      share.most_memory = within_limit(live.job, std::min(usual + headroom, free));
-      const double crowding = live.run.epoch > 0 ? std::max(weight.least() / mean_least, 1.0) : 1;
-      share.memory = std::min(
-          {weight.ample, share.most_memory,
-           static_cast<std::uint64_t>(crowding > cost::tolerated_lag ? crowding * usual : usual)});
-      fits = fits && share.memory >= weight.least();
+      share.most_memory = 0;
+      const std::uint64_t most = within_limit(live.job, std::min(usual + headroom, free));
+      share.memory =
+          is_heir ? std::min(plan.weights[node].ample, most) : std::min(share.memory, usual);
+      share.is_paired = has_partner(nodes[node]) || share.memory < plan.weights[node].ample;
+      fits = fits && share.memory >= least;
     }
     if (fits && slowdown(live.demand, plan.weights, shares) <= 1) return shares;
   }

@@ -43,7 +43,7 @@ class Occupancy {
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
 
-  /// Whether another large job waits for memory or for its turn.
+  /// Whether another large job whose tiles sleep waits, for memory or for its turn.
   bool has_queue_beside(const LiveJob& live) const;
   /// Those that it counts.
   const std::map<JobId, const LiveJob*>& jobs() const { return jobs_; }
@@ -98,7 +98,7 @@ class Occupancy {
   NodeName leader_;
   std::map<NodeName, Use> uses_;
   std::map<JobId, const LiveJob*> jobs_;
-  std::vector<JobId> waiting_;  ///< Two of the large jobs that wait, if there are so many.
+  std::vector<JobId> waiting_;  ///< Two such jobs, if there are so many.
 };
 
 /// Whether the job's placement still reserves memory and threads.

@@ -36,17 +36,6 @@ std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& 
   return candidates;
 }
 
-/// All nodes that are up. Where jobs run in pairs, each counts on half of every node, the spare
-/// too. If one took more of a node that is empty just now, the next would overload that node.
-std::vector<Candidate> parts_of_all(const LiveJob& live, const Occupancy& occupancy) {
-  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
-  if (!occupancy.has_queue_beside(live) && 2 * occupancy.idle_threads() >= occupancy.threads())
-    return nodes;
-  for (Candidate& node : nodes)
-    node.threads = std::min(node.threads, occupancy.of(node.name).capacity().threads / 2.0);
-  return nodes;
-}
-
 }  // namespace
 
 double cramping(const Plan& plan, const LiveJob& live, const Occupancy& others) {
@@ -102,8 +91,18 @@ std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy
   };
   if (best && recomputes(*best) < cost::worth_waiting) return best;
   // Part of every node may be the same share of the threads, with far more memory.
-  std::optional<Plan> wide = plan_on(live, parts_of_all(live, occupancy));
+  std::optional<Plan> wide = on_all(live, occupancy);
   return !best || (wide && recomputes(*wide) <= 1) ? wide : best;
+}
+
+/// If one job of a pair took more of a node that is empty just now, the next would overload it.
+std::optional<Plan> Placer::on_all(const LiveJob& live, const Occupancy& occupancy) const {
+  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
+  if (occupancy.has_queue_beside(live) || 2 * occupancy.idle_threads() < occupancy.threads()) {
+    for (Candidate& node : nodes)
+      node.threads = std::min(node.threads, occupancy.of(node.name).capacity().threads / 2.0);
+  }
+  return plan_on(live, std::move(nodes));
 }
 
 /// A pool divides its time evenly, so a newcomer takes more than the gaps. It therefore keeps off

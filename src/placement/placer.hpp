@@ -27,6 +27,8 @@ class Placer {
   /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
   /// Otherwise on nodes with that many, where it slows others least.
   std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
+  /// On all nodes that are up. If others run or wait, it counts on half of each, the spare too.
+  std::optional<Plan> on_all(const LiveJob& live, const Occupancy& occupancy) const;
   /// In the time that other jobs leave unused, on the slackest nodes that have `entitled` threads.
   std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
                               double entitled) const;

@@ -17,9 +17,10 @@ struct Share {
   std::uint64_t memory = 0;  ///< Already within the job's memory_per_node.
   std::uint64_t disk = 0;
   int threads = 1;
-  /// What it could give to a lost node's blocks as well; 0 if a spare would take them.
+  /// What it could give to a lost node's blocks as well; 0 if a spare or the headroom would.
   std::uint64_t most_memory = 0;
-  ADHEX_FIELDS(memory, disk, threads, most_memory)
+  bool is_paired = false;  ///< Another large job takes about half of the threads' time.
+  ADHEX_FIELDS(memory, disk, threads, most_memory, is_paired)
 };
 
 /// Why the epoch before ended.

@@ -208,6 +208,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     if (problem.sleeps) {
       // The saver codes the gradient against a copy of it.
       print.fixed += padded * wanted;
+      print.between_folds += at_folds;  // Rounded values are coded to under half their size.
       // Paths are followed before the reverse pass, in the room of its arrays and of one save.
       const std::uint64_t unused = 2 * padded * wanted + samples + at_folds;
       print.fixed += std::max(memory_of_paths(block), unused) - unused;

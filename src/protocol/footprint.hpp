@@ -22,7 +22,7 @@ struct MemoryNeeds {
   std::uint64_t ample = 0;
   /// The part of `fixed`, and so of `ample`, that a node holds only once for all its blocks.
   std::uint64_t shared = 0;
-  /// The part of `fixed` that only a save between two folds needs.
+  /// The part of `fixed` that only a save between two folds needs, or one of a dense run.
   std::uint64_t between_folds = 0;
 
   /// The least with which it runs at all.

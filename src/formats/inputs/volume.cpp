@@ -78,7 +78,13 @@ void Volume::read(const Box& part, const Box& frame, double* out) const {
   for (int axis = 2; axis > along; --axis) stride *= frame.extent(axis);
   Box starts = part;
   starts.hi[along] = part.lo[along] + 1;
+  const bool interleaved =
+      components_ > 1 && along == 2 && strides_[2] == components_ * strides_[3];
   starts.for_each([&](Index voxel) {
+    if (interleaved) {
+      return read_line(address(voxel), 3, part.extent(2) * components_,
+                       out + frame.index(voxel) * components_, 1);
+    }
     for (int c = 0; c < components_; ++c) {
       read_line(address(voxel) + c * strides_[3], along, part.extent(along),
                 out + frame.index(voxel) * components_ + c, stride);

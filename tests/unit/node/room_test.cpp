@@ -324,6 +324,17 @@ TEST_F(FillingDisks, InputsThatComeSideBySideLeaveRoomForTheFirstResult) {
   EXPECT_TRUE(is_asked_for_input(50));
 }
 
+TEST_F(FillingDisks, LendRoomForInputsAheadOfTheirJobOnlyWhileNoJobCouldMissIt) {
+  const auto lends = [&] { return ask(alice, jobs::BorrowRoom{20 * mebibyte}).is_lent; };
+  EXPECT_TRUE(lends());
+  EXPECT_FALSE(lends());
+  pass(20s);
+  const JobId id = submit(alice, with_result_of(64, 1000));
+  EXPECT_FALSE(lends());
+  ask(alice, jobs::ChangeJob{id, jobs::ChangeJob::Action::cancel});
+  EXPECT_TRUE(lends());
+}
+
 TEST_F(FillingDisks, InputsWaitForNoRemovalUnlessThatCouldNotHelpAfterThem) {
   inputs_ = 50;  // Those of released results.
   pass(12s);

@@ -176,6 +176,63 @@ TEST(Sharing, TwoBandedGradientsRecomputeOnceWhereOneDenseTapeFits) {
   }
 }
 
+/// Sixteen machines and a spare. One gradient's dense tape would fill them.
+class Pairs : public ::testing::Test, public FakeCluster {
+ protected:
+  Pairs() : FakeCluster({.nodes = 17, .threads = 4, .memory = std::uint64_t{12800} << 20}) {
+    stage.duty = 0.7;
+  }
+
+  void submit_in_turn(int users, int jobs) {
+    for (int job = 0; job < jobs; ++job)
+      submit({std::to_string(job % users)}, larchmont_gradient({512, 512, 256}, {4, 4, 4}));
+  }
+  static bool recomputes_once(const Stage::Start& start) {
+    return !saves::CheckpointPlan(start.assignment).whole().work.advances_again;
+  }
+};
+
+TEST_F(Pairs, RunOnAllNodesInTheirOrderAndAreNotRestarted) {
+  submit_in_turn(4, 8);
+  ASSERT_TRUE(wait(8).released);
+  for (JobId id = 3; id <= 7; ++id) {
+    ASSERT_EQ(stage.starts[id].size(), 1U) << id;
+    const Stage::Start& start = stage.starts[id].front();
+    EXPECT_TRUE(recomputes_once(start)) << id;
+    EXPECT_EQ(start.assignment.shares.size(), 17U);
+    EXPECT_LE(start.assignment.shares[0].memory, std::uint64_t{6400} << 20);
+    EXPECT_TRUE(start.assignment.shares[0].is_paired);
+    EXPECT_GE(start.time, stage.starts[id - 1].front().time);
+  }
+}
+
+TEST_F(Pairs, GiveUpNoMemoryToAThirdOnMachinesThatAreSlowerThanTheirModel) {
+  stage.duty = 0.2;
+  submit_in_turn(4, 6);
+  ASSERT_TRUE(wait(6, 30min).released);
+  for (JobId id = 2; id <= 5; ++id) EXPECT_EQ(stage.starts[id].size(), 1U) << id;
+}
+
+TEST_F(Pairs, GoOnAtOnceWithoutASpareAndStillRecomputeOnce) {
+  submit_in_turn(4, 8);
+  start_of(4, 1, 5min);
+  world.run_for(3s);
+  kill("n9");
+  for (const JobId id : {3, 4}) EXPECT_TRUE(recomputes_once(start_of(id, 2, 3s))) << id;
+  start_of(submit(alice, small_job), 1, 1s);
+}
+
+TEST_F(Pairs, OfOneUsersSweepMakeWayForAnotherUser) {
+  submit_in_turn(1, 8);
+  EXPECT_TRUE(recomputes_once(start_of(4, 1, 5min)));
+  EXPECT_EQ(status(3).summary.state, JobState::running);
+  world.run_for(3s);
+  const std::size_t begun = stage.starts.size();
+  const JobId id = submit(alice, larchmont_gradient({512, 512, 256}, {4, 4, 4}));
+  start_of(id, 1, 5min);
+  EXPECT_EQ(stage.starts.size(), begun + 1);
+}
+
 TEST(Sharing, AJobKeepsRoomForALostNodesBlocksOnlyIfNoSpareWouldTakeThem) {
   const auto room_for_more = [](int nodes) {
     FakeCluster cluster({.nodes = nodes});

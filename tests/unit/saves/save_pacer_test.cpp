@@ -44,13 +44,14 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
 
 TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   constexpr int rounds = 320;
-  const auto saves_between_folds = [](double save_seconds) {
+  const auto saves_between_folds = [](double save_seconds, int tenths = 4, bool is_paired = false) {
     SavePacer pacer({});
+    if (is_paired) pacer.share_nodes();
     Report report{.save_seconds = save_seconds};
     std::set<std::uint32_t> ordered;
     std::uint32_t recorded = 0;
-    for (int tenth = 0; tenth < 4 * rounds; ++tenth) {  // A fold comes every 12.8 s.
-      report.fastest_tick = rounds + tenth / 4;
+    for (int tenth = 0; tenth < tenths * rounds; ++tenth) {  // With 4, a fold comes every 12.8 s.
+      report.fastest_tick = rounds + tenth / tenths;
       const std::uint32_t next = pacer.plan(tenth * 100ms, {{rounds, 32, 1}, 0}, report, recorded);
       if (std::cmp_greater_equal(report.fastest_tick, next)) ordered.insert(recorded = next);
     }
@@ -59,6 +60,8 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   };
   EXPECT_GT(saves_between_folds(0.5), 8);
   EXPECT_LE(saves_between_folds(3), 1);
+  EXPECT_GT(saves_between_folds(0.5, 2), 8);
+  EXPECT_LE(saves_between_folds(0.5, 2, true), 1) << "so does a job that shares its nodes";
 }
 
 TEST(SavePacer, AfterRepeatedFaultsItsFirstSaveIsAtAFoldUnlessTheLastEpochSavedNothing) {
