@@ -1,6 +1,6 @@
 """Forty users keep a running cluster busy with jobs of 512 blocks, while a node dies every minute.
 
-    python3 bench/soak.py CLUSTER_FILE [--seconds 900] [--kill COMMAND --start COMMAND] [ARGUMENT...]
+    python3 bench/soak.py CLUSTER_FILE [--seconds 900] [--kill CMD --start CMD] [ARGUMENT...]
 
 It fails if a job does, if a digest is not that of the undisturbed job, or if the leader changes
 though its node lives. The nodes die in a random order, each once before any dies again. In the

@@ -16,10 +16,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
 
+import adhex
 import numpy as np
 from numpy.typing import NDArray
-
-import adhex
 
 T = TypeVar("T")
 Array = NDArray[np.float64]
