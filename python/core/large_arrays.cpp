@@ -25,7 +25,7 @@ class FreedArrays {
   }
 
   void count_users(int change) {
-    if ((users_ += change) > 0) return;
+    if (users_.fetch_add(change) + change > 0) return;
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock) return;
     for (Kept& kept : kept_) std::free(take_out(kept));

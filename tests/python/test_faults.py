@@ -180,11 +180,11 @@ def test_a_run_keeps_a_result_whose_pieces_are_away(
     fetch = adhex.Future._fetch
     with lasting_cluster(tmp_path / "cluster", nodes=1) as lab:
 
-        def without_pieces(future: adhex.Future) -> adhex.Result:
+        def without_pieces(future: adhex.Future, **options: Any) -> adhex.Result:
             for piece in lab.data("n0").glob(f"pieces-*/**/precious-{future.id}-*"):
                 piece.unlink()
             lab.restart("n0")
-            return fetch(future)
+            return fetch(future, **options)
 
         monkeypatch.setattr(adhex.Future, "_fetch", without_pieces)
         with pytest.raises(adhex.RefusedError, match=r"cluster\.future\(1\)"):
