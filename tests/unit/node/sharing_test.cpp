@@ -222,6 +222,21 @@ TEST_F(Pairs, GoOnAtOnceWithoutASpareAndStillRecomputeOnce) {
   start_of(submit(alice, small_job), 1, 1s);
 }
 
+TEST_F(Pairs, OfFitsUseTheThreadsThatCoarseStepsLeave) {
+  Job fit = as_fit(larchmont_gradient({512, 512, 256}, {4, 4, 4}), 20);
+  fit.fit.unknowns.push_back({"sigma_t", {"sigma_t"}, {0.01, 1}});
+  fit.inputs[fit::guess_name("sigma_t")].resize(fit.problem.blocks.size());
+  fit.fit.staged = fit.fit.automatic = true;
+  fit.fit.timed_beats = 1;
+  fit.fit.coarse = {{4, 4, 4}, 0.1, 4, 0.5, {4, 4, 1}};
+  const std::array ids{submit(alice, fit), submit(bob, fit)};
+  start_of(ids[1], 1, 10s);
+  for (const JobId id : ids) {
+    EXPECT_TRUE(stage.starts[id].back().assignment.shares[0].is_paired);
+    EXPECT_TRUE(recomputes_once(stage.starts[id].back()));
+  }
+}
+
 TEST_F(Pairs, OfOneUsersSweepMakeWayForAnotherUser) {
   submit_in_turn(1, 8);
   EXPECT_TRUE(recomputes_once(start_of(4, 1, 5min)));
