@@ -43,6 +43,10 @@ Run together on one core, a dense job packed for 2.44 and 2.23 s, and 128 tiny b
 - Telling the codec the adjoint's grain (e206b679) changed neither bytes nor time.
 - The bounds took the ventricles' searches of tables only from 0.52 to 0.39 s, since finding them reads the mask. **A sleeping block is not free:** it still reads that, and trades signals every eight steps.
 
+## On real machines
+In a forward job on 16 machines of 4 cores, the kernel's main loop had 19% of one machine. Moving cells had 4.4%, and the codecs about as much. Both come to some 10 to 15 ns for each line of memory, by our estimate of the values.
+For the whole gradient, packing was 24 of a node's 210 busy core-seconds, and [the network](rounds.md) 43.
+
 ## Not built
 - **Packing as the wavefront leaves a plane.** A tile that is in the cache moves at 0.15 to 0.2 ns a value, a quarter of the time from memory. So this could save up to 35 of the 85 s, and it is the only way that we see to the aim.
   It would have to unpack in the wavefront too, since that is over half of the lines. A plane is an eighth of a tile, so the values would wait in a buffer, which gives part of the gain back. At most that is 2.5% of the job's processor time.

@@ -34,7 +34,8 @@ Two jobs of different mixes give **0.19 ms a packet and 8 ns a byte,** both ends
 
 ## First touches stop the network
 The long gaps hit all links of one machine at once, and were rare in forward jobs, which have no tape. Meanwhile an idle thread touches 4 to 5 GB of tape, which takes it 10 to 16 s.
-Each huge page takes 5 ms, and a packet passes through four threads on each machine. We think that they wait for the toucher's core in turn. A toucher on an otherwise idle machine did not stop its network, so that is not proved.
+In 113 of 127 such gaps that machine was touching for most of the time, where the others touched for half of it. Its touches took their usual 5 to 7 ms for a huge page.
+We guessed that a packet's four threads wait for the toucher's core in turn, so that a rest between touches would help. But neither a toucher on an idle machine, nor a model with a chain of threads on one host, showed such gaps. So no rest was built, and **a first job still has them.**
 
 We had believed that only a first job pays this. **A later job touched again for 4 to 9 s, and so did an epoch after a move.** Freed arrays were reused only at their exact size, and a miss released spare ones from the smallest up, at last the whole tape.
 Now an array within a factor of two is resized with `mremap`, and a small miss takes only its own size from a large spare.

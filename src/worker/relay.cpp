@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "base/hash.hpp"
 #include "sweep/team.hpp"
 
 namespace adhex::worker {
@@ -36,9 +37,11 @@ Relay::Relay(const model::Problem& problem, const Placement& placement, std::uin
 bool Relay::pays(int threads) const {
   if (const char* given = ::secure_getenv("ADHEX_RELAY"); given != nullptr && *given != '\0')
     return std::string_view(given) != "0";
+  constexpr std::size_t sampled_blocks = 512;  // Each takes some microseconds of the event thread.
+  const std::size_t one_in = 1 + node_of_.size() / sampled_blocks;
   std::size_t saved = 0;
   for (BlockId block = 0; block < node_of_.size(); ++block) {
-    if (!node_of_[block]) continue;
+    if (!node_of_[block] || mix(block) % one_in != 0) continue;
     std::set of_all{node_of_[block]};
     std::set of_faces = of_all;
     for_each_neighbour(block, [&](BlockId other) {
@@ -46,7 +49,7 @@ bool Relay::pays(int threads) const {
       of_all.insert(node_of_[other]);
       if (!has_stops(block, other)) of_faces.insert(node_of_[other]);
     });
-    saved += of_all.size() - of_faces.size();
+    saved += one_in * (of_all.size() - of_faces.size());
   }
   return static_cast<double>(saved) / static_cast<double>(nodes_) >=
          packets_worth_two_hops * threads;

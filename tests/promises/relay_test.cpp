@@ -135,6 +135,31 @@ TEST(Relaying, AnyPartitionAndPlacementGivesTheSameBits) {
   }
 }
 
+TEST(Relaying, NodesNeedNotAgreeOnIt) {
+  std::optional<ForceRelaying> force;
+  Rig rig(cut({}), 27);
+  std::map<bool, int> edges;  // By whether they went straight to their targets.
+  int sent = 0;
+  rig.world.network.tap = [&](sim::Message& packet) {
+    // A node chooses as it begins its epoch, and then greets its neighbours.
+    force.emplace(++sent % 3 != 0);
+    if (packet.channel != Channel::ghosts) return true;
+    const worker::GhostPacket decoded = worker::decode_ghosts(packet.bytes);
+    if (const auto* delivery = std::get_if<worker::Delivery>(&decoded.body)) {
+      for (const halo::Message& message : delivery->messages) {
+        const halo::Name& name = message.name;
+        if (std::ranges::count(name.direction, 0) < 2 &&
+            packet.from == fmt::format("n{}", name.source))
+          ++edges[packet.to == fmt::format("n{}", name.target)];
+      }
+    }
+    return true;
+  };
+  expect_outcome_of_one_node(rig, {});
+  EXPECT_GT(edges[false], 1000);
+  EXPECT_GT(edges[true], 1000);
+}
+
 TEST(Relaying, AStopThatRestartsChangesNoBit) {
   const ForceRelaying force(true);
   Rig rig(cut(sleepy_bar), 36);

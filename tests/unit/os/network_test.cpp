@@ -73,8 +73,9 @@ int sockets_that_traded(std::uint64_t bytes) {
   return count;
 }
 
-TEST_F(Network, NodesThatDialEachOtherAtOnceSendOnOneLink) {
-  b->learn("a", a);
+void expect_one_link_after_both_dial(TestNode& a, TestNode& b) {
+  a.learn("b", b);
+  b.learn("a", a);
   std::latch both(2);
   const auto dial = [&](TestNode& node, const NodeName& other) {
     node.on_host([&](Host& host) {
@@ -84,16 +85,24 @@ TEST_F(Network, NodesThatDialEachOtherAtOnceSendOnOneLink) {
     node.inbox().take();
   };
   std::thread first([&] { dial(a, "b"); });
-  dial(*b, "a");
+  dial(b, "a");
   first.join();
   const std::string text(10'000, 'x');
   for (int i = 0; i < 200; ++i) {
     a.send("b", text);
-    b->inbox().take();
-    b->send("a", text);
+    b.inbox().take();
+    b.send("a", text);
     a.inbox().take();
   }
   EXPECT_EQ(sockets_that_traded(100 * text.size()), 2);
+}
+
+TEST_F(Network, NodesThatDialEachOtherAtOnceSendOnOneLink) {
+  for (int race = 0; race < 10; ++race) {  // Either dial may win.
+    TestNode first(cluster, "a");
+    TestNode second(cluster, "b");
+    expect_one_link_after_both_dial(first, second);
+  }
 }
 
 TEST_F(Network, ANodeThatHasEndedIsKnownToBeDeadWithNothingSent) {
