@@ -8,6 +8,7 @@
 #include "driver/measures.hpp"
 #include "driver/register_names.hpp"
 #include "model/band/choice.hpp"
+#include "model/cancellation.hpp"
 #include "model/grain.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
@@ -165,7 +166,8 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
                                turning_tick);
   frame_digests_[now.first] = measured.digest;
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
-  const bool pauses = assignment_.pause == Pause::wanted && !state_.repeats_densely;
+  const bool pauses =
+      assignment_.pause == Pause::wanted && !state_.repeats_densely && !state_.repeats_wider;
   if (reverse && !pauses) co_await add_paths(now, measured, tick, passages);
   if (needs_dense_rerun(now, measured, passages)) {
     TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
@@ -213,6 +215,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.passage = passages[team];
+    const std::size_t count = reverse && has_plain_adjoint() ? differentiated(problem_).size() : 0;
+    for (std::size_t p = 0; p < count; ++p)
+      state.terms.push_back(totals.maxima.at(team * count + p));
     state.misfit_as_before = screened[team].misfit_as_before;
     state.sites = std::move(screened[team].sites);
   }
@@ -322,6 +327,18 @@ Routine Evaluator::pause(sweep::Totals& measured) {
   co_await stages_.run(std::move(seeding), measured, problem_.rounds());
 }
 
+/// A fit returns no gradient, so it can bear the rounding. A gradient job's is tested afterwards,
+/// but there is no such test for the gradient by an initial state.
+bool Evaluator::has_plain_adjoint() const {
+  if (!model::may_have_plain_adjoint(problem_)) return false;
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    if (!gradients_of_beat(problem_, beat).empty()) return false;
+  }
+  const JobKind kind = assignment_.job.kind;
+  return kind == JobKind::fit || (kind == JobKind::gradient && !state_.repeats_wider &&
+                                  model::plain_adjoint_may_suffice(problem_));
+}
+
 /// What a team has left to do of its beat, once the forward pass has been `measured`.
 Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& measured,
                            bool reverse) const {
@@ -336,8 +353,10 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
     if (has_summed_outputs(problem_.beats[number])) ops.emplace_back(sweep::TakeTotals{pull});
     // A gradient that is handed out must match the reference's, whose adjoint is not rounded.
     const double coarser = assignment_.job.kind == JobKind::fit ? width_.grain : 1;
-    ops.emplace_back(sweep::Reverse{pull, coarser * adjoint_scale(assignment_.job, problem_, number,
-                                                                  sums, measured.bands.at(team))});
+    ops.emplace_back(sweep::Reverse{
+        pull,
+        coarser * adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team)),
+        has_plain_adjoint()});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});

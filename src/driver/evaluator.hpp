@@ -74,6 +74,7 @@ class Evaluator {
   /// Runs the opening of these forward passes, and leaves their rest in `ops`.
   Routine find_far_beats(const Batch& batch, TeamOps& ops);
   Routine pause(sweep::Totals& measured);
+  bool has_plain_adjoint() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
 

@@ -24,11 +24,12 @@ double* BlockState::values(Vector vector, int field) const {
 halo::Field BlockState::field(Vector vector, int number) {
   const int errors = number + fields(Vector::state);  // Only a wide adjoint has so many.
   return halo::Field(values(vector, number),
-                     errors < fields(vector) ? values(vector, errors) : nullptr, &parity(vector));
+                     errors < exchanged_fields(vector) ? values(vector, errors) : nullptr,
+                     &parity(vector));
 }
 
 void BlockState::append_to(halo::Payload& payload, Vector vector) {
-  for (int f = 0; f < fields(vector); ++f) {
+  for (int f = 0; f < exchanged_fields(vector); ++f) {
     const auto& state = equation_.states[f % fields(Vector::state)];
     payload.arrays.push_back(
         {field(vector, f), state.coupled, vector == Vector::state ? state.initial : 0});

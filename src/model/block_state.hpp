@@ -54,7 +54,16 @@ class BlockState {
   Parity& parity(Vector vector) { return vectors_[static_cast<int>(vector)].parity; }
   Guarded guarded(Vector vector) const;
 
+  /// Whether a wide adjoint's second fields hold something else than rounding errors. They are then
+  /// saved, but neither exchanged nor added to.
+  void set_plain_adjoint(bool plain) { plain_adjoint_ = plain; }
+  bool has_plain_adjoint() const { return plain_adjoint_; }
+
  private:
+  int exchanged_fields(Vector vector) const {
+    return fields(plain_adjoint_ ? Vector::state : vector);
+  }
+
   struct Arrays {
     std::vector<double*> starts;
     std::size_t length = 0;
@@ -68,6 +77,7 @@ class BlockState {
   const Cells& cells_;
   halo::Layout layout_;
   std::array<Arrays, 3> vectors_;
+  bool plain_adjoint_ = false;
 };
 
 }  // namespace adhex::model

@@ -79,6 +79,13 @@ class Stepper {
   virtual void advance_tangent(Round round, std::vector<Sample>& samples,
                                std::vector<Sample>& tangents) = 0;
 
+  /// From the next start_adjoint() on, a wide adjoint keeps no rounding errors. See
+  /// cancellation.hpp.
+  virtual void set_plain_adjoint(bool plain) { ADHEX_CHECK(!plain); }
+  /// After such a pass: for each differentiated parameter, the largest size of an owned cell's
+  /// terms.
+  virtual Values largest_terms() const { return {}; }
+
   /// Zeroes the adjoint and the gradient's accumulators.
   virtual void start_adjoint() = 0;
   /// An owned vector of what each cell's adjoint is scaled by. Beats with EndStates need it.

@@ -27,11 +27,13 @@ struct BeatState {
   std::vector<fit::Front> sites;           ///< In a fit's search. See fit/site_fronts.hpp.
   double signal_weight = 0;                ///< As trace_weight, after smoothing.
   double repolarisation_weight = 0;        ///< As `weight`.
+  Values terms;  ///< Of a plain adjoint, for each parameter. See model/cancellation.hpp.
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
-               passage, sites, signal_weight, repolarisation_weight)
+               passage, sites, signal_weight, repolarisation_weight, terms)
   std::uint32_t unwritten_fields() const {
-    if (repolarisation_weight != 0) return 0;
-    return signal_weight != 0 ? 1 : sites.empty() ? 3 : 2;
+    if (!terms.empty()) return 0;
+    if (repolarisation_weight != 0) return 1;
+    return signal_weight != 0 ? 2 : sites.empty() ? 4 : 3;
   }
 };
 
@@ -120,7 +122,8 @@ struct JobState {
   std::optional<Verification> verification;
   int coarse_evaluations = 0;         ///< Finished ones, in all of a fit's searches.
   std::optional<LostSite> lost_site;  ///< The last in the search that is under way.
-  /// The job's gradient was too small for the band's far edges, and is being computed again.
+  /// The job's gradient was too small for the band's far edges or for a plain adjoint, and is being
+  /// computed again.
   bool repeats_wider = false;
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,

@@ -347,7 +347,13 @@ Routine Block::run(const Reverse& op) {
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
   const std::span<const double> final_pull = outputs_->on_final_states(pull);
   if (problem_->beats[passes_->beat()].states) get(op.pull);  // So that it is checked once more.
+  stepper_->set_plain_adjoint(op.plain);
   co_await passes_->reverse(std::move(seeds), final_pull, gradient, op.scale);
+  if (op.plain) {
+    const Values terms = stepper_->largest_terms();
+    totals_.maxima.resize(context_.team.number * terms.size());
+    totals_.maxima.insert(totals_.maxima.end(), terms.begin(), terms.end());
+  }
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   Parity stored = 0;  // A scatter-add leaves zeros in the ghosts, so the owned cells have it all.
   for (auto& entry : gradient.padded) {

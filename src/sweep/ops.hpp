@@ -122,7 +122,9 @@ struct Reverse {
   std::string pull;
   /// The pull's size, by which the adjoint is rounded: see adjoint_grain.hpp. With 0 it is not.
   double scale = 0;
-  ADHEX_FIELDS(pull, scale)
+  /// Whether a wide adjoint is to be plain. Maxima: each team's Stepper::largest_terms(), in turn.
+  bool plain = false;
+  ADHEX_FIELDS(pull, scale, plain)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.

@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
-from model_jobs import assert_matches_reference, save
+from cancelling_jobs import random_job
+from harness import adhex, lasting_cluster, read_result, wait_until
+from model_jobs import assert_matches_reference, save, write
 
 CELLS, STEPS = 300, 12000
 
@@ -58,3 +60,74 @@ def test_so_does_that_of_two_long_beats_that_pull_against_each_other(tmp_path):
         ],
     }
     assert_matches_reference(tmp_path, job)
+
+
+def saved_job(folder, seed):
+    job, _ = random_job(seed)
+    for name in job["differentiate"]:
+        job["model"][name] = save(folder, name, job["model"][name])
+    job["beat"] = [
+        beat | {key: save(folder, f"{key}{n}", beat[key]) for key in ("receivers", "cotangent")}
+        for n, beat in enumerate(job["beat"])
+    ]
+    return job
+
+
+# A plain adjoint leaves the first four 5e-12 to 8e-11 off, and suffices for the others.
+@pytest.mark.parametrize("seed", [3012, 3028, 3210, 3217, 3047, 3072, 3138, 3142, 3148, 3357])
+def test_so_do_those_that_cancel_to_any_degree(seed, tmp_path):
+    assert_matches_reference(tmp_path, saved_job(tmp_path, seed))
+
+
+@pytest.mark.xfail(strict=True, reason="each beat's gradient is rounded before they are added")
+def test_so_does_that_of_two_beats_that_leave_under_a_ten_thousandth(tmp_path):
+    assert_matches_reference(tmp_path, saved_job(tmp_path, 3247))
+
+
+def test_only_a_gradient_that_cancels_is_computed_again_with_a_wide_adjoint(tmp_path):
+    def contributions(name, second_beat):
+        job = saved_job(tmp_path, 3148)
+        job["grid"]["blocks"] = [2, 1, 1]
+        save(tmp_path, "cotangent1", second_beat * np.load(tmp_path / "cotangent0.npy"))
+        results = []
+        for threads in (1, 4):  # With four, the beats run side by side.
+            out = tmp_path / f"{name}{threads}"
+            adhex("run", write(tmp_path, name, job), "--threads", threads, "--out", out)
+            results.append(read_result(out))
+        assert results[0]["digest"] == results[1]["digest"]
+        return results[0]["receipt"]["applied"]
+
+    # Each pass exchanges as many values, but for a wide reverse pass, which has twice as many.
+    assert contributions("opposed", -0.9999) / contributions("alike", 1) == pytest.approx(2.5, 0.02)
+
+
+def test_a_recovery_remembers_terms_that_cancelled_before_its_save(tmp_path):
+    n = np.arange(4000)
+    burst = (-1.0) ** n * np.exp(-(((n - 3800) / 30) ** 2))
+    cotangent = save(tmp_path, "cotangent", [burst + 1e-6 * np.sin(0.1 * n)])
+    source = {"center": [100, 100, 0], "radius": 0.2, "frequency": 150, "amplitude": 1}
+    job = {
+        "kind": "gradient",
+        "differentiate": ["speed"],
+        "grid": {"shape": [200, 200, 1], "spacing": 1, "blocks": [3, 1, 1]},
+        "time": {"dt": 1e-4, "steps": len(n)},
+        "model": {"name": "acoustic"},
+        "beat": [{"stimulus": [source], "receivers": [[120, 110, 0]], "cotangent": cotangent}],
+        "resources": {"save_every": 200},
+    }
+    file = write(tmp_path, "job", job)
+    with lasting_cluster(tmp_path / "cluster", nodes=3) as cluster:
+        clean = cluster.result(cluster.submit(file), tmp_path / "clean")
+        number = cluster.submit(file)
+
+        def has_saved_the_burst():
+            status = cluster.json("status", number)
+            return status["saved_phase"] == "reverse" and status["saved_step"] < 3600
+
+        wait_until(has_saved_the_burst)
+        cluster.cut_power()
+        for node in cluster.nodes:
+            cluster.restart(node)
+        result = cluster.result(number, tmp_path / "disturbed")
+    assert result["recoveries"]
+    assert (result["digest"], result["receipt"]) == (clean["digest"], clean["receipt"])

@@ -133,6 +133,27 @@ def test_jax_checks_the_gradient_of_a_stencil_models_traces(local: adhex.Cluster
         adhex.jax.activation_maps(job, ["speed"], local)
 
 
+def test_a_pass_that_pauses_gives_the_jobs_gradient_where_its_terms_cancel(
+    local: adhex.Cluster,
+) -> None:
+    pulse = {"center": [8, 0, 0], "radius": 0.2, "frequency": 150, "amplitude": 1}
+    beat = {"receivers": [[17.3, 0, 0]], "stimulus": [pulse]}
+    speed = np.random.default_rng(0).uniform(1350, 1500, (40, 1, 1))
+    job = {
+        "kind": "forward",
+        "grid": {"spacing": 1, "periodic": [True, False, False]},
+        "time": {"dt": 1e-4, "steps": 4000},
+        "model": {"name": "acoustic", "speed": speed},
+        "beat": [beat],
+    }
+    traces = adhex.jax.traces(job, ["speed"], local)
+    summed = job | {"kind": "gradient", "beat": [beat | {"cotangent": np.ones((1, 4000))}]}
+    np.testing.assert_array_equal(
+        jax.grad(lambda x: traces(x)[0].sum())(speed),
+        local.run(adhex.Job(summed)).gradient("speed"),
+    )
+
+
 def test_a_pass_that_pauses_returns_no_map_that_blew_up(local: adhex.Cluster) -> None:
     pacing = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 10}
     keys = {

@@ -117,7 +117,19 @@ struct Wide {
   }
 };
 
-ADHEX_INLINE void gather_group(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
+ADHEX_INLINE Lanes magnitude(Lanes a) { return larger(a, -a); }
+
+ADHEX_INLINE void gather_plain(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
+  const std::ptrdiff_t i = reverse.gather.start + along;
+  const Live live(reverse.gather.live, i);
+  double* adjoint = reverse.adjoints[0] + i;
+  const Group sums = sums_at(reverse.taps, reverse.window + along);
+  for_each_vector([&](int place) {
+    changes.replace(adjoint + place, live(place, load(adjoint + place) + sums.at(place)));
+  });
+}
+
+ADHEX_INLINE void gather_wide(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
   double* adjoint = reverse.adjoints[0] + i;
@@ -308,6 +320,7 @@ struct Compiled {
   }
 
   /// Adds the taped slopes times the adjoints to the gradients, for the group at cell i.
+  template <Arithmetic arithmetic>
   ADHEX_INLINE static void accumulate(const Reverse& reverse, std::ptrdiff_t i,
                                       const double* slopes, const Live& live,
                                       RunningParities& parities) {
@@ -317,29 +330,51 @@ struct Compiled {
       const double* adjoint = reverse.adjoints[s] + i;
       const double* error = reverse.errors[s] + i;
       fetch_ahead(sums);
-      fetch_ahead(sum_errors);
+      if (arithmetic != Arithmetic::plain) fetch_ahead(sum_errors);
       fetch_ahead(slopes);
       for_each_vector([&](int place) {
         parities.tape.add(load(slopes + place));
         const Lanes slope = live(place, load(slopes + place));
         Wide sum{load(sums + place), load(sum_errors + place)};
-        sum.add_product(slope, {load(adjoint + place), load(error + place)});
+        if constexpr (arithmetic == Arithmetic::wide) {
+          sum.add_product(slope, {load(adjoint + place), load(error + place)});
+        } else {
+          sum.value = fused(slope, load(adjoint + place), sum.value);
+        }
+        if constexpr (arithmetic == Arithmetic::plain_with_terms)
+          sum.error = fused(magnitude(slope), load(error + place), sum.error);
         parities.accumulators.replace(sums + place, sum.value);
-        parities.accumulators.replace(sum_errors + place, sum.error);
+        if (arithmetic != Arithmetic::plain)
+          parities.accumulators.replace(sum_errors + place, sum.error);
       });
       slopes += group;
     });
   }
 
+  ADHEX_INLINE static void note_peaks(const Reverse& reverse, std::ptrdiff_t i,
+                                      LaneParity& changes) {
+    for (int s = 0; s < states; ++s) {
+      double* peaks = reverse.errors[s] + i;
+      fetch_ahead(peaks);
+      for_each_vector([&](int place) {
+        const Lanes size = magnitude(load(reverse.adjoints[s] + i + place));
+        changes.replace(peaks + place, larger(size, load(peaks + place)));
+      });
+    }
+  }
+
   /// The pointwise part for the group at cell i. The adjoints of its sums go to `window`.
+  template <Arithmetic arithmetic>
   ADHEX_INLINE static void reverse_group(const Reverse& reverse, std::ptrdiff_t i, double* window,
                                          RunningParities& parities) {
+    constexpr bool wide = arithmetic == Arithmetic::wide;
     double* const* adjoints = reverse.adjoints;
     const Places places({adjoints[0], adjoints[0], adjoints, reverse.parameters}, {}, i);
     const Live live(reverse.pointwise.live, i);
     const double* tape = tape_at(reverse.tape, i - reverse.pointwise.cells.begin);
     places.fetch();
-    accumulate(reverse, i, tape + taped_inputs * group, live, parities);
+    if (arithmetic == Arithmetic::plain_with_terms) note_peaks(reverse, i, parities.vector);
+    accumulate<arithmetic>(reverse, i, tape + taped_inputs * group, live, parities);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) {
         if (n >= first_parameter) return load(places.inputs[n] + place);
@@ -347,40 +382,55 @@ struct Compiled {
       };
       unroll<taped_inputs>([&](auto n) { parities.tape.add(input_at(n)); });
       auto next = step_with_partials(input_at, reverse.dt);  // If const, GCC 12 keeps it in memory.
+      Lanes values[states];
       Wide adjoint[states];
       unroll<states>([&](auto s) {
-        adjoint[s] = {load(places.outputs[s] + place), load(reverse.errors[s] + i + place)};
+        values[s] = load(places.outputs[s] + place);
+        if (wide) adjoint[s] = {values[s], load(reverse.errors[s] + i + place)};
       });
+      const auto pull = [&](auto n) {
+        return wide ? pull_back_wide<n>(next, +adjoint) : Wide{pull_back<n>(next, +values)};
+      };
       unroll<states>([&](auto s) {
-        const Wide pulled = pull_back_wide<s>(next, +adjoint);
-        parities.vector.replace(places.outputs[s] + place, adjoint[s].value,
-                                live(place, pulled.value));
+        const Wide pulled = pull(s);
+        parities.vector.replace(places.outputs[s] + place, values[s], live(place, pulled.value));
+        if (!wide) return;
         parities.vector.replace(reverse.errors[s] + i + place, adjoint[s].error,
                                 live(place, pulled.error));
       });
-      const Wide of_sum = pull_back_wide<states + stencil_input>(next, +adjoint);
+      const Wide of_sum = pull(Constant<states + stencil_input>{});
       store(window + place, live(place, of_sum.value));
-      store(window + reverse.to_errors + place, live(place, of_sum.error));
+      if (wide) store(window + reverse.to_errors + place, live(place, of_sum.error));
     });
   }
 
   /// The two parts take short turns, since one waits for memory and the other for arithmetic.
-  [[gnu::flatten]] static void reverse(const Reverse& given) {
+  template <Arithmetic arithmetic>
+  [[gnu::flatten, gnu::noinline]] static void reverse_with(const Reverse& given) {
+    constexpr bool wide = arithmetic == Arithmetic::wide;
     const Reverse reverse = given;
     RunningParities parities;
     for (std::ptrdiff_t along = 0; along < reverse.count; along += group) {
       double* window = reverse.window + along;
       if (works_at(reverse.pointwise, along)) {
-        reverse_group(reverse, reverse.pointwise.start + along, window, parities);
+        reverse_group<arithmetic>(reverse, reverse.pointwise.start + along, window, parities);
       } else {
         for_each_vector([&](int place) {
           store(window + place, Lanes{});
-          store(window + reverse.to_errors + place, Lanes{});
+          if (wide) store(window + reverse.to_errors + place, Lanes{});
         });
       }
-      if (works_at(reverse.gather, along)) gather_group(reverse, along, parities.vector);
+      if (!works_at(reverse.gather, along)) continue;
+      wide ? gather_wide(reverse, along, parities.vector)
+           : gather_plain(reverse, along, parities.vector);
     }
     parities.add_to(*reverse.parities);
+  }
+
+  static void reverse(const Reverse& given, Arithmetic arithmetic) {
+    if (arithmetic == Arithmetic::wide) return reverse_with<Arithmetic::wide>(given);
+    if (arithmetic == Arithmetic::plain) return reverse_with<Arithmetic::plain>(given);
+    reverse_with<Arithmetic::plain_with_terms>(given);
   }
 
   static constexpr bool homogeneous = requires { requires Model::homogeneous; };

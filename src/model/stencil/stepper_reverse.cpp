@@ -3,6 +3,7 @@
 #include "model/stencil/stepper.hpp"
 
 #include "base/two_sum.hpp"
+#include "model/cancellation.hpp"
 
 namespace adhex::model::stencil {
 
@@ -46,18 +47,22 @@ Reverse StencilStepper::reverse_at(int step, std::span<double> slot, const Windo
 void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
   const Tape::Slot slot = tape_.release(round);
   const Wavefront wavefront(layout_, round.steps);
-  const Windows windows(layout_, wavefront, taps_, seams_.data());
+  const bool wide = !state_.has_plain_adjoint();
+  const Windows windows(layout_, wavefront, taps_, seams_.data(), wide);
   std::vector<Parities> parities(wavefront.tiles());
   wavefront.sweep([&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
     Reverse reverse = reverse_at(round.first_step + stage, slot.values, windows, visit);
     reverse.parities = &parities[visit.tile];
     windows.take_seam(visit);
-    kernels_.reverse(reverse);
+    const bool is_sampled = (round.first_step + stage) % steps_of_a_term == 0;
+    kernels_.reverse(reverse, wide         ? Arithmetic::wide
+                              : is_sampled ? Arithmetic::plain_with_terms
+                                           : Arithmetic::plain);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
-    reverse.parities->vector.lanes[0] ^=
-        receivers_.add(stage, seeds, {begin, end}, reverse.adjoints[0], reverse.errors[0]);
+    reverse.parities->vector.lanes[0] ^= receivers_.add(
+        stage, seeds, {begin, end}, reverse.adjoints[0], wide ? reverse.errors[0] : nullptr);
   });
   state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
@@ -74,16 +79,38 @@ Parity StencilStepper::fold(Fields& padded_gradient) {
     double* errors = gradient_errors_[p];
     layout_.for_each(cells_, [&](auto at, auto i) {
       double total = gradient[i];
-      double error = errors[at];
+      double error = state_.has_plain_adjoint() ? 0 : errors[at];
       add_keeping_error(total, error, sums[at]);
       add_keeping_error(total, error, std::exchange(error, 0));
       replace(gradient[i], total, of_gradient);
       replace(sums[at], 0, of_accumulators);
-      replace(errors[at], error, of_accumulators);
+      if (!state_.has_plain_adjoint()) replace(errors[at], error, of_accumulators);
     });
   }
   accumulators_parity_ ^= of_accumulators;
   return of_gradient;
+}
+
+// The stencil takes the second state's adjoint to the first's. The slower that is, the more its
+// taps cancel.
+Values StencilStepper::largest_terms() const {
+  double norm = 0;
+  for (const double weight : weights_) norm += std::abs(weight);
+  const double* const* peaks = of(Vector::adjoint).fields.data() + info_.states.size();
+  Values largest;
+  for (const double* terms : gradient_errors_) {
+    if (terms == nullptr) continue;
+    double most = 0;
+    cells_.for_each_run(cells_.owned(), [&](const CellRun& run) {
+      const std::ptrdiff_t first = layout_.offset(run.first);
+      for (std::ptrdiff_t at = first; at < first + run.count; ++at) {
+        const double slowness = peaks[0][at] > 0 ? norm * peaks[1][at] / peaks[0][at] : 0;
+        most = std::max(most, terms[at] * (1 + slowness));
+      }
+    });
+    largest.push_back(steps_of_a_term * most);
+  }
+  return largest;
 }
 
 Values StencilStepper::accumulators() const {

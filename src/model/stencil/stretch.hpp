@@ -86,7 +86,9 @@ struct Stretch {
 /// sum, and the gather adds that to the first state's with the taps mirrored.
 ///
 /// An adjoint may be large and slow beside a fast wave, so that a gradient's terms cancel. So each
-/// is two doubles, a value and its rounding error.
+/// is two doubles, a value and its rounding error. A plain pass uses the errors' arrays for the
+/// sizes in cancellation.hpp instead: the adjoints' for their peaks, and the gradients' for their
+/// terms.
 struct Reverse {
   struct Part {
     std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
@@ -110,11 +112,13 @@ struct Reverse {
   Parities* parities;  ///< Its tile's.
 };
 
+enum class Arithmetic : std::uint8_t { wide, plain, plain_with_terms };
+
 struct Kernels {
   void (*advance)(const Stretch& stretch);
   /// Leaves the state as it was, so advance() follows it.
   void (*advance_tangent)(const Stretch& stretch, const Lines& tangent);
-  void (*reverse)(const Reverse& reverse);
+  void (*reverse)(const Reverse& reverse, Arithmetic arithmetic);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
   /// Whether the model says that its step is linear with no constant term, and starts from 0.
   bool homogeneous;

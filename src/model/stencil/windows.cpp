@@ -5,9 +5,10 @@
 namespace adhex::model::stencil {
 
 Windows::Windows(const Layout& layout, const Wavefront& wavefront, std::span<const Tap> taps,
-                 double* seams)
+                 double* seams, bool wide)
     : wavefront_(wavefront),
       seams_(seams),
+      parts_(wide ? 2 : 1),
       ring_(2 * layout.plane_reach() + 1),
       seam_(2 * layout.reach()),
       pitch_(round_up(seam_ + wavefront.tile_length(), page) + stagger),
@@ -39,11 +40,11 @@ double* Windows::at(const Visit& visit) const {
 }
 
 double* Windows::seam(const Visit& visit) const {
-  return seams_ + (visit.plane * wavefront_.stages() + visit.stage) * 2 * seam_;
+  return seams_ + (visit.plane * wavefront_.stages() + visit.stage) * parts_ * seam_;
 }
 
 void Windows::take_seam(const Visit& visit) const {
-  for (const int part : {0, 1}) {
+  for (int part = 0; part < parts_; ++part) {
     double* before = at(visit) + part * to_errors() - seam_;
     visit.tile == 0 ? std::fill_n(before, seam_, 0)
                     : std::copy_n(seam(visit) + part * seam_, seam_, before);
@@ -52,7 +53,7 @@ void Windows::take_seam(const Visit& visit) const {
 
 void Windows::leave_seam(const Visit& visit) const {
   if (visit.tile + 1 == wavefront_.tiles()) return;
-  for (const int part : {0, 1}) {
+  for (int part = 0; part < parts_; ++part) {
     const double* end = at(visit) + part * to_errors() + wavefront_.tile_length();
     std::copy_n(end - seam_, seam_, seam(visit) + part * seam_);
   }

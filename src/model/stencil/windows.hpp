@@ -16,7 +16,7 @@ class Windows {
  public:
   /// `seams` has room for seams() values.
   Windows(const Layout& layout, const Wavefront& wavefront, std::span<const Tap> taps,
-          double* seams);
+          double* seams, bool wide);
 
   static std::size_t seams(const Layout& layout, int stages);
   /// For the seams and one thread's rings, with any tiles.
@@ -38,6 +38,7 @@ class Windows {
 
   const Wavefront& wavefront_;
   double* seams_;
+  int parts_;  ///< The values, and their errors if they are wide.
   std::ptrdiff_t ring_;
   std::ptrdiff_t seam_;
   std::ptrdiff_t pitch_;  ///< From one window to the next.
