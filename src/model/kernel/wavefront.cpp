@@ -99,18 +99,10 @@ void Wavefront::for_each(const Visit& visit) const {
       const bool goes_on = i + 1 < count && strips[i + 1].below == i;
       Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr);
       const Range fronts = run.piece.fronts(stages());
-      static const int B = getenv("B") ? atoi(getenv("B")) : 1;
-      for (int first = fronts.begin; first < fronts.end; first += B) {
-        const int end = std::min(first + B, fronts.end);
-        if (run.below) pipeline.follow(i, end - 1, *run.below);
-        std::array<Front, 8> group;
-        for (int front = first; front < end; ++front) group[front - first] = front_at(run, front, B);
-        for (int n = 0; n < stages(); ++n) {
-          for (const Front& front : std::span(group).first(end - first)) {
-            if (front.busy.contains(n)) visit_stage(run, front, n, visit);
-          }
-        }
-        pipeline.pass(i, end - 1);
+      for (int front = fronts.begin; front < fronts.end; ++front) {
+        if (run.below) pipeline.follow(i, front, *run.below);
+        visit_front(run, front, visit);
+        pipeline.pass(i, front);
         plant_flip("flip-between-planes", run.x_carries);
       }
       run.note(run.x_carries);
@@ -124,34 +116,30 @@ void Wavefront::for_each(const Visit& visit) const {
 
 /// The stages that have a plane here share the fetching of the next one. At the strip's end, each
 /// stage fetches its share of the next strip as it visits the last plane.
-Wavefront::Front Wavefront::front_at(const Run& run, int front, int B) const {
+void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
   const Piece& piece = run.piece;
   const auto is_idle = [&](int n) { return !piece.planes_at(n).contains(front - n); };
   Range busy{0, stages()};
   while (is_idle(busy.begin)) ++busy.begin;
   while (is_idle(busy.end - 1)) --busy.end;
-  const Lookahead ahead = lookahead(run, front - busy.begin + B);
+  const Lookahead ahead = lookahead(run, front - busy.begin + 1);
   const bool drains = !piece.upper_cut && front + 1 >= piece.planes.end;
-  return {front, busy, ahead, drains};
-}
-
-void Wavefront::visit_stage(Run& run, const Front& at, int n, const Visit& visit) const {
-  const Piece& piece = run.piece;
-  const auto& [front, busy, ahead, drains] = at;
   const Range sharers = drains ? Range{0, stages()} : busy;
   const int share = (ahead.share.size() + sharers.size() - 1) / sharers.size();
+
+  for (int n = busy.begin; n < busy.end; ++n) {
     const Box& box = stages_[n].visited;
     const int x = front - n;
     const Range rows{std::max(run.rows.begin - n, box.lo[1]),
                      std::min(run.rows.end - n, box.hi[1])};
-    if (!has_plane(box, x) || rows.size() <= 0) return;
+    if (!has_plane(box, x) || rows.size() <= 0) continue;
     const bool at_lower_cut = piece.lower_cut && x == piece.planes_at(n).begin;
     const bool at_upper_cut = piece.upper_cut && x == piece.planes_at(n).end - 1;
     if (piece.is_seam() && at_lower_cut)
       pass_x_carries(run, *piece.lower_cut, slice(run, n, x - 1, rows));
 
     Slice slice = this->slice(run, n, x, rows);
-    if (slice.visited.size() == 0) return;
+    if (slice.visited.size() == 0) continue;
     if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
       slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
       slice.from_above = at_seam(*piece.lower_cut, x);
@@ -165,6 +153,7 @@ void Wavefront::visit_stage(Run& run, const Front& at, int n, const Visit& visit
                        .taped = ahead.taped - awake_.packed_start(x)};
     visit_slice(run, n, slice, visit);
     if (!piece.is_seam() && at_upper_cut) pass_x_carries(run, *piece.upper_cut, slice);
+  }
 }
 
 Slice Wavefront::slice(Run& run, int n, int x, Range rows) const {

@@ -55,13 +55,6 @@ class Wavefront {
     }
   };
 
-  struct Front {
-    int number = 0;
-    Range busy;  ///< The stages that have a plane there.
-    Lookahead ahead;
-    bool drains = false;  ///< Whether the strip is at its end.
-  };
-
   int stages() const { return static_cast<int>(stages_.size()); }
   std::size_t numbers() const { return pass_ == Pass::tangent ? 2 : 1; }  ///< In a cell's carry.
   std::size_t y_carries_size() const { return 4 * numbers() * rows_.width(); }
@@ -71,8 +64,7 @@ class Wavefront {
   std::vector<Stage> make_stages(int steps) const;
   Cuts make_cuts(Form form, int states, bool may_split) const;
   Run begin_strip(const Strip& strip, int number, const Strip* next) const;
-  Front front_at(const Run& run, int front, int B) const;
-  void visit_stage(Run& run, const Front& at, int n, const Visit& visit) const;
+  void visit_front(Run& run, int front, const Visit& visit) const;
   Slice slice(Run& run, int n, int x, Range rows) const;
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
