@@ -37,7 +37,7 @@ The machine was shared and busy, and had no counters of instructions. Runs with 
 | 48 x 48 x 24, 4 blocks, 6 iterations | 1 | 14 | 10.2 MB | 0.98, 1.00, 0.95, 1.08 | 0.25% |
 | the same | 4 | 14 | 10.2 MB | 0.99, 1.06, 0.99, 1.04 | 0.39% |
 
-The ratios' median is 0.995, and their noise is larger than the target of 3%, so the samples are the better figure. In the first case 58% of the samples had no frame of adhex's; of the others, the share is 0.7%. A run on a quiet machine failed to build, and was not repeated.
+The ratios' median is 0.995, and their noise is larger than the target of 3%, so the samples are the better figure. In the first case 58% of the samples had no frame of adhex's; of the others, the share is 0.7%. [A later run](cluster-archive.md#what-it-costs) was on a quiet machine.
 
 `archive/pace` skips iterations that are too quick to pay for their writes. Its costs for each object, piece and byte are guesses, within about three times of the samples. A fit of 0.13 s an iteration archived about one in five.
 

@@ -29,6 +29,25 @@ A restore uses the same path: its records have no save at all, so a damaged iter
 
 **The folder is not named for the cluster's id.** `cluster.toml` may be lost with the machines, and new machines seldom have the old names. So a new cluster may restore, if it has never had a job.
 
+## What it costs
+`bench/archive_cost.py` ran on a quiet 32-core AMD EPYC with a local disk, without and with an archive in turn, three times. These are seconds of wall time. Every digest agreed.
+
+| fit | a run | with its archive | medians' ratio | a lasting cluster | with its archive | medians' ratio |
+|---|---|---|---|---|---|---|
+| tiny | 7.44, 7.55, 6.89 | 7.62, 7.53, 7.07 | 1.01 | 4.78, 4.45, 4.45 | 4.84, 4.59, 4.39 | 1.03 |
+| many-blocks | 12.90, 13.30, 12.57 | 14.23, 13.70, 12.96 | 1.06 | 13.91, 13.61, 12.94 | 15.43, 13.64, 13.93 | 1.02 |
+| one-node | 11.00, 11.71, 10.69 | 10.67, 10.84, 10.84 | 0.99 | 11.52, 11.84, 11.13 | 11.72, 11.69, 11.98 | 1.02 |
+| four-nodes | 12.38, 12.07, 11.68 | 11.56, 11.93, 11.58 | 0.96 | 12.15, 12.30, 11.64 | 13.23, 12.75, 12.62 | 1.05 |
+
+All runs together took 2.3% longer, and 4.0% more processor time. By the median round that is 0.3% and 1.4%; the host held up the first round with an archive. The target is 3%, and single runs vary by more than that.
+
+So we also ran lasting clusters side by side on the same four busy cores, where drift hits all alike. The table has their processor time over that without an archive. The bucket was MinIO over TLS, whose own time is left out.
+
+| fit | in a folder | in a bucket |
+|---|---|---|
+| tiny | 1.033, 0.996, 1.017 | 1.068, 0.964, 1.008 |
+| four-nodes, with one thread each | 0.996, 0.998, 0.995 | 0.980, 1.008, 1.020 |
+
 ## What was tried against it
 A model wrote and ran all of this.
 

@@ -56,6 +56,8 @@ A model wrote and ran all of this, on one busy host.
 | 6 of 24 real nodes with 30 s of notice, all five keepers among them in half of 20 seeds | nothing lost; they left after 3.1 to 8.1 s |
 | the simulator's storms with lost zones and notices, 400 seeds with three zones and 200 with two | no promise broken |
 
+A later trial gave notice to all five keepers of 24 nodes that shared four overloaded cores. Nothing was lost, but they took 15 to 28 s.
+
 Those nodes held a few megabytes, on tmpfs. How much a node can hand on in 30 s over a real network was not measured. The simulator's keepers are fixed, so seats are tested on the model of etcd and on real nodes.
 
 ## Left
