@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, PROGRAM, ROOT, read_result
 
-TUTORIALS = ["first-fit.md", "commands.md", "python.md", "own-models.md"]
+TUTORIALS = ["first-fit.md", "predicting.md", "commands.md", "python.md", "own-models.md"]
 BLOCK = re.compile(r"(?:Save this as `(\S+)`[^\n]*\n\n)?^```(\w+)\n(.*?)^```", re.DOTALL | re.M)
 
 
@@ -48,6 +48,12 @@ def test_the_tutorials_in_order_in_one_shell(tmp_path: Path) -> None:
     assert found
     assert float(found[1]) == pytest.approx(0.09, rel=0.15)
     assert float(found[2]) == pytest.approx(0.3, rel=0.03)
+
+    found = re.search(r"the map is off by (\S+) ms, and the ECG by (\S+)%", printed)
+    assert found
+    assert float(found[1]) < 1
+    assert float(found[2]) < 10
+    assert (tmp_path / "heart/movie/voltage_0.pvd").exists()
 
     assert read_result(tmp_path / "kept")["digest"] == read_result(tmp_path / "truth")["digest"]
 
