@@ -58,6 +58,11 @@ def fit(seed: int, options: argparse.Namespace, cluster: adhex.Cluster) -> float
     clean = cluster.run(truth)
     key = "observed_repolarisation" if options.times else "observed_apd"
     values = clean.repolarisation() if options.times else clean.apd()
+    if options.wrong:
+        values = values + dice.normal(0, 100, values.shape) * (
+            dice.random(values.shape) < options.wrong
+        )
+        values = values.clip(10)
     recorded = {key: recording(values, options.noise, options.electrodes, dice)}
     bounds = {"tau_close": [50.0, 300.0]}
     if options.scar or options.times:
@@ -80,6 +85,7 @@ def fit(seed: int, options: argparse.Namespace, cluster: adhex.Cluster) -> float
         line += f" and {of_scale:.2f} of the conductivity's"
     print(
         f"{line}, residual {result.info['beats'][0]['repolarisation_rms']:.2f} ms, "
+        f"{len(result.info['beats'][0].get('repolarisation_set_aside', []))} set aside, "
         f"median trust {np.median(result['trust']):.2f}, "
         f"{result.info['history'][-1]['evaluations']} gradients, {time.monotonic() - began:.0f} s",
         flush=True,
@@ -92,6 +98,7 @@ def main() -> None:
     parser.add_argument("shape", choices=["disc", "hills"])
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 9], metavar=("FIRST", "LAST"))
     parser.add_argument("--noise", type=float, default=2.0, help="in ms")
+    parser.add_argument("--wrong", type=float, default=0, help="the share of wrong annotations")
     parser.add_argument("--electrodes", type=int, default=0, help="in place of a map")
     parser.add_argument("--guesses", type=float, nargs="+", default=[1.0], help="over the usual")
     parser.add_argument("--scar", action="store_true", help="also fit one, to activation times")

@@ -112,9 +112,8 @@ std::optional<fit::RepolarisationMisfit> pooled_repolarisation(const model::Prob
     held_out.add_square(found->held_out_rms);
     usual.add(found->usual);
     variance += weight * weight / std::max(found->findings->points, 1.0);
-    pooled.weight += weight;
   }
-  if (pooled.weight == 0) return std::nullopt;
+  if (variance == 0) return std::nullopt;
   pooled.rms = fitted.root().value_or(0);
   pooled.held_out_rms = held_out.root();
   pooled.pull = std::sqrt(variance);

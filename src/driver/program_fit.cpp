@@ -74,8 +74,7 @@ Routine Program::add_up(Ops ops, Values& sums) {
 
 void Program::accept_screening() {
   for (std::size_t beat = 0; beat < beats_.size(); ++beat) {
-    const std::optional<fit::Findings>& found = beats_[beat].outcome.findings;
-    if (found) state_.set_aside[beat] = found->set_aside;
+    if (beats_[beat].outcome.findings) state_.set_aside[beat] = points_set_aside(beats_[beat]);
   }
 }
 

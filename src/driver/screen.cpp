@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "driver/measures.hpp"
+#include "fit/set_aside.hpp"
 #include "fit/site_fronts.hpp"
 #include "saves/job_state.hpp"
 
@@ -46,13 +47,18 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
   co_await stages.run(std::move(ops), before, tick);
 
   before.screenings.resize(stages.teams());
+  before.repolarisation_screenings.resize(stages.teams());
+  std::vector<fit::PointList> lists;
   ops.clear();
   for (int team = 0; team < stages.teams(); ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
     fit::Screening& screening = before.screenings[team];
     screening.screen_gathered(fit::sets_aside(beat));
+    fit::Screening& later = before.repolarisation_screenings[team];
+    later.screen_gathered(fit::sets_aside(beat));
+    lists.push_back(fit::joined_points(screening.set_aside(), later.set_aside()));
     ops.push_back(
-        {sweep::SetAside{screening.set_aside()}, sweep::Measure{given_alignment(beat, smoothing)}});
+        {sweep::SetAside{lists.back()}, sweep::Measure{given_alignment(beat, smoothing)}});
   }
   sweep::Totals after;
   co_await stages.run(std::move(ops), after, tick);
@@ -64,15 +70,12 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     largest_shift = std::max(largest_shift, std::abs(shift));
     screened[team].misfit_as_before.reset();
     screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);
-    const fit::Findings& found =
-        screened[team].findings.emplace(before.screenings[team].findings(shift));
+    screened[team].findings.emplace(before.screenings[team].findings(shift));
     if (beat.has_recorded_repolarisation()) {
-      fit::Screening& screening = before.repolarisation_screenings.at(team);
-      screening.screen_gathered(false);
       screened[team].of_repolarisation =
-          screening.findings(beat.shifts_repolarisation() ? shift : 0);
+          before.repolarisation_screenings[team].findings(beat.shifts_repolarisation() ? shift : 0);
     }
-    if (found.set_aside == set_aside[beat_of(team)]) continue;
+    if (lists[team] == set_aside[beat_of(team)]) continue;
     screened[team].misfit_as_before = least_misfit(beat, sums_of(before, team));
   }
 }

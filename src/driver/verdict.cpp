@@ -225,9 +225,13 @@ bool predicts_worse(const BeatOutcome& beat) {
 std::string set_aside(std::span<const BeatOutcome> beats) {
   std::uint64_t listed = 0;
   std::uint64_t suspects = 0;
+  const auto count = [&](const std::optional<fit::Findings>& found) {
+    listed += found ? found->set_aside.size() : 0;
+    suspects += found ? found->suspects : 0;
+  };
   for (const BeatOutcome& beat : beats) {
-    listed += beat.findings ? beat.findings->set_aside.size() : 0;
-    suspects += beat.findings ? beat.findings->suspects : 0;
+    count(beat.findings);
+    if (beat.repolarisation) count(beat.repolarisation->findings);
   }
   if (listed == 0) return {};
   return fmt::format(" Set aside as wrongly annotated: {}{} point{}.", listed,

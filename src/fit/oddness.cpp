@@ -13,6 +13,8 @@ constexpr double deviation_per_median = 1.4826;
 /// Tissue may cause this many deviations of the neighbours' residuals, and never more than the time
 /// that a front takes from a point to its neighbours.
 constexpr double most_by_tissue = 8;
+/// ms/mm. Repolarisation has no front, so this slope takes the place of that time.
+constexpr double steepest_repolarisation = 20;
 /// Below this share of the usual conductivity a point may lie on a scar that delays it alone, so
 /// neighbours that agree say nothing against it.
 constexpr double slow_below = 0.86;
@@ -39,25 +41,34 @@ struct Setting {
   double difference = 0;  ///< From their median residual.
   double deviation = 0;   ///< Of their residuals.
   double crossing = 0;    ///< The longest simulated time from it to one of them.
+  double reach = 0;       ///< The longest distance to one of them, in mm.
 };
 
 Setting setting_of(const model::Residual& point, std::span<const model::Residual> points,
                    const Neighbours& neighbours) {
   std::array<double, neighbour_count> around{};
   double crossing = 0;
+  double reach = 0;
   for (std::size_t k = 0; k < neighbour_count; ++k) {
     const model::Residual& other = points[neighbours[k]];
     around[k] = other.value();
     crossing = std::max(crossing, std::abs(other.simulated - point.simulated));
+    double square = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double apart = other.position[axis] - point.position[axis];
+      square += apart * apart;
+    }
+    reach = std::max(reach, std::sqrt(square));
   }
   const double scatter = robust_deviation(around);
-  return {std::abs(point.value() - median(around)), scatter, crossing};
+  return {std::abs(point.value() - median(around)), scatter, crossing, reach};
 }
 
 }  // namespace
 
 std::vector<double> oddness(std::span<const model::Residual> points,
-                            std::span<const Neighbours> neighbours, bool whole) {
+                            std::span<const Neighbours> neighbours, bool whole,
+                            bool of_repolarisation) {
   std::vector<Setting> settings;
   std::vector<double> differences;  // At a weight of 1: a weight is the inverse of a variance.
   std::vector<double> crossings;
@@ -65,7 +76,8 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
     differences.push_back(setting.difference * std::sqrt(points[i].weight));
-    crossings.push_back(setting.crossing);
+    crossings.push_back(of_repolarisation ? steepest_repolarisation * setting.reach
+                                          : setting.crossing);
     conductivities.push_back(points[i].conductivity);
   }
   const double noise = deviation_per_median * median(differences);

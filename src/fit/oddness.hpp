@@ -13,6 +13,7 @@ namespace adhex::fit {
 /// or tissue could cause. Above 1 it is a wrong annotation. Unless the points are `whole`, some
 /// have been set aside, and neighbours that agree don't show that the tissue is even.
 std::vector<double> oddness(std::span<const model::Residual> points,
-                            std::span<const Neighbours> neighbours, bool whole);
+                            std::span<const Neighbours> neighbours, bool whole,
+                            bool of_repolarisation);
 
 }  // namespace adhex::fit

@@ -22,9 +22,8 @@ struct RepolarisationMisfit {
   std::optional<double> held_out_rms;
   /// The deviation of the misfit's derivative by a delay of all of them, for each ms of noise.
   double pull = 0;
-  double weight = 0;  ///< Its second derivative by that delay.
-  double usual = 0;   ///< How long they are, in ms.
-  ADHEX_FIELDS(rms, held_out_rms, pull, weight, usual)
+  double usual = 0;  ///< How long they are, in ms.
+  ADHEX_FIELDS(rms, held_out_rms, pull, usual)
 };
 
 /// What a gradient evaluation found.

@@ -21,14 +21,15 @@ struct Comparison {
   std::vector<Neighbours> neighbours;  ///< Of those that are kept, or empty if they are too few.
   std::vector<std::pair<Residual, double>> odd;  ///< Each with its oddness.
 
-  Comparison(Residuals points, bool rejects, const std::optional<Point>& spacing)
+  Comparison(Residuals points, bool rejects, const std::optional<Point>& spacing,
+             bool of_repolarisation)
       : kept(std::move(points)) {
     for (int round = 0; kept.size() >= fewest_screened; ++round) {
       std::vector<Point> positions;
       for (const Residual& point : kept) positions.push_back(point.position);
       neighbours = nearest_neighbours(positions, spacing);
-      if (!rejects || round == most_rounds || !reject(oddness(kept, neighbours, round == 0)))
-        return;
+      if (!rejects || round == most_rounds) return;
+      if (!reject(oddness(kept, neighbours, round == 0, of_repolarisation))) return;
     }
     neighbours.clear();
   }
@@ -79,7 +80,7 @@ void Screening::screen(Residuals points, bool rejects, const std::optional<Point
     if (!point.reached) measure(point, std::nullopt);
   }
   std::erase_if(points, [](const Residual& point) { return !point.reached; });
-  const Comparison fitted(std::move(points), rejects, spacing);
+  const Comparison fitted(std::move(points), rejects, spacing, of_repolarisation_);
   for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
   for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
   if (!fitted.neighbours.empty()) measure_sizes(fitted.kept);
@@ -150,6 +151,7 @@ void Screening::keep_oddest() {
 
 void Screening::add(const Screening& other) {
   most_ = std::max(most_, other.most_);
+  of_repolarisation_ = of_repolarisation_ || other.of_repolarisation_;
   gathered_.insert(gathered_.end(), other.gathered_.begin(), other.gathered_.end());
   oddest_.insert(oddest_.end(), other.oddest_.begin(), other.oddest_.end());
   keep_oddest();

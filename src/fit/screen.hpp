@@ -79,7 +79,8 @@ struct Findings {
 class Screening {
  public:
   Screening() = default;
-  explicit Screening(std::size_t most_set_aside) : most_(most_set_aside) {}
+  explicit Screening(std::size_t most_set_aside, bool of_repolarisation = false)
+      : most_(most_set_aside), of_repolarisation_(of_repolarisation) {}
 
   /// Screens these points against each other. Unless it `rejects`, it only measures them.
   /// `spacing` is as for nearest_neighbours().
@@ -130,13 +131,14 @@ class Screening {
   void keep_oddest();
 
   std::size_t most_ = 0;
+  bool of_repolarisation_ = false;
   std::vector<model::Residual> gathered_;
   std::vector<Suspect> oddest_;
   std::uint64_t suspects_ = 0;
   std::array<ExactSum, sums> sums_;
 
  public:
-  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_)
+  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_, of_repolarisation_)
 };
 
 }  // namespace adhex::fit

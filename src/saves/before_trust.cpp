@@ -13,8 +13,7 @@ Progress before_trust(Progress progress) {
   ending.textures.clear();
   state.optimiser = {};
   state.set_aside.clear();
-  for (const BeatState& beat : ending.beats)
-    state.set_aside.push_back(beat.outcome.findings.value_or(fit::Findings()).set_aside);
+  for (const BeatState& beat : ending.beats) state.set_aside.push_back(points_set_aside(beat));
   progress.state = encode_state(state);
   std::vector<std::string> names{sweep::Plant::recorded_name};
   for (const ItemId& item : progress.manifest.items) {

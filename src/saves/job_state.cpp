@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/codec.hpp"
+#include "fit/set_aside.hpp"
 #include "model/observables/observable.hpp"
 
 namespace adhex::saves {
@@ -62,6 +63,12 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   found.unreached = term.outcome.unreached;
   found.usual = std::sqrt(sums.repolarisation.simulated_square.value() / term.weight);
   return state;
+}
+
+fit::PointList points_set_aside(const BeatState& beat) {
+  const RepolarisationOutcome later = beat.outcome.repolarisation.value_or(RepolarisationOutcome());
+  return fit::joined_points(beat.outcome.findings.value_or(fit::Findings()).set_aside,
+                            later.findings.value_or(fit::Findings()).set_aside);
 }
 
 Bytes encode_state(const JobState& state) { return encode(state); }

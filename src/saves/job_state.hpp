@@ -130,6 +130,9 @@ struct JobState {
                repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider)
 };
 
+/// Of all its recordings, as in fit/set_aside.hpp.
+std::vector<std::uint64_t> points_set_aside(const BeatState& beat);
+
 Bytes encode_state(const JobState& state);
 /// The state of a job that has not begun, if `bytes` is empty.
 JobState decode_state(const Bytes& bytes);

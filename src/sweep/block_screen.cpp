@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "base/planted.hpp"
+#include "fit/set_aside.hpp"
 #include "fit/site_fronts.hpp"
 #include "model/parameter_names.hpp"
 #include "sweep/block.hpp"
@@ -52,7 +53,12 @@ bool are_enough(const std::vector<model::Residual>& points) {
 }  // namespace
 
 Routine Block::run(const SetAside& op) {
-  outputs_->time_loss().set_aside(op.points);
+  const auto set_aside = [&](model::Output kind) {
+    outputs_->time_loss(kind).set_aside(fit::points_of_kind(op.points, kind));
+  };
+  set_aside(model::Output::times);
+  if (problem_->beats[passes_->beat()].has_recorded_repolarisation())
+    set_aside(model::Output::repolarisation);
   co_return;
 }
 
@@ -91,24 +97,23 @@ Routine Block::run(const Screen& op) {
   if (fit::has_several_sites(beat)) co_await note_site_leads();
 }
 
-/// Recorded repolarisation is only measured, and none of it is set aside.
 fit::Screening Block::screen(const Screen& op, model::Output kind) const {
   const bool of_activation = kind == model::Output::times;
   const model::TimeLoss& loss = outputs_->time_loss(kind);
   const model::Beat& beat = problem_->beats[passes_->beat()];
-  fit::Screening screening(fit::most_set_aside(*problem_));
+  fit::Screening screening(fit::most_set_aside(*problem_), !of_activation);
   std::optional<Point> spacing;
   if (!loss.reads_ghosts() && !(of_activation && beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
   const bool gathers = of_activation && fit::gathers(*problem_, beat);
-  const bool rejects = of_activation && fit::sets_aside(beat);
+  const bool rejects = fit::sets_aside(beat);
   std::vector<model::Residual> pool;  // Of the tiles that are not screened alone.
   const Partition tiles = tiles_of(cells_->owned());
   tiles.blocks().for_each([&](Index place) {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
     auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), tile);
     std::erase_if(points, fit::takes_no_part);
-    note_conductivity(*problem_, *cells_, registers_, points);
+    if (of_activation) note_conductivity(*problem_, *cells_, registers_, points);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
     if (!spacing) model::join_pixels(points);
     if (!gathers && are_enough(points))

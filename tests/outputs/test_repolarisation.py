@@ -116,6 +116,8 @@ def test_jax_has_the_slopes_of_the_cells_that_repolarise(name):
         ("fit", {"repolarisation_cotangent": 1}, "a fit needs a recording"),
         ("fit", {"observed_apd": 0.03}, "observed_apd looks like seconds"),
         ("fit", {"observed_apd": np.where(NOISE > 1, 0, 30)}, "a value of 0 ms"),
+        ("fit", {"observed_apd": np.where(NOISE > 1, 9999, 30)}, "exactly 9999"),
+        ("gradient", {"observed_repolarisation": np.where(NOISE > 1, -999.9, 50)}, "exactly -999"),
         ("fit", {"observed_apd": 200}, "the run lasts 70 ms"),
     ],
 )

@@ -141,11 +141,11 @@ Json json_of(const std::vector<T>& items) {
 }
 
 /// An electrode by its row in the user's list, from 1, and a pixel by its cell.
-Json points_json(const model::Problem& problem, const model::Beat& beat,
+Json points_json(const model::Problem& problem, model::Observation recording,
                  const std::vector<std::uint64_t>& points) {
   Json list = Json::array();
   for (const std::uint64_t point : points) {
-    const bool electrode = beat.observation == model::Observation::electrodes;
+    const bool electrode = recording == model::Observation::electrodes;
     list.push_back(electrode ? Json(point + 1) : Json(problem.grid.box().cell(point)));
   }
   return list;
@@ -172,7 +172,11 @@ Json beats_json(const Result& result) {
     if (beat.trace_rms) list[i]["trace_correlation"] = json_of(beat.findings->trace_correlation);
     if (beat.signal_rms)
       list[i]["signal_correlation"] = json_of(beat.findings->signals.correlation);
-    list[i]["set_aside"] = points_json(problem, problem.beats[i], beat.findings->set_aside);
+    list[i]["set_aside"] =
+        points_json(problem, problem.beats[i].observation, beat.findings->set_aside);
+    if (!beat.repolarisation || !beat.repolarisation->findings) continue;
+    list[i]["repolarisation_set_aside"] = points_json(problem, problem.beats[i].of_repolarisation(),
+                                                      beat.repolarisation->findings->set_aside);
   }
   return list;
 }

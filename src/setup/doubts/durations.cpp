@@ -1,6 +1,28 @@
 #include "setup/doubts/pacing.hpp"
 
+#include <cmath>
+
 namespace adhex::setup {
+
+// Any other wild value is a wrong annotation, which a fit sets aside.
+std::optional<Doubt> doubt_repolarisation_marks(const Pacing& pacing) {
+  if (!pacing.beat.has_recorded_repolarisation()) return std::nullopt;
+  const RepolarisationCutter& cutter = pacing.cutter.repolarisation().value();
+  const Spread all = cutter.times().fitted();
+  const double run = pacing.problem.dt * pacing.problem.steps;
+  constexpr double least_mark = 999;
+  if (all.most - all.least <= run) return std::nullopt;
+  for (const double value : {all.most, all.least}) {
+    const bool is_round = value == std::round(value) || is_all_nines(value);
+    if (!is_round || std::abs(value) < std::max(least_mark, run)) continue;
+    return Doubt{"time-marks",
+                 fmt::format(R"({} has a value of exactly {:g}, which looks like a mark for )"
+                             R"("no time", since the run lasts {:g} ms)",
+                             cutter.name(), value, run),
+                 "Write NaN where nothing was recorded"};
+  }
+  return std::nullopt;
+}
 
 std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing) {
   // In ms. No action potential is as short as the first, in a run that needs as long as the second.

@@ -112,6 +112,7 @@ class Examination {
     raise(doubt_moves(beat.cutter.receiver_moves(), grid, beat.spec.key + ".receivers"));
     if (const auto& late = beat.cutter.repolarisation()) {
       raise(doubt_moves(late->moves(), grid, late->name()));
+      raise(doubt_repolarisation_marks(beat));
       if (job_.kind == JobKind::fit) raise(doubt_recorded_repolarisation(beat));
     }
     // The other doubts suppose that all fronts start at the stimuli, in tissue at rest.

@@ -68,6 +68,9 @@ double agreement(const std::vector<Site>& sites, const std::vector<Arrival>& som
                  const Grid& grid);
 
 std::optional<Doubt> doubt_time_marks(const Pacing& pacing);
+std::optional<Doubt> doubt_repolarisation_marks(const Pacing& pacing);
+/// As -999.9 and 99.99 are, also in single precision.
+bool is_all_nines(double value);
 std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing);
 std::optional<Doubt> doubt_direction(const Pacing& pacing);
 std::optional<Doubt> doubt_mirror_image(const Pacing& pacing);

@@ -106,12 +106,11 @@ class Suspect {
   Values times_;  ///< Of the others, sorted.
 };
 
-/// As -999.9 and 99.99 are, also in single precision.
+}  // namespace
+
 bool is_all_nines(double value) {
   return fmt::format("{:.6g}", value).find_first_not_of("-9.") == std::string::npos;
 }
-
-}  // namespace
 
 std::optional<Doubt> doubt_time_marks(const Pacing& pacing) {
   if (pacing.arrivals.empty()) return std::nullopt;
