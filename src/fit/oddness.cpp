@@ -13,8 +13,8 @@ constexpr double deviation_per_median = 1.4826;
 /// Tissue may cause this many deviations of the neighbours' residuals, and never more than the time
 /// that a front takes from a point to its neighbours.
 constexpr double most_by_tissue = 8;
-/// ms/mm. Repolarisation has no front, so this slope takes the place of that time.
-constexpr double steepest_repolarisation = 20;
+/// Repolarisation has no front. In place of that time, it may differ by this share for each mm.
+constexpr double steepest_repolarisation = 0.05;
 /// Below this share of the usual conductivity a point may lie on a scar that delays it alone, so
 /// neighbours that agree say nothing against it.
 constexpr double slow_below = 0.86;
@@ -76,8 +76,9 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
     differences.push_back(setting.difference * std::sqrt(points[i].weight));
-    crossings.push_back(of_repolarisation ? steepest_repolarisation * setting.reach
-                                          : setting.crossing);
+    crossings.push_back(of_repolarisation
+                            ? steepest_repolarisation * setting.reach * points[i].simulated
+                            : setting.crossing);
     conductivities.push_back(points[i].conductivity);
   }
   const double noise = deviation_per_median * median(differences);

@@ -45,6 +45,13 @@ void note_conductivity(const model::Problem& problem, const Cells& cells,
   }
 }
 
+void take_off(double offset, std::vector<model::Residual>& points) {
+  for (model::Residual& point : points) {
+    point.simulated -= offset;
+    point.recorded -= offset;
+  }
+}
+
 /// Those that no front reached can't be compared, but they bound what a block hands over.
 bool are_enough(const std::vector<model::Residual>& points) {
   return points.size() >= fit::fewest_screened;
@@ -113,7 +120,8 @@ fit::Screening Block::screen(const Screen& op, model::Output kind) const {
     const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
     auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), tile);
     std::erase_if(points, fit::takes_no_part);
-    if (of_activation) note_conductivity(*problem_, *cells_, registers_, points);
+    of_activation ? note_conductivity(*problem_, *cells_, registers_, points)
+                  : take_off(loss.offset_in(op.alignment), points);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
     if (!spacing) model::join_pixels(points);
     if (!gathers && are_enough(points))
