@@ -37,6 +37,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Steps, sources and gains for stencil models](stencil-accuracy.md)
 - [Losses on traces](traces.md)
 - [ECGs and electrograms](signals.md)
+- [Frames are written as they are made](movies.md)
+- [Repolarisation is a second crossing](repolarisation.md)
 - [Velocities in m/s](velocities.md)
 - [Models as plug-ins](plug-ins.md)
 - [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)

@@ -124,6 +124,12 @@ def check_gradient(case: Case, run: Run) -> None:
 def with_fitted_points(case: Case, run: Run, number: int) -> Beat:
     """The beat with only those times that the result says are in its loss."""
     beat, fit = case.beats[number], case.job["fit"]
+    if wrong := run.info["beats"][number].get("repolarisation_set_aside"):
+        kept, points = beat["later"]["observed"].copy(), np.transpose(wrong)
+        kept[points - 1 if points.ndim == 1 else np.ravel_multi_index(points, case.mesh.shape)] = (
+            np.nan
+        )
+        beat = beat | {"later": beat["later"] | {"observed": kept}}
     if "observed" not in beat or not (fit["screen"] or fit.get("held_out")):
         return beat
     times = np.full_like(beat["observed"], np.nan)
@@ -208,7 +214,7 @@ def check_fit(case: Case, run: Run) -> None:
         check_fits_loss(case, run, p)
 
 
-def check(case: Case) -> None:
+def check(case: Case) -> Run:
     run = Run(case, case.job)
     (check_fit if case.fit else check_gradient)(case, run)
 
@@ -217,6 +223,7 @@ def check(case: Case) -> None:
     memory = int(least + case.dice.pick(0.05, 0.3, 1) * (ample - least)) + 4096
     resources = {"save_every": case.dice.pick(0, 7, 40), "memory_per_node": memory}
     assert Run(case, case.job | {"resources": resources}).info["digest"] == run.info["digest"]
+    return run
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -234,6 +241,7 @@ def test_a_random_job_with_frames_states_and_repolarisation_follows_the_manual(
     seed: int, tmp_path: Path
 ) -> None:
     case = CaseWithOutputs(seed, tmp_path)
-    check(case)
-    if not case.fit:  # It has finite differences too.
+    arrays = check(case).arrays
+    # `verify` has finite differences too. It refuses a loss that no parameter moves.
+    if any(arrays[name].any() for name in arrays if name.startswith("grad_")):
         assert all(one["passed"] for one in command("verify", case, case.job)["checks"])
