@@ -148,7 +148,7 @@ Pictures pictures_of(const Result& result, const Canvases& canvases, int threads
   const Painter painter(result, canvases, threads);
   Pictures pictures{painter.findings(), painter.sources(), painter.view(), painter.figures()};
   if (result.job.problem.frame_count() > 0) pictures.script = player_script;
-  if (!pictures.view.empty()) pictures.script += viewer_script;
+  if (!pictures.view.empty()) pictures.script += Viewer::script();
   return pictures;
 }
 

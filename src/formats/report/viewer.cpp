@@ -4,6 +4,7 @@
 
 #include "formats/report/figure.hpp"
 #include "formats/report/html.hpp"
+#include "formats/viewer_script.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -107,5 +108,7 @@ std::string Viewer::html() const {
       escaped(scene.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)), options_, keys_,
       fmt::join(players_, ""), surface.detail());
 }
+
+std::string_view Viewer::script() { return viewer_script; }
 
 }  // namespace adhex::formats

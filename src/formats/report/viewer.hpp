@@ -22,6 +22,8 @@ class Viewer {
 
   /// Empty if there is nothing to show.
   std::string html() const;
+  /// The same in every report.
+  static std::string_view script();
 
  private:
   const Samples& samples_;
