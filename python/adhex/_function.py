@@ -146,7 +146,9 @@ class Function:
         return parts[0][np.newaxis] if len(parts) == 1 else np.stack(parts)
 
     def _gradient_names(self) -> list[str]:
-        return [f"grad_{name}" for name in self.parameters]
+        beats = range(len(as_list(self._job.keys["beat"])))
+        by_states = [f"grad_{name}_{beat}" for name in self._states for beat in beats]
+        return [f"grad_{name}" for name in self.parameters if name not in self._states] + by_states
 
     def _by_given_fibres(self, fields: Fields, gradient: Array) -> Array:
         """The engine's is by the unit fibre. A length of 0 or NaN is outside the tissue."""
