@@ -78,10 +78,11 @@ void run_cmake(std::vector<std::string> arguments, const fs::path& log) {
   bad_input("the model does not build: {}", first_error);
 }
 
+fs::path install_prefix() { return fs::canonical(os::this_program()).parent_path().parent_path(); }
+
 /// Returns the plug-in, which lies somewhere in `work`.
 fs::path compile(const fs::path& source, const fs::path& work) {
-  const fs::path prefix = fs::canonical(os::this_program()).parent_path().parent_path();
-  const fs::path package = prefix / "lib/cmake/adhex";
+  const fs::path package = install_prefix() / "lib/cmake/adhex";
   if (!fs::exists(package)) {
     fail("this adhex has been moved away from its headers: there is no {}", package.string());
   }
@@ -141,6 +142,9 @@ Json convert_cellml(const ImportOptions& options, const std::string& name) {
                       .arguments = {"-P", "-m", "adhex._cellml", answer, options.source, name},
                       .log = work.path() / "log"};
   std::ranges::copy(options.parameters, std::back_inserter(command.arguments));
+  // A build folder has its own Python package.
+  if (const fs::path beside = install_prefix() / "python"; fs::exists(beside / "adhex"))
+    command.environment = {"PYTHONPATH=" + beside.string()};
   if (!runs_well(command)) {
     std::ifstream lines(command.log);
     std::string last;

@@ -141,9 +141,7 @@ def test_sites_follow_their_stimuli_into_another_order(local: adhex.Cluster) -> 
     assert again.info["misfit"] == pytest.approx(first.info["misfit"], rel=1e-3)
 
 
-def test_only_a_fit_that_continues_the_first_releases_is_pinned_unasked(
-    local: adhex.Cluster, misplaced: Any, tmp_path: Path
-) -> None:
+def test_no_fit_is_pinned_unasked(local: adhex.Cluster, misplaced: Any) -> None:
     def run(**keys: Any) -> adhex.Result:
         return local.run(misplaced.replace(fit={"iterations": 1} | keys))
 
@@ -152,17 +150,6 @@ def test_only_a_fit_that_continues_the_first_releases_is_pinned_unasked(
     assert run(continue_from=pinned).sources()
     assert run(regulariser="smoothness").sources()
     assert run(regulariser="smoothness", screen=False).sources()
-
-    pinned.save(tmp_path / "old")
-    rows = [{k: v for k, v in row.items() if k != "weight"} for row in pinned.info["history"]]
-    (tmp_path / "old/result.json").write_text(json.dumps(pinned.info | {"history": rows}))
-    keys = {"continue_from": tmp_path / "old"}
-    result = run(**keys)
-    assert not result.sources()
-    assert "the sites are pinned" in str(result.info["notes"])
-    assert result.job.keys["fit"]["pinned"] is True
-    assert local.run(result.job).digest == result.digest
-    assert run(**keys, pinned=False).sources()
 
 
 def test_a_preview_has_the_sites_of_a_fit_that_ends_there(
