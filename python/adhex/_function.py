@@ -145,8 +145,8 @@ class Function:
         parts = [result.gradient(name) for name in self.parameters]
         return parts[0][np.newaxis] if len(parts) == 1 else np.stack(parts)
 
-    def _gradient_names(self) -> list[str]:
-        beats = range(len(as_list(self._job.keys["beat"])))
+    def _gradient_names(self, job: Job) -> list[str]:
+        beats = range(len(as_list(job.keys["beat"])))
         by_states = [f"grad_{name}_{beat}" for name in self._states for beat in beats]
         return [f"grad_{name}" for name in self.parameters if name not in self._states] + by_states
 

@@ -43,7 +43,8 @@ class Objective(Function):
         """The loss at `x`, and its gradient in the shape of `x`."""
         values = self._vector(x)
         fields = self._rows(values)
-        result = self._run(self._gradient_job(fields, **self._loss), self._gradient_names())
+        job = self._gradient_job(fields, **self._loss)
+        result = self._run(job, self._gradient_names(job))
         gradient = self._by_given_fibres(fields, self._gradient(result))
         if fields.size != gradient.size:
             gradient = gradient.sum(axis=(1, 2, 3))

@@ -224,9 +224,9 @@ class Simulation(Function, ABC):
     ) -> Result:
         seeded = self._gradient_job(fields, beat=[self._seeded(beat, cotangent)])
         if job is None:
-            return self._run(seeded, self._gradient_names())
+            return self._run(seeded, self._gradient_names(seeded))
         with self._running() as cluster:
-            return job.resume(cluster, seeded, self._gradient_names())
+            return job.resume(cluster, seeded, self._gradient_names(seeded))
 
     def _backward_calls(
         self, fields: Array, one: _Pass, cotangent: Array
