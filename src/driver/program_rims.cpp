@@ -69,31 +69,37 @@ void add_narrowing(sweep::Ops& ops) {
               fit::SumRegions{rim_name}});
 }
 
-/// Counts the rim's cells that have tissue further in, those of them whose trust is over
-/// `least_trust`, those of these that are slow, and those that are so even for a lone edge.
-sweep::Ops comparison(const Edge& edge, const fit::Settings& settings, const fit::Unknown& unknown,
-                      double least_trust) {
+/// Counts the rim's cells that have tissue further in, those of them whose trust is over a half,
+/// those of these that are slow, and those that are so even for a lone edge. Then it counts the
+/// same whatever their trust.
+sweep::Ops comparison(const Edge& edge, const fit::Settings& settings,
+                      const fit::Unknown& unknown) {
   sweep::Ops ops{Combine{speed_name, {}, 1}};
   ops.emplace_back(Pair{speed_name, quickening(unknown) > 0 ? Pair::product : Pair::quotient,
                         speed_name, unknown.targets.front()});
-  edge.add_within(edge.cells_in(rim_width), rim_name, ops);
-  ops.insert(ops.end(), {sweep::Look{speed_name, inner_name, edge.axis,
-                                     -edge.side * edge.cells_in(further_in)},
-                         Combine{mark_name, {{1, inner_name}}}});
-  add_narrowing(ops);
-  ops.emplace_back(Combine{mark_name, {{1, fit::trust_name_of(settings, unknown)}}, -least_trust});
-  add_narrowing(ops);
-  for (const double ratio : {least_rim_ratio, least_lone_ratio}) {
-    ops.emplace_back(Combine{mark_name, {{ratio, inner_name}, {-1, speed_name}}});
+  ops.emplace_back(
+      sweep::Look{speed_name, inner_name, edge.axis, -edge.side * edge.cells_in(further_in)});
+  for (const double least_trust : {0.5, -1.0}) {
+    edge.add_within(edge.cells_in(rim_width), rim_name, ops);
+    ops.emplace_back(Combine{mark_name, {{1, inner_name}}});
     add_narrowing(ops);
+    ops.emplace_back(
+        Combine{mark_name, {{1, fit::trust_name_of(settings, unknown)}}, -least_trust});
+    add_narrowing(ops);
+    for (const double ratio : {least_rim_ratio, least_lone_ratio}) {
+      ops.emplace_back(Combine{mark_name, {{ratio, inner_name}, {-1, speed_name}}});
+      add_narrowing(ops);
+    }
   }
   ops.emplace_back(fit::Drop{{rim_name, speed_name, inner_name, mark_name}});
   return ops;
 }
 
 /// By how many of the two ratios it is a rim: most of its recorded cells are slow, and enough of
-/// all. Both lists are the sums of comparison().
-int slowness_of(const Edge& edge, const Values& recorded, const Values& all) {
+/// all. `sums` are those of comparison().
+int slowness_of(const Edge& edge, std::span<const double> sums) {
+  const auto recorded = sums.first(sums.size() / 2);
+  const auto all = sums.last(sums.size() / 2);
   const auto is_enough = [&](double cells, double share) {
     return cells >= all[0] * std::min(share, enough_length / edge.length);
   };
@@ -154,11 +160,9 @@ Routine Program::check_rims() {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
       if (quickening(unknown) == 0) continue;
-      Values recorded;
-      Values all;
-      co_await add_up(comparison(edge, settings, unknown, 0.5), recorded);
-      co_await add_up(comparison(edge, settings, unknown, -1), all);
-      own = std::max(own, slowness_of(edge, recorded, all));
+      Values sums;
+      co_await add_up(comparison(edge, settings, unknown), sums);
+      own = std::max(own, slowness_of(edge, sums));
     }
     if (own == 0) continue;
     slowness += own;

@@ -27,6 +27,21 @@ double median(std::span<double> values) {
   return values.size() % 2 == 1 ? *upper : (*upper + *std::max_element(values.begin(), upper)) / 2;
 }
 
+/// It runs for every point, and a selection's branches can't be predicted. This sort has none.
+double median_of_neighbours(std::array<double, neighbour_count> values) {
+#pragma GCC unroll 8
+  for (std::size_t round = 0; round < neighbour_count; ++round) {
+#pragma GCC unroll 4
+    for (std::size_t i = round % 2; i + 1 < neighbour_count; i += 2) {
+      const double lower = std::min(values[i], values[i + 1]);
+      values[i + 1] = std::max(values[i + 1], values[i]);
+      values[i] = lower;
+    }
+  }
+  static_assert(neighbour_count % 2 == 0);
+  return (values[neighbour_count / 2] + values[neighbour_count / 2 - 1]) / 2;
+}
+
 double robust_deviation(std::span<const double> values) {
   const auto count = static_cast<double>(values.size());
   double mean = 0;
@@ -61,7 +76,7 @@ Setting setting_of(const model::Residual& point, std::span<const model::Residual
     reach = std::max(reach, std::sqrt(square));
   }
   const double scatter = robust_deviation(around);
-  return {std::abs(point.value() - median(around)), scatter, crossing, reach};
+  return {std::abs(point.value() - median_of_neighbours(around)), scatter, crossing, reach};
 }
 
 }  // namespace
@@ -73,6 +88,7 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   std::vector<double> differences;  // At a weight of 1: a weight is the inverse of a variance.
   std::vector<double> crossings;
   std::vector<double> conductivities;
+  settings.reserve(points.size());
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
     differences.push_back(setting.difference * std::sqrt(points[i].weight));
