@@ -147,7 +147,8 @@ Routine Evaluator::prepare(Request& request) {
 
   tissue_ = gauges ? gauged_tissue(problem_, totals) : model::TissueSizes();
   width_ = gauges ? model::width_for(problem_, tissue_) : model::BandWidth();
-  if (request.trial_tolerance) width_ = model::width_for_trials(*request.trial_tolerance);
+  if (problem_.sleeps && request.trial_tolerance)
+    width_ = model::width_for_trials(problem_, *request.trial_tolerance);
   if (request.care != model::Care::least) width_.far_step = 0;
   follows_paths_ = gauges && request.care && model::may_hide_paths(problem_, tissue_);
 }

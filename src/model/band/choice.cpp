@@ -98,19 +98,35 @@ std::optional<SteadyFront> steady_front(const Problem& problem, const TissueSize
   return SteadyFront(problem, band, plateau, cells);
 }
 
+int first_step_of(const Problem& problem, const Beat& beat) {
+  int first = problem.steps;
+  for (const Stimulus& stimulus : beat.stimuli) first = std::min(first, stimulus.first_step);
+  return first;
+}
+
 /// It is the same for all beats, so that it does not matter which run side by side.
 int far_step_of(const Problem& problem) {
   if (!std::ranges::all_of(problem.beats, has_passage)) return 0;
   int begun = 0;
-  for (const Beat& beat : problem.beats) {
-    int first = problem.steps;
-    for (const Stimulus& stimulus : beat.stimuli) first = std::min(first, stimulus.first_step);
-    begun = std::max(begun, first);
-  }
+  for (const Beat& beat : problem.beats) begun = std::max(begun, first_step_of(problem, beat));
   const double upstroke = upstroke_of(problem) / problem.dt;
   const double step = begun + settled_age * upstroke;
   if (step + shortest_far_stretch * upstroke > problem.steps) return 0;
   return band::period_of(static_cast<int>(step)) * band::period_steps;
+}
+
+/// Whether a stimulus may find tissue that an earlier one of its beat has excited, and that has
+/// recovered. Its front would stop at frozen tiles.
+bool paces_again(const Problem& problem) {
+  const std::optional<double> peak = band_of(problem).value().peak;
+  int periods = 0;
+  for (const Beat& beat : problem.beats) {
+    const int first = first_step_of(problem, beat);
+    for (const Stimulus& stimulus : beat.stimuli)
+      periods =
+          std::max(periods, band::period_of(std::min(stimulus.end_step, problem.steps) - first));
+  }
+  return !peak || std::ssize(plateau_of(problem, *peak, periods).damping) < periods;
 }
 
 }  // namespace
@@ -131,15 +147,17 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
   return width;
 }
 
-BandWidth width_for_trials(double tolerance) {
+BandWidth width_for_trials(const Problem& problem, double tolerance) {
   const double factor = tolerance / least_tolerance;
   const double share = std::min(log(factor) / log(1e6), 1.0);
-  return {.floor = std::min(factor * std::sqrt(factor), 1e11),
-          .wait = std::lerp(1.0, 0.75, share),
-          .lengths = std::lerp(1.0, 0.15, share),
-          .early_floor = power_of(1e-6, 1 - 0.75 * share),
-          .margin = std::lerp(1.0, 0.45, share),
-          .grain = factor * power_of(100, share)};
+  BandWidth width{.floor = std::min(factor * std::sqrt(factor), 1e11),
+                  .wait = std::lerp(1.0, 0.75, share),
+                  .lengths = std::lerp(1.0, 0.15, share),
+                  .early_floor = power_of(1e-6, 1 - 0.75 * share),
+                  .margin = std::lerp(1.0, 0.45, share),
+                  .grain = factor * power_of(100, share)};
+  if (!paces_again(problem)) width.horizon = 2 * settled_age * upstroke_of(problem);
+  return width;
 }
 
 bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums) {

@@ -16,7 +16,7 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue);
 
 /// For a fit's trial steps. Their gradients are usually within this tolerance, but nothing holds
 /// them to it.
-BandWidth width_for_trials(double tolerance);
+BandWidth width_for_trials(const Problem& problem, double tolerance);
 
 /// Whether a beat that has come to its BandWidth::far_step can bear the far edges. `sums` are the
 /// Arrivals' so far.

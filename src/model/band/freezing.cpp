@@ -104,10 +104,16 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
   });
 }
 
-/// A plateau's damping weakens as it ages, and a front may stall, so the run's end sets it.
+/// A front may stall beside it until the run ends.
+int Freezing::greatest_age(const TileRecord& tile) const {
+  return static_cast<int>(std::min<double>(band::period_of(problem_.steps) - tile.first_crossing,
+                                           width_.horizon / time_between(0, 1)));
+}
+
+/// A plateau's damping weakens as it ages.
 double Freezing::damping(const TileRecord& tile) const {
   if (band_.least_speed) return *band_.least_speed * *band_.least_speed;
-  const int age = band::period_of(problem_.steps) - tile.first_crossing;
+  const int age = greatest_age(tile);
   return age < std::ssize(plateau_.damping) ? plateau_.damping[age] : 0;
 }
 
@@ -189,7 +195,8 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
       holds = is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
     } else if (may_freeze(at, tile, gap, period, departure)) {
       life.freezes = period + 1;
-    } else if (period % look_interval == 0 && damping(tile) > 0 && tile.warned == band::never) {
+    } else if (period % look_interval == 0 && damping(tile) > 0 &&
+               period - tile.first_crossing <= greatest_age(tile) && tile.warned == band::never) {
       holds = is_above(least_excited(), at, departure);
     }
     return Verdict{depth, holds};

@@ -30,6 +30,8 @@ class Freezing {
 
  private:
   double damping(const TileRecord& tile) const;
+  /// In periods: the oldest that the tile gets while it matters.
+  int greatest_age(const TileRecord& tile) const;
   double time_between(int first, int last) const;
   void decide_roughly(int period, TileTable& tiles) const;
   bool is_screened(int gap, double waited, int period) const;

@@ -34,7 +34,11 @@ struct BandWidth {
   bool is_far = false;
   int far_step = 0;
   SteadyEdges far;
-  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, steady, is_far, far_step, far)
+  /// ms from a tile's first crossing, after which no cell near it is taken to cross. So the tile
+  /// may freeze though its plateau would end within the run. Nothing checks that.
+  double horizon = std::numeric_limits<double>::max();
+  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, steady, is_far, far_step, far,
+               horizon)
 
   const SteadyEdges& edges_at(int step) const { return is_far && step >= far_step ? far : steady; }
 };
