@@ -30,6 +30,17 @@ Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before
 
 }  // namespace
 
+// A grid that is barely coarser takes longer for a few iterations than a run does.
+int later_iterations(const Coarsening& coarsening) {
+  constexpr std::size_t far_coarser = 16;
+  return (Box{{}, coarsening.stride}.size() >= far_coarser ? 3 : 1) * coarse_iterations;
+}
+
+// The coarse grid misses about a twentieth of what it expects.
+bool seems_last(const Iteration& before, double expected_misfit) {
+  return before.evaluated.misfit - expected_misfit < 15 * slight_gain * before.loss;
+}
+
 Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history) {
   const Iteration& now = outcome.iteration;
   if (history.empty())

@@ -30,8 +30,13 @@ struct Ruling {
 /// `history` has the accepted passes, from the first guess on.
 Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history);
 
-/// The most iterations of the coarse descent in a pass.
+/// The most iterations of the coarse descent in the first pass, whose anchor is the poorest.
 inline constexpr int coarse_iterations = 15;
+/// The same in a later pass.
+int later_iterations(const Coarsening& coarsening);
+
+/// Whether a pass is likely to be the last, if the coarse descent has settled at this misfit.
+bool seems_last(const Iteration& before, double expected_misfit);
 
 /// Whether an anchored coarse grid is of any use, if its fronts reach this share of the recordings.
 inline bool covers_enough(double share) { return share > 0.5; }

@@ -46,4 +46,10 @@ bool strengthen_defaults(Settings& settings, double cells_per_time) {
   return true;
 }
 
+// A fit with a coarse grid ends at gains of a thousandth, and others may go on to a millionth.
+std::optional<double> Settings::trial_tolerance(double of_job) const {
+  if (tolerance && *tolerance <= of_job) return std::nullopt;
+  return tolerance.value_or(std::max(of_job, coarse ? 1e-4 : 1e-6));
+}
+
 }  // namespace adhex::fit

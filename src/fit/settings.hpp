@@ -1,7 +1,6 @@
 // What a fit is asked to do.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -105,10 +104,7 @@ struct Settings {
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
-  std::optional<double> trial_tolerance(double of_job) const {
-    if (tolerance && *tolerance <= of_job) return std::nullopt;
-    return tolerance.value_or(std::max(of_job, 1e-6));
-  }
+  std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
     if (tolerance) return 0;

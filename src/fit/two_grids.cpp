@@ -157,7 +157,11 @@ class TwoGrids final : public Optimiser {
 
  private:
   int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
-  bool may_be_last() const { return last_pass() + 1 >= settings_.iterations; }
+  bool may_be_last() const {
+    if (last_pass() + 1 >= settings_.iterations) return true;
+    return coarse_->converged() &&
+           seems_last(state_.passes.back(), coarse_->history().back().evaluated.misfit);
+  }
   bool has_exact_iteration() const { return exact_ && !exact_->history().empty(); }
   Objective objective() const { return {settings_, state_.cells, state_.extent}; }
   PassOps pass_ops() const { return {settings_, objective(), state_.cells, last_pass()}; }
@@ -235,7 +239,8 @@ class TwoGrids final : public Optimiser {
       return end(ending, reached_limit(settings_.iterations));
     state_.stage = ruling.next == Ruling::Next::pass ? GridStage::descend : GridStage::hand_over;
     state_.unseen.reset();
-    if (state_.stage == GridStage::descend && last_pass() > 0) coarse_->renew(coarse_iterations);
+    if (state_.stage == GridStage::descend && last_pass() > 0)
+      coarse_->renew(later_iterations(settings_.coarse.value()));
   }
 
   void end(GridStage stage, std::string reason) {

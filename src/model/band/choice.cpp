@@ -149,12 +149,12 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
 
 BandWidth width_for_trials(const Problem& problem, double tolerance) {
   const double factor = tolerance / least_tolerance;
-  const double share = std::min(log(factor) / log(1e6), 1.0);
-  BandWidth width{.floor = std::min(factor * std::sqrt(factor), 1e11),
-                  .wait = std::lerp(1.0, 0.75, share),
-                  .lengths = std::lerp(1.0, 0.15, share),
-                  .early_floor = power_of(1e-6, 1 - 0.75 * share),
-                  .margin = std::lerp(1.0, 0.45, share),
+  const double share = log(factor) / log(most_tolerance / least_tolerance);
+  BandWidth width{.floor = power_of(1e11, share),
+                  .wait = std::lerp(1.0, 0.5, share),
+                  .lengths = power_of(0.08, share),
+                  .early_floor = power_of(1e-6, 1 - 0.85 * share),
+                  .margin = std::lerp(1.0, 0.35, share),
                   .grain = factor * power_of(100, share)};
   if (!paces_again(problem)) width.horizon = 2 * settled_age * upstroke_of(problem);
   return width;
