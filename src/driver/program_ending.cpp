@@ -1,6 +1,7 @@
 // What follows a fit's search: its result is put by, while other recordings stand in for the job's.
 #include <algorithm>
 
+#include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
 #include "fit/lbfgs.hpp"
@@ -19,6 +20,14 @@ std::optional<WeakSite> weak_site(const std::optional<saves::LostSite>& lost, in
   const std::vector<fit::Front>& sites = beats[lost->beat].sites;
   return WeakSite{lost->beat, lost->stimulus,
                   lost->stimulus < std::ssize(sites) && sites[lost->stimulus].reach > 0};
+}
+
+/// The last iteration may have been judged by a trial step, and the result is by a run of its own.
+void take_misfit(const fit::Evaluated& result, fit::Iteration& last) {
+  last.loss += result.misfit - last.evaluated.misfit;
+  last.evaluated.misfit = result.misfit;
+  last.evaluated.rms = result.rms;
+  last.evaluated.held_out_rms = result.held_out_rms;
 }
 
 /// Each input that it stands in for, with the register that has it.
@@ -109,7 +118,9 @@ Routine Program::begin_ending() {
   const fit::Settings& settings = assignment_.job.fit;
   std::vector<BeatOutcome> beats;
   for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
-  const std::vector<fit::Iteration> history = search_history();
+  std::vector<fit::Iteration> history = search_history();
+  if (!history.empty() && problem_.sleeps && settings.trial_tolerance(problem_.tolerance))
+    take_misfit(evaluated(problem_, beats_), history.back());
   Evidence evidence{optimiser_->verdict(),
                     optimiser_->converged(),
                     beats,

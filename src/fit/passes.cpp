@@ -10,6 +10,8 @@ using enum Ruling::Next;
 constexpr int most_passes = 8;
 /// What the coarse grid expected in vain of one pass is about what the next would gain.
 constexpr double slight_gain = 0.005;
+/// But the next gains a twentieth of this one's at least, so no pass that gains more is the last.
+constexpr double last_gain = 0.1;
 /// Above this correlation of neighbouring residuals, the data hold more than has been fitted.
 constexpr double least_pattern = 0.015;
 /// A field with such jumps has edges that the job's grid can place better.
@@ -22,7 +24,8 @@ Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before
   const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.loss;
   const double pattern = now.evaluated.correlation;
   const bool sharp = outcome.jump > least_sharp_jump;
-  const bool exhausted = gain < slight_gain || (outcome.settled && missed < slight_gain);
+  const bool exhausted =
+      gain < slight_gain || (outcome.settled && missed < slight_gain && gain < last_gain);
   if (exhausted) return sharp || pattern > least_pattern ? exact_gradients : converged;
   const bool stuck = pattern > least_pattern ? pattern > before.evaluated.correlation / 2 : sharp;
   return (stuck && gain < large_gain) || now.number >= most_passes ? exact_gradients : pass;
@@ -36,9 +39,8 @@ int later_iterations(const Coarsening& coarsening) {
   return (Box{{}, coarsening.stride}.size() >= far_coarser ? 3 : 1) * coarse_iterations;
 }
 
-// The coarse grid misses about a twentieth of what it expects.
 bool seems_last(const Iteration& before, double expected_misfit) {
-  return before.evaluated.misfit - expected_misfit < 15 * slight_gain * before.loss;
+  return before.evaluated.misfit - expected_misfit < last_gain * before.loss;
 }
 
 Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history) {

@@ -157,8 +157,9 @@ class TwoGrids final : public Optimiser {
 
  private:
   int last_pass() const { return static_cast<int>(state_.passes.size()) - 1; }
+  /// It ignores the limit on iterations, so that a fit that is stopped has the bits of a shorter
+  /// one.
   bool may_be_last() const {
-    if (last_pass() + 1 >= settings_.iterations) return true;
     return coarse_->converged() &&
            seems_last(state_.passes.back(), coarse_->history().back().evaluated.misfit);
   }
