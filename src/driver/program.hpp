@@ -173,6 +173,7 @@ class Program {
   /// Unless the coarse blocks have been made.
   Routine coarsen();
   void add_ops(const fit::Request& request, Ops& ops);
+  Ops coarse_reverse(int beat, const model::BeatSums& sums) const;
   void add_coarse_forward(const fit::Request& request, int beat, Ops& ops) const;
   Routine evaluate_coarse(const fit::Request& request, Ops& ops);
 

@@ -9,6 +9,13 @@
 #include "fit/registers.hpp"
 
 namespace adhex::driver {
+namespace {
+
+/// Each pass corrects the coarse grid's times, so they need few digits. Its blocks are small, and
+/// on a cluster their ghosts take most of its time.
+constexpr model::BandWidth coarse_width{.floor = 30, .grain = 1e11};
+
+}  // namespace
 
 Routine Program::coarsen() {
   if (coarse_) co_return;
@@ -35,8 +42,11 @@ void Program::add_ops(const fit::Request& request, Ops& ops) {
 
 /// Ends on the coarse grid, with the beat's recording in place.
 void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops) const {
-  ops.emplace_back(sweep::Forward{
-      .beat = beat, .shape = coarse_.value().shape, .reversed = true, .coarse = true});
+  ops.emplace_back(sweep::Forward{.beat = beat,
+                                  .shape = coarse_.value().shape,
+                                  .reversed = true,
+                                  .coarse = true,
+                                  .width = coarse_width});
   if (request.anchors) {
     const BeatState& exact = beats_[beat];
     ops.insert(ops.end(),
@@ -49,6 +59,15 @@ void Program::add_coarse_forward(const fit::Request& request, int beat, Ops& ops
     const std::string kept = fit::anchored_name(name, request.pass);
     ops.emplace_back(request.anchors ? sweep::Copy{name, kept} : sweep::Copy{kept, name});
   }
+}
+
+/// `sums` are those of the beat's Measure. It ends on the coarse grid.
+Ops Program::coarse_reverse(int beat, const model::BeatSums& sums) const {
+  const model::Problem& coarse = coarse_.value().problem;
+  const double pull =
+      final_pull(coarse.beats[beat], sums) / std::sqrt(static_cast<double>(tissue_cells(coarse)));
+  return {sweep::OnGrid{true}, sweep::Pull{{final_offset(coarse.beats[beat], sums)}, pull_name(0)},
+          sweep::Reverse{pull_name(0), coarse.sleeps ? coarse_width.grain * pull : 0}};
 }
 
 /// Leaves in `ops` the last reverse pass, which can share a stage with what follows.
@@ -70,7 +89,7 @@ Routine Program::evaluate_coarse(const fit::Request& request, Ops& ops) {
                    static_cast<double>(beats.size());
     found.fronts.push_back(front_of(coarse_.value().problem, beat,
                                     saves::beat_state(beats[beat], sums, {offset}).outcome));
-    ops = {sweep::OnGrid{true}, sweep::Pull{{offset}, pull_name(0)}, sweep::Reverse{pull_name(0)}};
+    ops = coarse_reverse(beat, sums);
   }
   ops.emplace_back(sweep::OnGrid{false});
   optimiser_->tell(found);

@@ -199,9 +199,7 @@ Routine Program::probe_coarsely(bool restored, Ops& ops) {
       ops.insert(ops.end(), {recording, sweep::Measure{}});
       sweep::Totals measured;
       co_await stages_.run(std::move(ops), measured);
-      const double offset = final_offset(coarse_.value().problem.beats[beat], sums_of(measured, 0));
-      ops = {sweep::OnGrid{true}, sweep::Pull{{offset}, pull_name(0)},
-             sweep::Reverse{pull_name(0)}};
+      ops = coarse_reverse(beat, sums_of(measured, 0));
     }
     co_await add_probe(ops);
     ops.insert(ops.end(), {sweep::OnGrid{false}, sweep::Settle{first == 0}});

@@ -210,7 +210,7 @@ Routine Passes::next_rounds() {
 }
 
 bool Passes::weighs() const {
-  return action_.value().kind == Kind::record && !op_.dense && !op_.coarse &&
+  return action_.value().kind == Kind::record && !op_.dense &&
          model::may_round_adjoint(problem_, problem_.beats[op_.beat]);
 }
 
