@@ -49,7 +49,7 @@ bool strengthen_defaults(Settings& settings, double cells_per_time) {
 // A fit with a coarse grid ends at gains of a thousandth, and others may go on to a millionth.
 std::optional<double> Settings::trial_tolerance(double of_job) const {
   if (tolerance && *tolerance <= of_job) return std::nullopt;
-  return tolerance.value_or(std::max(of_job, coarse ? 1e-4 : 1e-6));
+  return tolerance.value_or(std::max(of_job, coarse ? 1e-5 : 1e-6));
 }
 
 }  // namespace adhex::fit
