@@ -54,3 +54,24 @@ def test_a_short_stall_keeps_the_bound(tmp_path):
     stimulus = {"lo": [0, 0, 0], "hi": [1, 0, 0], "duration": 2, "amplitude": 45}
     job["beat"] = [{"cotangent": "last.npy", "stimulus": [stimulus]}]
     near_dense(tmp_path, job)
+
+
+def hairpin(folder, length):
+    """The front comes back along the other side of a wall."""
+    x, y, _ = np.indices((240, 16, 1))
+    np.save(folder / "mask.npy", (x > length) | (y // 2 != 4))
+    stimulus = {"lo": [0, 0, 0], "hi": [2, 1.4, 0], "duration": 2, "amplitude": 0.5}
+    return strip(
+        grid={"shape": x.shape, "mask": "mask.npy"},
+        time={"steps": 6000},
+        beat=[{"stimulus": [stimulus], "cotangent": 1}],
+        differentiate=["sigma_l"],
+    )
+
+
+@pytest.mark.parametrize(("length", "reruns"), [(40, 0), (220, 1)])
+def test_tissue_freezes_in_a_long_run_unless_a_front_comes_back_late(length, reruns, tmp_path):
+    job = hairpin(tmp_path, length)
+    for run in near_dense(tmp_path, job), Run(tmp_path, job | {"kind": "forward"}, "--reference"):
+        assert run.info["dense_reruns"] == reruns
+        assert (run.share < 0.3) == (reruns == 0)

@@ -21,6 +21,11 @@ constexpr double unseen_delay = 3e-16;
 /// The age of the plateau where it freezes, and that of a beat when its residuals are looked at.
 constexpr double settled_age = 60;
 constexpr double shortest_far_stretch = 100;
+/// A tile wakes over a hundred before its last crossing, and a detour adds to that.
+constexpr double least_horizon = 350;
+
+/// Of a plateau's length. In the rest it damps so weakly that the band would be much wider.
+constexpr double damping_share = 0.85;
 
 /// The front edge's share of the drift. That edge costs more cells for each digit.
 constexpr double drift_ahead = 0.7;
@@ -115,18 +120,21 @@ int far_step_of(const Problem& problem) {
   return band::period_of(static_cast<int>(step)) * band::period_steps;
 }
 
-/// Whether a stimulus may find tissue that an earlier one of its beat has excited, and that has
-/// recovered. Its front would stop at frozen tiles.
-bool paces_again(const Problem& problem) {
+/// ms until a plateau nears its end, or the run does. It is 0 if a stimulus may find tissue that an
+/// earlier one has excited, and that has recovered. Its front would stop at frozen tiles.
+double undisturbed_plateau(const Problem& problem) {
   const std::optional<double> peak = band_of(problem).value().peak;
-  int periods = 0;
+  if (!peak) return 0;
+  const auto steps =
+      band::period_steps *
+      std::ssize(plateau_of(problem, *peak, band::period_of(problem.steps) + 1).damping);
   for (const Beat& beat : problem.beats) {
     const int first = first_step_of(problem, beat);
-    for (const Stimulus& stimulus : beat.stimuli)
-      periods =
-          std::max(periods, band::period_of(std::min(stimulus.end_step, problem.steps) - first));
+    for (const Stimulus& stimulus : beat.stimuli) {
+      if (std::min(stimulus.end_step, problem.steps) - first > steps) return 0;
+    }
   }
-  return !peak || std::ssize(plateau_of(problem, *peak, periods).damping) < periods;
+  return static_cast<double>(steps) * problem.dt;
 }
 
 }  // namespace
@@ -138,6 +146,10 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
   BandWidth width{.floor = power_of(slack, 1 / greatest_exponent),
                   .lengths = std::fmax(1 - log(slack) / lengths, 0.25),
                   .grain = slack};
+  const double plateau = undisturbed_plateau(problem);
+  const double horizon = damping_share * plateau;
+  if (plateau < problem.steps * problem.dt && horizon > least_horizon * upstroke_of(problem))
+    width.horizon = horizon;
   const std::optional<SteadyFront> front = steady_front(problem, tissue);
   if (!front) return width;
   const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
@@ -156,7 +168,8 @@ BandWidth width_for_trials(const Problem& problem, double tolerance) {
                   .early_floor = power_of(1e-6, 1 - 0.85 * share),
                   .margin = std::lerp(1.0, 0.35, share),
                   .grain = factor * power_of(100, share)};
-  if (!paces_again(problem)) width.horizon = 2 * settled_age * upstroke_of(problem);
+  width.checks_horizon = false;
+  if (undisturbed_plateau(problem) > 0) width.horizon = 2 * settled_age * upstroke_of(problem);
   return width;
 }
 

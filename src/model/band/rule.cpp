@@ -87,6 +87,13 @@ struct BandRule::State {
             width.early_floor * usual, period - last_stimulus};
   }
 
+  /// Of a crossing. Its tile woke before any that is near enough to matter had one. Those of the
+  /// last period don't count, since only a save notes them.
+  bool is_past_horizon(Index tile, int period) const {
+    return width.checks_horizon && period < band::period_of(problem.steps - 1) &&
+           (period - tiles.mask[tile].wakes) * (band::period_steps * problem.dt) > width.horizon;
+  }
+
   /// A fingerprint that was wrong stays so.
   void set_width(const BandWidth& wanted) {
     constants ^= present_constants();
@@ -152,7 +159,9 @@ std::span<const double> BandRule::rest(int period) const { return state_->restin
 
 void BandRule::note(std::span<const Sample> crossings) {
   for (const Sample& crossing : crossings) {
-    TileRecord& tile = state_->tiles[band::tile_of(state_->cells.owned().cell(crossing.cell))];
+    const Index at = band::tile_of(state_->cells.owned().cell(crossing.cell));
+    TileRecord& tile = state_->tiles[at];
+    if (state_->is_past_horizon(at, band::period_of(crossing.step))) state_->holds = false;
     --tile.uncrossed;
     tile.first_crossing = std::min(tile.first_crossing, band::period_of(crossing.step));
     tile.busy_until = std::max(tile.busy_until, band::period_of(crossing.step));

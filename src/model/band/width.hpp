@@ -34,11 +34,12 @@ struct BandWidth {
   bool is_far = false;
   int far_step = 0;
   SteadyEdges far;
-  /// ms from a tile's first crossing, after which no cell near it is taken to cross. So the tile
-  /// may freeze though its plateau would end within the run. Nothing checks that.
+  /// ms from a tile's first crossing, after which no cell near it is taken to cross. So no front
+  /// comes back to it, and it may freeze though its plateau would end within the run.
   double horizon = std::numeric_limits<double>::max();
+  bool checks_horizon = true;  ///< Whether that is a premise of the rule.
   ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, steady, is_far, far_step, far,
-               horizon)
+               horizon, checks_horizon)
 
   const SteadyEdges& edges_at(int step) const { return is_far && step >= far_step ? far : steady; }
 };
