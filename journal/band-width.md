@@ -53,7 +53,7 @@ The estimate after the reverse pass has a term for the worst drift, and a gradie
 Its estimate was 0.17 of the bound.
 
 ## Where it applies
-Only where no front can stall: no mask, no scar, no cell over three lengths wide, and conductivities within 16 times of each other. All else keeps the declared band, for which the old estimates were made. So real hearts gain nothing.
+Only where no front can stall: no mask, no scar, no cell over three lengths wide, and conductivities within 16 times of each other. All else keeps the declared band, for which the old estimates were made.
 
 The laws are for a plane front along an axis, which drifts most. On 53 cables at the ends of the parameters' ranges, the delay was at most 0.86 of the laws' figure, with two exceptions.
 
@@ -61,6 +61,17 @@ The laws are for a plane front along an axis, which drifts most. On 53 cables at
 - **Aliev and Panfilov's cells** were off by 11 times. Their recovery variable adds up the voltage's far tail and never forgets it, which we take for the cause: the drift was linear in the floor. They keep the declared band.
 
 With the far edges forced on 27 near fits of `tests/band`, the gradient's error was at most 0.13 of its estimate.
+
+Then 500 new seeds ran against their dense runs: 200 of `test_steady.py`, 180 near fits, 60 hidden paths and 60 hearts. One job was refused, since its generator had drawn an unstable step.
+The worst result of the others was at **0.37 of its bound,** and the next at 0.18. Of the 528 comparisons, 299 had been rerun densely, since these seeds are made to be hard. Nobody but its author has yet tried to break this rule.
+
+## Runs that outlast the plateau
+A tile whose plateau would end within the run never froze, since a front might come back to it. With the default model that is any run of over 150 ms, and a whole heart takes longer than that to activate.
+
+But only first crossings count, and a front can come back only by first crossing a cell beside old tissue. A tile wakes before any near it has a crossing. So the rule now takes a **horizon** of 0.85 plateaus,
+and checks that no cell crosses later than that after its tile woke. If one does, the beat runs densely. A beat that is paced again after a plateau has no horizon, and nor has a model whose plateau is short beside its band.
+
+The check can't tell a wall from a way through it. A front that returns along the far side of a line of block, over about 100 ms later, costs a dense run, where the old band computed most cells.
 
 ## What is left
 A curved front drifts 20 to 50 times less than the worst, which is about a tenth of the cells. To use that, the rule would have to measure its own drift.

@@ -143,6 +143,19 @@ With one block and rounds of 4 the digests were equal. A dense job is now cut li
 The Larchmont run follows no paths, since it has no mask, scar or coarse cell. In a profile of 128 x 128 x 64 cells they had no sample, and the histogram had 0.3% of them.
 No footprint has a term for the paths, which are dropped before the reverse pass. A masked gradient of 786,000 cells keeps to its least memory, as tests/promises/test_footprint.py measures that.
 
+## Why the ventricles still run twice
+We printed each term for the ventricles at 0.5 mm with 0.3 ms of noise, for two noises. The errors were 0.07 to 0.14 of the bound, and the estimates 2.2 to 3.6.
+
+| term | size |
+|---|---|
+| the mean time's real error | 8.0e-17 ms |
+| its lead by the histogram; by the paths; for one path of a wide front, which is what counts | 8.4e-17; 1.0e-16; 2.4e-16 |
+| the factor for cells that linger at the stimulus's edge, though it is an ordinary one | 3.2 |
+| the paths' own estimate, of the bound | 0.5 to 1.1 |
+
+So the paths' lead in place of the wide front's would leave 0.95 to 1.6 bounds. Without the factor too, the paths' own estimate would still rerun one of the two. Each of these three terms was added for a job that had passed its bound.
+We changed none. The dense forward pass under [What lost](#what-lost) is still the only sound way that we see.
+
 ## A narrower band
 A floor of 1e-12 and 20 lengths computed 0.521 of a slab of a million cells, for 0.577. That was not taken, since the estimate had no term for a bias. [The bias has since been measured](band-width.md), and the band follows it.
 

@@ -22,6 +22,19 @@ def test_a_random_one_keeps_its_bound_and_the_reference_decides_alike(seed, tmp_
     assert run.info["dense_reruns"] == reference.info["dense_reruns"]
 
 
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1, 5))
+def test_so_does_one_whose_run_outlasts_the_plateau(seed, tmp_path):
+    """A second site may fire into tissue that is fresh, excited or about to recover."""
+    path, random = HiddenPath(seed, tmp_path), np.random.default_rng(seed)
+    job, grid = path.job, path.job["grid"]
+    job["model"] = {"name": "mitchell-schaeffer", "tau_close": random.uniform(130, 170)}
+    job["time"]["steps"] = int(random.uniform(200, 500) / job["time"]["dt"])
+    site = {"center": list(grid["spacing"] * (random.random(3) * grid["shape"] // 1)), "radius": 3}
+    site |= {"start": random.uniform(0, 170), "duration": 2, "amplitude": 0.5}
+    job["beat"][0]["stimulus"] += random.integers(2) * [site]
+    near_dense(tmp_path, path.scored([Run(tmp_path, job).times]))
+
+
 def test_a_cell_lingers_near_its_threshold(tmp_path):
     path = HiddenPath(LINGERING, tmp_path)
     path.bring_near_block(lambda job: Run(tmp_path, job).times)

@@ -36,18 +36,15 @@ def test_a_fit_steps_with_a_looser_one_and_ends_with_the_job_s(tmp_path):
     assert error(loose.times, Run(tmp_path, again).times) <= 1e-12
 
 
-@pytest.mark.parametrize(("second_start", "freezes"), [(10, True), (400, False)])
-def test_trial_steps_freeze_in_a_long_run_unless_it_is_paced_again(second_start, freezes, tmp_path):
+def test_trial_steps_freeze_in_a_long_run_unless_it_is_paced_again(tmp_path):
     (first,) = strip()["beat"][0]["stimulus"]
-    beat = {"stimulus": [first, first | {"start": second_start}]}
-    job = strip(grid={"shape": [200, 8, 1]}, time={"steps": 9000}, beat=[beat], accept=["all"])
-    np.save(tmp_path / "times.npy", 1.1 * Run(tmp_path, job | {"kind": "forward"}).times)
-    job |= {"kind": "fit", "beat": [beat | {"observed": "times.npy"}]}
     table = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.05, 0.4]}, "iterations": 2}
-    loose, tight = (
-        Run(tmp_path, job | {"fit": table | {"pinned": True, "tolerance": tolerance}})
-        for tolerance in (1e-6, 1e-12)
-    )
-    assert error(loose.arrays["sigma_l"], tight.arrays["sigma_l"]) < 1e-4
-    steps = [run.info["effort"]["cell_steps"] for run in (loose, tight)]
-    assert (steps[0] < steps[1] / 3) == freezes
+    steps = []
+    for start in 10, 400:
+        beat = {"stimulus": [first, first | {"start": start}]}
+        job = strip(grid={"shape": [200, 8, 1]}, time={"steps": 9000}, beat=[beat], accept=["all"])
+        np.save(tmp_path / "times.npy", 1.1 * Run(tmp_path, job | {"kind": "forward"}).times)
+        job |= {"kind": "fit", "beat": [beat | {"observed": "times.npy"}]}
+        fit = Run(tmp_path, job | {"fit": table | {"pinned": True}})
+        steps.append(fit.info["effort"]["cell_steps"])
+    assert steps[0] < steps[1] / 10

@@ -105,7 +105,7 @@ def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
 
 
 def test_a_continued_fit_starts_where_it_stopped(tmp_path: Path, truth: Any) -> None:
-    settings = "bounds.scale = [0.1, 2]\niterations = 4"
+    settings = "bounds.scale = [0.1, 2]\niterations = 4\ntolerance = 1e-12"
     first = run_strip(tmp_path / "first", 0.2, settings)
     second = run_strip(tmp_path / "second", 0.2, settings + '\ncontinue_from = "first"')
     assert second["history"][0]["loss"] == first["loss"]
