@@ -71,6 +71,9 @@ A tile whose plateau would end within the run never froze, since a front might c
 But only first crossings count, and a front can come back only by first crossing a cell beside old tissue. A tile wakes before any near it has a crossing. So the rule now takes a **horizon** of 0.85 plateaus,
 and checks that no cell crosses later than that after its tile woke. If one does, the beat runs densely. A beat that is paced again after a plateau has no horizon, and nor has a model whose plateau is short beside its band.
 
+The forward job of `examples/ventricles.py`, with three beats of 280 ms, now computes **0.344** of its cell-steps, for 0.672. Its maps are within a last bit of the former ones.
+Of 40 new seeds with gaps, scars and second sites, 21 were not rerun, and the worst was at 0.02 of its bound.
+
 The check can't tell a wall from a way through it. A front that returns along the far side of a line of block, over about 100 ms later, costs a dense run, where the old band computed most cells.
 
 ## What is left

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "band/tiles.hpp"
+#include "model/band/choice.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "protocol/rays.hpp"
@@ -38,17 +39,19 @@ class Margins {
     if (band_ && band_->peak) {
       const int periods = band::period_of(problem_.steps) + 1;
       plateau_ = model::plateau_of(problem_, *band_->peak, periods).damping;
+      horizon_ = model::horizon_of(problem_).value_or(INFINITY);
     }
   }
 
   double lead() const { return lead_; }
 
-  /// A plateau damps less as it ages. If it ends within the run, the tile never freezes.
+  /// A plateau damps less as it ages. If it ends within the run and the horizon, the tile never
+  /// freezes.
   double lag(double arrival) const {
     if (!band_) return lag_;
     if (band_->least_speed) return std::max(lag_, band_->wait) + slack_;
     const double period = band::period_steps * problem_.dt;
-    const double age = std::max(problem_.steps * problem_.dt - arrival, 0.0) / period;
+    const double age = std::clamp(problem_.steps * problem_.dt - arrival, 0.0, horizon_) / period;
     if (!(age < static_cast<double>(plateau_.size()))) return INFINITY;
     const double damping = plateau_[static_cast<std::size_t>(age)];
     if (damping <= 0) return INFINITY;
@@ -61,6 +64,7 @@ class Margins {
   const model::Problem& problem_;
   std::optional<model::CellBand> band_;
   Values plateau_;
+  double horizon_ = INFINITY;
   double lead_;
   double lag_;
   double slack_;

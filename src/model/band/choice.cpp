@@ -139,6 +139,14 @@ double undisturbed_plateau(const Problem& problem) {
 
 }  // namespace
 
+std::optional<double> horizon_of(const Problem& problem) {
+  const double plateau = undisturbed_plateau(problem);
+  const double horizon = damping_share * plateau;
+  if (plateau >= problem.steps * problem.dt || horizon <= least_horizon * upstroke_of(problem))
+    return std::nullopt;
+  return horizon;
+}
+
 BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
   constexpr double greatest_exponent = 1.4;  // Of the floor, in the drift.
   const double slack = slack_of(problem);
@@ -146,10 +154,7 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
   BandWidth width{.floor = power_of(slack, 1 / greatest_exponent),
                   .lengths = std::fmax(1 - log(slack) / lengths, 0.25),
                   .grain = slack};
-  const double plateau = undisturbed_plateau(problem);
-  const double horizon = damping_share * plateau;
-  if (plateau < problem.steps * problem.dt && horizon > least_horizon * upstroke_of(problem))
-    width.horizon = horizon;
+  width.horizon = horizon_of(problem).value_or(width.horizon);
   const std::optional<SteadyFront> front = steady_front(problem, tissue);
   if (!front) return width;
   const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);

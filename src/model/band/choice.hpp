@@ -14,6 +14,9 @@ namespace adhex::model {
 /// For a problem that sleeps, whose results must keep its tolerance.
 BandWidth width_for(const Problem& problem, const TissueSizes& tissue);
 
+/// Its BandWidth::horizon, if the run is long enough to need one and may have it.
+std::optional<double> horizon_of(const Problem& problem);
+
 /// For a fit's trial steps. Their gradients are usually within this tolerance, but nothing holds
 /// them to it.
 BandWidth width_for_trials(const Problem& problem, double tolerance);
