@@ -31,7 +31,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Which tiles sleep](sleeping-tiles.md)
 - [When a gradient is run again densely](dense-reruns.md)
 - [The width of the band](band-width.md)
-- [A looser band](tolerance.md)
+- [A fit computes only what it needs](tolerance.md)
 - [Nodal quadrature: more accuracy from a cell](quadrature.md)
 - [The step of a job that gives only a duration](default-step.md)
 - [Steps, sources and gains for stencil models](stencil-accuracy.md)
