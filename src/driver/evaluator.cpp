@@ -354,10 +354,9 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
     if (has_summed_outputs(problem_.beats[number])) ops.emplace_back(sweep::TakeTotals{pull});
     // A gradient that is handed out must match the reference's, whose adjoint is not rounded.
     const double coarser = assignment_.job.kind == JobKind::fit ? width_.grain : 1;
-    ops.emplace_back(sweep::Reverse{
-        pull,
-        coarser * adjoint_scale(assignment_.job, problem_, number, sums, measured.bands.at(team)),
-        has_plain_adjoint()});
+    const sweep::BandTotals& band = measured.bands.at(team);
+    const double scale = coarser * adjoint_scale(assignment_.job, problem_, number, sums, band);
+    ops.emplace_back(sweep::Reverse{pull, scale, has_plain_adjoint(), !band.lacks_midpoints});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});

@@ -23,6 +23,8 @@ constexpr double most_stretch = 1.5;
 constexpr double longest_wait = 20;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
+/// Blocks reverse in bursts, and recompute between them, so their rate is a mean over this long.
+constexpr double rate_memory = 2;
 constexpr double given_up_after = 15;
 /// A beat's last rounds have few awake tiles, and are quicker than those before.
 constexpr double last_margin = 1.5;
@@ -35,8 +37,11 @@ void SavePacer::measure(Duration now, std::uint32_t save) {
   if (seen_ && !std::exchange(moving_, true)) seen_.reset();
   if (seen_ && (save == seen_->second || seconds(now - seen_->first) < lead / 2)) return;
   if (seen_ && save > seen_->second) {
-    ticks_per_second_ = (save - seen_->second) / seconds(now - seen_->first);
-    peak_rate_ = std::max(ticks_per_second_, peak_rate_ / 2);
+    const double passed = seconds(now - seen_->first);
+    const double rate = (save - seen_->second) / passed;
+    const double weight = ticks_per_second_ > 0 ? std::min(passed / rate_memory, 1.0) : 1;
+    ticks_per_second_ += weight * (rate - ticks_per_second_);
+    peak_rate_ = std::max(rate, peak_rate_ / 2);
   }
   seen_ = {now, save};
 }

@@ -48,6 +48,7 @@ Cursor::Cursor(const Shape& shape, const Resumption& from)
     : shape_(shape),
       stack_(1),
       end_(std::min(shape.segments.rounds, 2 * shape.segments.rounds - from.tick)),
+      first_tick_(from.tick),
       first_sweep_(from.tick < shape.segments.rounds) {
   ADHEX_CHECK(shape.slots >= 1 && end_ > 0);
   const int below = first_sweep_ ? from.tick : end_;
@@ -63,7 +64,15 @@ Cursor::Cursor(const Shape& shape, const Resumption& from)
   }
 }
 
+std::optional<int> Cursor::midpoint() const {
+  if (!by_halves_ || first_sweep_) return std::nullopt;
+  const int round = shape_.segments.midpoint(end_ - 1);
+  const bool is_kept = round > std::max(first_tick_, stack_.back().round) && round < end_;
+  return is_kept ? std::optional(round) : std::nullopt;
+}
+
 int Cursor::segment_start() const {
+  if (const auto round = midpoint()) return *round;
   return std::max(stack_.back().round, shape_.segments.start(shape_.segments.of(end_ - 1)));
 }
 
@@ -87,8 +96,8 @@ std::optional<Action> Cursor::next() {
     return Action{Kind::load, at_};
   }
   stage_ = Stage::turn_back;
-  first_sweep_ = false;
   const int first = segment_start();
+  first_sweep_ = false;
   return Action{Kind::reverse, first, std::exchange(end_, first)};
 }
 
@@ -111,6 +120,7 @@ Action Cursor::turn_back() {
   stage_ = Stage::approach;
   if (stack_.back().round == end_) stack_.pop_back();
   floor_ = std::min(floor_, static_cast<int>(stack_.size()) - 1);
+  if (const auto round = midpoint()) return {Kind::restore_midpoint, at_ = *round};
   const Checkpoint& top = stack_.back();
   at_ = top.round;
   return top.slot ? Action{Kind::restore, at_, 0, *top.slot} : Action{Kind::load, at_};

@@ -52,6 +52,7 @@ struct Action {
     advance,  ///< Compute the rounds [first, end).
     record,   ///< Compute them onto the tape.
     reverse,  ///< Take the adjoint back through them.
+    restore_midpoint,  ///< Set the state to that at `first`: see Cursor::go_by_halves().
   };
   Kind kind;
   int first;
@@ -68,6 +69,11 @@ class Cursor {
   /// `reverse` compute each round once, in order.
   std::optional<Action> next();
 
+  /// Says that the caller has kept the state at each segment's midpoint that the first sweep
+  /// advanced to. Those segments are then recorded and reversed in two halves. That changes neither
+  /// the work nor the saves. It is only for a schedule that does not advance in reverse.
+  void go_by_halves() { by_halves_ = true; }
+
   /// What a save at `round` holds, without the initial state. In the forward pass, ask during the
   /// action that computes that round. In reverse, ask just after the `reverse` that holds it: the
   /// slots stay as they are until the next `reverse`, if a save there is_lossless().
@@ -76,6 +82,8 @@ class Cursor {
  private:
   enum class Stage : std::uint8_t { load, approach, reverse, turn_back };
 
+  /// Of the rounds that are reversed next, if they are a second half.
+  std::optional<int> midpoint() const;
   int segment_start() const;
   int next_stop() const;
   Action approach();
@@ -86,7 +94,9 @@ class Cursor {
   int floor_ = 0;  ///< The place on the stack that has slot 0.
   int end_;        ///< The rounds from here on have been reversed.
   int at_ = 0;     ///< The state's position.
+  int first_tick_;
   bool first_sweep_;
+  bool by_halves_ = false;
   Stage stage_ = Stage::load;
 };
 

@@ -34,6 +34,9 @@ struct Segments {
     return std::min(segment / per_period() * period + segment % per_period() * length, rounds);
   }
   bool begins_at(int round) const { return round % period % length == 0; }
+  /// The round at which the second half of `round`'s segment begins. A short segment may end
+  /// before.
+  int midpoint(int round) const { return start(of(round)) + length / 2; }
   /// How many the rounds [first, end) touch.
   int count(int first, int end) const { return of(end - 1) - of(first) + 1; }
 

@@ -348,7 +348,7 @@ Routine Block::run(const Reverse& op) {
   const std::span<const double> final_pull = outputs_->on_final_states(pull);
   if (problem_->beats[passes_->beat()].states) get(op.pull);  // So that it is checked once more.
   stepper_->set_plain_adjoint(op.plain);
-  co_await passes_->reverse(std::move(seeds), final_pull, gradient, op.scale);
+  co_await passes_->reverse(std::move(seeds), final_pull, gradient, op);
   if (op.plain) {
     const Values terms = stepper_->largest_terms();
     totals_.maxima.resize(context_.team.number * terms.size());

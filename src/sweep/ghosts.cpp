@@ -307,10 +307,19 @@ void Ghosts::receive(Lane& lane, bool weighs) {
   lane.transfer.in.clear();
 }
 
+Routine Ghosts::wait_for_either(Pass urgent, Pass other, bool& urgent_has_come) {
+  Await await{std::exchange(fresh_, {}), lane_of(urgent), lane_of(other)};
+  co_await context_.port.ask(&await);
+  lanes_[await.lane].has_come = true;
+  urgent_has_come = await.lane == lane_of(urgent);
+}
+
 Routine Ghosts::finish(Pass pass, bool weighs) {
-  Await await{std::exchange(fresh_, {}), halo::Occasion{.pass = pass, .coarse = coarse_}.lane()};
+  Await await{std::exchange(fresh_, {}), lane_of(pass)};
   Lane& lane = lanes_[await.lane];
-  if (lane.exchange != nullptr || !await.fresh.empty()) co_await context_.port.ask(&await);
+  const bool has_come = std::exchange(lane.has_come, false);
+  if ((lane.exchange != nullptr && !has_come) || !await.fresh.empty())
+    co_await context_.port.ask(&await);
   if (lane.exchange == nullptr) co_return;
   context_.timed(&Spent::packing, [&] { receive(lane, weighs); });
   lane.exchange = nullptr;

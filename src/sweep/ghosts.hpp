@@ -38,6 +38,8 @@ class Ghosts {
   void begin(halo::Pass pass, int round);
   /// If it `weighs` a fill, that round's scatter-add rounds the ghosts by grain() first.
   Routine finish(halo::Pass pass, bool weighs = false);
+  /// Waits until the exchange of either pass can finish(), and tells whether that of `urgent` can.
+  Routine wait_for_either(halo::Pass urgent, halo::Pass other, bool& urgent_has_come);
 
   AdjointGrain& grain() { return grain_; }
   void forget_weights() { weights_.clear(); }
@@ -74,6 +76,7 @@ class Ghosts {
   };
   struct Lane {
     const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
+    bool has_come = false;                     ///< Whether the wait for it is already over.
     halo::Payload payload;
     Transfer transfer;
     std::vector<Duty> duties;  ///< By link, like the streams.
@@ -83,6 +86,9 @@ class Ghosts {
 
   void begin(const halo::Exchange& exchange, halo::Occasion occasion, halo::Payload payload);
   bool carries_signals(const halo::Occasion& occasion) const;
+  std::size_t lane_of(halo::Pass pass) const {
+    return halo::Occasion{.pass = pass, .coarse = coarse_}.lane();
+  }
   Lane& open_lane(halo::Occasion occasion);
   Duty duty_of(std::size_t link, const Lane& lane) const;
   /// Calls work(some of `links_`, a ledger) for all of them, on idle threads too.

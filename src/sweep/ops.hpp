@@ -124,7 +124,8 @@ struct Reverse {
   double scale = 0;
   /// Whether a wide adjoint is to be plain. Maxima: each team's Stepper::largest_terms(), in turn.
   bool plain = false;
-  ADHEX_FIELDS(pull, scale, plain)
+  bool by_halves = false;  ///< Only if no block lacks its midpoints: see midpoints.hpp.
+  ADHEX_FIELDS(pull, scale, plain, by_halves)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
@@ -382,16 +383,18 @@ struct BandTotals {
   /// The largest conductivity, and the largest inverse of one, if the adjoint may be rounded.
   double conductivity = 0;
   double resistivity = 0;
-  double amplification = 1;  ///< The largest model::BandRule::amplification().
-  bool is_far = false;       ///< As in its model::BandWidth.
+  double amplification = 1;      ///< The largest model::BandRule::amplification().
+  bool is_far = false;           ///< As in its model::BandWidth.
+  bool lacks_midpoints = false;  ///< Some block has not kept them.
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               is_far)
+               is_far, lacks_midpoints)
 
   void add(const BandTotals& other) {
     awake += other.awake;
     all += other.all;
     failures += other.failures;
     blown_up += other.blown_up;
+    lacks_midpoints = lacks_midpoints || other.lacks_midpoints;
     conductivity = std::max(conductivity, other.conductivity);
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);

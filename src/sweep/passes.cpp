@@ -62,7 +62,8 @@ BandTotals Passes::band_totals(BlockId block) const {
   BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U,
                     .blown_up = blew_up_ ? 1U : 0U,
                     .amplification = band_.amplification(),
-                    .is_far = band_.is_far()};
+                    .is_far = band_.is_far(),
+                    .lacks_midpoints = !midpoints_.are_wanted()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
     totals.awake += band_.awake_cells(step) * steps;
@@ -112,9 +113,13 @@ void Passes::start_beat(Forward op) {
   snapshots_.hashes() = {};
   cursor_.reset();
   action_.reset();
+  midpoints_.reset(false);
+  recorded_.clear();
+  taped_rounds_ = advanced_rounds_ = 0;
   ghosts_.cache().resume({ghosts_.evaluation(), op_.beat, op_.dense}, op_.from.tick);
   if (!op_.reversed) return;
   stores_in_reverse_ = schedule::work_of(op_.shape, op_.from).advances_again;
+  midpoints_.reset(wants_midpoints());
   reserve_tape();
   share_memory();
   cursor_.emplace(op_.shape, op_.from);
@@ -122,6 +127,7 @@ void Passes::start_beat(Forward op) {
 
 void Passes::drop_beat() {
   beat_.checkpoints.clear();
+  midpoints_.reset(false);
   stepper_.tape().clear();
 }
 
@@ -137,6 +143,24 @@ void Passes::reserve_tape() {
   stepper_.tape().reserve(rounds);
 }
 
+/// On one node no thread waits. A plan has room for dense checkpoints, so where tiles sleep, twice
+/// as many coded ones are likely to fit.
+bool Passes::wants_midpoints() const {
+  constexpr int shortest_segment = 8;
+  const int length = op_.shape.segments.length;
+  if (!context_.is_spread || op_.coarse || stores_in_reverse_ || length < shortest_segment)
+    return false;
+  const schedule::Budget& node = context_.budget;
+  return (problem_.sleeps && !op_.dense) ||
+         node.beside_tape(length) >= node.per_slot * 2 * op_.shape.slots;
+}
+
+/// In the first sweep.
+bool Passes::is_kept_midpoint(int round) const {
+  return midpoints_.are_wanted() && action_.value().kind == Kind::advance &&
+         round == op_.shape.segments.midpoint(round);
+}
+
 std::uint64_t Passes::stored_bytes() const {
   std::uint64_t stored = 0;
   for (const Bytes& checkpoint : beat_.checkpoints) stored += checkpoint.size();
@@ -146,11 +170,12 @@ std::uint64_t Passes::stored_bytes() const {
 /// A neighbour's save, which arrives here, is taken to be as large as the block's own.
 void Passes::count_memory() {
   const std::uint64_t saves = context_.budget.savings.lent > 0 ? 2 * saver_.accumulator_bytes() : 0;
-  stepper_.tape().hold_beside(stored_bytes() + ghosts_.cache().bytes() + saves);
+  stepper_.tape().hold_beside(stored_bytes() + midpoints_.bytes() + ghosts_.cache().bytes() +
+                              saves);
 }
 
-/// The cache has what the tape and the checkpoints leave. It can't give any back in reverse, so it
-/// leaves room for those that are stored there.
+/// The midpoints, and then the cache, have what the tape and the checkpoints leave. The cache can't
+/// give any back in reverse, so it leaves room for those that are stored there.
 void Passes::share_memory() {
   if (op_.coarse) return;  // A coarse block caches nothing, and its checkpoints are small.
   if (!in_reverse_) {
@@ -170,6 +195,8 @@ void Passes::share_memory() {
         std::min(stored_bytes() + (stores_in_reverse_ ? later : 1) * dense, shape.slots * dense);
     // The plan is for the node's mean block, so what this one saves may be needed by another.
     if (node.savings.any()) taken = std::max(taken, own_part(shape.slots * planned.per_slot));
+    if (taken + midpoints_.bytes() > room) midpoints_.reset(false);
+    taken += midpoints_.bytes();
     ghosts_.cache().set_room(room - std::min(room, taken));
   }
   count_memory();
@@ -203,6 +230,9 @@ Routine Passes::next_rounds() {
       context_.timed(&Spent::recomputing, [&] {
         snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot));
       });
+    } else if (action.kind == Kind::restore_midpoint) {
+      context_.timed(&Spent::recomputing,
+                     [&] { snapshots_.write_state(action.first, midpoints_.take(action.first)); });
     } else {
       co_return;
     }
@@ -222,16 +252,6 @@ halo::Payload Passes::awake_part(model::Vector vector, int round) {
 
 AdjointGrain::RouteOf Passes::owned_route() const {
   return [this](const halo::Array&) -> const halo::Route& { return snapshots_.route(); };
-}
-
-Routine Passes::finish_reversal(int round) {
-  co_await ghosts_.finish(Pass::reverse);
-  const auto weights = fold_weights_.extract(round);
-  if (!weights) co_return;
-  context_.timed(&Spent::saving, [&] {
-    ghosts_.grain().round(awake_part(model::Vector::adjoint, round), owned_route(),
-                          weights.mapped());
-  });
 }
 
 Routine Passes::fill_ghosts(Pass pass, int round) {
@@ -298,12 +318,17 @@ void Passes::advance(std::vector<Sample>* samples) {
     const std::size_t sampled = beat_.samples.size();
     stepper_.advance(steps, taped, samples);
     beat_.samples_parity ^= parity_of(std::as_bytes(std::span(beat_.samples).subspan(sampled)));
-    // Segments may move when a recovery plans anew, so the folds have a hash too.
     const int end = round + 1;
-    if (!op_.reversed || (end % schedule::fold_rounds != 0 && !op_.shape.segments.begins_at(end)))
-      return;
-    samples != nullptr ? snapshots_.note_hash(end) : check_state(end);
+    if (samples != nullptr && is_kept_midpoint(end)) {
+      midpoints_.keep(end, snapshots_.read_first_state(end));
+      return share_memory();
+    }
+    if (samples == nullptr) return check_state(end);
+    // Segments may move when a recovery plans anew, so the folds have a hash too.
+    if (op_.reversed && (end % schedule::fold_rounds == 0 || op_.shape.segments.begins_at(end)))
+      snapshots_.note_hash(end);
   });
+  taped_rounds_ += taped == model::Taped::yes ? 1 : 0;
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
@@ -324,85 +349,6 @@ Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>
                    [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
     count(Pass::tangent, round);
     context_.tick = round + 1;
-  }
-}
-
-/// Sends the ghosts of the next round to recompute, unless a segment is on the tape.
-Routine Passes::begin_recomputing() {
-  if (!action_ || action_->first == action_->end) co_await next_rounds();
-  if (!action_ || action_->kind == Kind::reverse) co_return;
-  band_.wake(steps_of(action_->first).first_step);
-  ghosts_.begin(Pass::recomputation, action_->first);
-}
-
-Routine Passes::recompute() {
-  co_await ghosts_.finish(Pass::recomputation, weighs());
-  advance(nullptr);
-  co_await begin_recomputing();
-}
-
-void Passes::reverse_round(int round) {
-  const model::Round steps = steps_of(round);
-  const auto from = [&](int step) {
-    return std::ranges::lower_bound(beat_.seeds, step, {}, &Sample::step);
-  };
-  context_.timed(&Spent::computing, [&] {
-    stepper_.reverse(steps, {from(steps.first_step), from(steps.first_step + steps.steps)});
-    if (round % schedule::fold_rounds == 0) beat_.gradient_parity ^= stepper_.fold(beat_.gradient);
-  });
-  if (round % schedule::fold_rounds == 0 && round > 0 && !op_.dense && ghosts_.grain().rounds())
-    context_.timed(&Spent::saving, [&] { saver_.round_gradient(round); });
-  count(Pass::reverse, round);
-  context_.tick = 2 * problem_.rounds() - round;
-  ghosts_.begin(Pass::reverse, round);
-}
-
-Routine Passes::reverse_segment() {
-  const schedule::Action segment = std::exchange(action_, std::nullopt).value();
-  Saver::Checkpoints checkpoints = cursor_.value().saved_at(segment.end);
-  co_await begin_recomputing();
-  for (int round = segment.end - 1; round >= segment.first; --round) {
-    co_await finish_reversal(round + 1);
-    reverse_round(round);
-    if (round > 0 && saver_.is_due(round)) {
-      co_await finish_reversal(round);
-      std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
-      co_await saver_.save_reverse(round, checkpoints);
-      count_memory();
-    }
-    if (round > segment.first && action_ && action_->kind != Kind::reverse) co_await recompute();
-  }
-}
-
-Routine Passes::reverse(std::vector<Sample> seeds, std::span<const double> final_pull,
-                        InTransit& gradient, double scale) {
-  ghosts_.grain().set_scale(scale);
-  beat_.gradient = std::move(gradient.padded);
-  beat_.gradient_parity = gradient.parity;
-  beat_.seeds = std::move(seeds);
-  beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
-  stepper_.start_adjoint();
-  ends_.start_adjoint(final_pull);
-  stepper_.preview_seeds(beat_.seeds);
-  guard_.set_reverse(true);
-  if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
-  in_reverse_ = true;
-  co_await ghosts_.tell_cached_rounds();
-  co_await begin_recomputing();
-  while (action_) {
-    Routine next = action_->kind == Kind::reverse ? reverse_segment() : recompute();
-    co_await next;
-  }
-  co_await ghosts_.finish(Pass::reverse);
-  ghosts_.cache().clear();
-  ends_.end_adjoint();
-  context_.timed(&Spent::computing, [&] { guard_.check(); });
-  drop_beat();
-  beat_.seeds = std::vector<Sample>();
-  gradient = {std::move(beat_.gradient), beat_.gradient_parity};
-  // A fold may drop the sign of a zero in a tile that has already been saved for good.
-  for (auto& [name, values] : gradient.padded) {
-    for (double& value : values) replace(value, value + 0.0, gradient.parity);
   }
 }
 

@@ -1,17 +1,19 @@
 // One block's forward, tangent and reverse passes through a beat. They know nothing of the
 // equation or the loss: samples go out, and seeds come in.
 //
-// While one segment is reversed, the one before it is recomputed, a round of each in turn, into the
-// places on the tape that come free. Neither depends on the other, so each one's ghosts travel
-// while the other computes, and no more memory is needed.
+// While one segment is reversed, the one before it is recomputed, into the places on the tape that
+// come free. Neighbours wait for the reversal, and seldom for the recomputation, whose ghosts are
+// cached. So a block reverses whenever it can, and recomputes while it waits, or when it must.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "sweep/beat_ends.hpp"
 #include "sweep/ghosts.hpp"
 #include "sweep/in_transit.hpp"
+#include "sweep/midpoints.hpp"
 #include "sweep/movie.hpp"
 #include "sweep/saver.hpp"
 
@@ -27,9 +29,9 @@ class Passes {
   /// The stepper's tangent starts from `direction`.
   Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
-  /// `final_pull` is on the final states, and `scale` is a Reverse's.
+  /// `final_pull` is on the final states.
   Routine reverse(std::vector<model::Sample> seeds, std::span<const double> final_pull,
-                  InTransit& gradient, double scale);
+                  InTransit& gradient, const Reverse& op);
 
   /// Gives the memory of the tape and the checkpoints to the node's other blocks.
   void drop_beat();
@@ -46,8 +48,16 @@ class Passes {
   void check_samples() const { beat_.guarded_samples().check(); }
 
  private:
+  /// Rounds that are on the tape, and are reversed together: a segment, or a half of one.
+  struct Recorded {
+    int first;
+    Saver::Checkpoints checkpoints;  ///< That a save among them needs.
+  };
+
   void start_beat(Forward op);
   void reserve_tape();
+  bool wants_midpoints() const;
+  bool is_kept_midpoint(int round) const;
   void share_memory();
   std::uint64_t stored_bytes() const;
   /// Counts the checkpoints, the cache and the saves against the limit of the node's pool.
@@ -75,7 +85,9 @@ class Passes {
   AdjointGrain::RouteOf owned_route() const;
   /// Ends the scatter-add of `round`, and after a fold rounds the adjoint that a save would hold.
   Routine finish_reversal(int round);
-  Routine reverse_segment();
+  bool can_recompute() const;
+  Routine recompute_until_reversible(int round);
+  Routine save_in_reverse(int round);
   void reverse_round(int round);
 
   const model::Problem& problem_;
@@ -95,6 +107,10 @@ class Passes {
   std::optional<schedule::Cursor> cursor_;
   std::optional<schedule::Action> action_;             ///< What is left of it.
   std::map<int, AdjointGrain::Weights> fold_weights_;  ///< By round.
+  Midpoints midpoints_;
+  std::deque<Recorded> recorded_;  ///< The first is being reversed.
+  int taped_rounds_ = 0;
+  int advanced_rounds_ = 0;  ///< Without the tape, on the way to the next segment to record.
   bool stores_in_reverse_ = false;
   bool in_reverse_ = false;
   bool blew_up_ = false;

@@ -37,6 +37,9 @@ inline halo::Tally tally_of(const Bytes& values) {
 struct Await {
   std::vector<Transfer*> fresh;
   std::size_t lane = 0;
+  /// A lane whose work is for idle time. If its transfer is complete and that of `lane` is not,
+  /// answer with it in `lane`, but only when no other block has more urgent work.
+  std::optional<std::size_t> idle_lane;
 };
 
 /// Answer with this block's piece of each input or saved item.
@@ -107,6 +110,7 @@ struct Context {
   std::shared_ptr<model::TapePool> tape_pool = std::make_shared<model::TapePool>();
   /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
+  bool is_spread = false;  ///< Whether the job has more nodes than teams.
   int tick = 0;
   /// For each lane, how many exchanges the block has begun in this epoch.
   std::array<std::uint64_t, halo::lanes> places{};

@@ -51,6 +51,12 @@ Bytes Snapshots::read_state(int round) {
   return encode_field(state.values, strides_);
 }
 
+Bytes Snapshots::read_first_state(int round) {
+  const Copy state = read(Vector::state, state_at(round));
+  hashes_.note(round, state.hash);
+  return encode_field(state.values, strides_);
+}
+
 void Snapshots::write_state(int round, const Bytes& from) {
   hold_to(round, write(Vector::state, state_at(round), from));
 }

@@ -19,6 +19,8 @@ class Snapshots {
   void note_hash(int round) { hashes_.note(round, hash(round)); }
   void check(int round);
   Bytes read_state(int round);
+  /// In the forward pass: note_hash() and read_state() in one.
+  Bytes read_first_state(int round);
   void write_state(int round, const Bytes& from);
 
   /// After the last step.

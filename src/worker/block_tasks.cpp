@@ -75,7 +75,10 @@ void BlockTasks::choose_threads(const model::Problem& problem) {
 }
 
 bool BlockTasks::Member::wake() {
-  if (!waiting || !mailboxes[awaited.value()].complete()) return false;
+  if (!waiting) return false;
+  const bool is_urgent = mailboxes[awaited.value()].complete();
+  if (!is_urgent && !(idle_lane && mailboxes[*idle_lane].complete())) return false;
+  fills_idle_time = !is_urgent;
   waiting = false;
   return true;
 }
@@ -107,10 +110,18 @@ void BlockTasks::note_load(Member& member, Duration took) {
   load_ += change;
 }
 
+/// The block that is furthest behind comes first, and tasks for idle time last, in their order.
+std::int64_t BlockTasks::rank_of(Member& member) {
+  constexpr std::int64_t per_tick = std::int64_t{1} << 32;
+  constexpr std::int64_t after_all_ticks = std::int64_t{1} << 62;
+  if (std::exchange(member.fills_idle_time, false)) return after_all_ticks + idle_time_tasks_++;
+  return member.block->context().tick * per_tick + member.tasks++;
+}
+
 Task BlockTasks::task_of(Member& member) {
   return {.work = [this, &member] { work(member); },
           .group = job_,
-          .rank = member.tasks++,
+          .rank = rank_of(member),
           .cost = member.cost,
           .overdue = [this, &member] { listeners_.overdue(member.index); },
           .then = [this, &member](Duration took) { return end_task(member, took); },
@@ -125,7 +136,11 @@ void BlockTasks::work(Member& member) const {
     {
       const std::lock_guard lock(member.mutex);
       member.block->context().save_plan = member.save_plan;
-      if (const auto lane = std::exchange(member.awaited, {})) member.mailboxes[*lane].collect();
+      if (auto lane = std::exchange(member.awaited, {})) {
+        if (!member.mailboxes[*lane].complete()) lane = member.idle_lane.value();
+        member.mailboxes[*lane].collect();
+        std::get<sweep::Await*>(*member.stop.request)->lane = *lane;
+      }
     }
     member.stop = {member.block->resume()};
   } catch (const std::exception& error) {
@@ -182,6 +197,7 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
     member.mailboxes[transfer->occasion.lane()].open(*transfer);
   }
   member.awaited = (*await)->lane;
+  member.idle_lane = (*await)->idle_lane;
   member.waiting = true;
   const bool goes_on = member.wake();
   if (!goes_on && !is_alone_) member.waiting_since = host_.now();

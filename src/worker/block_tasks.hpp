@@ -88,6 +88,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     Duration waiting_since{};
     bool closed = false;
     std::optional<std::size_t> awaited;
+    std::optional<std::size_t> idle_lane;  ///< See sweep::Await.
     std::array<Mailbox, halo::lanes> mailboxes;
     sweep::SavePlan save_plan;
     Tallies tallies;
@@ -95,6 +96,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     sweep::Block* block = nullptr;
     Stop stop;
     std::int64_t tasks = 0;
+    bool fills_idle_time = false;  ///< Its last wait was ended by the `idle_lane` alone.
     // These never change.
     std::size_t index = 0;
     double cost = 0;
@@ -111,6 +113,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   Member* find(BlockId id) const { return id < by_id_.size() ? by_id_[id] : nullptr; }
   void choose_threads(const model::Problem& problem);
   void note_load(Member& member, Duration took);
+  std::int64_t rank_of(Member& member);
   Task task_of(Member& member);
   void work(Member& member) const;
   Sequel end_task(Member& member, Duration took);
@@ -125,6 +128,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   bool tells_of_exchanges_ = false;
   const bool is_alone_;                 ///< The job has no other node.
   std::atomic<std::int64_t> load_ = 0;  ///< Of all members.
+  std::atomic<std::int64_t> idle_time_tasks_ = 0;
 };
 
 }  // namespace adhex::worker

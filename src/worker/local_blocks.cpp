@@ -120,6 +120,8 @@ void LocalBlocks::take_over(std::size_t index) {
     if (!setup_.budgets.empty())
       slot->block->context().budget = setup_.budgets.at(setup_.placement.node_of_block[index]);
     slot->block->context().team.count = setup_.placement.teams(problem_->blocks.size());
+    slot->block->context().is_spread =
+        std::ssize(setup_.placement.nodes) > slot->block->context().team.count;
     slot->block->context().clock = [&host = host_] {
       return seconds(host.now() + std::chrono::duration_cast<Duration>(Pipeline::borrowed()));
     };

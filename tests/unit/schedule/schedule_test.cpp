@@ -27,6 +27,7 @@ class Checker {
  public:
   Checker(const Shape& shape, const Resumption& from)
       : shape_(shape),
+        first_tick_(from.tick),
         saved_(from.checkpoints.begin(), from.checkpoints.end()),
         end_(std::min(shape.segments.rounds, 2 * shape.segments.rounds - from.tick)) {}
 
@@ -48,6 +49,9 @@ class Checker {
         unread_.erase(a.slot);
         return slots_.contains(a.slot) && slots_[a.slot] == a.first &&
                std::exchange(at_, a.first) != a.first;
+      case Kind::restore_midpoint:
+        at_ = a.first;
+        return a.first == shape_.segments.midpoint(a.first) && a.first > first_tick_;
       case Kind::record:
         if (a.end - a.first > shape_.segments.length || std::exchange(taped_, a)) return false;
         [[fallthrough]];
@@ -61,6 +65,7 @@ class Checker {
   }
 
   Shape shape_;
+  int first_tick_;
   std::set<int> saved_;
   int at_ = -1;
   int end_;
@@ -117,6 +122,34 @@ TEST(Segments, EndAtEachSaveOrElseAtTheFolds) {
     starts.push_back(segments.start(segment));
   }
   EXPECT_EQ(starts, (std::vector{0, 16, 32, 48, 61, 77, 93, 100}));
+}
+
+/// For each round in reverse, the rounds whose states a save there holds.
+std::map<int, std::vector<int>> saves_in_reverse(Cursor cursor) {
+  std::map<int, std::vector<int>> saves;
+  while (const auto action = cursor.next()) {
+    for (int round = action->first; action->kind == Kind::reverse && round < action->end; ++round) {
+      for (const Checkpoint& checkpoint : cursor.saved_at(round))
+        saves[round].push_back(checkpoint.round);
+    }
+  }
+  return saves;
+}
+
+TEST(Cursor, GoesByHalvesFromAnySaveAndSavesTheSame) {
+  for (const int save_every : {0, 5, 13, 20}) {
+    const Shape shape = shape_of(61, 300, 9, save_every);
+    std::vector<Save> starts = all_saves(shape);
+    starts.emplace_back();
+    for (const Save& start : starts) {
+      const Cursor whole(shape, start.from);
+      Cursor halved = whole;
+      halved.go_by_halves();
+      EXPECT_TRUE(Checker(shape, start.from).accepts(drain(halved))) << start.from.tick;
+      EXPECT_EQ(saves_in_reverse(halved), saves_in_reverse(whole));
+      EXPECT_TRUE(start.from.tick > 30 || drain(halved).size() > drain(whole).size());
+    }
+  }
 }
 
 TEST(Cursor, EveryScheduleIsLegal) {
