@@ -309,6 +309,10 @@ void MemberTable::publish_health() {
 
 double MemberTable::pace(const MemberEntry& node) const { return node.health.pace(host_.now()); }
 
+double MemberTable::lasting_pace(const MemberEntry& node) const {
+  return node.health.lasting_pace(host_.now());
+}
+
 const MemberEntry* MemberTable::find(const NodeName& name) const {
   const auto node = nodes_.find(name);
   return node == nodes_.end() ? nullptr : &node->second;

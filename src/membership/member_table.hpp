@@ -77,6 +77,7 @@ class MemberTable {
   bool answers(const NodeName& name) const;
   /// 1, unless the node has been measured to be far slower than its fellows.
   double pace(const MemberEntry& node) const;
+  double lasting_pace(const MemberEntry& node) const;
   std::size_t count(Member::State state) const;
   /// It stops counting at `most`.
   std::size_t machines_up(std::size_t most) const;

@@ -16,10 +16,15 @@ constexpr double lagging_pace = 0.7;
 constexpr double recovered = 0.8;
 /// The rates of healthy virtual machines swing so much that only a node below this is called slow.
 constexpr double slow_pace = 0.55;
+/// Above this, a node gets its even part of a new job's blocks, and the search lightens it.
+constexpr double crippled_pace = 0.55;
 /// The weights of a new measure, of which a job gives three a second.
 constexpr double weight_lately = 0.5;
 constexpr double weight_usually = 0.01;
-/// A pace of 1 counts as so many measures.
+/// A host takes time from its guests in spells, most of which are over by then. A longer one is
+/// a change of the node's usual pace.
+constexpr Duration passing_spell = 10s;
+/// A first guess counts as so many measures.
 constexpr double first_guess_measures = 5;
 /// Trials come every five seconds.
 constexpr double measures_in_a_trial = 15;
@@ -40,20 +45,29 @@ void NodeHealth::measure(Duration now, double pace, double available) {
   lately_ += weight_lately * (pace - lately_);
   available_ = available;
   judge_threads(now);
-  if (!threads_.holds(now)) add_to_usual(pace, 1);
+  add_to_usual(pace, 1);
 }
 
 void NodeHealth::take_trial(Duration now, double pace) {
-  if (!threads_.holds(now)) return add_to_usual(pace, measures_in_a_trial);
+  add_to_usual(pace, measures_in_a_trial);
+  if (!threads_.holds(now)) return;
   lately_ += weight_lately * (pace - lately_);
   judge_threads(now);
 }
 
 void NodeHealth::judge_threads(Duration now) {
-  if (lately_ >= (threads_.holds(now) ? recovered : lagging_pace)) return threads_.lift();
+  if (lately_ >= (threads_.holds(now) ? recovered : lagging_pace)) {
+    if (threads_.holds(now) && usual_ < crippled_pace) restart_usual(1);
+    return threads_.lift();
+  }
   threads_.confirm(now);
-  usual_ = 1;
-  measures_ = 1 / weight_usually;  // The first ones after the spell will be low.
+  if (now - threads_.since() > passing_spell && lately_ < lagging_pace * usual_)
+    restart_usual(lately_);
+}
+
+void NodeHealth::restart_usual(double first_guess) {
+  usual_ = first_guess;
+  measures_ = 0;
 }
 
 /// At first it is the mean of all so far. A trial is a brief look, so none outweighs the first
@@ -80,6 +94,10 @@ double NodeHealth::pace(Duration now) const {
   return std::min(threads_.holds(now) ? lately_ : 1, link_.holds(now) ? link_pace_ : 1);
 }
 
+double NodeHealth::lasting_pace(Duration now) const {
+  return std::min(usual_ < crippled_pace ? usual_ : 1, link_.holds(now) ? link_pace_ : 1);
+}
+
 /// A node that lacks time for its threads is late with its messages too, so that comes first.
 std::string NodeHealth::slowness(Duration now) const {
   std::vector<std::string> parts;
@@ -103,6 +121,6 @@ std::string NodeHealth::speed_in_words() const {
   return fmt::format("runs at {:.0f}% of its speed", 100 * lately_);
 }
 
-double NodeHealth::usual() const { return std::round(20 * usual_) / 20; }
+double NodeHealth::usual() const { return std::max(std::round(20 * usual_), 1.0) / 20; }
 
 }  // namespace adhex::membership

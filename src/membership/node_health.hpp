@@ -36,6 +36,8 @@ class NodeHealth {
 
   /// 1, unless the node's threads lag behind its fellows', or its link holds it back.
   double pace(Duration now) const;
+  /// 1, unless the node is usually far slower than its fellows, or its link holds it back.
+  double lasting_pace(Duration now) const;
   bool has_slow_disk(Duration now) const { return disk_.holds(now); }
   bool stalls(Duration now) const { return stalls_.holds(now); }
   bool is_link_blamed(Duration now) const { return link_.holds(now); }
@@ -44,13 +46,14 @@ class NodeHealth {
   std::string slowness(Duration now) const;
   /// The same, also for threads that lag too little for `status` to mention.
   std::string lag(Duration now) const;
-  /// Its pace over the last half minute of measures, to a twentieth. A spell in which it lags
-  /// voids the earlier ones.
+  /// Its pace over the last half minute of measures, to a twentieth. It follows a lasting
+  /// change within seconds.
   double usual() const;
 
  private:
   bool has_slow_threads(Duration now) const;
   void judge_threads(Duration now);
+  void restart_usual(double first_guess);
   /// `pace` counts as so many of a job's measures.
   void add_to_usual(double pace, double measures);
   std::string speed_in_words() const;

@@ -1,5 +1,6 @@
 #include "membership/speed_trials.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 namespace adhex::membership {
@@ -10,6 +11,12 @@ constexpr double trial_seconds = 0.02;
 /// A whole cluster makes at most one trial in this time. That bounds the leader's messages, and the
 /// load on a host that runs many nodes.
 constexpr Duration between_any_trials = 25ms;
+/// A first job that is placed blindly takes up to half as long again, so each node's first reports
+/// come this many times as often.
+constexpr int early_reports = 5;
+/// Its first report is ready as it joins, and is the median of so many trials.
+constexpr std::size_t trials_before_joining = 4;
+constexpr Duration between_those = 150ms;
 
 }  // namespace
 
@@ -22,7 +29,23 @@ SpeedTrials::SpeedTrials(Host& host, const control::NodeSettings& settings, cons
       tree_(tree),
       services_(services),
       send_(std::move(send)) {
-  if (settings.computes && settings.speed_trial) lifetime_.repeat(host, 500ms, [this] { tick(); });
+  if (!settings.computes || !settings.speed_trial) return;
+  lifetime_.repeat(host, 500ms, [this] { tick(); });
+  if (!settings.single_machine) host.after({}, lifetime_.bind([this] { prepare_to_join(); }));
+}
+
+void SpeedTrials::prepare_to_join() {
+  if (joiner_.admitted()) return report();
+  if (running_ == 0 && unreported_.size() < trials_before_joining) run_trial();
+  host_.after(between_those, lifetime_.bind([this] { prepare_to_join(); }));
+}
+
+void SpeedTrials::report() {
+  if (unreported_.empty() || !joiner_.admitted()) return;
+  std::ranges::sort(unreported_);
+  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2]});
+  unreported_.clear();
+  ++reports_;
 }
 
 void SpeedTrials::tick() {
@@ -31,7 +54,8 @@ void SpeedTrials::tick() {
   if (std::exchange(term_, state.leader().term) != state.leader().term) pauses_.reset();
   const Duration now = host_.now();
   if (running_ > 0 || services_.has_blocks() || now < not_before_ || !pauses_.due(now)) return;
-  not_before_ = now + std::ssize(state.nodes()) * between_any_trials;
+  not_before_ = now + std::ssize(state.nodes()) * between_any_trials /
+                          (reports_ < early_reports ? early_reports : 1);
   run_trial();
 }
 
@@ -44,8 +68,9 @@ void SpeedTrials::run_trial() {
   const auto done = [this, failed](Duration spent) {
     spent_ += spent;
     // A process's first trial touches fresh memory, which is far slower on a virtual machine.
-    if (--running_ == 0 && std::exchange(is_warm_, true) && !*failed)
-      send_({host_.name(), seconds(spent_) / host_.threads()});
+    if (--running_ > 0 || !std::exchange(is_warm_, true) || *failed) return;
+    unreported_.push_back(seconds(spent_) / host_.threads());
+    report();
   };
   spent_ = {};
   running_ = host_.threads();

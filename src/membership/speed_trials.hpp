@@ -15,6 +15,8 @@ class SpeedTrials {
               const HeartbeatTree& tree, const control::LocalServices& services, Send send);
 
  private:
+  void prepare_to_join();
+  void report();
   void tick();
   void run_trial();
 
@@ -30,6 +32,8 @@ class SpeedTrials {
   Duration not_before_{};
   int running_ = 0;  ///< The tasks of the present trial.
   Duration spent_{};
+  std::vector<double> unreported_;  ///< The seconds of trials.
+  std::int64_t reports_ = 0;
   bool is_warm_ = false;
   Lifetime lifetime_;
 };

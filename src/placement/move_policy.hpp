@@ -32,6 +32,8 @@ class MovePolicy {
   void follow(Duration now, Epoch epoch, const Standing& standing);
   /// Takes the latest promise. If it says to move, it takes the move as made.
   bool advises(const MoveEstimate& estimate);
+  /// Whether the last advises() counted towards a move.
+  bool has_evidence() const { return evidence_.has_value(); }
   /// Whether the last advises() had half of the evidence that it needs, for a move that would pay.
   bool is_nearly_sure() const { return evidence_ && evidence_->nearly_enough; }
 

@@ -67,18 +67,25 @@ Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
     : leader_(std::move(leader)) {
   for (const auto& [name, node] : members.nodes()) {
     const double pace = members.pace(node);
-    const bool straggles = pace < 1;
-    const double speed = node.record.offer.capacity.speed * pace;
+    const double lasting = members.lasting_pace(node);
+    const double offered = node.record.offer.capacity.speed;
     // A quick machine that turns ordinary would hold up the job with the extra blocks.
     const double usual = std::min(node.health.usual(), std::sqrt(node.health.usual()));
-    const double measured = straggles ? 1 : usual;
-    uses_.emplace_hint(uses_.end(), name, Use{&node, speed, straggles, measured});
+    uses_.emplace_hint(uses_.end(), name,
+                       Use{.node = &node,
+                           .speed = offered * pace,
+                           .straggles = pace < 1,
+                           .measured = pace < 1 ? 1 : usual,
+                           .lasting_speed = offered * lasting,
+                           .lasting_measured = lasting < 1 ? 1 : usual});
   }
   level_speeds();
   const auto leading = uses_.find(leader_);
   if (uses_.size() >= large_cluster && leading != uses_.end() &&
-      leading->second.capacity().threads == 1)
+      leading->second.capacity().threads == 1) {
     leading->second.speed *= left_by_leading;
+    leading->second.lasting_speed *= left_by_leading;
+  }
   count_work(uses_.size() * 500ns);
 }
 
@@ -105,7 +112,9 @@ void Occupancy::level_speeds() {
   std::ranges::sort(speeds);
   const double median = speeds[speeds.size() / 2];
   for (auto& [name, use] : uses_) {
-    if (use.speed * speed_noise > median && use.speed < median * speed_noise) use.speed = median;
+    for (double* speed : {&use.speed, &use.lasting_speed}) {
+      if (*speed * speed_noise > median && *speed < median * speed_noise) *speed = median;
+    }
   }
 }
 
@@ -158,7 +167,9 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     } else if (use.up() && (scope != Scope::idle || (use.sound() && use.busy < threads))) {
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
-           use.speed, within_limit(job, minus(memory, use.reserved)), use.measured});
+           scope == Scope::idle ? use.lasting_speed : use.speed,
+           within_limit(job, minus(memory, use.reserved)),
+           scope == Scope::idle ? use.lasting_measured : use.measured});
     }
   }
   // A slow disk is no reason to move, but one to choose another node. Keepers have other work,

@@ -69,6 +69,8 @@ class Occupancy {
     double used = 0;  ///< The threads' worth of time that they were measured to take.
     std::uint64_t reserved = 0;
     std::uint64_t needed = 0;
+    double lasting_speed = 1;  ///< These two are for a new job, which will outlast a short spell.
+    double lasting_measured = 1;
 
     const Capacity& capacity() const { return node->record.offer.capacity; }
     /// The part of the time that a job gets, of what it would alone.

@@ -1,6 +1,7 @@
 #include "placement/rebalancer.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "placement/fair_share.hpp"
@@ -32,7 +33,9 @@ std::set<std::uint32_t> relieved_by(const Plan& plan, const LiveJob& live,
 double share_spent_waiting(const LiveJob& live, const std::set<std::uint32_t>& stragglers,
                            const Occupancy& occupancy) {
   std::vector<float> busy = live.standing.busy;
-  if (busy.size() != live.run.placement.nodes.size()) return 1;
+  // A job measures nothing while it recovers, and a finding from before is no evidence.
+  if (busy.size() != live.run.placement.nodes.size())
+    busy.assign(live.run.placement.nodes.size(), 0);
   float busiest = 0;
   for (const std::uint32_t node : stragglers) {
     const Occupancy::Use& use = occupancy.of(live.run.placement.nodes[node]);
@@ -156,6 +159,25 @@ bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
   return true;
 }
 
+/// A plan that is made for this moment's speeds always promises much, since among many nodes some
+/// are slow just now. So the first such plan is held to the speeds that come after it, and only
+/// what it would have gained then is evidence. If that is too little, `plan` goes on trial instead.
+double Rebalancer::gain_on_trial(const LiveJob& live, const Plan& plan, double present_seconds,
+                                 const Occupancy& occupancy) {
+  Watch& watch = watches_.at(live.id);
+  std::optional<Trial>& trial = watch.trial;
+  const auto tried = trial ? placer_.at(trial->placement, live, occupancy) : std::nullopt;
+  const double gain = tried ? 1 - tried->seconds / present_seconds : 0;
+  if (gain < cost::least_gain_of_a_move || !watch.policy.has_evidence()) {
+    watch.policy.advises({});
+    trial = {plan.placement};
+    return 1 - plan.seconds / present_seconds;
+  }
+  // A slow node's rate takes a while to settle, so the plan is renewed, though ever more rarely.
+  if (std::has_single_bit(++trial.value().looks)) trial->placement = plan.placement;
+  return gain;
+}
+
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
   ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
   if (leave_unfit_node(live, occupancy)) return;
@@ -163,13 +185,9 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   if (rearrange(live, nodes)) return;
   Watch& watch = watches_.at(live.id);
   std::optional<Plan> plan = placer_.better(live, occupancy, fair);
-  // Spells of one node after another are no case for relieving any of them.
-  if (!plan || (watch.suspect && !occupancy.of(*watch.suspect).straggles)) {
-    watch.policy.advises({});
-    watch.suspect.reset();
-  }
-  if (!plan) return;
-  const double quicker = seconds_of(live.demand, nodes, live.run.placement) / plan->seconds;
+  if (!plan) return void(watch.policy.advises({}));
+  const double present_seconds = seconds_of(live.demand, nodes, live.run.placement);
+  const double quicker = present_seconds / plan->seconds;
   const double roomier = gain_by_memory(live, *plan, occupancy);
   // It may get nowhere as it is, so the policy would never see it make progress.
   if (live.waiting.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
@@ -184,10 +202,11 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   bool at_once = false;
   if (!slow.empty()) {
     gain = std::min(gain, share_spent_waiting(live, slow, occupancy));
+    if (quicker > roomier)
+      gain = std::min(gain, gain_on_trial(live, *plan, present_seconds, occupancy));
     const std::vector<NodeName>& names = live.run.placement.nodes;
     const auto speed_of = [&](std::uint32_t node) { return occupancy.of(names[node]).speed; };
     const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
-    if (!watch.suspect) watch.suspect = slowest;
     cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
     // A save would have to cross a slow link. And going back to a recent save may cost less than
     // crawling on to the next. If the node is to keep some blocks, the wait tells how many.

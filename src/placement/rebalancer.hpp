@@ -29,10 +29,14 @@ class Rebalancer {
              const Placer& placer);
 
  private:
+  /// A placement for which the policy gathers evidence.
+  struct Trial {
+    Placement placement;
+    unsigned looks = 0;  ///< That it has passed.
+  };
   struct Watch {
     MovePolicy policy;
-    /// The slow node against which the policy gathers evidence, if it is one.
-    std::optional<NodeName> suspect;
+    std::optional<Trial> trial;
     std::optional<Placement> prepared;  ///< For which the heirs are loading.
   };
   void tick();
@@ -42,6 +46,8 @@ class Rebalancer {
   double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
   bool leave_unfit_node(LiveJob& live, const Occupancy& occupancy);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
+  double gain_on_trial(const LiveJob& live, const Plan& plan, double present_seconds,
+                       const Occupancy& occupancy);
   void look_at(LiveJob& live, const Occupancy& occupancy, double fair);
   Plan settle(const LiveJob& live, Plan plan, const Occupancy& occupancy);
   void move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end);

@@ -9,7 +9,9 @@ namespace adhex::placement {
 
 std::optional<Plan> with_spares(const control::Demand& demand,
                                 const std::vector<Candidate>& candidates, Placement placement) {
-  const auto rate_of = [](const Candidate* node) { return node->threads * node->speed; };
+  const auto rate_of = [](const Candidate* node) {
+    return node->threads * node->speed * node->pace;
+  };
   std::map<NodeName, double> own_rates;
   std::vector<NodeName*> places;
   for (NodeName& node : placement.nodes) {

@@ -202,6 +202,50 @@ TEST(AFirstJob, LeavesOutOneSlowMachineAndGivesAnotherLess) {
   EXPECT_LE(blocks["n9"], 2);
 }
 
+/// The nodes of a job that begins as soon as an earlier one ends. `during` runs that one's minute.
+std::vector<NodeName> nodes_of_a_later_job(
+    const std::function<void(FakeCluster&, const NodeName& node)>& during, NodeName& node) {
+  FakeCluster cluster({.nodes = 17, .threads = 4});
+  const JobId first = cluster.submit(alice, minute_of_large_blocks());
+  node = cluster.start_of(first).assignment.placement.of(5);
+  during(cluster, node);
+  cluster.ask(alice, jobs::ChangeJob{first});
+  return cluster.start_of(cluster.submit(alice, minute_of_large_blocks()))
+      .assignment.placement.nodes;
+}
+
+TEST(ALaterJob, KeepsAMachineThatHasBeenSlowOnlyForAMoment) {
+  NodeName node;
+  const auto dip = [](FakeCluster& cluster, const NodeName& name) {
+    cluster.world.run_for(40s);
+    cluster.world.host(name).slowness = 1.7;
+    cluster.world.run_for(4s);
+  };
+  const std::vector<NodeName> nodes = nodes_of_a_later_job(dip, node);
+  EXPECT_THAT(nodes, testing::Contains(node));
+}
+
+TEST(ALaterJob, LeavesOutAMachineThatSwingsAboutThreeQuartersOfItsSpeed) {
+  NodeName node;
+  const auto swing = [](FakeCluster& cluster, const NodeName& name) {
+    for (int turn = 0; turn < 12; ++turn) {
+      cluster.world.host(name).slowness = turn % 2 == 0 ? 1.7 : 1.1;
+      cluster.world.run_for(3500ms);
+    }
+  };
+  const std::vector<NodeName> nodes = nodes_of_a_later_job(swing, node);
+  EXPECT_THAT(nodes, testing::Not(testing::Contains(node)));
+}
+
+TEST(AFirstJob, OfALargeClusterSoonKnowsItsSlowMachines) {
+  FakeCluster cluster({.nodes = 300, .tries_speeds = true});
+  cluster.world.host("n105").slowness = 4;
+  cluster.world.run_for(5s);
+  const JobId id = cluster.submit(alice, job_taking(60, {8, 8, 4}));
+  EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes,
+              testing::Not(testing::Contains("n105")));
+}
+
 TEST(AJobBesideManyTinyOnes, HasTheDiskForAllItsCheckpoints) {
   FakeCluster cluster({.nodes = 2, .threads = 32, .keepers = 1});
   const Job job = job_taking(5, {1, 1, 1});
