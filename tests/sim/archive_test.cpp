@@ -92,6 +92,16 @@ struct Sitting {
   std::function<void(const sweep::ComputedRound&)> observer;
 };
 
+/// The job's recoveries, but for a fit's moves between two evaluations. Simulated tasks take random
+/// times, so any sitting may make one, and the archive passes it on to the next.
+std::vector<Recovery> recoveries_of(const Sitting& sitting) {
+  std::vector<Recovery> all = sitting.errand.outcome().recoveries;
+  std::erase_if(all, [](const Recovery& recovery) {
+    return recovery.cause.ends_with("placed by the last evaluation");
+  });
+  return all;
+}
+
 Workload first_workload(JobKind kind) {
   for (std::uint64_t seed = 0;; ++seed) {
     Workload workload = small_workload(seed);
@@ -238,7 +248,7 @@ TEST_F(Archives, AnUpgradedFitTakesOnlyTheIterationAndLeavesTheEarlierFolderAlon
   upgraded.job.problem.upgraded = true;
   Sitting next(++seed, upgraded, &archive, {.earlier_key = archive::key_of(workload.job)});
   next.finish();
-  const Position& taken = next.errand.outcome().recoveries.at(0).saved;
+  const Position taken = recoveries_of(next).at(0).saved;
   EXPECT_EQ(taken.evaluation, inspector.furthest().evaluations);
   EXPECT_EQ(taken.phase, Phase::loading);
   EXPECT_EQ(inspector.objects(), before);
@@ -412,7 +422,7 @@ TEST(ArchivedSteps, ThoseOfAPassWhoseCheckFailedAreNotTakenUp) {
     const std::uint32_t evaluation = inspector.furthest().evaluations;
     Sitting next(2, workload, &archive, {});
     EXPECT_EQ(next.finish(), Sitting(0, workload, nullptr, {}).finish());
-    const std::vector<Recovery>& recoveries = next.errand.outcome().recoveries;
+    const std::vector<Recovery> recoveries = recoveries_of(next);
     ASSERT_EQ(recoveries.size(), kind == JobKind::fit ? 1U : 0U);
     if (kind != JobKind::fit) continue;
     EXPECT_EQ(recoveries[0].saved.evaluation, evaluation);
