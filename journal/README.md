@@ -56,6 +56,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The order of a node's tasks does not matter](task-order.md)
 - [What lies between two rounds](rounds.md)
 - [Relaying edges and corners](relaying.md)
+- [The recomputation is work for idle time](recomputing-while-waiting.md)
 - [The checkpoint schedule](checkpoint-schedule.md)
 - [What a save weighs, and planning for it](save-bytes.md)
 - [Saves that write only what has changed](saving-changes.md)
@@ -101,6 +102,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A thousand real machines](thousand-machines.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
 - [A first job is placed by trials of speed and samples of tissue](first-job.md)
+- [Placement has little left to give, so it must chiefly know the speeds, and keep still](uneven-machines.md)
 - [A job moves once staying has lost it what a move costs](moves.md)
 - [A move is prepared while the job runs, and is still a new epoch](planned-moves.md)
 - [A user below their share starts at once, on shared nodes](sharing.md)
