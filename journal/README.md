@@ -11,6 +11,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The kernel is bound by the lines that it reads](kernel-traffic.md)
 - [AVX2: three short loops](kernel-avx2.md)
 - [Fewer instructions gave the kernel a tenth at most](kernel-instructions.md)
+- [What work the kernel can lose](kernel-work.md)
 - [Running parities: exact checks for flipped bits](parities.md)
 - [The stepper in three parts](stepper-parts.md)
 - [One Observable for each kind of output](observables.md)
@@ -25,6 +26,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The stencil kernel](stencil-kernel.md)
 - [The acoustic gradient against Devito](acoustic-speed.md)
 - [The acoustic gradient, tuned again](acoustic-retuning.md)
+- [A plain adjoint first, and a wide one only where the terms cancel](plain-adjoint.md)
 
 ## Models and numerics
 
