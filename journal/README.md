@@ -108,6 +108,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A job moves once staying has lost it what a move costs](moves.md)
 - [A move is prepared while the job runs, and is still a new epoch](planned-moves.md)
 - [A user below their share starts at once, on shared nodes](sharing.md)
+- [Large jobs run in pairs](jobs-in-pairs.md)
 - [One TLS connection for each pair, with fragments that take turns](transport.md)
 - [Nodes issue their own certificates](credentials.md)
 - [Where a piece's copies go](store-placement.md)
@@ -152,6 +153,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A report that a cardiologist reads](report.md)
 - [Check first, then ask, then upload](client-upload.md)
 - [Small pieces share their calls and syncs](small-pieces.md)
+- [The user's own clock: sending during the check, and fetching less](users-clock.md)
 - [How long a client waits for a node](client-waiting.md)
 - [The Python binding](python-binding.md)
 - [A researcher's own loop](python-loops.md)

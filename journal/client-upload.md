@@ -42,7 +42,7 @@ cuts. In `check`, half of the time was the system's, since each block's arrays w
 
 The machine's load was about 100, so wall times said nothing: `submit` took 6.6 and 6.7 s before, and 5.2 and 7.0 after. The peak memory of
 `check` rose from 0.6 to 1 GB; the default blocks also changed between the two builds. Nothing is sent until the first pass has ended, which is
-about 60 processor seconds at 537 million cells, by scaling. Sending during it was not built.
+about 60 processor seconds at 537 million cells, by scaling. Large jobs are now [sent during it](users-clock.md).
 
 The first benchmark shifted one random plane by a value for each x. Blocks then repeated along a diagonal, were sent once, and made `submit`
 look as cheap as `check`.

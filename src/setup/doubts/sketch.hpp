@@ -34,6 +34,13 @@ class Sketch {
     if (kept_.size() > 2 * size) trim();
   }
 
+  /// An empty one that is to be added to this one, and so skips what this would not keep.
+  Sketch part() const {
+    Sketch part;
+    part.cutoff_ = cutoff_;
+    return part;
+  }
+
   std::vector<Item> items() const {
     Sketch copy = *this;
     copy.trim();

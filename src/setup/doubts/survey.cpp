@@ -85,7 +85,9 @@ Values Survey::parameters_at(Index cell, const Cells& cells, const Fields& padde
 }
 
 Survey::TissueSketch Survey::sample_tissue(const Cells& cells, const Fields& padded) const {
-  TissueSketch sample;
+  std::unique_lock lock(mutex_);
+  TissueSketch sample = tissue_.part();
+  lock.unlock();
   cells.for_each(cells.owned(), [&](Index cell, std::size_t) {
     sample.add(problem_.grid.box().index(cell), [&] {
       return std::pair(problem_.grid.position(cell), parameters_at(cell, cells, padded));
@@ -103,7 +105,9 @@ BeatSurvey Survey::sample_beat(int beat, const Cells& cells, const Pieces& piece
       return RecordedTime{cell, grid.position(cell), time};
     });
   };
-  BeatSurvey found;
+  std::unique_lock lock(mutex_);
+  BeatSurvey found{.times = beats_[beat].times.part()};
+  lock.unlock();
   if (!map.empty()) {
     cells.for_each(cells.owned(),
                    [&](Index cell, std::size_t i) { sample_time(found.times, cell, map[i]); });

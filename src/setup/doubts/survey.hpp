@@ -60,7 +60,7 @@ class Survey {
   const model::Problem& problem_;
   std::vector<bool> mapped_;  ///< Whether each beat has a map of times.
   std::optional<Anatomy> anatomy_;
-  std::mutex mutex_;  ///< Guards the rest.
+  mutable std::mutex mutex_;  ///< Guards the rest.
   TissueSketch tissue_;
   std::vector<BeatSurvey> beats_;
   std::map<std::string, std::vector<LostScar>> lost_scar_;
