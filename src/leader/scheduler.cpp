@@ -457,10 +457,30 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
   squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
 }
 
+/// The few nodes that are free may hold a job only if it computes twice as much or more. Gives the
+/// seconds until all nodes are free, if it ends sooner by starting then, and otherwise 0.
+double Scheduler::wait_for_other_nodes(const LiveJob& live, const Plan& plan,
+                                       const Occupancy& occupancy) const {
+  const auto slowdown_of = [&](const Plan& on, const Occupancy& others) {
+    return placement::slowdown(live.demand, on.weights, others.shares(live, on, {}));
+  };
+  const double slower = slowdown_of(plan, occupancy);
+  if (slower < cost::worth_waiting_for_a_node) return 0;
+  const Occupancy idle(members_, host_.name());
+  const std::optional<Plan> later = placer_.plan(live, idle, Scope::up);
+  if (!later || later->nodes.size() <= plan.nodes.size()) return 0;
+  double wait = 0;
+  for (const auto& [id, other] : occupancy.jobs())
+    wait = std::max({wait, other->seconds_left(), 1e-3});
+  const double end = wait + expected_seconds(live, *later, idle) * slowdown_of(*later, idle);
+  return end * cost::worth_waiting < expected_seconds(live, plan, occupancy) * slower ? wait : 0;
+}
+
 /// A job that fits, but would recompute much, waits if it then ends sooner. If neither is good, it
 /// takes half of what a long job has to spare.
 bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
-  const placement::Shortage shortage = shortage_of(live, plan, pass.occupancy);
+  placement::Shortage shortage = shortage_of(live, plan, pass.occupancy);
+  if (shortage.wait == 0) shortage.wait = wait_for_other_nodes(live, plan, pass.occupancy);
   bool squeezes = false;
   if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
       gains_by_half(live, plan, pass.occupancy) && !awaits_its_turn(live, plan, pass.occupancy)) {

@@ -67,6 +67,8 @@ class Scheduler {
   bool some_node_may_return();
   void make_room(const placement::LiveJob& live, const placement::Plan& plan,
                  const placement::Occupancy& occupancy);
+  double wait_for_other_nodes(const placement::LiveJob& live, const placement::Plan& plan,
+                              const placement::Occupancy& occupancy) const;
   bool holds_out(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   bool squeeze(const placement::LiveJob& live, const placement::Plan& plan,
                const std::map<NodeName, std::uint64_t>& kept, double longest);

@@ -108,6 +108,13 @@ TEST(Sharing, AJobThatOnlyJustFitsWaitsForAShortJobsMemory) {
   EXPECT_EQ(cluster.start_of(id).assignment.shares[1].memory, first.assignment.shares[1].memory);
 }
 
+TEST(Sharing, AJobThatTheSpareAloneOnlyJustHoldsWaitsForTheOtherNodes) {
+  const Job job = job_taking(10, {4, 1, 1});
+  FakeCluster cluster({.nodes = 5, .memory = room_for(4.2, job)});
+  cluster.start_of(cluster.submit(alice, job));
+  EXPECT_EQ(cluster.start_of(cluster.submit(bob, job), 1, 5min).assignment.shares.size(), 4U);
+}
+
 TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
   const Job gradient = job_taking(40, {4, 1, 1});
   const Job fit = as_fit(gradient, 200);
