@@ -244,45 +244,36 @@ std::vector<Share> Occupancy::shares_of_all_spare(
 }
 
 /// Two jobs on the same nodes fill each other's waits. So while others wait, a job takes half of
-/// the memory, or as little more as it can do with. The last in line takes what its partner has
-/// left.
+/// the memory. The last in line takes what its partner has left.
 std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
     const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
   if (is_small(live) || live.demand.tape_of_all >= 1) return std::nullopt;
   const std::vector<NodeName>& nodes = plan.placement.nodes;
   const auto has_partner = [this](const NodeName& node) { return has_large_job(of(node)); };
-  std::vector<double> parts;
-  if (has_queue_beside(live)) {
-    parts = {0.5, 0.55, 0.6, 0.7};
-  } else if (wanted.empty() && std::ranges::any_of(nodes, has_partner)) {
-    parts = {1};
-  }
+  const bool is_last = !has_queue_beside(live);
+  if (is_last && (!wanted.empty() || std::ranges::none_of(nodes, has_partner))) return std::nullopt;
   double mean_least = 0;
   for (const control::Weight& weight : plan.weights)
     mean_least += 1.0 * weight.least() / nodes.size();
-  for (const double part : parts) {
-    std::vector<Share> shares = shares_of_all_spare(live, plan, {});
-    bool fits = true;
-    for (std::size_t node = 0; node < nodes.size(); ++node) {
-      const std::uint64_t least = plan.weights[node].least();
-      const std::uint64_t memory = of(nodes[node]).capacity().memory;
-      const std::uint64_t headroom = memory / headroom_divisor;
-      const std::uint64_t promised = wanted.contains(nodes[node]) ? wanted.at(nodes[node]) : 0;
-      const std::uint64_t free = minus(memory, of(nodes[node]).reserved + promised);
-      const auto usual = std::min<std::uint64_t>(part * (memory - headroom), minus(free, headroom));
-      // A pair leaves no spare, so the headroom holds a lost node's blocks.
-      const bool is_heir = live.run.epoch > 0 && least > cost::tolerated_lag * mean_least;
-      Share& share = shares[node];
-      share.most_memory = 0;
-      const std::uint64_t most = within_limit(live.job, std::min(usual + headroom, free));
-      share.memory =
-          is_heir ? std::min(plan.weights[node].ample, most) : std::min(share.memory, usual);
-      share.is_paired = has_partner(nodes[node]) || share.memory < plan.weights[node].ample;
-      fits = fits && share.memory >= least;
-    }
-    if (fits && slowdown(live.demand, plan.weights, shares) <= 1) return shares;
+  std::vector<Share> shares = shares_of_all_spare(live, plan, {});
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    const control::Weight& weight = plan.weights[node];
+    const std::uint64_t memory = of(nodes[node]).capacity().memory;
+    const std::uint64_t promised = wanted.contains(nodes[node]) ? wanted.at(nodes[node]) : 0;
+    const std::uint64_t free = minus(memory, of(nodes[node]).reserved + promised);
+    const std::uint64_t headroom = memory / headroom_divisor;
+    const std::uint64_t usual =
+        std::min((memory - headroom) / (is_last ? 1 : 2), minus(free, headroom));
+    // A pair leaves no spare, so the headroom holds a lost node's blocks.
+    const bool is_heir = live.run.epoch > 0 && weight.least() > cost::tolerated_lag * mean_least;
+    Share& share = shares[node];
+    share.most_memory = within_limit(live.job, is_heir ? std::min(usual + headroom, free) : usual);
+    share.memory = std::min(weight.ample, share.most_memory);
+    share.is_paired = has_partner(nodes[node]) || share.memory < weight.ample;
+    if (share.memory < weight.least()) return std::nullopt;
   }
-  return std::nullopt;
+  if (slowdown(live.demand, plan.weights, shares) > 1) return std::nullopt;
+  return shares;
 }
 
 std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
@@ -305,7 +296,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     shares[node].memory =
         std::min(weight.ample + room_for_ghosts(live.demand, weight), shares[node].most_memory);
   }
-  if (std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
+  if (of_a_pair || std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
     for (Share& share : shares) share.most_memory = 0;
   }
   return shares;

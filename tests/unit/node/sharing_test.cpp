@@ -255,6 +255,17 @@ TEST_F(Pairs, OfOneUsersSweepMakeWayForAnotherUser) {
   EXPECT_EQ(stage.starts.size(), begun + 1);
 }
 
+TEST(Sharing, WideJobsInAQueueAllHaveAmpleMemory) {
+  FakeCluster cluster({.nodes = 130});
+  const Job job = larchmont_gradient({1024, 512, 256}, {8, 8, 4});
+  for (int count = 0; count < 3; ++count) cluster.submit(alice, job);
+  ASSERT_TRUE(cluster.wait(3).released);
+  for (const auto& [id, starts] : cluster.stage.starts) {
+    for (const Stage::Start& start : starts)
+      EXPECT_FALSE(saves::CheckpointPlan(start.assignment).whole().work.advances_again);
+  }
+}
+
 TEST(Sharing, AJobKeepsRoomForALostNodesBlocksOnlyIfNoSpareWouldTakeThem) {
   const auto room_for_more = [](int nodes) {
     FakeCluster cluster({.nodes = nodes});
