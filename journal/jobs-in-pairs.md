@@ -1,0 +1,65 @@
+# Large jobs run in pairs
+
+## The problem
+Four users' gradients of 512 x 512 x 256, on 16 machines of 4 cores and a spare, should give three times 0.3.0's gradients an hour. That is about 35 s each.
+[One alone took 79 s](sixteen-machines.md), of which the mean core worked for 52. So even with no waiting and with the spare, the floor was 49 s, and the rest must come from less work.
+
+[The tape pool](tape-pool.md) had made room for two such jobs. But a simulated cluster with four busy users showed that the scheduler made poor use of it:
+
+- Every other job took all the memory though others waited, and was restarted 2 s later to give up half.
+- The second job had no spare. So it planned room for a lost node's blocks, and recomputed more than once.
+- The third waited until both had ended. The leader priced a node's tape by its mean block's peak, 0.89 of the dense size, where the driver found 0.53 for the node.
+
+## What was built
+1. While a job whose tiles sleep waits, another takes half of each node's memory from its start, if it then recomputes no more.
+2. Each job of a pair is planned for half the threads of every node, the spare included. A lost node's blocks go into the tenth of the memory that large jobs leave.
+3. The leader takes a node's peak to approach the whole job's, with the square root of its number of blocks.
+4. A third user's job takes no memory from a pair while its own turn is near. "Near" allows for machines that are up to four times slower than the cost model.
+5. A paired job waits up to 10 s for a fold before it saves elsewhere, where a lone one waits 5 s. So its saves are as many steps apart as before, but may be twice as many seconds.
+
+In the simulation, 1 to 4 gave 14 gradients in 271 s, where 12 had taken 298 s, and only the first job was restarted. Its jobs are pretended, so that shows the order of events and no speed.
+
+Two large fits also pair there, since their looser band needs a quarter of the dense tape. Their coarse steps keep one thread in four busy, and the partner can use the others.
+
+## The designs, with real jobs
+Commit 89f1cead has the others. Four nodes of one core ran on a busy host, behind relays that charge for each message, at 56, 93, 91 and 80% of full speed. Each had 1,800 MiB.
+Two users each ran one gradient of 128³ cells in 8 blocks and 3,200 steps (`bench/many_users.py`). These are single runs, so **the ranking is not settled, and the target is not measured.**
+
+| design | seconds for each gradient | of which kernel; other work | ghosts; saves, GB |
+|---|---|---|---|
+| one at a time | 42.5 | 17.4; 5.7 | 0.71; 0.53 |
+| each on two machines of its own | 43.6 | 18.6; 6.9 | 0.69; 0.84 |
+| **a pair on all four** | 38.9 | 17.4; 6.3 | 1.04; 0.84 |
+
+With machines of its own, one job got the slowest and ended 34 s after the other. Pairs were chosen because they also need no move when a second job comes or goes, beyond the first restart.
+Compact groups of blocks, and giving each thread to the elder job first, were built and never measured soundly.
+
+A pair is not free. Half the memory means twice the checkpoints to save, and fewer ghosts kept for the recomputation.
+With 1,550 MiB and four users, beside our own builds, a gradient took 53.6 s and the kernel 23.5: one job recomputed far more, and so did not count as paired. We did not find out why.
+
+## What failed
+- **The first comparison gave no figure.** On eight nodes of four cores, we had guessed 11 s for a gradient, and one alone took 64. The relays' charge for each message had not been scaled down with the blocks, and data folders in memory left the nodes two thirds of what we meant them to have.
+  It did show two jobs saving between folds most of the time. Those saves hold the accumulators, and the two together reversed at under half the rate of one. Hence 5, whose gain alone was not measured.
+- **A waiting job claimed memory that it was not to get.** After a kill, one job of the pair was left the least that it could run with. Only the test of a death without a spare showed it.
+- A job could at first take up to 0.7 of the memory, if half was too little. That leaves its partner too little by the same measure.
+- Pricing a fit's memory by its coarse grid changed nothing in the one case tried, since the band already lets it halve. It was dropped. A lone fit still reserves a fine tape that it may never touch.
+- Three jobs at once were only counted. They leave no room for ghosts, and need three times the checkpoints.
+
+The trials also found a job that began on the one free node, with its least memory, and was a fifth done after 25 s, where waiting would have ended it in about 35. Such a job now waits for the other nodes.
+
+## Memory
+A profile of the heap, with the kernel's arrays counted by hand, gave these MiB for a block of a million cells, beside its tape, checkpoints and cached ghosts:
+
+| kernel's arrays | inputs | samples and seeds | gradient, and the saver's copy | map and its pull | tables and predictors |
+|---|---|---|---|---|---|
+| about 210 | 48 | 48 | 35 | 16 | about 15 |
+
+The paths of the rerun test took about 175 more between the passes, by count. They now read the kernel's tissue and take about 100, in room that the reverse pass needs later. The footprint now has them, and the saver's copy.
+
+| peak resident MiB, in single runs | 0.3.0 | now | ratio |
+|---|---|---|---|
+| `bench larchmont --shape 256 128 128 --blocks 2 1 2` | 7,273, measured earlier | 4,024 | 0.55 |
+| two exact iterations on 128 x 128 x 64 cells, of 2,400 steps | 1,794 | 1,098 | 0.61 |
+| the same with the coarse grid, which needs no fine tape | 407 | 394 | 0.97 |
+
+The target is 0.5. The narrower band came at the same time, and the two gains were not measured apart. Three things could each save 25 to 100 MiB a block: shorter segments where nothing is saved, seeds that are made round by round, and checkpoints that lie in the tape's pool.
