@@ -34,7 +34,8 @@ def test_the_grid_stays_where_a_replaced_image_put_it(local: adhex.Cluster, tmp_
     assert right.info["job"]["origin"] == [0, 0.25, 0.25]
     assert adhex.value_and_grad(job, ["sigma_l"], local)(SIGMA_L)[0] == right.loss
     maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
-    np.testing.assert_array_equal(maps(SIGMA_L)[0], right.activation())
+    forward = local.run(job | {"kind": "forward"})  # The gradient is run again densely.
+    np.testing.assert_array_equal(maps(SIGMA_L)[0], forward.activation())
 
 
 def test_a_derived_job_keeps_the_place_of_its_replaced_images(tmp_path: Path) -> None:
