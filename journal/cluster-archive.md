@@ -62,7 +62,26 @@ A model wrote and ran all of this.
 - **That a result should go ahead of inputs which could not be written,** as the more valuable. One silent node was enough for that, and the job was then restored without its inputs. They now get ten tries first.
 - **That a leader always has a waiting job's description.** It had just begun to read long queues after it serves, and a blank job would have been archived as complete. We saw that by reading, and no test had.
 
+## What a second model found
+It had written none of the code, and used real processes.
+
+| trial | what happened | cure |
+|---|---|---|
+| All three disks were set back to a snapshot from before job 2 | Another job got id 2. After one more restart, the old disks' term had passed the archive's, and `status` said "up to date". The new job had never been archived, since a folder counted by its id alone. So a restore gave the other job's result | Ownership goes by the head's last id too, and no id is given that a head or a folder has. A folder counts only under its whole name, and the head lists the others, which a restore leaves out |
+| Two of three old keepers returned beside one of the restored cluster | Their term passed the restored cluster's, and they replaced its heads | A cluster leaves alone an archive whose head has given any id above its own last |
+| One bit of a pack was flipped | Nothing noticed, and the result or the input was lost at the restore | Packs are read back |
+| `remove`, "up to date", and the loss of every machine | The job came back | A removed job counts as behind until it is freed |
+| A forgotten job came back beside a later one with its key, and was removed | The key then made a third job | A removal frees only a key that names that job |
+
+By reading, it also found that one missing pack took the records and the inputs of a job that had ended before it was archived. Such a job can now be rerun.
+
+Old disks could skip the archive's ids by themselves, as a restore does. We let `submit` wait instead, as on an empty successor: confirmed jobs are missing, and only a restore brings them back.
+For that, the test is whether the archive has given *the next* id. Any higher id would also stop a cluster whose archive was restored elsewhere as a drill.
+
+Packs are read back by the errand that unpacks them, without the storing. An hourly pass, like that over the entries, would read a 10 GB bucket for 7 TB a month, so it is weekly. It was not in the timings above.
+
 ## Left
-- Packs are not read back, so damage within one is found only when it is needed.
+- A fit's iterations are not read back. The last two share no file.
+- An archive that is deleted whole looks like one that is not mounted. `status` warns, but its count of jobs behind stays.
 - A small job's inputs are packed by up to one node for each block, however large the cluster.
 - A restore under a later release than the archive's was not run.

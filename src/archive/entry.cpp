@@ -84,8 +84,8 @@ std::vector<ItemId> items_of(const State& state) {
 
 std::vector<PieceId> pieces_of(const State& state, const ItemId& item, const Job& job) {
   std::vector<PieceId> pieces;
-  if (std::holds_alternative<Job>(state)) {
-    for (const Hash& content : job.inputs.at(item.name))
+  if (const auto* archived = std::get_if<Job>(&state)) {
+    for (const Hash& content : archived->inputs.at(item.name))
       pieces.push_back(input_piece(job.owner, content));
     return pieces;
   }

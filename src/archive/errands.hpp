@@ -29,7 +29,8 @@ struct Unpack {
     ADHEX_FIELDS(id, stamp, extent)
   };
   std::vector<Piece> pieces;
-  ADHEX_FIELDS(pieces)
+  bool only_checks = false;  ///< Nothing is stored.
+  ADHEX_FIELDS(pieces, only_checks)
 };
 
 struct Errand {

@@ -109,7 +109,9 @@ class Packing {
 class Unpacking {
  public:
   Unpacking(Tools tools, Unpack order)
-      : tools_(std::move(tools)), pieces_(std::move(order.pieces)) {
+      : tools_(std::move(tools)),
+        pieces_(std::move(order.pieces)),
+        only_checks_(order.only_checks) {
     std::ranges::sort(pieces_, {}, [](const Unpack::Piece& piece) {
       return std::pair(pack_of(piece), piece.extent.first);
     });
@@ -155,10 +157,12 @@ class Unpacking {
       if (--unstored_ == 0) read_batch();
     });
     store::take_checksum(tools_.host, bytes, lifetime_.bind([=, this, &piece](const Hash& sum) {
-      if (sum != piece.extent.sum || !piece.id.admits(sum)) {
-        if (!error_)
-          error_ = {ArchiveError::Kind::damaged,
-                    fmt::format("{} is damaged in {}", name_for_user(piece.id), pack_name(piece))};
+      const bool is_damaged = sum != piece.extent.sum || !piece.id.admits(sum);
+      if (is_damaged && !error_) {
+        error_ = {ArchiveError::Kind::damaged,
+                  fmt::format("{} is damaged in {}", name_for_user(piece.id), pack_name(piece))};
+      }
+      if (is_damaged || only_checks_) {
         if (--unstored_ == 0) read_batch();
         return;
       }
@@ -171,6 +175,7 @@ class Unpacking {
 
   Tools tools_;
   std::vector<Unpack::Piece> pieces_;
+  bool only_checks_;
   std::size_t end_ = 0;  ///< Of the batch.
   std::size_t unstored_ = 0;
   std::optional<ArchiveError> error_;

@@ -204,6 +204,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   validate(call.job);
   archive::Archiver::check(open.user, call.tie);
   if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
+  if (const auto& archive = context_.cluster_archive) {
+    if (const auto obstacle = archive->obstacle_to_new_job()) return jobs::Unavailable{*obstacle};
+  }
   if (call.tie.resumes == 0) check_fits(call.job);
   if (call.job.inputs.empty()) return take_once_written(open, {});
   open.busy = true;

@@ -417,7 +417,8 @@ void JobTable::remove(JobId id) {
                 {keys::of(keys::job, id), keys::of(keys::result, id)}};
   forgotten_.contains(id) ? forgotten_.remove(id) : forgotten_.give_up_inputs(id);
   forget_old_tokens(change);
-  tokens_.erase(token);
+  // An archive can bring back a forgotten job whose key has since been given to another.
+  if (tokens_.contains(token) && tokens_.at(token) == id) tokens_.erase(token);
   spend(token, id);
   recorder_.change(std::move(change));
   publisher_.tell(notice(id));

@@ -123,6 +123,76 @@ def test_an_older_backup_takes_nothing_from_the_archive(fit, tmp_path):
         assert cluster.result(fitted, tmp_path / "third")["recoveries"] == result["recoveries"]
 
 
+def roll_back_past_a_job(job, tmp_path):
+    """Leaves a cluster whose disks know one job, and whose archive knows two. Gives the second."""
+    with with_archive(tmp_path / "c", tmp_path / "archive") as cluster:
+        cluster.result(cluster.submit(job), tmp_path / "first")
+    shutil.copytree(tmp_path / "c/nodes", tmp_path / "snapshot")
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        later = cluster.submit(write_job(tmp_path / "later", seed=2))
+        digest = cluster.result(later, tmp_path / "later/out")["digest"]
+        catch_up(cluster)
+    shutil.rmtree(tmp_path / "c/nodes")
+    shutil.move(tmp_path / "snapshot", tmp_path / "c/nodes")
+    return later, digest
+
+
+def test_old_disks_give_no_id_that_the_archive_knows(job, tmp_path):
+    later, digest = roll_back_past_a_job(job, tmp_path)
+    for _ in range(3):  # Each start raises the leader's term.
+        with lasting_cluster(tmp_path / "c", 3) as cluster:
+            assert "later jobs" in cluster.run("submit", job, "--timeout", 2, code=1).stderr
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        restore(cluster)
+        assert cluster.result(later, tmp_path / "back")["digest"] == digest
+        assert int(cluster.submit(job)) > int(later)
+
+
+def test_an_id_that_was_given_again_while_the_archive_failed_keeps_its_last_job(job, tmp_path):
+    later, _ = roll_back_past_a_job(job, tmp_path)
+    (tmp_path / "archive").rename(tmp_path / "away")
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        assert cluster.submit(write_job(tmp_path / "other", seed=3)) == later
+        digest = cluster.result(later, tmp_path / "other/out")["digest"]
+    (tmp_path / "away").rename(tmp_path / "archive")
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        catch_up(cluster)
+        lose_every_machine(cluster)
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        restore(cluster)
+        assert cluster.result(later, tmp_path / "back")["digest"] == digest
+
+
+def test_a_key_keeps_its_job_when_an_earlier_job_with_that_key_is_removed(job, tmp_path):
+    other = write_job(tmp_path / "other", seed=3)
+    with with_archive(tmp_path / "c", tmp_path / "archive", nodes=1) as cluster:
+        backup = tmp_path / "backup", "--data", cluster.data("n0")
+        cluster.run("records", "backup", *backup)
+        forgotten = cluster.submit(job, "--key", "mine")
+        cluster.result(forgotten, tmp_path / "out")
+        catch_up(cluster)
+        cluster.run("records", "restore", *backup)
+        later = cluster.submit(other, "--key", "mine")
+        catch_up(cluster)
+        restore(cluster)
+        cluster.run("remove", forgotten)
+        assert cluster.submit(other, "--key", "mine") == later
+
+
+def test_a_job_whose_result_lacks_a_pack_can_be_rerun(job, tmp_path):
+    archive = tmp_path / "archive"
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        made = cluster.submit(job)
+        digest = cluster.result(made, tmp_path / "before")["digest"]
+    with with_archive(tmp_path / "c", archive, nodes=1) as cluster:
+        catch_up(cluster)
+    next(archive.glob("cluster/*/*/result-*.pack")).unlink()
+    with with_archive(tmp_path / "d", archive, nodes=1) as cluster:
+        restore(cluster)
+        again = cluster.json("rerun", made)["id"]
+        assert cluster.result(again, tmp_path / "after")["digest"] == digest
+
+
 def test_it_is_private_holds_no_keys_and_is_freed(job, tmp_path):
     archive = tmp_path / "archive"
     with with_archive(tmp_path / "c", archive) as cluster:

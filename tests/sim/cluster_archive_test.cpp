@@ -328,6 +328,75 @@ TEST_F(ClusterArchives, WhatGoesMissingThereIsWrittenAgain) {
   EXPECT_THAT(backup.warnings, IsEmpty());
 }
 
+TEST_F(ClusterArchives, DamagedPacksAreWrittenAgainBeforeTheyAreNeeded) {
+  const auto damage = [&](std::string_view stage, bool cuts) {
+    const auto [folder, name] = objects(1, stage).front();
+    ASSERT_TRUE(name.ends_with(".pack"));
+    std::string bytes(folder->at(name).view());
+    cuts ? bytes.pop_back() : void(bytes.back() ^= 1);
+    folder->at(name) = Bytes::copy(bytes);
+  };
+  {
+    Fleet fleet(1, archive);
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    fleet.catch_up();
+    const std::size_t whole = objects(1).size();
+    damage("inputs", true);
+    damage("result", false);
+    archive.is_read_only = true;
+    fleet.world.run_for(3min);
+    EXPECT_EQ(fleet.status().archive.value().jobs_behind, 1U);
+    archive.is_read_only = false;
+    fleet.catch_up();
+    EXPECT_EQ(objects(1).size(), whole);
+    fleet.world.run_for(1min);
+    damage("result", true);
+    fleet.cluster.kill(*fleet.cluster.leader());
+    fleet.world.run_for(3min);
+  }
+  Fleet next(2, archive);
+  EXPECT_THAT(next.restore().warnings, IsEmpty());
+  EXPECT_EQ(next.finish(next.submit(JobKind::gradient, "gradient")),
+            undisturbed(JobKind::gradient));
+  next.world.run_for(3min);
+  EXPECT_EQ(next.status().archive.value().jobs_behind, 0U);
+}
+
+TEST_F(ClusterArchives, ACancelledJobsInputsAreNotReadBack) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  fleet.errands[1].change(Action::cancel);
+  const auto [folder, name] = objects(2, "inputs").front();
+  folder->at(name) = {};
+  fleet.world.run_for(3min);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 0U);
+}
+
+TEST_F(ClusterArchives, ADamagedEntryStaysUntilItIsReplaced) {
+  lose_a_fleet();
+  const auto before = objects(1);
+  const auto [folder, name] = objects(1, "result").front();
+  folder->at(name) = {};
+  Fleet next(2, archive);
+  next.restore();
+  next.world.run_for(5min);
+  EXPECT_THAT(objects(1), testing::IsSupersetOf(before));
+}
+
+TEST_F(ClusterArchives, ItIsBehindUntilARemovedJobCannotComeBack) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.catch_up();
+  archive.is_read_only = true;
+  fleet.errands[0].change(Action::remove);
+  fleet.world.run_for(1min);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 1U);
+  EXPECT_GE(fleet.status().archive.value().seconds_behind, 50);
+  archive.is_read_only = false;
+  fleet.catch_up();
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 0U);
+}
+
 TEST_F(ClusterArchives, ANewLeaderWritesNoJobAgain) {
   Fleet fleet(1, archive);
   fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
@@ -352,6 +421,26 @@ TEST_F(ClusterArchives, AClusterLeavesAloneWhatALaterOneHasTakenOver) {
   EXPECT_EQ(objects(1), before);
   EXPECT_THAT(objects(2, "result"), IsEmpty());
   EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("later records")));
+  EXPECT_EQ(fleet.status().jobs.at(0).archive.value().has, "");
+}
+
+TEST_F(ClusterArchives, AHigherTermDoesNotTakeItFromARestoredClusterThatHasHadJobs) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.world.run_for(10s);
+  fleet.cluster.kill(*fleet.cluster.leader());
+  archive::Head restored = archive::latest_head(archive).value();
+  restored.forgotten.ranges = {{1, 100'000'000}};
+  restored.kept.append(restored.last_id = 100'000'001);
+  std::string object;
+  for (const Bytes& part : archive::to_object(restored)) object += part.view();
+  SimArchive::Objects& heads = archive.folders[archive::cluster_key];
+  heads.rbegin()->second = Bytes::copy(object);
+  const SimArchive::Objects before = heads;
+  fleet.world.run_for(1min);
+  EXPECT_EQ(fleet.finish(fleet.submit(JobKind::forward, "new")), undisturbed(JobKind::forward));
+  EXPECT_EQ(heads, before);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
 }
 
 TEST_F(ClusterArchives, NothingThatIsDamagedIsUsed) {

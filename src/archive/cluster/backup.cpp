@@ -19,7 +19,7 @@ class FolderReader {
     StoredRecords found = of_furthest(Rank::Stage::result, warnings);
     if (!found.empty()) return found;
     found = of_furthest(Rank::Stage::inputs, warnings);
-    if (found.empty()) return found;
+    if (found.empty()) return end_without_packs_;
     const std::string key = keys::of(keys::job, id);
     auto record = control::from_record<control::JobRecord>({key, found[key]});
     record.summary.state = JobState::queued;
@@ -37,12 +37,15 @@ class FolderReader {
       const Catalogue listed(names_, unsound_);
       const std::optional<Stamp> stamp = listed.furthest(stage);
       if (!stamp) return {};
-      auto read = whole_entry(archive_.get(key_, stamp->entry_name()), key_, *stamp, listed);
+      const Bytes object = archive_.get(key_, stamp->entry_name());
+      auto read = whole_entry(object, key_, *stamp, listed);
       if (auto* entry = std::get_if<Entry>(&read)) return std::move(entry->records);
       const auto& error = std::get<ArchiveError>(read);
       if (!error.is_of_object()) bad_input("{}", error.reason);
       warnings.push_back(fmt::format("in {}, {}", key_, error.reason));
       unsound_.insert(*stamp);
+      if (stage == Rank::Stage::result && error.kind == ArchiveError::Kind::missing)
+        end_without_packs_ = std::get<Entry>(from_object(object, key_, *stamp)).records;
     }
   }
 
@@ -50,6 +53,9 @@ class FolderReader {
   std::string key_;
   std::vector<std::string> names_;
   std::set<Stamp> unsound_;
+  /// A job that ended before its inputs were archived has no other records. With these, its user
+  /// can still rerun it.
+  StoredRecords end_without_packs_;
 };
 
 std::uint64_t highest_term(const std::vector<std::string>& names) {
@@ -67,6 +73,7 @@ std::map<JobId, std::vector<std::string>> wanted_folders(const ArchiveContents& 
                                                          const Head& head) {
   std::map<JobId, std::vector<std::string>> folders;
   for (const std::string& name : archive.list(jobs_key(head.life.id))) {
+    if (head.strangers.contains(name)) continue;
     const JobId id = job_in(name);
     if (id > head.last_id || head.kept.contains(id) || head.forgotten.contains(id))
       folders[id].push_back(name);

@@ -12,12 +12,15 @@ constexpr Duration least_between_heads = 2s;
 /// So that an archive which fails is noticed even while no job needs it.
 constexpr Duration most_between_heads = 30s;
 constexpr Duration between_listings = 1h;
+constexpr Duration longest_wait_for_first_look = 3s;
 constexpr std::size_t most_addresses = 64;
 
 }  // namespace
 
 ClusterArchive::ClusterArchive(ClusterContext context, std::uint64_t term)
-    : context_(std::move(context)), heads_(context_, term) {
+    : context_(std::move(context)),
+      heads_(context_, term),
+      awaited_until_(context_.host.now() + longest_wait_for_first_look) {
   context_.host.after({}, lifetime_.bind([this] { tick(); }));
 }
 
@@ -35,13 +38,13 @@ void ClusterArchive::tick() {
 void ClusterArchive::begin_round() {
   is_in_round_ = true;
   gist_ = gist();
-  std::vector<std::string> removed = sweeper_.folders_of_removed();
+  std::vector<std::string> removed = note_removed();
   latest_round_ = context_.host.now() + (removed.empty() ? most_between_heads : Duration());
   std::erase_if(removed, [this](const auto& name) { return copier_.is_busy_with(job_in(name)); });
   const auto looked = [this, head = make_head(),
                        removed](const std::optional<ArchiveError>& error) {
-    if (error || heads_.owner() != Heads::Owner::this_leader) return end_round(error);
-    take_in(head, removed);
+    if (error) return end_round(error);
+    heads_.owner() == Heads::Owner::this_leader ? take_in(head, removed) : stand_back();
   };
   context_.recorder.then(lifetime_.bind([this, looked] { heads_.look(looked); }));
 }
@@ -55,9 +58,7 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
     sweeper_.free(removed);  // Even if the head finds no room.
     return heads_.write(head, std::bind_front(&ClusterArchive::end_round, this));
   }
-  sweeper_.list([this](const std::optional<ArchiveError>& error) {
-    if (error) return end_round(error);
-    next_listing_ = context_.host.now() + between_listings;
+  list_then([this] {
     if (const std::optional<Head> found = std::exchange(found_, std::nullopt)) {
       copier_.begin(
           [&](JobId id) { return found->complete.contains(id) && sweeper_.has_folder(id); });
@@ -67,9 +68,27 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
   });
 }
 
+/// The archive's owner may free anything in it, so it counts as having none of our jobs. Its
+/// folders still tell which ids are taken.
+void ClusterArchive::stand_back() {
+  if (std::exchange(has_begun_, false)) copier_.begin([](JobId /*id*/) { return false; });
+  if (context_.host.now() < next_listing_) return end_round({});
+  list_then([this] { end_round({}); });
+}
+
+void ClusterArchive::list_then(Callback listed) {
+  sweeper_.list([this, listed = std::move(listed)](const std::optional<ArchiveError>& error) {
+    if (error) return end_round(error);
+    awaited_until_ = {};
+    next_listing_ = context_.host.now() + between_listings;
+    listed();
+  });
+}
+
 void ClusterArchive::end_round(const std::optional<ArchiveError>& error) {
   if (error && !error_) spdlog::warn("the archive fails: {}", error->reason);
   error_ = error;
+  awaited_until_ = {};
   is_in_round_ = false;
   earliest_round_ =
       context_.host.now() + least_between_heads + std::ssize(context_.job_table.kept()) * 100us;
@@ -101,13 +120,28 @@ Head ClusterArchive::make_head() const {
   Head head{.life = context_.publisher.life(),
             .last_id = jobs.last_id(),
             .forgotten = jobs.forgotten().recorded(),
-            .addresses = addresses()};
+            .addresses = addresses(),
+            .strangers = sweeper_.strangers()};
   count_work(jobs.kept().size() * 200ns);
   for (const auto& [id, record] : jobs.kept()) {
     head.kept.append(id);
     if (copier_.complete().contains(id)) head.complete.append(id);
   }
   return head;
+}
+
+std::vector<std::string> ClusterArchive::note_removed() {
+  std::vector<std::string> removed = sweeper_.folders_of_removed();
+  gone_ = context_.job_table.gone();
+  has_removed_since_ = has_removed_since_.value_or(context_.host.now());
+  if (removed.empty()) has_removed_since_.reset();
+  return removed;
+}
+
+/// A job's folder may be later than the last head.
+bool ClusterArchive::has_later_jobs() const {
+  return heads_.owner() == Heads::Owner::later_jobs ||
+         sweeper_.has_folder(context_.job_table.last_id() + 1);
 }
 
 std::optional<std::string> ClusterArchive::trouble() const {
@@ -118,7 +152,14 @@ std::optional<std::string> ClusterArchive::trouble() const {
         "`adhex records restore --archive` on a keeper. Otherwise give this cluster an empty one",
         location);
   }
-  if (heads_.owner() == Heads::Owner::later_term) {
+  if (has_later_jobs()) {
+    return fmt::format(
+        "the archive {} has later jobs than this cluster, whose disks may be old copies. To bring "
+        "them back, run `adhex records restore --archive` on a keeper. Otherwise give this cluster "
+        "an empty one",
+        location);
+  }
+  if (heads_.owner() == Heads::Owner::later_records) {
     return fmt::format(
         "the archive {} has later records than this cluster, which leaves it alone. Another may "
         "have been restored from it. If none uses it now, remove its files {}/*.head",
@@ -133,9 +174,21 @@ std::optional<std::string> ClusterArchive::obstacle() const {
   return "no job is taken yet, since " + trouble().value_or("the archive has not answered");
 }
 
+std::optional<std::string> ClusterArchive::obstacle_to_new_job() const {
+  if (has_later_jobs()) return "no job is taken, since " + trouble().value();
+  if (context_.host.now() < awaited_until_) return "the new leader is still reading the archive";
+  return std::nullopt;
+}
+
 void ClusterArchive::describe(ClusterStatus& status) {
   copier_.look(false);
-  const auto lag = copier_.describe(status.archive.emplace(ArchiveStatus{context_.location}));
+  ArchiveStatus& behind = status.archive.emplace(ArchiveStatus{context_.location});
+  if (has_removed_since_ || gone_ != context_.job_table.gone()) {
+    const Duration now = context_.host.now();
+    behind.jobs_behind = note_removed().size();
+    behind.seconds_behind = std::max(0.0, seconds(now - has_removed_since_.value_or(now)));
+  }
+  const auto lag = copier_.describe(behind);
   if (const auto failure = trouble()) {
     status.warnings.push_back(obstacle().value_or(*failure));
   } else if (lag) {

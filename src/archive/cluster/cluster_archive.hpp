@@ -19,6 +19,9 @@ class ClusterArchive {
   /// Why the cluster may not speak of jobs yet, if that is so. One that has never had a job may be
   /// the empty successor of a lost cluster, and would give that one's ids to other jobs.
   std::optional<std::string> obstacle() const;
+  /// Why it may not give out an id, if that is so: the archive may have another job under it. A new
+  /// leader waits only briefly for an archive that does not answer.
+  std::optional<std::string> obstacle_to_new_job() const;
   void recall(JobId id, Archive::Done done) { recaller_.recall(id, std::move(done)); }
   void describe(ClusterStatus& status);
   void describe(JobStatus& status) const;
@@ -28,12 +31,17 @@ class ClusterArchive {
   /// A round looks at the heads, writes one, and frees what was removed.
   void begin_round();
   void take_in(const Head& head, const std::vector<std::string>& removed);
+  void stand_back();
+  void list_then(Callback listed);
   void end_round(const std::optional<ArchiveError>& error);
   std::vector<std::string> addresses() const;
   /// Changes whenever the head would.
   Hash gist() const;
   Head make_head() const;
+  bool has_later_jobs() const;
   std::optional<std::string> trouble() const;
+  /// As Sweeper::folders_of_removed(). A restore could still bring those jobs back.
+  std::vector<std::string> note_removed();
 
   ClusterContext context_;
   Heads heads_;
@@ -43,7 +51,10 @@ class ClusterArchive {
   std::optional<Head> found_;  ///< Until the copier has begun from it.
   bool has_begun_ = false;
   bool is_in_round_ = false;
-  Hash gist_;  ///< At the start of the last round.
+  Hash gist_;               ///< At the start of the last round.
+  Duration awaited_until_;  ///< By new jobs, unless the archive answers sooner.
+  std::uint64_t gone_ = 0;  ///< JobTable::gone() at the last note_removed().
+  std::optional<Duration> has_removed_since_;
   Duration earliest_round_{};
   Duration latest_round_{};
   Duration next_listing_{};

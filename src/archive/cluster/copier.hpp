@@ -1,5 +1,5 @@
 // Copies all of a cluster's jobs to its archive, a few at a time and in turn. It also goes over
-// those that are there, slowly, and writes again what has gone missing.
+// those that are there, slowly, and writes again what has gone missing or is damaged.
 #pragma once
 
 #include "archive/cluster/job_copy.hpp"
@@ -26,6 +26,7 @@ class Copier {
 
  private:
   void doubt_next();
+  void read_back_next();
 
   const ClusterContext& context_;
   std::function<void(const std::string&)> opened_;
@@ -35,6 +36,10 @@ class Copier {
   JobId last_started_ = 0;
   JobId last_doubted_ = 0;
   Duration next_doubt_{};
+  std::set<JobId> to_read_back_;
+  JobId last_read_back_ = 0;
+  Duration next_read_back_{};
+  Duration next_read_back_of_all_{};
 };
 
 }  // namespace adhex::archive

@@ -3,7 +3,8 @@
 namespace adhex::archive {
 
 Heads::Heads(const ClusterContext& context, std::uint64_t term)
-    : archive_(context.open(context.location, cluster_key)),
+    : job_table_(context.job_table),
+      archive_(context.open(context.location, cluster_key)),
       last_{term, 0, context.publisher.life().id} {}
 
 void Heads::look(Archive::Done done) {
@@ -15,13 +16,15 @@ void Heads::look(Archive::Done done) {
     const bool is_one_life =
         std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);
     const bool is_passed = !heads.empty() && heads.front().term > last_.term;
-    owner_ = !is_one_life ? Owner::other_life : is_passed ? Owner::later_term : Owner::this_leader;
+    owner_ = !is_one_life ? Owner::other_life
+             : is_passed  ? Owner::later_records
+                          : Owner::this_leader;
     if (owner_ != Owner::this_leader ||
         (established_ && (heads.empty() || heads.front() < *established_))) {
       established_.reset();
       has_read_ = false;
     }
-    if (owner_ != Owner::this_leader) return done({});
+    if (owner_ == Owner::other_life) return done({});
     if (!heads.empty() && heads.front().term == last_.term) established_ = heads.front();
     has_read_ ? done({}) : read_first_sound(heads, done);
   });
@@ -29,8 +32,7 @@ void Heads::look(Archive::Done done) {
 
 void Heads::read_first_sound(std::vector<HeadName> names, Archive::Done done) {
   if (names.empty()) {
-    has_read_ = true;
-    if (!found_) found_.emplace();
+    judge({});
     return done({});
   }
   const HeadName name = names.front();
@@ -41,9 +43,23 @@ void Heads::read_first_sound(std::vector<HeadName> names, Archive::Done done) {
         auto read = failure ? *failure : from_object(object, name);
         if (const auto* error = std::get_if<ArchiveError>(&read))
           return error->is_of_object() ? read_first_sound(names, done) : done(*error);
-        found_ = std::get<Head>(std::move(read));
-        read_first_sound({}, done);
+        judge(std::get<Head>(std::move(read)));
+        done({});
       });
+}
+
+/// Terms alone can't tell, since those of old disks pass the archive's after a restart or two, or
+/// once they have met a node of a restored cluster.
+void Heads::judge(Head latest) {
+  has_later_jobs_ = latest.has_given(job_table_.last_id() + 1);
+  if (latest.last_id > job_table_.last_id() && latest.has_given(latest.last_id))
+    owner_ = Owner::later_records;
+  has_read_ = owner() == Owner::this_leader;
+  if (has_read_) {
+    found_ = std::move(latest);
+  } else {
+    established_.reset();
+  }
 }
 
 void Heads::write(const Head& head, Archive::Done done) {

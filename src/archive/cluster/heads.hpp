@@ -2,7 +2,7 @@
 //
 // An archive belongs to one life of one cluster, and there to the highest term. Terms grow through
 // restores too. So a cluster that was made afresh, or one that a restored cluster has replaced,
-// changes nothing in it.
+// changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -13,9 +13,9 @@ class Heads {
  public:
   Heads(const ClusterContext& context, std::uint64_t term);
 
-  enum class Owner : std::uint8_t { unknown, this_leader, other_life, later_term };
-  /// As of the last listing. It is unknown if that has failed.
-  Owner owner() const { return owner_; }
+  enum class Owner : std::uint8_t { unknown, this_leader, other_life, later_records, later_jobs };
+  /// As of the last listing. It is unknown if that has failed, but later jobs are remembered.
+  Owner owner() const { return has_later_jobs_ ? Owner::later_jobs : owner_; }
   /// Whether a listing has shown one of this leader's heads, and the archive to be its own.
   bool is_established() const { return established_.has_value(); }
   /// Gives a head once at the start, and again if the archive has been emptied or replaced. All
@@ -28,13 +28,16 @@ class Heads {
 
  private:
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);
+  void judge(Head latest);
 
+  const queues::JobTable& job_table_;
   std::unique_ptr<Archive> archive_;
   HeadName last_;  ///< That it has tried to write.
   std::optional<HeadName> established_;
   Owner owner_ = Owner::unknown;
   std::vector<std::string> listed_;
   bool has_read_ = false;
+  bool has_later_jobs_ = false;
   std::optional<Head> found_;
 };
 

@@ -70,6 +70,10 @@ std::optional<std::string> JobCopy::trouble() const {
   return fmt::format("job {}: {}", id_, error_->reason);
 }
 
+void JobCopy::doubt_packs() {
+  if (has_inputs_ || has_end_) is_doubted_ = are_packs_doubted_ = true;
+}
+
 /// Nothing is archived that the records may yet lack.
 void JobCopy::start() {
   is_busy_ = true;
@@ -84,6 +88,7 @@ void JobCopy::go_on() {
   if (record == nullptr) return stop({});
   if (live == nullptr && !end_) return load_end(*record);
   if (!folder_) return open_folder(*record, live);
+  if (!to_read_back_.empty()) return read_back_next();
   if (!has_inputs_ && !inputs_error_) return write_inputs(*record, live);
   if (live == nullptr && !has_end_) return write_end(*record);
   if (live != nullptr && lacks_iteration(*live)) return write_iteration(*live);
@@ -109,6 +114,7 @@ void JobCopy::open_folder(const JobRecord& record, const LiveJob* live) {
       std::make_unique<JobFolder>(context_, record,
                                   live != nullptr ? std::make_shared<const Job>(live->job)
                                                   : std::shared_ptr<const Job>(end_, &end_->job));
+  folder_->shelf().unsound = damaged_;
   folder_->look([this, needs_inputs](const std::optional<ArchiveError>& error) {
     if (error) {
       folder_.reset();
@@ -120,6 +126,31 @@ void JobCopy::open_folder(const JobRecord& record, const LiveJob* live) {
     const Rank found = folder_->iteration().value_or(Stamp{{Rank::Stage::progress}}).rank;
     if (std::exchange(iteration_, found) != found)
       iteration_text_ = fmt::format("the start of evaluation {}", found.evaluations);
+    if (std::exchange(are_packs_doubted_, false)) {
+      to_read_back_ = {needs_inputs ? folder_->inputs() : nullptr, folder_->end()};
+      std::erase(to_read_back_, nullptr);
+    }
+    go_on();
+  });
+}
+
+/// A damaged entry stays until another has replaced it, since its other pieces may be needed.
+void JobCopy::read_back_next() {
+  const std::shared_ptr<const Entry> entry = std::move(to_read_back_.back());
+  to_read_back_.pop_back();
+  for (const PackedItem& item : entry->items) {
+    for (const Extent& piece : item.pieces) read_bytes_ += piece.size;
+  }
+  folder_->read_back(entry, [this, stamp = entry->stamp](const std::optional<ArchiveError>& error) {
+    if (!error) return go_on();
+    spdlog::warn("job {} could not be read back from the archive: {}", id_, error->reason);
+    if (error->is_of_object()) {
+      damaged_.insert(stamp);
+      folder_.reset();
+      is_doubted_ = true;
+    } else {
+      has_unread_packs_ = true;
+    }
     go_on();
   });
 }
@@ -140,6 +171,7 @@ void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
                    if (written.error && inputs_failures_ < tries_for_inputs) return stop(written);
                    inputs_error_ = written.error;
                    has_inputs_ = !written.error;
+                   has_unread_packs_ |= has_inputs_;
                    go_on();
                  });
 }
@@ -168,6 +200,7 @@ void JobCopy::write_end(const JobRecord& record) {
   folder_->write(Outcome{.manifest = end_->outcome.manifest}, record.seconds, std::move(records),
                  [this](const Writer::Written& written) {
                    has_end_ = !written.error;
+                   has_unread_packs_ |= has_end_;
                    stop(written);
                  });
 }

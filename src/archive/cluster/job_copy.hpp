@@ -16,6 +16,12 @@ class JobCopy {
   void start();
   /// The next start takes nothing in the folder for granted.
   void doubt() { is_doubted_ = true; }
+  /// The next start also reads back the packs of the inputs and of the end, if it has any.
+  void doubt_packs();
+  /// Whether, since the last call, it has written such packs or failed to read them back.
+  bool take_has_unread_packs() { return std::exchange(has_unread_packs_, false); }
+  /// Those read back since the last call.
+  std::uint64_t take_read_bytes() { return std::exchange(read_bytes_, 0); }
 
   bool is_busy() const { return is_busy_; }
   bool is_complete() const { return has_inputs_ && has_end_; }
@@ -32,6 +38,7 @@ class JobCopy {
   void go_on();
   void load_end(const control::JobRecord& record);
   void open_folder(const control::JobRecord& record, const placement::LiveJob* live);
+  void read_back_next();
   void write_inputs(const control::JobRecord& record, const placement::LiveJob* live);
   void write_iteration(placement::LiveJob& live);
   void write_end(const control::JobRecord& record);
@@ -46,6 +53,7 @@ class JobCopy {
   bool has_end_;
   Rank iteration_{Rank::Stage::progress};
   std::string iteration_text_;
+  std::set<Stamp> damaged_;  ///< Entries that look sound, and whose packs are not.
   // The job's last save, and the start of its evaluation.
   std::pair<Epoch, std::uint32_t> seen_save_;
   Rank seen_iteration_;
@@ -54,7 +62,11 @@ class JobCopy {
   std::optional<ArchiveError> error_;  ///< Of the last try.
   int inputs_failures_ = 0;            ///< In a row, and for no fault of the archive's.
   bool is_doubted_ = false;
+  bool are_packs_doubted_ = false;
+  bool has_unread_packs_ = false;
+  std::uint64_t read_bytes_ = 0;
   bool is_busy_ = false;
+  std::vector<std::shared_ptr<const Entry>> to_read_back_;
   std::optional<ArchiveError> inputs_error_;          ///< In the present try.
   std::shared_ptr<const control::ResultRecord> end_;  ///< Likewise.
   std::unique_ptr<JobFolder> folder_;  ///< A running fit keeps it, so that its entries share packs.

@@ -10,7 +10,7 @@ namespace {
 /// Each node gets a run of blocks, which mostly lie side by side in one pack.
 std::map<NodeName, Bytes> unpacking_errands(const Entry& entry, const Job& job,
                                             const std::string& location,
-                                            const std::vector<NodeName>& nodes) {
+                                            const std::vector<NodeName>& nodes, bool only_checks) {
   std::map<NodeName, Unpack> shares;
   for (const PackedItem& item : entry.items) {
     std::vector<PieceId> pieces = pieces_of(entry.state, item.id, job);
@@ -20,8 +20,10 @@ std::map<NodeName, Bytes> unpacking_errands(const Entry& entry, const Job& job,
     }
   }
   std::map<NodeName, Bytes> errands;
-  for (auto& [node, share] : shares)
+  for (auto& [node, share] : shares) {
+    share.only_checks = only_checks;
     errands[node] = encode(Errand{location, entry.key, std::move(share)});
+  }
   return errands;
 }
 
@@ -93,13 +95,22 @@ void JobFolder::write(State state, double job_seconds, StoredRecords records, Do
 }
 
 void JobFolder::unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done) {
+  read_packs(entry, false, std::move(done));
+}
+
+void JobFolder::read_back(const std::shared_ptr<const Entry>& entry, Archive::Done done) {
+  read_packs(entry, true, std::move(done));
+}
+
+void JobFolder::read_packs(const std::shared_ptr<const Entry>& entry, bool only_checks,
+                           Archive::Done done) {
   const Archive::Done ended = in_a_later_event(std::move(done));
   const std::vector<NodeName> nodes = shelf_.couriers.nodes();
   if (nodes.empty()) return ended(ArchiveError{ArchiveError::Kind::cluster, "no node is up"});
   shelf_.for_pieces(
       entry->items.size(),
-      [entry, nodes, job = shelf_.job, location = shelf_.location] {
-        return unpacking_errands(*entry, *job, location, nodes);
+      [entry, nodes, only_checks, job = shelf_.job, location = shelf_.location] {
+        return unpacking_errands(*entry, *job, location, nodes, only_checks);
       },
       lifetime_.bind([this, ended](std::map<NodeName, Bytes> errands) {
         errands_ = shelf_.couriers.send_all(

@@ -28,11 +28,14 @@ class JobFolder {
   void write(State state, double job_seconds, StoredRecords records, Done done);
   /// Puts all sound pieces of the entry in the store.
   void unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done);
+  /// Has the nodes read the entry's pieces, and compare them with their hashes.
+  void read_back(const std::shared_ptr<const Entry>& entry, Archive::Done done);
   Shelf& shelf() { return shelf_; }
 
  private:
   void list(const Archive::Done& done);
   void read(const Stamp& stamp, const Catalogue& listed, const Archive::Done& done);
+  void read_packs(const std::shared_ptr<const Entry>& entry, bool only_checks, Archive::Done done);
   bool is_the_records_end(const Entry& entry) const;
   template <class F>
   auto in_a_later_event(F callback);

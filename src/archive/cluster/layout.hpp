@@ -49,7 +49,13 @@ struct Head {
   JobIds complete;  ///< They have ended, and the archive has all of them.
   control::ForgottenRecord forgotten;
   std::vector<std::string> addresses;  ///< Of some nodes that were up, by which it can be found.
-  ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses)
+  std::set<std::string> strangers;     ///< See Sweeper::strangers().
+  ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses, strangers)
+
+  /// Whether its records gave this id to a job, and did not skip it in a setback.
+  bool has_given(JobId id) const {
+    return id <= last_id && (kept.contains(id) || !forgotten.contains(id));
+  }
 };
 
 std::vector<Bytes> to_object(const Head& head);

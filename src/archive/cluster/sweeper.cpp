@@ -12,13 +12,15 @@ void Sweeper::list(Archive::Done done) {
   const auto listed = [this, before = folders_, done = std::move(done)](
                           const std::vector<std::string>& names, const auto& error) {
     if (error) return done(error);
-    count_work(names.size() * 500ns);
+    count_work(names.size() * 1us);
     for (const auto& folder : before) folders_.erase(folder);
+    strangers_.clear();
     for (const std::string& name : names) {
       const JobId id = job_in(name);
       if (id == 0) continue;
-      add(name);
-      if (context_.find_record(id) == nullptr) context_.job_table.forgotten().notice(id);
+      const control::JobRecord* record = context_.find_record(id);
+      record == nullptr || folder_of(*record) == name ? add(name) : void(strangers_.insert(name));
+      if (record == nullptr) context_.job_table.forgotten().notice(id);
     }
     done({});
   };

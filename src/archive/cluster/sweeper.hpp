@@ -13,7 +13,11 @@ class Sweeper {
   /// then.
   void list(Archive::Done done);
   void add(const std::string& folder) { folders_.emplace(job_in(folder), folder); }
+  /// Strangers don't count.
   bool has_folder(JobId id) const;
+  /// The listed folders that have a kept job's id, and are another job's. Records that were rolled
+  /// back while the archive failed have given that id again.
+  const std::set<std::string>& strangers() const { return strangers_; }
 
   /// A job that a setback of the records has forgotten is not among them, until it is removed too.
   std::vector<std::string> folders_of_removed() const;
@@ -29,6 +33,7 @@ class Sweeper {
   const ClusterContext& context_;
   std::unique_ptr<Archive> all_;
   std::set<std::pair<JobId, std::string>> folders_;
+  std::set<std::string> strangers_;
   std::vector<std::string> doomed_;
   std::unique_ptr<Archive> freed_;
   std::optional<ArchiveError> error_;
