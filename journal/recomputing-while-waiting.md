@@ -36,6 +36,19 @@ On one host that stands in for 16 uneven machines of two cores, with 30 blocks o
 
 All six had one digest. Slack can't help where one machine is always the slowest, as in the first set.
 
+## Under faults
+The second set of machines with a10d8823, one run each, all with one digest.
+
+| fault | seconds | back at its step after |
+|---|---|---|
+| none; it moved once | 73.5 | |
+| another machine dead for 5 s in every 10, ten in all | 102.4, or 39% more | 1.7 to 4.7 s |
+| one killed in reverse, and later one paused for good | 79.9 | 2.8 s; 6.4 s |
+
+These blocks are a quarter of the main job's. A job of 14 s on four machines took twice as long under those deaths: the first came after 5 s, and nothing had been saved yet.
+
+Blocks that stay still keep only their inputs, buffers and cached ghosts. In the real traces an heir takes as long as they do to prepare, to restore and to record a tape, or longer, and all wait for it. A profile of that restoring was flat.
+
 ## What it broke
-- Blocks now reverse in bursts. The pacer took a pause between two for a slow job, and saved every 2 s. It now averages the rate over 2 s.
+- Blocks now reverse in bursts. The pacer took a pause between two for a slow job, and saved every 2 s. In reverse it now averages the rate over 2 s.
 - With few checkpoints, a block could advance far towards the next segment without using the tape. The simulator's audit caught a fault that redid more than one segment. Those rounds now count against the tape's length too.

@@ -39,7 +39,8 @@ void SavePacer::measure(Duration now, std::uint32_t save) {
   if (seen_ && save > seen_->second) {
     const double passed = seconds(now - seen_->first);
     const double rate = (save - seen_->second) / passed;
-    const double weight = ticks_per_second_ > 0 ? std::min(passed / rate_memory, 1.0) : 1;
+    const bool in_bursts = ticks_per_second_ > 0 && save > beat_.first_save + beat_.segments.rounds;
+    const double weight = in_bursts ? std::min(passed / rate_memory, 1.0) : 1;
     ticks_per_second_ += weight * (rate - ticks_per_second_);
     peak_rate_ = std::max(rate, peak_rate_ / 2);
   }
