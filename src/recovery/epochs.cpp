@@ -233,10 +233,17 @@ void Epochs::note_crash(const NodeName& node, JobId job) {
 
 void Epochs::interrupt(LiveJob& live, const std::string& cause, Duration ago, bool keeps_pass) {
   spdlog::warn("job {} ends epoch {}: {}", live.id, live.run.epoch, cause);
-  const Interruption interruption{.cause = cause,
-                                  .standing = live.standing,
-                                  .seconds_ago = seconds(ago),
-                                  .is_move = live.move.is_ordered() && cause == live.move.cause};
+  Interruption interruption{.cause = cause,
+                            .standing = live.standing,
+                            .seconds_ago = seconds(ago),
+                            .is_move = live.move.is_ordered() && cause == live.move.cause};
+  // A drain that came after a move was ordered decides where the job goes, so it is the cause.
+  for (const NodeName& node : live.run.placement.nodes) {
+    if (interruption.is_move && members_.find(node)->state() == Member::State::draining) {
+      interruption.cause = node + " is being drained";
+      break;
+    }
+  }
   job_table_.end_epoch(live, interruption, keeps_pass);
   live.standing.effort = {};
   live.standing.lack = Lack::none;

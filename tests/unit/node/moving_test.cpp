@@ -68,6 +68,16 @@ TEST_F(Moving, ANodeIsDrainedBeforeItCanBeForgotten) {
   EXPECT_EQ(view("n1").members[2].state, Member::State::up);
 }
 
+TEST_F(Moving, ADrainThatOvertakesAMoveIsNamedAsItsCause) {
+  stage.save_every = 1min;
+  add("n4");
+  world.run_for(30s);
+  ask(admin, jobs::ChangeNode{"n2", jobs::ChangeNode::Action::drain});
+  const Assignment next = start_of(id, 2).assignment;
+  EXPECT_THAT(next.placement.nodes, testing::Not(testing::Contains("n2")));
+  EXPECT_EQ(next.interruptions.at(0).cause, "n2 is being drained");
+}
+
 TEST_F(Moving, EvenASmallJobLeavesANodeThatDrains) {
   ask(alice, jobs::ChangeJob{id});
   const JobId small = submit(alice, job_taking(25, {1, 1, 1}));
