@@ -23,13 +23,16 @@ Two large fits also pair there, since their looser band needs a quarter of the d
 
 ## The designs, with real jobs
 Commit 89f1cead has the others. Four nodes of one core ran on a busy host, behind relays that charge for each message, at 56, 93, 91 and 80% of full speed. Each had 1,800 MiB.
-Two users each ran one gradient of 128³ cells in 8 blocks and 3,200 steps (`bench/many_users.py`). These are single runs, so **the ranking is not settled, and the target is not measured.**
+Two users each ran one gradient of 128³ cells in 8 blocks and 3,200 steps (`bench/many_users.py`). Pairs gained 1.1 in both rounds, which is no more than the rounds differ. So **the ranking is not settled, and the target is not measured.**
 
 | design | seconds for each gradient | of which kernel; other work | ghosts; saves, GB |
 |---|---|---|---|
+| 0.3.0 | 56.5 | 20.2; 7.7 | 1.62; 1.17 |
 | one at a time | 42.5 | 17.4; 5.7 | 0.71; 0.53 |
+| | 46.7 | 18.0; 6.5 | 0.84; 0.61 |
 | each on two machines of its own | 43.6 | 18.6; 6.9 | 0.69; 0.84 |
 | **a pair on all four** | 38.9 | 17.4; 6.3 | 1.04; 0.84 |
+| | 42.5 | 17.6; 6.8 | 1.10; 0.76 |
 
 With machines of its own, one job got the slowest and ended 34 s after the other. Pairs were chosen because they also need no move when a second job comes or goes, beyond the first restart.
 Compact groups of blocks, and giving each thread to the elder job first, were built and never measured soundly.
