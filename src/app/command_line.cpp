@@ -29,8 +29,9 @@ int report_failure(FailureKind kind, std::string_view message, bool json) {
 }
 
 bool builds_model(std::span<char*> arguments) {
-  constexpr std::array<std::string_view, 2> words{"models", "build"};
-  return arguments.size() > 2 && std::ranges::equal(arguments.subspan(1, 2), words);
+  if (arguments.size() < 3 || arguments[1] != std::string_view("models")) return false;
+  const std::string_view action = arguments[2];
+  return action == "build" || action == "import";
 }
 
 /// A mistyped word is the cause of whatever is missing as a result.

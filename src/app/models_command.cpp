@@ -7,6 +7,7 @@
 #include "app/terminal.hpp"
 #include "formats/text.hpp"
 #include "model/equation.hpp"
+#include "model/registry.hpp"
 #include "os/files.hpp"
 #include "os/plugins.hpp"
 #include "os/process.hpp"
@@ -120,22 +121,31 @@ struct ImportOptions : BuildOptions {
   std::vector<std::string> parameters;
 };
 
+/// "Noble 1962 (1).cellml" gives "noble-1962-1".
+std::string name_after(const fs::path& file) {
+  const std::string dashed =
+      std::regex_replace(formats::lowercase(file.stem().string()), std::regex("[^a-z0-9_]+"), "-");
+  return std::regex_replace(dashed, std::regex("^-|-$"), "");
+}
+
 std::string name_of_import(const ImportOptions& options) {
   static const std::regex valid("[a-z][a-z0-9_-]{0,63}");
-  const std::string name =
-      options.name.empty() ? formats::lowercase(options.source.stem().string()) : options.name;
+  const std::string name = options.name.empty() ? name_after(options.source) : options.name;
   if (name.size() > 64 || !std::regex_match(name, valid)) {
     bad_input(R"(a model can't be called "{}"; give a --name of small letters, figures and dashes)",
               formats::excerpt(name));
   }
+  if (model::is_built_in(name)) bad_input("there is already a model {}; give another --name", name);
   return name;
 }
 
 /// Myokit is a Python package, so python/adhex/_cellml does this. Returns its header and its notes.
 Json convert_cellml(const ImportOptions& options, const std::string& name) {
   const char* chosen = std::getenv("ADHEX_PYTHON");
-  const auto python = chosen != nullptr ? fs::path(chosen) : os::find_program("python3");
-  if (!python) fail("importing a model needs Python, and there is no python3; see ADHEX_PYTHON");
+  const fs::path named = chosen != nullptr && *chosen != '\0' ? chosen : "python3";
+  const auto python = named.has_parent_path() ? named : os::find_program(named.string());
+  if (!python)
+    fail("importing a model needs Python, and there is no {}; see ADHEX_PYTHON", named.string());
   const os::TemporaryFolder work;
   const fs::path answer = work.path() / "answer.json";
   os::Command command{.program = *python,
@@ -160,6 +170,16 @@ Json convert_cellml(const ImportOptions& options, const std::string& name) {
   return json;
 }
 
+/// An earlier import's source may hold its user's edits.
+void set_earlier_source_aside(const fs::path& source, std::string_view header) {
+  if (!fs::exists(source) || os::read_file(source).view() == header) return;
+  fs::path kept = source;
+  for (int number = 1; fs::exists(kept); ++number)
+    kept = fmt::format("{}.{}", source.string(), number);
+  fs::rename(source, kept);
+  print_note(fmt::format("the earlier source differs, and is kept as {}", kept.string()));
+}
+
 void import_model(const ImportOptions& options) {
   const std::string name = name_of_import(options);
   const Json converted = convert_cellml(options, name);
@@ -167,7 +187,9 @@ void import_model(const ImportOptions& options) {
   BuildOptions build = options;
   build.source = options.folder / (name + ".cellml.hpp");
   fs::create_directories(options.folder);
-  os::write_file(build.source, converted["header"].get<std::string>());
+  const std::string header = converted["header"];
+  set_earlier_source_aside(build.source, header);
+  os::write_file(build.source, header);
   print_note(fmt::format("building {}, which can take minutes", build.source.string()));
   build_and_report(build, {{"notes", converted["notes"]}});
 }

@@ -1,5 +1,8 @@
 """`adhex models import`, on a small cell that has each of the traps of published ones."""
 
+import sys
+from pathlib import Path
+
 import myokit
 import myokit.formats
 import numpy as np
@@ -7,6 +10,7 @@ import pytest
 from adhex._cellml.cell import Cell
 from adhex._cellml.conversion import convert
 from adhex._cellml.quotients import poles, without_zero_by_zero
+from adhex._cellml.reading import CellFile
 from adhex._cellml.terms import ONE, VOLTAGE, evaluated, make, symbol
 from harness import adhex, adhex_json, read_result
 from model_jobs import write
@@ -96,8 +100,14 @@ def check_gradient(folder):
 
 def test_an_imported_cell_follows_its_file_and_has_true_gradients(tmp_path, monkeypatch):
     """One test, since the plug-in takes long to build."""
-    check_report(adhex_json("models", "import", saved(tmp_path), "--out", tmp_path / "models"))
-    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
+    models = tmp_path / "my models"
+    models.mkdir()
+    (models / "toy.so").write_text("an earlier import, which no longer loads")
+    (models / "toy.cellml.hpp").write_text("edited")
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    file = saved(tmp_path).rename(tmp_path / "(Toy) .cellml")
+    check_report(adhex_json("models", "import", file, "--out", models))
+    assert (models / "toy.cellml.hpp.1").read_text() == "edited"
     check_action_potential(tmp_path)
     check_gradient(tmp_path)
 
@@ -123,6 +133,24 @@ def test_so_are_a_cut_file_and_an_unknown_parameter(tmp_path):
     assert "none of its constants" in adhex(*command, "--parameter", "g_Ca", code=2).stderr
     command[2].write_text(command[2].read_text()[:900])
     assert "can't read it as CellML" in adhex(*command, code=2).stderr
+
+
+def test_a_name_that_is_taken_is_refused_before_the_build(tmp_path):
+    command = "models", "import", saved(tmp_path), "--out", tmp_path / "out"
+    assert "another --name" in adhex(*command, "--name", "ten-tusscher", code=2).stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_the_chosen_python_is_sought_on_the_path(tmp_path, monkeypatch):
+    python = Path(sys.executable)
+    monkeypatch.setenv("PATH", str(python.parent), prepend=":")
+    monkeypatch.setenv("ADHEX_PYTHON", python.name)
+    command = "models", "import", saved(tmp_path), "--out", tmp_path, "--parameter", "g_Ca"
+    assert "none of its constants" in adhex(*command, code=2).stderr
+
+
+def test_a_parameter_may_be_named_as_jobs_write_it(tmp_path):
+    assert CellFile(saved(tmp_path)).cell(["g_na", "cell.g_K"]).defaults == {"g_na": 12, "g_k": 0.4}
 
 
 def test_a_jump_on_another_state_is_named_and_a_kink_is_not(tmp_path):

@@ -160,6 +160,12 @@ class CellFile:
 
     def _constant_called(self, name: str) -> Any:
         found = [v for v in self._constants() if name in (v.name(), v.qname())]
+        # Notes and jobs write it in small letters.
+        found = found or [
+            v
+            for v in self._constants()
+            if name in (v.name().lower(), v.qname().lower().replace(".", "_"))
+        ]
         if len(found) > 1:
             raise BadInputError(f"--parameter {name} may be {' or '.join(map(str, found))}")
         if not found:
