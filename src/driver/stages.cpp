@@ -84,7 +84,7 @@ Routine Stages::run_packed(TeamOps ops, sweep::PackedTotals& totals, int first_t
   if (std::ranges::any_of(totals.bands, &sweep::BandTotals::blown_up)) {
     refuse(
         "the simulation blew up: some values are no longer finite. Try a smaller time.dt, or "
-        "weaker stimuli");
+        "weaker stimuli, and check the units of any initial states");
   }
   if (!totals.receipt.balanced()) {
     throw halo::Unsound(fmt::format("the ledgers disagree: {} expected, {} sent and {} applied",

@@ -58,16 +58,77 @@ def test_each_key_takes_its_own_column_of_one_table(key, heading, unit, tmp_path
     }
     result = adhex.run(sheet("gradient", observed=file, **{key: file}))
     assert result.loss == pytest.approx(adhex.run(sheet("gradient", **plain)).loss, rel=1e-12)
+    assert not any("not used" in note for note in result.info["notes"])
 
 
 @pytest.mark.parametrize(
     ("header", "message"),
-    [("x,y,z,lat,rt", 'no column "apd", and its "lat"'), ("x,y,z,APD50,APD90", "2 columns of apd")],
+    [
+        ("x,y,z,lat,rt", 'no column "apd", and its "lat"'),
+        ("x,y,z,APD50,APD90", "2 columns of apd"),
+        ("x,y,z,time,rt", 'no column "apd", but has "rt"'),
+        ("x,y,z,time,mean APD90", 'no column "apd", but has "mean APD90"'),
+    ],
 )
 def test_a_table_without_one_column_of_durations_is_refused(header, message, tmp_path):
     file, _ = table(tmp_path, header, np.full(30, 20), np.full(30, 30))
     with pytest.raises(adhex.BadInputError, match=f"observed_apd.*{message}"):
         sheet("gradient", observed_apd=file).check()
+
+
+def test_one_column_is_not_both_kinds_of_time(tmp_path):
+    file, _ = table(tmp_path, "", np.linspace(1, 9, 30), np.full(30, 30))
+    with pytest.raises(adhex.BadInputError, match=r"observed_apd.*the same values as beat"):
+        sheet("gradient", observed=file, observed_apd=file).check()
+
+
+@pytest.mark.parametrize("way", ["unit=cm", "unit=s", "attribute", "flag"])
+def test_what_is_said_of_a_table_holds_for_its_durations(way, tmp_path):
+    rows = np.random.default_rng(4).uniform([0, 0, 0, 25], [4, 4, 0, 45], (30, 4))
+    file = tmp_path / "points.csv"
+    if way == "attribute":
+        given = pytest.importorskip("pandas").DataFrame(rows / [1, 1, 1, 1e3])
+        given.columns, given.attrs = ["x", "y", "z", "APD90"], {"units": "s"}
+    elif way == "flag":
+        flagged = np.vstack([np.column_stack([rows, np.ones(30)]), [1, 1, 0, 60, 0]])
+        np.savetxt(given := file, flagged, delimiter=",", header="x,y,z,apd,APD valid", comments="")
+    else:
+        units = [10, 10, 10, 1] if way == "unit=cm" else [1, 1, 1, 1e3]
+        np.savetxt(file, rows / units, delimiter=",", header="x,y,z,apd", comments="")
+        given = f"{file}:{way}"
+    found, right = (adhex.run(sheet("gradient", observed_apd=one)).loss for one in (given, rows))
+    assert found == pytest.approx(right, rel=1e-12)
+
+
+def test_a_last_duration_that_is_cut_off_is_doubted(tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_ACCEPT", "coarse-grid")
+    file = tmp_path / "points.csv"
+    file.write_text("x,y,z,apd\n1,1,0,41.25\n2,1,0,40.50\n3,1,0,39.75\n4,1,0,3")
+    with pytest.raises(adhex.BadInputError, match="seems to be cut off"):
+        sheet("gradient", observed_apd=file).check()
+
+
+def test_repolarisation_is_judged_on_a_fitted_clock_too(monkeypatch):
+    monkeypatch.setenv("ADHEX_ACCEPT", "coarse-grid")
+    truth = adhex.run(sheet(repolarisation=True))
+    early, late = truth.activation(), truth.repolarisation()
+
+    def check(times, **beat):
+        sheet("fit", observed_repolarisation=times, offset="fit", **beat).replace(fit=FIT).check()
+
+    for shift in 0, 1e6, -30, -late.min(), -late.max():
+        check(np.round(late + shift))
+        check(late + shift, observed=early + shift)
+    for times, beat, message in (
+        (np.where(NOISE > 0.5, 0, late), {}, "a value of 0 ms"),
+        (np.where(NOISE > -1, -1, late), {"observed": early}, "a value of -1 ms"),
+        (late / 1e3, {}, "looks like seconds"),
+        (late * 1e3, {}, "span"),
+        (late + 100, {"observed": early}, "the run lasts 70 ms"),
+        (late, {"observed": early + 100}, "before the first activation"),
+    ):
+        with pytest.raises(adhex.BadInputError, match=f"observed_repolarisation.*{message}"):
+            check(times, **beat)
 
 
 def test_both_kinds_of_time_share_a_far_clock():

@@ -112,6 +112,24 @@ std::optional<Meaning> understand(const std::string& heading) {
   return std::nullopt;
 }
 
+/// For durations, "APD90 (ms)" becomes "time (ms)", and "APD valid" becomes "time valid".
+std::string as_heading_of_time(LaterTimes times, const std::string& heading) {
+  static const std::regex of_durations(R"(^(apd|ari|duration)([ _-]?\d+)?)", std::regex::icase);
+  static const std::regex of_times(
+      R"(^(rt|recovery[ _-]?time|repol(ari[sz]ation)?([ _-]?time)?)([ _-]?\d+)?)",
+      std::regex::icase);
+  if (heading.size() > longest_heading) return heading;
+  return std::regex_replace(heading, times == LaterTimes::durations ? of_durations : of_times,
+                            "time");
+}
+
+/// Whether it names either kind of later times, though perhaps among other words.
+bool mentions_later_times(const std::string& heading) {
+  static const std::regex word(R"((^|[^a-z])((apd|ari|rt)($|[^a-z])|repol|recovery))",
+                               std::regex::icase);
+  return std::regex_search(heading, word);
+}
+
 }  // namespace
 
 Columns point_columns(const std::vector<std::string>& headings) {
@@ -143,14 +161,10 @@ std::optional<Role> role_of_heading(const std::string& heading) {
 
 std::optional<std::vector<std::string>> headings_for(LaterTimes times,
                                                      std::vector<std::string> headings) {
-  // "APD90 (ms)" becomes "time (ms)".
-  static const std::regex of_durations(R"(^(apd|ari|duration)([ _-]?\d+)?)", std::regex::icase);
-  static const std::regex of_times(R"(^(rt|repol(ari[sz]ation)?([ _-]?time)?)([ _-]?\d+)?)",
-                                   std::regex::icase);
-  const bool wants_durations = times == LaterTimes::durations;
-  const char* const wanted = wants_durations ? "apd" : "rt";
+  const char* const wanted = times == LaterTimes::durations ? "apd" : "rt";
   int found = 0;
   std::string of_activation;
+  std::string unclear;
   for (std::string& heading : headings) {
     if (heading.size() > longest_heading) continue;
     if (role_of_heading(heading) == Role::time) {
@@ -159,17 +173,25 @@ std::optional<std::vector<std::string>> headings_for(LaterTimes times,
       heading.insert(0, "other ");
       continue;
     }
-    const std::string plain =
-        std::regex_replace(heading, wants_durations ? of_durations : of_times, "time");
-    if (role_of_heading(plain) != Role::time) continue;
-    heading = plain;
-    ++found;
+    if (mentions_later_times(heading)) unclear = heading;
+    heading = as_heading_of_time(times, heading);
+    if (role_of_heading(heading) == Role::time) ++found;
   }
   if (found > 1) bad_input("its header has {} columns of {}; remove all but one", found, wanted);
   if (found == 1) return headings;
-  if (of_activation.empty()) return std::nullopt;
-  bad_input(R"(it has no column "{}", and its "{}" holds activation times)", wanted,
-            excerpt(of_activation));
+  if (!of_activation.empty()) {
+    bad_input(R"(it has no column "{}", and its "{}" holds activation times)", wanted,
+              excerpt(of_activation));
+  }
+  if (unclear.empty()) return std::nullopt;
+  bad_input(R"(it has no column "{0}", but has "{1}"; call the one that is meant "{0}")", wanted,
+            excerpt(unclear));
+}
+
+bool heads_later_times(const std::string& heading) {
+  return !role_of_heading(heading) && std::ranges::any_of(all_later_times, [&](LaterTimes times) {
+    return role_of_heading(as_heading_of_time(times, heading)) == Role::time;
+  });
 }
 
 bool may_head_weights(const std::string& heading) {
@@ -185,13 +207,14 @@ void refuse_unclear_weights(const std::string& heading) {
 }
 
 std::string with_tables_unit(const std::string& heading, const std::string& unit) {
+  std::string with_unit = fmt::format("{} ({})", heading, unit);
+  if (!unit.empty() && heads_later_times(with_unit)) return with_unit;
   const auto meaning = understand(heading);
   if (unit.empty() || !meaning || meaning->name.role == Role::weight) return heading;
   const char* wanted = find_unit_change(unit, "ms") ? "ms" : "mm";
   const UnitChange stated = unit_change(unit, wanted);
   if ((meaning->name.role == Role::time) != (wanted == std::string_view("ms"))) return heading;
   if (stated(1) == meaning->change(1)) return heading;
-  std::string with_unit = fmt::format("{} ({})", heading, unit);
   if (understand(with_unit)) return with_unit;
   bad_input(R"(its unit "{}" is not that of its column "{}"; remove one of them)", excerpt(unit),
             excerpt(heading));

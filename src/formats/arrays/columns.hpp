@@ -25,8 +25,13 @@ Columns point_columns(const std::vector<std::string>& headings);
 
 std::optional<Role> role_of_heading(const std::string& heading);
 
+inline constexpr std::array all_later_times{LaterTimes::repolarisation, LaterTimes::durations};
+
+/// Whether it is that of repolarisation times or of durations.
+bool heads_later_times(const std::string& heading);
+
 /// The headings, changed so that the column of those times is the only one of times. Nothing if
-/// they need no change. Headings that name only activation times are bad input.
+/// they need no change. Headings that name only other times are bad input.
 std::optional<std::vector<std::string>> headings_for(LaterTimes times,
                                                      std::vector<std::string> headings);
 

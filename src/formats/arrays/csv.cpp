@@ -71,7 +71,10 @@ Array parse_csv(std::string_view text) {
   auto points = points_in(table);
   Array array = points ? *std::move(points) : matrix_in(table);
   if (text.find_last_of("0123456789.") != text.size() - 1) return array;
-  array.gaps.cut_off = sign_of_a_cut(table);
+  array = in_each_reading(std::move(array), [sign = sign_of_a_cut(table)](Array reading) {
+    reading.gaps.cut_off = sign;
+    return reading;
+  });
   if (!array.note.empty()) array.note += "; ";
   array.note += "its last line has no end, so check that its last number is whole";
   return array;

@@ -46,7 +46,9 @@ Array with_unit(Array array, const std::string& unit) {
     return array;
   }
   const std::size_t width = array.view.shape[1];
-  const bool of_times = width > 3 && is_unit(unit) && find_unit_change(unit, "ms");
+  const bool has_times = width > 3 || !array.later.empty();
+  const bool of_times = has_times && is_unit(unit) && find_unit_change(unit, "ms");
+  if (of_times && width == 3) return array;  // Its times are all later ones.
   const UnitChange stated = unit_change(unit, of_times ? "ms" : "mm");
   std::vector<double> values = all_values(array);
   for (std::size_t column = of_times ? 3 : 0; column < (of_times ? 4U : 3U); ++column) {
@@ -86,7 +88,11 @@ Array with_options(Array array, const Options& options) {
   for (const auto& [key, value] : options) {
     if (key == "labels") array = with_labels(array, value);
     if (key == "axes") array.vector_axes = parse_axes(value);
-    if (key == "unit") array = with_unit(array, value);
+    if (key == "unit") {
+      array = in_each_reading(std::move(array), [&unit = value](Array reading) {
+        return with_unit(std::move(reading), unit);
+      });
+    }
     if (key == "above") {
       array = converted(array, [least = number_in(value, key)](double v) { return v > least; });
     }

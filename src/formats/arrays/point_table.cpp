@@ -165,6 +165,7 @@ std::string note_on_unused(Words headings, const Columns& columns, const SideCol
     headings[*side.name].clear();
   }
   if (!columns.contains(Role::time)) std::erase_if(headings, may_head_flags);
+  std::erase_if(headings, heads_later_times);  // The note serves all keys that read the table.
   std::erase(headings, std::string());
   if (headings.empty()) return {};
   return "columns not used: " + excerpt(fmt::to_string(fmt::join(headings, ", ")), 200);
@@ -221,7 +222,7 @@ std::optional<Array> points_in(const Table& table) {
   const auto found = find_header(table);
   if (!found) return std::nullopt;
   Array array = read_points(table, *found);
-  for (const LaterTimes times : {LaterTimes::repolarisation, LaterTimes::durations}) {
+  for (const LaterTimes times : all_later_times) {
     try {
       const auto headings = headings_for(times, found->headings);
       if (!headings) continue;
@@ -233,6 +234,13 @@ std::optional<Array> points_in(const Table& table) {
     }
   }
   return array;
+}
+
+Array in_each_reading(Array array, const std::function<Array(Array)>& change) {
+  for (auto& [times, reading] : array.later) {
+    if (reading.points) reading.points = std::make_shared<Array>(change(*reading.points));
+  }
+  return change(std::move(array));
 }
 
 }  // namespace adhex::formats

@@ -12,6 +12,9 @@ namespace adhex::formats {
 /// Nothing if no header among the first rows names the columns of points.
 std::optional<Array> points_in(const Table& table);
 
+/// Changes an array, and alike what it is read as for repolarisation times or durations.
+Array in_each_reading(Array array, const std::function<Array(Array)>& change);
+
 Array matrix_in(const Table& table);
 
 /// For a table whose first row is known to be its only header.

@@ -65,8 +65,10 @@ void take_final_states(const Entry& folder, const Names& states, JobFile& job,
     const std::string name = model::final_name(state, 0);
     const std::optional<FieldSpec> field = earlier.find(name, job.arrays);
     if (!field) {
-      bad_input("{}: there is no {}, .nii or .h5. That job's first beat needs final_state = true",
-                folder.key(), array_names(folder.text(), name).front());
+      bad_input(
+          "{}: there is no {}, .nii or .h5. That job's first beat needs final_state = true, "
+          "and any format but vti",
+          folder.key(), array_names(folder.text(), name).front());
     }
     if (const std::optional<Grid>& grid = earlier.grid()) job.arrays.grids[*field->array()] = *grid;
     spec.initial[state] = *field;

@@ -72,7 +72,7 @@ bool decides_times(const model::Beat& beat, const model::Stimulus& stimulus, boo
 /// The usual recorded time, if that is so far from the run that digits are lost.
 double clock_of(const RecordedTimes& times, const model::Problem& problem) {
   constexpr double far = 1000;  // ms
-  const double usual = times.usual();
+  const double usual = median(times.few());
   return std::abs(usual) > far + problem.dt * problem.steps ? std::round(usual) : 0;
 }
 

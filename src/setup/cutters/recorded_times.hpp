@@ -33,8 +33,8 @@ class RecordedTimes {
 
   /// Those that count in the loss.
   Spread fitted() const { return fitted_.total(); }
-  /// The median of a sample of them, which wrong annotations hardly move. There must be one.
-  double usual() const { return median(few_.items()); }
+  /// A small sample of them, whose median wrong annotations hardly move.
+  Values few() const { return few_.items(); }
   std::uint64_t held_out() const { return held_out_.total().count; }
   std::uint64_t paced() const { return paced_.total().count; }
   /// The electrodes or pixels that have a weight.

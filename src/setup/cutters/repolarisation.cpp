@@ -3,6 +3,14 @@
 #include "model/observables/names.hpp"
 
 namespace adhex::setup {
+namespace {
+
+bool give_the_same(const FieldSpec& early, const FieldSpec& late, ArrayShelf& shelf) {
+  return early.array() != nullptr && late.array() != nullptr && *early.array() == *late.array() &&
+         shelf.get(early)->later.empty();
+}
+
+}  // namespace
 
 RepolarisationCutter::RepolarisationCutter(const JobFile& file, int number, ArrayShelf& shelf,
                                            const model::Problem& problem,
@@ -16,6 +24,11 @@ RepolarisationCutter::RepolarisationCutter(const JobFile& file, int number, Arra
   if (!spec.field) return;
   if (file.kind == JobKind::fit) holding_out_.recording = file.fit.recording;
   name_ = describe(*spec.field);
+  const std::optional<FieldSpec>& early = beat.observed ? beat.observed : beat.electrodes;
+  if (spec.is_recorded() && early && give_the_same(*early, *spec.field, shelf)) {
+    bad_input(R"({} would take the same values as {}; head a table's columns "lat" and "{}")",
+              name_, early->key, settings_.of_durations ? "apd" : "rt");
+  }
   if (spec.is_recorded() && holds_electrodes(shelf.get(*spec.field), problem.grid)) {
     settings_.observation = model::Observation::electrodes;
     electrodes_ = read_electrodes(*spec.field, shelf, problem.partition(), mask,
