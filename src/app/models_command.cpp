@@ -152,9 +152,10 @@ Json convert_cellml(const ImportOptions& options, const std::string& name) {
                       .arguments = {"-P", "-m", "adhex._cellml", answer, options.source, name},
                       .log = work.path() / "log"};
   std::ranges::copy(options.parameters, std::back_inserter(command.arguments));
+  command.environment = {"ADHEX_MODELS="};  // The plug-in that is replaced may no longer load.
   // A build folder has its own Python package.
   if (const fs::path beside = install_prefix() / "python"; fs::exists(beside / "adhex"))
-    command.environment = {"PYTHONPATH=" + beside.string()};
+    command.environment.push_back("PYTHONPATH=" + beside.string());
   if (!runs_well(command)) {
     std::ifstream lines(command.log);
     std::string last;
