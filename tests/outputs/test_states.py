@@ -7,7 +7,7 @@ import runpy
 import adhex
 import numpy as np
 import pytest
-from brief_beats import NOISE, SHAPE, ionic, sheet, written
+from brief_beats import NOISE, SHAPE, STIMULUS, ionic, sheet, written
 from harness import ROOT, adhex_json
 
 
@@ -45,6 +45,30 @@ def test_a_continued_run_takes_the_step_and_only_the_states_that_it_leaves_open(
     given = sheet(initial={"h": first.final_state()["h"]}, snapshot_times=[0, 5])
     assert adhex.run(given.replace(time={"dt": 0.031})).digest == result.digest
     assert adhex.run(result.job).digest == result.digest
+
+
+def test_a_fits_tissue_goes_on_from_its_final_state():
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.3, 1.5]}, "iterations": 2}
+    job = sheet("fit", observed=1.1 * adhex.run(sheet()).activation(), final_state=True)
+    fitted = adhex.run(job.replace(fit=fit))
+    taken = {"continue_from": fitted}
+    whole = adhex.run(sheet(final_state=True).replace(fit=taken, time={"duration": 140}))
+    rest = adhex.run(sheet(final_state=True, stimulus=[], initial_from=fitted).replace(fit=taken))
+    np.testing.assert_array_equal(rest.final_state()["h"], whole.final_state()["h"])
+
+
+def test_a_run_may_hand_over_its_state_before_a_front_has_left(monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ADHEX_ACCEPT", "coarse-grid")
+    whole = adhex.run(sheet(final_state=True)).final_state()["h"]
+    for time in 1.7, 2.6:  # No cell activates just before these.
+        first = adhex.run(sheet(final_state=True).replace(time={"duration": time}))
+        left = [STIMULUS | {"duration": 2 - time}] if time < 2 else []
+        rest = sheet(final_state=True, initial_from=first, stimulus=left)
+        found = adhex.run(rest.replace(time={"duration": 70 - time})).final_state()["h"]
+        np.testing.assert_array_equal(found, whole)
+    with pytest.raises(adhex.BadInputError, match="did not capture"):
+        adhex.run(sheet(final_state=True, stimulus=STIMULUS | {"radius": 0.3}))
 
 
 def test_gradients_chain_through_two_runs():

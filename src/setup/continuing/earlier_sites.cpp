@@ -265,7 +265,7 @@ class BeatTaker {
 
   void note_own_clock(std::size_t beat) {
     const BeatSpec& spec = job_.beats[beat];
-    const bool lacks_clock = (spec.observed || spec.electrodes) && !spec.offset_given;
+    const bool lacks_clock = spec.has_clock() && !spec.offset_given;
     const bool lacks_gain = (spec.observed_traces && !now_[beat].gives_gain) ||
                             (spec.has_recorded_signals() && !spec.signal_gain_given);
     if (!lacks_clock && !lacks_gain) return;
@@ -291,7 +291,7 @@ class BeatTaker {
     }
     if (job_.kind == JobKind::fit) return;  // `verify` finds a fit's sites as the fit would.
     spec.finds_sites = false;
-    if (spec.stimuli.empty())
+    if (spec.stimuli.empty() && spec.states.initial.empty())
       bad_input("{} has no [[beat.stimulus]], and takes no site from {}", spec.key, earlier_.key());
   }
 

@@ -22,6 +22,17 @@ bool is_trial_run(const Job& job, const model::Beat& beat) {
          std::ranges::any_of(beat.stimuli, is_on);
 }
 
+/// A run that gives its state to the next may end before a front has had time to leave.
+bool hands_over_early(const model::Problem& problem, const model::Beat& beat) {
+  constexpr double time_to_leave = 5;  // ms
+  const auto is_recent = [&](const model::Stimulus& stimulus) {
+    return stimulus.first_step < problem.steps &&
+           problem.dt * (problem.steps - stimulus.end_step) < time_to_leave;
+  };
+  return beat.states && !beat.states->written.empty() &&
+         std::ranges::any_of(beat.stimuli, is_recent);
+}
+
 std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, std::size_t number) {
   std::uint64_t cells = 0;
   for (const model::BlockInfo& block : job.problem.blocks) cells += block.cells;
@@ -32,8 +43,8 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
                            outcome.trace_rms.value_or(0) < 0.9;
   // A stimulus may well meet refractory tissue there, and there need be none.
   if (beat.states && !beat.states->initial.empty()) return std::nullopt;
-  if (only_traces || is_trial_run(job, beat) || outcome.late > 0 ||
-      activated > outcome.unactivated ||
+  if (only_traces || is_trial_run(job, beat) || hands_over_early(job.problem, beat) ||
+      outcome.late > 0 || activated > outcome.unactivated ||
       2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
     return std::nullopt;
   }
