@@ -71,6 +71,8 @@ It had written none of the code, and used real processes.
 | Two of three old keepers returned beside one of the restored cluster | Their term passed the restored cluster's, and they replaced its heads | A cluster leaves alone an archive whose head has given any id above its own last |
 | One bit of a pack was flipped | Nothing noticed, and the result or the input was lost at the restore | Packs are read back |
 | `remove`, "up to date", and the loss of every machine | The job came back | A removed job counts as behind until it is freed |
+| The archive was deleted whole | `status` warned, but also said "up to date" | The leader can't tell that from one that is unmounted or hangs. Nothing could be restored from any of them, so every job counts as behind until a listing works |
+| `AWS_ENDPOINT_URL` had a password | Two errors quoted it | They hide all before the last `@` |
 | A forgotten job came back beside a later one with its key, and was removed | The key then made a third job | A removal frees only a key that names that job |
 
 By reading, it also found that one missing pack took the records and the inputs of a job that had ended before it was archived. Such a job can now be rerun.
@@ -82,6 +84,5 @@ Packs are read back by the errand that unpacks them, without the storing. An hou
 
 ## Left
 - A fit's iterations are not read back. The last two share no file.
-- An archive that is deleted whole looks like one that is not mounted. `status` warns, but its count of jobs behind stays.
 - A small job's inputs are packed by up to one node for each block, however large the cluster.
 - A restore under a later release than the archive's was not run.

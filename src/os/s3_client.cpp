@@ -21,6 +21,13 @@ std::string variable(std::initializer_list<const char*> names, const char* other
   return otherwise;
 }
 
+/// For messages. A password may have any character, and the URL may be malformed, so it hides all
+/// that comes before the last '@'.
+std::string without_password(const std::string& url) {
+  const std::size_t at = url.rfind('@');
+  return at == std::string::npos ? url : "***" + url.substr(at);
+}
+
 /// Older releases of libcurl sign a URL as it is given, so it must have the form that S3 signs.
 std::string url_encoded(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> encoded(
@@ -76,8 +83,10 @@ S3Settings S3Settings::from_environment() {
 
 std::string S3Settings::url_of(const std::string& bucket) const {
   if (!endpoint.empty()) {
-    if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://"))
-      bad_input("AWS_ENDPOINT_URL must begin with https:// or http://, and is '{}'", endpoint);
+    if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) {
+      bad_input("AWS_ENDPOINT_URL must begin with https:// or http://, and is '{}'",
+                without_password(endpoint));
+    }
     return fmt::format("{}/{}/", endpoint.substr(0, endpoint.find_last_not_of('/') + 1), bucket);
   }
   // Amazon's certificate does not cover a host name with a bucket that has a dot.
@@ -132,7 +141,7 @@ Curl::Response S3Client::send(const Request& request) {
       continue;
     }
     if (response.code != CURLE_OK)
-      fail("cannot reach {}: {}", url, curl_easy_strerror(response.code));
+      fail("cannot reach {}: {}", without_password(url), curl_easy_strerror(response.code));
     const std::scoped_lock lock(mutex_);
     spare_.push_back(std::move(handle));
     return response;

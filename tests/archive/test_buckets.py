@@ -91,6 +91,15 @@ def test_what_is_wrong_at_the_start_is_named(job, tmp_path, monkeypatch):
         assert "secret" not in said.replace("secret key", "")
 
 
+@pytest.mark.usefixtures("s3")
+@pytest.mark.parametrize("login", ["http://ann:hunter2", "ann:hunter2", "http://ann:a/@hunter2"])
+def test_an_error_hides_the_endpoints_password(job, tmp_path, monkeypatch, login):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"{login}@127.0.0.1:1")
+    said = adhex(*command(job, tmp_path / "out"), code=2).stderr
+    assert "127.0.0.1:1" in said
+    assert "hunter2" not in said
+
+
 @pytest.mark.parametrize("s3", [True], indirect=True)
 @pytest.mark.usefixtures("s3")
 def test_a_server_that_nobody_vouches_for_is_refused(job, tmp_path, monkeypatch):

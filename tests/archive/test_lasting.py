@@ -209,6 +209,21 @@ def test_it_is_private_holds_no_keys_and_is_freed(job, tmp_path):
         assert path.is_dir() or key not in path.read_bytes()
 
 
+def test_one_that_is_deleted_whole_is_behind_for_every_job(job, tmp_path):
+    archive = tmp_path / "archive"
+    with with_archive(tmp_path / "c", archive, nodes=1) as cluster:
+        for out in "first", "second":
+            cluster.result(cluster.submit(job), tmp_path / out)
+        catch_up(cluster)
+        shutil.rmtree(archive.rename(tmp_path / "deleted"))
+        wait_until(lambda: "sees no folder" in str(cluster.json("status")["warnings"]))
+        assert cluster.json("status")["archive"]["jobs_behind"] == 2
+        assert "up to date" not in cluster.run("status").stdout
+        (archive / "cluster").mkdir(parents=True)
+        catch_up(cluster)
+        assert len(list(archive.glob("cluster/*/*/result-*.entry"))) == 2
+
+
 def test_a_result_that_no_node_has_is_read_from_it(job, tmp_path):
     with lasting_cluster(tmp_path / "c", 3) as cluster:
         adhex("user", "add", "ada", "--cluster", cluster.file, "--out", tmp_path / "ada.toml")

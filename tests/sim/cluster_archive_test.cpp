@@ -273,7 +273,7 @@ TEST_F(ClusterArchives, OneThatFailsStopsNoJobAndCatchesUp) {
     fleet.world.run_for(1min);
     const ClusterStatus status = fleet.status();
     EXPECT_THAT(status.warnings, Contains(HasSubstr(fault)));
-    EXPECT_EQ(status.archive.value().jobs_behind, 1U);
+    EXPECT_EQ(status.archive.value().jobs_behind, archive.hangs ? 2U : 1U);
     EXPECT_GE(status.archive.value().seconds_behind, 60);
     archive.hangs = archive.is_read_only = false;
     archive.capacity = UINT64_MAX;

@@ -88,6 +88,8 @@ void ClusterArchive::list_then(Callback listed) {
 void ClusterArchive::end_round(const std::optional<ArchiveError>& error) {
   if (error && !error_) spdlog::warn("the archive fails: {}", error->reason);
   error_ = error;
+  is_unreadable_since_ = is_unreadable_since_.value_or(context_.host.now());
+  if (heads_.owner() != Heads::Owner::unknown) is_unreadable_since_.reset();
   awaited_until_ = {};
   is_in_round_ = false;
   earliest_round_ =
@@ -188,7 +190,7 @@ void ClusterArchive::describe(ClusterStatus& status) {
     behind.jobs_behind = note_removed().size();
     behind.seconds_behind = std::max(0.0, seconds(now - has_removed_since_.value_or(now)));
   }
-  const auto lag = copier_.describe(behind);
+  const auto lag = copier_.describe(behind, is_unreadable_since_);
   if (const auto failure = trouble()) {
     status.warnings.push_back(obstacle().value_or(*failure));
   } else if (lag) {

@@ -55,6 +55,7 @@ class ClusterArchive {
   Duration awaited_until_;  ///< By new jobs, unless the archive answers sooner.
   std::uint64_t gone_ = 0;  ///< JobTable::gone() at the last note_removed().
   std::optional<Duration> has_removed_since_;
+  std::optional<Duration> is_unreadable_since_;
   Duration earliest_round_{};
   Duration latest_round_{};
   Duration next_listing_{};

@@ -101,14 +101,24 @@ std::string Copier::has(JobId id) const {
   return complete_.contains(id) ? "the result" : "";
 }
 
-std::optional<std::string> Copier::describe(ArchiveStatus& status) const {
+std::optional<std::string> Copier::describe(ArchiveStatus& status,
+                                            std::optional<Duration> unreadable_since) const {
+  const auto count = [&](Duration since) {
+    ++status.jobs_behind;
+    status.seconds_behind = std::max(status.seconds_behind, seconds(context_.host.now() - since));
+  };
   std::optional<std::string> trouble;
   for (const auto& [id, copy] : copies_) {
     const std::optional<Duration>& since = copy.behind_since();
     if (!since) continue;
-    ++status.jobs_behind;
-    status.seconds_behind = std::max(status.seconds_behind, seconds(context_.host.now() - *since));
+    count(*since);
     if (!trouble) trouble = copy.trouble();
+  }
+  if (!unreadable_since) return trouble;
+  count_work(context_.job_table.kept().size() * 200ns);
+  for (const auto& [id, record] : context_.job_table.kept()) {
+    const bool is_counted = copies_.contains(id) && copies_.at(id).behind_since();
+    if (!record.archive && !is_counted) count(*unreadable_since);
   }
   return trouble;
 }

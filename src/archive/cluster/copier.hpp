@@ -21,8 +21,10 @@ class Copier {
   bool is_busy_with(JobId id) const { return copies_.contains(id) && copies_.at(id).is_busy(); }
   /// See JobCopy.
   std::string has(JobId id) const;
-  /// Fills in how far it is behind, and gives the cause if there is one.
-  std::optional<std::string> describe(ArchiveStatus& status) const;
+  /// Fills in how far it is behind, and gives the cause if there is one. An archive that can't be
+  /// read may have been deleted, so it is behind for every job.
+  std::optional<std::string> describe(ArchiveStatus& status,
+                                      std::optional<Duration> unreadable_since) const;
 
  private:
   void doubt_next();
