@@ -216,6 +216,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.passage = passages[team];
+    if (team < std::ssize(totals.bands)) state.passage.kinks = totals.bands[team].kinks;
     const std::size_t count = reverse && has_plain_adjoint() ? differentiated(problem_).size() : 0;
     for (std::size_t p = 0; p < count; ++p)
       state.terms.push_back(totals.maxima.at(team * count + p));
@@ -340,6 +341,14 @@ bool Evaluator::has_plain_adjoint() const {
                                   model::plain_adjoint_may_suffice(problem_));
 }
 
+/// It is 0 unless the beat slept and its gradient is handed out.
+double Evaluator::reach_of_kinks(int beat, const sweep::BandTotals& band) const {
+  if (!problem_.sleeps || assignment_.job.kind == JobKind::fit ||
+      state_.evaluation.dense.contains(beat))
+    return 0;
+  return model::reach_of_kinks(problem_, band.is_far, band.amplification);
+}
+
 /// What a team has left to do of its beat, once the forward pass has been `measured`.
 Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& measured,
                            bool reverse) const {
@@ -356,7 +365,8 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
     const double coarser = assignment_.job.kind == JobKind::fit ? width_.grain : 1;
     const sweep::BandTotals& band = measured.bands.at(team);
     const double scale = coarser * adjoint_scale(assignment_.job, problem_, number, sums, band);
-    ops.emplace_back(sweep::Reverse{pull, scale, has_plain_adjoint(), !band.lacks_midpoints});
+    ops.emplace_back(sweep::Reverse{pull, scale, has_plain_adjoint(), !band.lacks_midpoints,
+                                    reach_of_kinks(number, band)});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});

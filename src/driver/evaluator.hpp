@@ -76,6 +76,7 @@ class Evaluator {
   Routine pause(sweep::Totals& measured);
   bool has_plain_adjoint() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
+  double reach_of_kinks(int beat, const sweep::BandTotals& band) const;
   Ops hand_in(const Batch& batch, bool reverse) const;
 
   bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,

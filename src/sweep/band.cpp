@@ -99,6 +99,10 @@ void Band::decide(int step) {
   if (changes_at(step)) rule_.value().decide(period_of(step), departure());
 }
 
+void Band::finish() {
+  if (mask_ != nullptr) rule_.value().finish(departure());
+}
+
 Bytes Band::save(std::span<const model::Sample> samples) {
   if (mask_ == nullptr) return {};
   note(samples);

@@ -43,6 +43,8 @@ class Band {
   void take(int step, const Box& tiles, const Bytes& signals);
   /// After a first sweep's exchange.
   void decide(int step);
+  /// After its last round.
+  void finish();
 
   /// Whether the rule's premises have held.
   bool holds() const { return mask_ == nullptr || rule_.value().holds(); }

@@ -14,6 +14,7 @@
 #include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
 #include "fit/screen.hpp"
+#include "model/band/kinks.hpp"
 #include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
 #include "schedule/cursor.hpp"
@@ -124,8 +125,9 @@ struct Reverse {
   double scale = 0;
   /// Whether a wide adjoint is to be plain. Maxima: each team's Stepper::largest_terms(), in turn.
   bool plain = false;
-  bool by_halves = false;  ///< Only if no block lacks its midpoints: see midpoints.hpp.
-  ADHEX_FIELDS(pull, scale, plain, by_halves)
+  bool by_halves = false;     ///< Only if no block lacks its midpoints: see midpoints.hpp.
+  double reach_of_kinks = 0;  ///< Unless it is 0, each team's BandTotals get the pull's kinks.
+  ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
@@ -386,8 +388,9 @@ struct BandTotals {
   double amplification = 1;      ///< The largest model::BandRule::amplification().
   bool is_far = false;           ///< As in its model::BandWidth.
   bool lacks_midpoints = false;  ///< Some block has not kept them.
+  model::Kinks kinks;            ///< A Reverse gives these, and nothing else.
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               is_far, lacks_midpoints)
+               is_far, lacks_midpoints, kinks)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -399,6 +402,7 @@ struct BandTotals {
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);
     is_far = is_far || other.is_far;
+    kinks.add(other.kinks);
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

@@ -52,6 +52,27 @@ def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):
         assert (run.share, run.info["dense_reruns"]) == (Run(tmp_path, sheet()).share, 0)
 
 
+@pytest.mark.parametrize(
+    ("spacing", "dt", "model"),
+    [
+        (0.6, 0.33, {"v_gate": 0.08, "tau_close": 600}),
+        (0.6, 0.12, {"v_gate": 0.08, "gate_width": 0.0016, "tau_close": 31}),
+        (0.6, 0.3, {"gate_width": 1e-4, "tau_close": 31}),
+    ],
+)
+def test_a_long_step_or_an_abrupt_gate_keeps_the_bound(spacing, dt, model, tmp_path):
+    stimulus = {"lo": [0, 0, 0], "hi": [3, 9, 9], "duration": 2, "amplitude": 0.5}
+    job = {
+        "accept": ["all"],
+        "grid": {"shape": [int(250 / spacing), 2, 1], "spacing": spacing},
+        "time": {"dt": dt, "steps": int(450 / dt)},
+        "model": model,
+        "tissue": {"sigma_l": 0.341, "sigma_t": 0.341},
+        "beat": [{"stimulus": [stimulus]}],
+    }
+    near_dense(tmp_path, recorded(tmp_path, job, lambda _: 0.75) | {"differentiate": ["chi"]})
+
+
 def random_tissue(random, folder, shape):
     """Patches whose conductivities and fibres change abruptly, by about as much as they may."""
     patch = (np.indices(shape).T // random.choice([3, 20, 70], 3)).T

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/band/kinks.hpp"
 #include "model/band/paths.hpp"
 #include "model/equation.hpp"
 #include "model/problem.hpp"
@@ -64,8 +65,9 @@ struct Passage {
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
   double amplification = 1;  ///< The largest BandRule::amplification(). Any beat has it.
   bool is_far = false;       ///< As in its BandWidth.
+  Kinks kinks;               ///< Any beat has them, once its reverse pass has ended.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification, is_far)
+               residual, pull, paths, amplification, is_far, kinks)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

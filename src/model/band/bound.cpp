@@ -98,6 +98,25 @@ double error_of_drift(const Problem& problem, const Gauges& gauges, const Passag
                   drift_in_peak * passage.largest_delay / size.weighed_peak);
 }
 
+/// ms by which a band's edges may move a time, at the least tolerance.
+double greatest_drift(const Problem& problem, bool is_far) {
+  constexpr double margin = 2;
+  constexpr double share_of_usual_band = 0.02;
+  return margin * (is_far ? 1 : share_of_usual_band) * far_delay * upstroke_of(problem);
+}
+
+/// The relative error of an array, if all these crossings lie in another step in the dense run. A
+/// time's slopes then change as the voltage's rise does from one step to the next. They add up to
+/// half that time, and peak in the cells that the front passed last.
+double error_of_kinks(const Problem& problem, const Gauges& gauges, const Kinks& kinks,
+                      const GradientSize& size) {
+  const double change = problem.dt / upstroke_of(problem);
+  const double last_stretch = 4 * upstroke_of(problem);
+  const double peak = last_stretch / cells_behind(problem, gauges, last_stretch);
+  return static_cast<double>(kinks.count) * kinks.largest_pull * change *
+         std::max(problem.steps * problem.dt / size.weighed_sum, peak / size.weighed_peak);
+}
+
 bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
 
 /// By how much the slowest cell's diffusivity may be under the mean, or the fastest one's over it.
@@ -213,24 +232,28 @@ Values beats_paced_alike(const Problem& problem) {
 /// The estimated error of the worst array, as a share of the bound.
 double share_of_bound(const Problem& problem, const Gauges& gauges) {
   const Values alike = beats_paced_alike(problem);
-  double worst = error_of_summed_times(gauges);
+  const double slack = slack_of(problem);
+  double worst = slack * error_of_summed_times(gauges);
   for (const auto& [array, size] : gauges.gradients) {
     if (size.weighed_sum == 0) continue;
     double squares = 0;
     double hidden = 0;
     double slopes = 0;
     double drift = 0;
+    double kinks = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
       hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
       slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
       slopes += last_bit * (beat.passage.amplification - 1);
       drift += error_of_drift(problem, gauges, beat.passage, array);
+      kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
     }
-    const double error = std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift;
+    const double error =
+        slack * (std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift) + kinks;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
-  return worst * slack_of(problem) / dense_bound(problem, gauges.loss);
+  return worst / dense_bound(problem, gauges.loss);
 }
 
 }  // namespace
@@ -252,7 +275,23 @@ double dense_bound(const Problem& problem, double loss) {
 }
 
 double slack_of(const Problem& problem) {
-  return exp(0.8 * log(problem.tolerance / least_tolerance));
+  constexpr double crossings_in_reach = 0.005;
+  const double between = problem.steps * problem.dt / static_cast<double>(tissue_cells(problem));
+  const double most = crossings_in_reach * between / greatest_drift(problem, true);
+  return std::min(exp(0.8 * log(problem.tolerance / least_tolerance)), std::max(most, 1.0));
+}
+
+double reach_of_kinks(const Problem& problem, bool is_far, double amplification) {
+  constexpr double bits_of_a_time = 4;
+  // A cell that waits for long may be off by more than its front. So the reach is as wide as it can
+  // be while only this share of all jobs has a crossing in it.
+  constexpr double needless_reruns = 0.002;
+  const double duration = problem.steps * problem.dt;
+  const double of_front = amplification * (slack_of(problem) * greatest_drift(problem, is_far) +
+                                           bits_of_a_time * last_bit * duration);
+  const double cheap =
+      needless_reruns / 2 * problem.dt / static_cast<double>(tissue_cells(problem));
+  return std::min(std::max(of_front, cheap), problem.tolerance * duration);
 }
 
 bool has_passage(const Beat& beat) {
@@ -309,7 +348,10 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
 
 Care care_needed(const Problem& problem, Gauges gauges) {
   if (share_of_bound(problem, gauges) <= 1) return Care::least;
-  for (SleepingBeat& beat : gauges.beats) beat.passage.is_far = false;
+  for (SleepingBeat& beat : gauges.beats) {
+    if (beat.passage.is_far) beat.passage.kinks = {};  // The usual band's reach is shorter.
+    beat.passage.is_far = false;
+  }
   return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;
 }
 

@@ -21,11 +21,16 @@ namespace adhex::model {
 double dense_bound(const Problem& problem, double loss);
 
 /// By how much the problem's tolerance lets all errors grow. They grow more slowly than it does, so
-/// that a looser job is run again less often.
+/// that a looser job is run again less often. On a large grid they stop growing, before a crossing
+/// is likely to lie within their reach of the run's end.
 double slack_of(const Problem& problem);
 
 /// The most upstrokes by which a band's far edges delay a front, at the least tolerance.
 inline constexpr double far_delay = 3.5e-13;
+
+/// ms. A crossing this near to a step's end may lie beyond it in the dense run: see kinks.hpp. The
+/// last two are as in a Passage.
+double reach_of_kinks(const Problem& problem, bool is_far, double amplification = 1);
 
 /// Whether the beat has recorded times, and so a Passage.
 bool has_passage(const Beat& beat);

@@ -16,6 +16,8 @@ namespace {
 
 // These times are in upstrokes.
 constexpr double usual_run = 333;
+constexpr double usual_step = 0.1;    ///< The laws' factors cover the lag of so long a step.
+constexpr double longest_step = 0.5;  ///< With which the laws hold.
 /// By which the drift of a whole run may delay the front, and not show beside its rounding.
 constexpr double unseen_delay = 3e-16;
 /// The age of the plateau where it freezes, and that of a beat when its residuals are looked at.
@@ -26,6 +28,9 @@ constexpr double least_horizon = 350;
 
 /// Of a plateau's length. In the rest it damps so weakly that the band would be much wider.
 constexpr double damping_share = 0.85;
+
+/// On average, from when a voltage passes the floor until the next tile is awake.
+constexpr double periods_to_wake = 1.5;
 
 /// The front edge's share of the drift. That edge costs more cells for each digit.
 constexpr double drift_ahead = 0.7;
@@ -50,6 +55,10 @@ class SteadyFront {
     const double falloff = steepness(cell.damping(cell.initial_state()));
     exponent_ = 2 - speed_ / falloff;
     at_full_height_ = 4.2 * (exponent_ - 1) * exp(-3.3 * cells.finest);
+    // The front moves on while a tile waits for the period in which it wakes.
+    const double lag =
+        periods_to_wake * band::period_steps * std::max(problem.dt - usual_step * upstroke_, 0.0);
+    at_full_height_ *= exp(exponent_ * falloff * speed_ * lag);
 
     // A frozen tile no longer follows the plateau's slow descent, and the front outruns that.
     const std::size_t periods = plateau.voltage.size() / 2;
@@ -92,6 +101,7 @@ std::optional<SteadyFront> steady_front(const Problem& problem, const TissueSize
   constexpr double greatest_step_in_width = 4;
   const CellBand band = band_of(problem).value();
   if (!band.speed || !band.peak || may_hide_paths(problem, tissue)) return std::nullopt;
+  if (problem.dt > longest_step * upstroke_of(problem)) return std::nullopt;
   const CellWidths cells = cell_widths(problem, tissue);
   if (!(cells.finest <= cells.coarsest && cells.coarsest <= greatest_step_in_width * cells.finest))
     return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "base/codec.hpp"
 #include "base/fingerprint.hpp"
+#include "model/band/bound.hpp"
 #include "model/band/freezing.hpp"
 #include "model/band/lingering.hpp"
 #include "model/band/lone_cell.hpp"
@@ -57,6 +58,19 @@ bool take_news(const News& news, Index at, int period, TileTable& tiles) {
   if (news.warned) tiles[at].warned = std::min(tiles[at].warned, period);
   tiles[at].depth = news.depth;
   return true;
+}
+
+/// Whether a voltage of the box is within `near` of the threshold, which lies `rise` above rest.
+bool touches(double threshold, double rise, double near, const Box& box, const Cells& cells,
+             const Departure& departure) {
+  for (const double side : {-rise, rise}) {
+    if (departure(box, threshold + side) < rise - near) return false;
+  }
+  bool found = false;
+  cells.for_each(box, [&](Index cell, std::size_t /*i*/) {
+    found = found || departure({cell, cell + Index{1, 1, 1}}, threshold) <= near;
+  });
+  return found;
 }
 
 struct Saved {
@@ -199,6 +213,19 @@ void BandRule::decide(int period, const Departure& departure) {
   if (!s.problem.rough)
     find_lingering(s.problem, period, s.calm(period).voltage, departure, s.cells, s.tiles);
   if (s.constants != s.present_constants()) throw_corrupted("rule for sleeping tiles");
+}
+
+void BandRule::finish(const Departure& departure) {
+  State& s = *state_;
+  if (s.problem.rough) return;
+  const double threshold = s.problem.parameters[threshold_parameter].uniform.value();
+  const double rise = threshold - equation_of(s.problem).info().states.front().initial;
+  const double near = rise * reach_of_kinks(s.problem, s.width.is_far) / upstroke_of(s.problem);
+  s.tiles.owned.for_each([&](Index at) {
+    if (!mask()[at].awake(band::period_of(s.problem.steps - 1))) return;
+    const Box box = band::cells_of(at).intersect(s.cells.owned());
+    if (touches(threshold, rise, near, box, s.cells, departure)) s.holds = false;
+  });
 }
 
 bool BandRule::holds() const { return state_->holds; }

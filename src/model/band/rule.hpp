@@ -58,7 +58,11 @@ class BandRule {
   bool take(int period, const Box& tiles, std::span<const Signal> signals);
   /// Settles the owned tiles' state in the next period, and checks the rule's premises.
   void decide(int period, const Departure& departure);
-  /// Whether they have held so far. If they fail in any block, the beat is run again densely.
+  /// After the last step: checks that no voltage is so near the threshold that the dense run's may
+  /// be on its other side. See kinks.hpp.
+  void finish(const Departure& departure);
+  /// Whether the premises have held so far. If they fail in any block, the beat is run again
+  /// densely.
   bool holds() const;
   /// By how much cells that lingered may have multiplied the usual difference from a dense run. It
   /// is infinite if even the map could pass its bound. See lingering.hpp.

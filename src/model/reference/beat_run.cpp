@@ -71,6 +71,8 @@ bool BeatRun::forward(ReferencePass pass, Sleep* sleep,
   if (!std::ranges::all_of(state, [](double x) { return std::isfinite(x); })) {
     refuse("the simulation blew up: some values are no longer finite");
   }
+  if (sleep != nullptr) sleep->finish(state);
+  if (sleep != nullptr && !sleep->rule().holds()) return false;
   note_frames(problem_.steps, state);
   for (const std::string& name : ends_.written)
     outputs_[final_name(name, number_)] = field_of(state, place_of(name));

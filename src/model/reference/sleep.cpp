@@ -17,10 +17,9 @@ Sleep::Sleep(const Problem& problem, const Cells& cells, const ReferenceInputs& 
   });
 }
 
-void Sleep::look(int step, const State& state) {
-  if (step % band::period_steps != 0) return;
+Departure Sleep::departure_of(const State& state) const {
   const std::size_t states = state.size() / places_.size();
-  const Departure departure = [&](const Box& box, double rest) {
+  return [this, &state, states](const Box& box, double rest) {
     double most = 0;
     cells_.for_each(box, [&](Index cell, std::size_t /*i*/) {
       const double v = state[cells_.owned_index(cell) * states];
@@ -28,6 +27,11 @@ void Sleep::look(int step, const State& state) {
     });
     return most;
   };
+}
+
+void Sleep::look(int step, const State& state) {
+  if (step % band::period_steps != 0) return;
+  const Departure departure = departure_of(state);
   rule_.observe(band::period_of(step), departure);
   rule_.decide(band::period_of(step), departure);
 }

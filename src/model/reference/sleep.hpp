@@ -15,10 +15,14 @@ class Sleep {
 
   /// Call it before each step of the forward pass.
   void look(int step, const State& state);
+  /// Call it after the last step.
+  void finish(const State& state) { rule_.finish(departure_of(state)); }
   /// `cell` is a place in an owned vector.
   void note_crossing(std::size_t cell, int step);
 
  private:
+  Departure departure_of(const State& state) const;
+
   const Cells& cells_;
   BandRule rule_;
   std::vector<std::uint32_t> places_;  ///< Each simulated cell's place in the grid.
