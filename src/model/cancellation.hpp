@@ -19,10 +19,16 @@ bool may_have_plain_adjoint(const Problem& problem);
 /// sizes are the largest of any cell, and the terms' is summed over the beats.
 bool plain_adjoint_suffices(const Problem& problem, double terms, double gradient);
 
-/// False if the run is so long that even an ordinary gradient would be computed again.
+/// False if the run is so long that even an ordinary gradient would be computed again, or if two
+/// receivers are so close that their seeds may cancel before any term shows them.
 bool plain_adjoint_may_suffice(const Problem& problem);
 
 /// The terms are sampled at one of so many steps.
 inline constexpr int steps_of_a_term = 7;
+
+/// Whether they are at this one. They also are where a stimulus changes abruptly, since what it
+/// adds may be gone by the next sample. For the same reason, a receiver's adjoint is noted at every
+/// step.
+bool samples_terms(const Beat& beat, int step);
 
 }  // namespace adhex::model

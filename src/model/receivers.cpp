@@ -1,6 +1,7 @@
 #include "model/receivers.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/error.hpp"
@@ -79,6 +80,15 @@ Parity Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, dou
     double& sum = adjoint[place.offset];
     errors != nullptr ? add_keeping_error(sum, errors[place.offset], term, changes)
                       : replace(sum, sum + term, changes);
+  }
+  return changes;
+}
+
+Parity Receivers::raise_peaks(Ranks ranks, const double* adjoint, double* peaks) const {
+  Parity changes = 0;
+  for (const Corner& corner : corners_in(ranks)) {
+    const std::ptrdiff_t at = corner.place.offset;
+    replace(peaks[at], std::max(peaks[at], std::abs(adjoint[at])), changes);
   }
   return changes;
 }

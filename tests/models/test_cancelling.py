@@ -79,6 +79,41 @@ def test_so_do_those_that_cancel_to_any_degree(seed, tmp_path):
     assert_matches_reference(tmp_path, saved_job(tmp_path, seed))
 
 
+def rod(folder, source, receivers, cotangent):
+    beat = {
+        "stimulus": [{"center": [40, 0, 0], "radius": 0.2, "amplitude": 1} | source],
+        "receivers": [[x, 0, 0] for x in receivers],
+        "cotangent": save(folder, "cotangent", cotangent),
+    }
+    return {
+        "kind": "gradient",
+        "accept": ["all"],
+        "differentiate": ["speed"],
+        "grid": {"shape": [100, 1, 1], "spacing": 1},
+        "time": {"dt": 1e-5, "steps": 1400},
+        "model": {"name": "acoustic"},
+        "beat": [beat],
+    }
+
+
+def test_so_does_that_of_a_source_that_is_over_between_two_samples_of_the_terms(tmp_path):
+    wavelet = save(tmp_path, "wavelet", np.array([0.0, 1, -4, 6, -4, 1]))
+    noise = np.random.default_rng(0).standard_normal((1, 1400))
+    assert_matches_reference(tmp_path, rod(tmp_path, {"wavelet": wavelet}, [58.3], noise))
+
+
+def test_so_does_that_of_such_a_cotangent(tmp_path):
+    cotangent = np.zeros((1, 1400))
+    cotangent[0, 1388:1393] = 1, -4, 6, -4, 1
+    assert_matches_reference(tmp_path, rod(tmp_path, {"frequency": 300}, [50.3], cotangent))
+
+
+def test_so_does_that_of_the_difference_of_two_close_receivers(tmp_path):
+    cotangent = np.outer([1, -1], np.sin(0.02 * np.arange(1400)))
+    job = rod(tmp_path, {"frequency": 300}, [50.3, 50.300001], cotangent)
+    assert_matches_reference(tmp_path, job)
+
+
 @pytest.mark.xfail(strict=True, reason="each beat's gradient is rounded before they are added")
 def test_so_does_that_of_two_beats_that_leave_under_a_ten_thousandth(tmp_path):
     assert_matches_reference(tmp_path, saved_job(tmp_path, 3247))

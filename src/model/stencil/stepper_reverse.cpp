@@ -50,19 +50,24 @@ void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
   const bool wide = !state_.has_plain_adjoint();
   const Windows windows(layout_, wavefront, taps_, seams_.data(), wide);
   std::vector<Parities> parities(wavefront.tiles());
+  std::vector<bool> has_terms(round.steps);
+  for (int stage = 0; !wide && stage < round.steps; ++stage)
+    has_terms[stage] = samples_terms(problem_.beats[beat_], round.first_step + stage);
   wavefront.sweep([&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
     Reverse reverse = reverse_at(round.first_step + stage, slot.values, windows, visit);
     reverse.parities = &parities[visit.tile];
     windows.take_seam(visit);
-    const bool is_sampled = (round.first_step + stage) % steps_of_a_term == 0;
-    kernels_.reverse(reverse, wide         ? Arithmetic::wide
-                              : is_sampled ? Arithmetic::plain_with_terms
-                                           : Arithmetic::plain);
+    kernels_.reverse(reverse, wide               ? Arithmetic::wide
+                              : has_terms[stage] ? Arithmetic::plain_with_terms
+                                                 : Arithmetic::plain);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
     reverse.parities->vector.lanes[0] ^= receivers_.add(
         stage, seeds, {begin, end}, reverse.adjoints[0], wide ? reverse.errors[0] : nullptr);
+    if (wide) return;
+    reverse.parities->vector.lanes[0] ^=
+        receivers_.raise_peaks({begin, end}, reverse.adjoints[0], reverse.errors[0]);
   });
   state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
