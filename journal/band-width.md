@@ -63,7 +63,7 @@ The laws are for a plane front along an axis, which drifts most. On 53 cables at
 With the far edges forced on 27 near fits of `tests/band`, the gradient's error was at most 0.13 of its estimate.
 
 Then 500 new seeds ran against their dense runs: 200 of `test_steady.py`, 180 near fits, 60 hidden paths and 60 hearts. One job was refused, since its generator had drawn an unstable step.
-The worst result of the others was at **0.37 of its bound,** and the next at 0.18. Of the 528 comparisons, 299 had been rerun densely, since these seeds are made to be hard.
+The worst result of the others was at **0.37 of its bound,** and the next at 0.18. Of the 528 comparisons, 299 had been rerun densely, since these seeds are made to be hard. Another model then broke it with [long steps and abrupt gates](bugs/band-long-steps.md), and [at the loss's kinks](bugs/band-kinks.md).
 
 ## Runs that outlast the plateau
 A tile whose plateau would end within the run never froze, since a front might come back to it. With the default model that is any run of over 150 ms, and a whole heart takes longer than that to activate.

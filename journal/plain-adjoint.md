@@ -34,6 +34,17 @@ At that size a run of over 8,800 steps would be rerun, so it is wide from the st
 
 The test is a calibration, and no proof. So plug-ins, `verify` and gradients by an initial state stay wide. Fits are always plain.
 
+## What the samples missed
+A model that had written none of this ran 258 jobs of its own against the reference. Three passed 1e-12 with no rerun, and a third kind was then built by hand.
+
+| what cancelled | off by | now |
+|---|---|---|
+| a wavelet of five steps, 1, -4, 6, -4, 1, between two samples | 1.6e-8 | the terms are also sampled wherever a stimulus bends sharply |
+| such a cotangent | over 1e-12 | a receiver's adjoint is noted at every step |
+| two receivers 0.02 of a cell apart or less, with opposite pulls | 1.6e-12 | receivers within a third of a cell make the adjoint wide from the start |
+
+The worst of 174 new seeds was then 4e-14 off.
+
 ## What it gains
 Thousands of samples of processor time, the system's included. The three programs ran at once on one core of a busy Zen 5, once each.
 
