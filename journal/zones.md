@@ -13,9 +13,13 @@
 A write that hedges against a slow member has three offers open. So it must count the confirmations by zone too, and not only choose by zone.
 When a second zone comes up, the leader forgets what it knew to be saved, as after a loss, and looks it up again.
 
-At first a cluster whose only other zone was full saved nothing. The simulator's seed 2049 showed what that means: one full disk stopped all jobs for good, where a dead one would have stopped none.
-So once the leader has published that all of those disks are full, and `status` warns of it, a write that they have refused goes to two machines of the zone that has room.
-Repair still counts by zones. Had the full zone simply counted as down, its older copies would have looked like surplus, and been moved out of it.
+The price is that a cluster whose only other zone is full saves nothing. We took that, since the promise is what makes a zone's loss safe.
+The simulator's seed 2049 showed that price: one full disk held up all results, where a dead one would have held up none. 42e4200f then let such writes stay in one zone, and narrowed the promise and the audit to match.
+That was taken back, since a result may be late, but what is confirmed must outlive its zone. The simulator's demand was what was wrong. It now lets that disk stay full, wants `status` to name the cause, adds a machine to the zone, and wants every job to end.
+Such a job may give up its saved step to make room for its result, as on any full disks.
+
+The leader's lookups were meant to count by zones, and counted only machines. So what had been written while one zone was up was confirmed after a second had come, before it had spread.
+The audit missed it, since it stopped looking at zones for good once any view had shown only one. It now holds all that is newly confirmed to two zones, from 3 s after the last such view.
 
 ## Seats
 A vacancy goes to a zone with the fewest seats. If some zone has two fewer than another, that counts as a vacancy too: a learner joins there, and the fullest zone then loses its latest seat. The number of voters never falls on the way.

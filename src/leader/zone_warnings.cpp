@@ -25,7 +25,7 @@ std::vector<std::string> zone_warnings(const membership::MemberTable& members,
   if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.is_up; }) == 1)
     return {"only one zone is up, so what is saved now would be lost with it"};
   if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.has_room; }) == 1)
-    return {"only one zone has room on its disks, so what is saved now would be lost with it"};
+    return {"only one zone has room on its disks, so nothing more is saved until another has"};
 
   std::vector<std::string> warnings;
   for (const auto& [name, zone] : zones) {

@@ -68,10 +68,8 @@ std::vector<const Member*> Ring::holders(const PieceId& id, std::size_t count) c
 }
 
 std::uint64_t layout(const std::vector<Member>& members) {
-  const bool has_zones = has_several_zones(members);
   std::uint64_t sum = 0;
   for (const Member& member : members) {
-    if (has_zones && member.defect == Defect::Kind::disk) ++sum;  // Its zone may be full.
     for (const std::uint64_t part :
          {key_of(member.name), key_of(member.machine), member.incarnation,
           static_cast<std::uint64_t>(member.state), static_cast<std::uint64_t>(member.disk_fails)})

@@ -20,12 +20,6 @@ Zones::Zones(const std::vector<Member>& members) {
   }
   for (const Member& member : members) by_machine_.emplace(member.machine, member.zone);
   up_ = up.size();
-  std::set<std::string_view> with_room;
-  for (const Member& member : members) {
-    if (member.holds_copies() && member.defect != Defect::Kind::disk)
-      with_room.insert(of(member.machine));
-  }
-  only_one_has_room_ = up_ > 1 && with_room.size() == 1;
 }
 
 std::string_view Zones::of(std::string_view machine) const {

@@ -19,10 +19,6 @@ class Zones {
 
   /// How many zones have a member that takes copies. With one zone in all, it is always 1.
   std::size_t up() const { return up_; }
-  /// Whether several are up, and all disks but those of one are known to be full. New pieces then
-  /// need only two machines, as when the others are down. Repair still counts by zones, so it
-  /// spreads those pieces once there is room, and takes no older copy out of a full zone.
-  bool only_one_has_room() const { return only_one_has_room_; }
   /// If a machine's nodes name different zones, that of the first one that is up counts.
   std::string_view of(std::string_view machine) const;
 
@@ -40,7 +36,6 @@ class Zones {
  private:
   std::map<std::string_view, std::string_view> by_machine_;  ///< Empty if there is only one zone.
   std::size_t up_ = 1;
-  bool only_one_has_room_ = false;
 };
 
 }  // namespace adhex

@@ -27,7 +27,7 @@ struct Lookup {
     const auto piece = lacking.find(id);
     if (piece == lacking.end()) return;
     piece->second.insert(machine);
-    if (piece->second.size() >= needed) lacking.erase(piece);
+    if (ring.zones().count_copies(piece->second) >= needed) lacking.erase(piece);
   }
 };
 
@@ -160,7 +160,8 @@ void hurry_second_copies(const Lookup& lookup) {
 
 std::size_t fewest_copies(const Lookup& lookup) {
   std::size_t fewest = lookup.needed;
-  for (const auto& [id, machines] : lookup.lacking) fewest = std::min(fewest, machines.size());
+  for (const auto& [id, machines] : lookup.lacking)
+    fewest = std::min(fewest, lookup.ring.zones().count_copies(machines));
   return fewest;
 }
 

@@ -45,11 +45,7 @@ struct Replicator::Attempt {
   std::vector<NodeName> full_of_pieces;
   bool moved = false;
   bool elsewhere = false;
-  bool in_any_zone = false;  ///< The other zones have refused it, and are known to be full.
 
-  std::size_t count(const Zones& zones, const std::vector<std::string_view>& some) const {
-    return in_any_zone ? some.size() : zones.count_copies(some);
-  }
   std::vector<std::string_view> machines_confirmed() const {
     std::vector<std::string_view> all(confirmed.size());
     std::ranges::transform(confirmed, all.begin(), &Member::machine);
@@ -79,10 +75,10 @@ void Replicator::replicate_elsewhere(Offer offer, Done done) {
 void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (!attempt->done) return;
   recount(*attempt);
-  const std::size_t copies = attempt->count(ring_.zones(), attempt->machines_confirmed());
+  const std::size_t copies = ring_.zones().count_copies(attempt->machines_confirmed());
   while (true) {
     const std::vector<std::string_view> counted_on = attempt->machines_counted_on();
-    const std::size_t expected = attempt->count(ring_.zones(), counted_on);
+    const std::size_t expected = ring_.zones().count_copies(counted_on);
     if (expected >= attempt->copies) break;
     const Member* member = next_candidate(*attempt, counted_on);
     if (member == nullptr) break;
@@ -106,9 +102,6 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   if (attempt->refusals.empty() && host_.now() < attempt->started + wait_for_members) {
     return host_.after(look_again, lifetime_.bind([this, attempt] { advance(attempt); }));
   }
-  const bool is_new = attempt->offer.sum.has_value();
-  if (is_new && ring_.zones().only_one_has_room() && !std::exchange(attempt->in_any_zone, true))
-    return advance(attempt);
   attempt->confirmed.resize(copies);
   ask_for_room(*attempt);
   const bool lacks_room =
@@ -160,7 +153,7 @@ const Member* Replicator::next_candidate(const Attempt& attempt,
     // A second copy must be in a new zone, and a third had better be.
     const bool repeats_zone =
         zones_used.size() < zones.up() && zones_used.contains(zones.of(member.machine));
-    if (repeats_zone && zones_used.size() == 1 && !attempt.in_any_zone) continue;
+    if (repeats_zone && zones_used.size() == 1) continue;
     const bool is_silent = peers_.is_silent(member.name);
     const bool is_ready = !is_silent && !is_slow(member.name);
     if (is_ready && !repeats_zone) return &member;

@@ -1,6 +1,6 @@
 // The two-machine rule. A piece is offered to the members in its order, passing over those that
 // are silent, slow or full, until enough of them on distinct machines have confirmed it. Those
-// must be in two zones, if two are up and have room.
+// must be in two zones, if two are up.
 #pragma once
 
 #include "protocol/ring.hpp"

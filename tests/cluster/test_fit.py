@@ -104,11 +104,14 @@ def test_bounds_that_are_too_slow_are_named(tmp_path: Path, truth: Any) -> None:
     assert "widen fit.bounds" in fit["verdict"]
 
 
-def test_a_continued_fit_starts_where_it_stopped(tmp_path: Path, truth: Any) -> None:
-    settings = "bounds.scale = [0.1, 2]\niterations = 4\ntolerance = 1e-12"
+@pytest.mark.parametrize(("keys", "within"), [("tolerance = 1e-12", 0), ("", 1e-6)])
+def test_a_continued_fit_starts_where_it_stopped(
+    tmp_path: Path, truth: Any, keys: str, within: float
+) -> None:
+    settings = "bounds.scale = [0.1, 2]\niterations = 4\n" + keys
     first = run_strip(tmp_path / "first", 0.2, settings)
     second = run_strip(tmp_path / "second", 0.2, settings + '\ncontinue_from = "first"')
-    assert second["history"][0]["loss"] == first["loss"]
+    assert second["history"][0]["loss"] == pytest.approx(first["loss"], rel=within, abs=0)
     assert second["loss"] < first["loss"]
 
 

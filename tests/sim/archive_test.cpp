@@ -92,13 +92,15 @@ struct Sitting {
   std::function<void(const sweep::ComputedRound&)> observer;
 };
 
-/// The job's recoveries, but for a fit's moves between two evaluations. Simulated tasks take random
-/// times, so any sitting may make one, and the archive passes it on to the next.
+/// The job's recoveries, but for the moves between two evaluations that a fit made before any
+/// other. Simulated tasks take random times, so a first sitting may make one, which the archive
+/// passes on.
 std::vector<Recovery> recoveries_of(const Sitting& sitting) {
   std::vector<Recovery> all = sitting.errand.outcome().recoveries;
-  std::erase_if(all, [](const Recovery& recovery) {
+  const auto is_move = [](const Recovery& recovery) {
     return recovery.cause.ends_with("placed by the last evaluation");
-  });
+  };
+  all.erase(all.begin(), std::ranges::find_if_not(all, is_move));
   return all;
 }
 

@@ -80,6 +80,14 @@ Audit::Save::Save(const Progress& progress, const Job& job) : position(progress.
   for (const SavedBeats& beats : progress.left_over) add(beats.manifest);
 }
 
+bool Audit::Save::remains_of(const Save& whole) const {
+  const auto was_in_it = [&](const PieceId& id) {
+    return std::ranges::count(whole.pieces, id) > 0;
+  };
+  return is_same(position, {whole.position.evaluation, whole.position.beat}) &&
+         std::ranges::all_of(pieces, was_in_it);
+}
+
 Audit::Audit(SimCluster& cluster) : cluster_(cluster) {
   cluster_.quorum().committed = [this](const Transaction& transaction) { committed(transaction); };
 }
@@ -89,17 +97,19 @@ void Audit::excuse(const std::string& file, const std::string& machine) {
 }
 
 void Audit::count_zones() {
-  had_one_zone_ |= cluster_.shape().zones < 2;
+  const Duration now = cluster_.world().now();
+  if (cluster_.shape().zones < 2) had_one_zone_at_ = now;
   for (const SimNode& node : cluster_.nodes()) {
-    if (had_one_zone_ || !node.node || node.node->view().term == 0) continue;
+    if (had_one_zone_at_ == now || !node.node || node.node->view().term == 0) continue;
     std::set<std::string> up;
     for (const Member& member : node.node->view().members) {
-      if (member.holds_copies() && member.defect != Defect::Kind::disk) up.insert(member.machine);
+      if (member.holds_copies()) up.insert(member.machine);
     }
     const auto zone_of = std::bind_front(&SimCluster::zone_of, &cluster_);
     // With one machine up, nothing is saved at all.
-    had_one_zone_ = (up.size() > 1 || cluster_.single_machine()) &&
-                    std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end();
+    if ((up.size() > 1 || cluster_.single_machine()) &&
+        std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end())
+      had_one_zone_at_ = now;
   }
 }
 
@@ -122,6 +132,7 @@ void Audit::committed(const Transaction& transaction) {
   for_each(keys::spec, [&](JobId id, const Record& put) {
     jobs_[id].job = from_record<control::SpecRecord>(put).job;
     check_saved(inputs_of(jobs_[id].job), "a submission");
+    check_zones(inputs_of(jobs_[id].job), "a submission");
   });
   for_each(keys::reserve, [&](JobId id, const Record& put) {
     const Progress& held = jobs_[id].held.emplace(from_record<Progress>(put));
@@ -135,8 +146,10 @@ void Audit::committed(const Transaction& transaction) {
     const Outcome outcome = from_record<control::ResultRecord>(put).outcome;
     jobs_[id].result = outcome.manifest;
     check_saved(pieces_of(jobs_[id].result, jobs_[id].job), "a result");
-    if (outcome.saved && jobs_[id].record.summary.state == JobState::done)
-      check_saved(inputs_of(jobs_[id].job), "a result", true);
+    if (!outcome.saved || jobs_[id].record.summary.state != JobState::done) return;
+    check_saved(inputs_of(jobs_[id].job), "a result", true);
+    check_zones(inputs_of(jobs_[id].job), "a result");
+    check_zones(pieces_of(jobs_[id].result, jobs_[id].job), "a result");
   });
   for_each(keys::run,
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
@@ -193,10 +206,14 @@ void Audit::check_save(JobId id, const Progress& progress) {
   spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
   const bool returns = is_a_return(id, progress);
+  // The cluster's archive gives back only a fit's iteration, and the running epoch must end.
+  const bool is_recalled = cluster_.shape().uses_archive && history.job.kind == JobKind::fit &&
+                           is_same(at, {at.evaluation}) && progress.epoch > history.run.epoch &&
+                           !progress.recoveries.empty() &&
+                           progress.recoveries.back().cause.ends_with("its archive");
+  if (is_recalled) history.left_epoch = history.run.epoch;
   const bool is_from_archive =
-      (history.record.archive && history.run.epoch == 0 && history.saves.empty()) ||
-      (cluster_.shape().uses_archive && progress.epoch > history.run.epoch &&
-       !progress.recoveries.empty() && progress.recoveries.back().cause.ends_with("its archive"));
+      is_recalled || (history.record.archive && history.run.epoch == 0 && history.saves.empty());
   expect(returns || is_from_archive || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
@@ -218,6 +235,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
       last && gives_up(history.job, progress, *last)) {
     expect(history.held || !progress.holds_last, "job {} went back, and held no save", id);
     ++fallbacks_;
+    if (!progress.holds_last) ++saves_freed_;
     work_.fall_back(id, progress.epoch);
   }
   ++saves_;
@@ -254,8 +272,16 @@ void Audit::check_shown(JobId id) {
     const auto found = std::find_if(history.saves.rbegin(), history.saves.rend(), is_it);
     if (found == history.saves.rend()) return expect(false, "job {} shows no recorded save", id);
     save = before != nullptr && is_it(*before) ? before : &*found;
-    check_saved(save->pieces, "a shown step", save != before);
-    check_saved(inputs_of(history.job), "a shown step", save != before);
+    const bool is_taken_back = before != nullptr &&
+                               history.last_failed_check == history.run.epoch &&
+                               save->remains_of(*before);
+    const bool is_new = save != before && !is_taken_back;
+    check_saved(save->pieces, "a shown step", is_new);
+    check_saved(inputs_of(history.job), "a shown step", is_new);
+    if (is_new) {
+      check_zones(save->pieces, "a shown step");
+      check_zones(inputs_of(history.job), "a shown step");
+    }
   }
   if (save != before) history.shown.emplace_back(cluster_.world().now(), save);
 }
@@ -275,11 +301,22 @@ void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& w
     if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
     expect(held[id].size() >= (cluster_.single_machine() ? 1U : 2U),
            "{} was recorded with {} synced on {} machines", what, name_of(id), held[id].size());
+    expect(id.is_input() || !id.sum.empty(), "{} names {} by no content", what, name_of(id));
+  }
+  if (!had_one_zone_at_) check_zones(pieces, what, without_the_lost);
+}
+
+/// Of what is newly confirmed or shown, this holds even after a time with only one zone.
+void Audit::check_zones(const std::vector<PieceId>& pieces, const std::string& what,
+                        bool without_the_lost) {
+  constexpr std::chrono::seconds time_to_record(3);
+  if (had_one_zone_at_ && cluster_.world().now() < *had_one_zone_at_ + time_to_record) return;
+  Copies held = copies(false, without_the_lost);
+  for (const PieceId& id : pieces) {
+    if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());
     std::set<std::string> zones;
     for (const std::string& machine : held[id]) zones.insert(cluster_.zone_of(machine));
-    expect(had_one_zone_ || zones.size() >= 2, "{} was recorded with {} in one zone", what,
-           name_of(id));
-    expect(id.is_input() || !id.sum.empty(), "{} names {} by no content", what, name_of(id));
+    expect(zones.size() >= 2, "{} was recorded with {} in one zone", what, name_of(id));
   }
 }
 

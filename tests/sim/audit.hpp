@@ -45,6 +45,8 @@ class Audit {
   Duration last_advance() const { return last_advance_; }
   /// How often a job went back behind a step that was saved, or gave up its checkpoints.
   std::size_t fallbacks() const { return fallbacks_; }
+  /// How many of those freed the save at once, as a job does to make room for its result.
+  std::size_t saves_freed() const { return saves_freed_; }
   /// How many epochs ran beats side by side, and how many had other teams than the one before.
   std::size_t team_epochs() const { return team_epochs_; }
   std::size_t regroupings() const { return regroupings_; }
@@ -53,6 +55,8 @@ class Audit {
  private:
   struct Save {
     Save(const Progress& progress, const Job& job);
+    /// Whether this is what a failed check leaves of `whole`, and so claims nothing new.
+    bool remains_of(const Save& whole) const;
     Position position;
     std::vector<ItemId> items;  ///< With those of the beats that it has left over.
     std::vector<PieceId> pieces;
@@ -88,6 +92,8 @@ class Audit {
   void saw_round(JobId id, Epoch epoch);
   void check_saved(const std::vector<PieceId>& pieces, const std::string& what,
                    bool without_the_lost = false);
+  void check_zones(const std::vector<PieceId>& pieces, const std::string& what,
+                   bool without_the_lost = false);
   void check_released(const JobSummary& job);
   Copies copies(bool sound_only, bool without_the_lost = false);
   std::set<PieceId> kept_pieces() const;
@@ -102,11 +108,12 @@ class Audit {
   std::size_t saves_ = 0;
   Duration last_advance_{};
   std::size_t fallbacks_ = 0;
+  std::size_t saves_freed_ = 0;
   std::size_t team_epochs_ = 0;
   std::size_t regroupings_ = 0;
   WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); },
                   [this](JobId id, Epoch epoch) { saw_round(id, epoch); }};
-  bool had_one_zone_ = false;  ///< Some node's view has shown only one that was up.
+  std::optional<Duration> had_one_zone_at_;  ///< When a node's view last showed only one as up.
 };
 
 /// Each block's piece of each item. Those of a pass have one for each team.

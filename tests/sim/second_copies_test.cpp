@@ -17,8 +17,11 @@ using testing::HasSubstr;
 /// A gradient of about a minute, which saves often.
 class SecondCopies : public testing::Test {
  protected:
-  explicit SecondCopies(int machines = 6)
-      : cluster{world, {.machines = machines, .slowness = 60 / estimated_seconds(workload.job)}} {
+  explicit SecondCopies(int machines = 6, int zones = 0)
+      : cluster{world,
+                {.machines = machines,
+                 .slowness = 60 / estimated_seconds(workload.job),
+                 .zones = zones}} {
     spdlog::set_level(spdlog::level::off);
     world.run_for(1s);
   }
@@ -188,6 +191,43 @@ TEST_F(FourMachines, AFileThatHangsIsNamedAndHoldsNoOtherNodesDrain) {
   ask(jobs::ChangeNode{leaving.name()});
   EXPECT_TRUE(run_until([&] { return note_of(leaving).starts_with("drained"); }, 2min));
   EXPECT_TRUE(run_until([&] { return note_of(faulty).find(file) != std::string::npos; }, 15s));
+}
+
+/// n0 and n2 are in one zone, and n1 is the other.
+class TwoZones : public SecondCopies {
+ protected:
+  TwoZones() : SecondCopies(3, 2) {}
+
+  void expect_nothing_saved_until_there_is_room() {
+    world.run_for(3s);
+    const auto before = shown();
+    const auto gets_further = [&] {
+      return errand->finished() || (shown() != before && shown().first != Phase::loading);
+    };
+    EXPECT_FALSE(run_until(gets_further, 3min));
+    EXPECT_THAT(ask(jobs::GetCluster{}).warnings, Contains(HasSubstr("only one zone has room")));
+    lone.host.disk().capacity = SimDisk::usual_capacity;
+    EXPECT_TRUE(run_until([&] { return errand->finished(); }, 15s)) << "it has computed on";
+  }
+
+  SimNode& lone = cluster.nodes().at(1);
+};
+
+TEST_F(TwoZones, NothingIsSavedWhileOneIsFull) {
+  start_job();
+  ASSERT_TRUE(run_until([&] { return shown().first == Phase::forward; }));
+  lone.host.disk().capacity = 0;
+  expect_nothing_saved_until_there_is_room();
+}
+
+TEST_F(TwoZones, NorOnceOneHasComeBackFull) {
+  cluster.kill(lone);
+  world.run_for(5s);
+  start_job();
+  ASSERT_TRUE(run_until([&] { return shown().first == Phase::forward; }));
+  lone.host.disk().capacity = 0;
+  cluster.start(lone);
+  expect_nothing_saved_until_there_is_room();
 }
 
 class UnlistedDisk : public SecondCopies, public testing::WithParamInterface<bool> {

@@ -144,6 +144,7 @@ class Story {
     if (plan_.trial != Trial::storm) {
       wait_for_errands(world_.random.up_to(plan_.work + 3s));
       faults_.strike_until_healed();
+      if (has_room_in_only_one_zone()) relieve_full_zone();
     }
     check_results();
     faults_.heal();
@@ -225,6 +226,29 @@ class Story {
     world_.run_for(2s);  // The last machines come back from a blackout.
   }
 
+  bool has_room_in_only_one_zone() {
+    std::set<std::string> with_room;
+    for (SimNode& node : cluster_.nodes()) {
+      if (node.host.disk().capacity == SimDisk::usual_capacity)
+        with_room.insert(cluster_.zone_of(node.machine));
+    }
+    return plan_.shape.zones > 1 && with_room.size() == 1;
+  }
+
+  /// Nothing can be saved while the only disk of the second zone is full, so results must wait, and
+  /// `status` must say why. That disk stays full, and a new machine beside it must be enough.
+  void relieve_full_zone() {
+    wait_for_errands(time_to_finish);
+    if (broken() || std::ranges::all_of(errands_, &Errand::finished)) return;
+    operator_.ask(jobs::GetCluster{}, [this](const ClusterStatus& status) {
+      const auto names_it = [](const std::string& warning) {
+        return warning.starts_with("only one zone has room");
+      };
+      audit_.expect(std::ranges::any_of(status.warnings, names_it), "a full zone is not named");
+      cluster_.start(cluster_.add_machine());  // It is dealt into the smaller zone.
+    });
+  }
+
   /// The gap between two reports of a node's copies, and a report's way through its parent.
   Duration time_for_news() {
     return 20ms + std::ssize(cluster_.nodes()) * 2ms +
@@ -270,7 +294,8 @@ class Story {
                     errand.fingerprint().digest == plan_.jobs[i]->undisturbed.digest ? "the same"
                                                                                      : "another");
     }
-    audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == 0,
+    const std::size_t for_room = has_room_in_only_one_zone() ? audit_.saves_freed() : 0;
+    audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == for_room,
                   "one fault sent a job back behind its last saved step");
     audit_.expect(world_.longest_turn() < longest_turn, "one turn of an event loop took {} s",
                   seconds(world_.longest_turn()));

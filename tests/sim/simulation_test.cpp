@@ -43,8 +43,13 @@ TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
 
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
 
-TEST_F(Simulation, AFullDiskStopsNoJobThoughItIsTheOnlyOneInItsZone) {
+TEST_F(Simulation, ResultsWaitForRoomInTheSecondOfTwoZones) {
   EXPECT_EQ(simulate({.seed = 2049, .zones = 2}).violation, "");
+  EXPECT_EQ(simulate({.seed = 43075, .machines = 3, .zones = 2}).violation, "");
+}
+
+TEST_F(Simulation, AFailedCheckTakesTheShownStepBackWhileAHolderIsDown) {
+  EXPECT_EQ(simulate({.seed = 146}).violation, "");
 }
 
 TEST_F(Simulation, KeepsThemWithZonesAndNotices) {

@@ -36,6 +36,7 @@ def test_its_jobs_go_on_to_their_old_results(stored: Path, archive: str) -> None
             assert saved >= 2
             if (archive, job) == ("fitting-4.tar.xz", Job.ENTERING):
                 # Its history is of a second search, which began after the upgrade.
+                assert saved == 10
                 assert cluster.json("status", job.value)["evaluation"] >= saved + ITERATIONS
                 continue
             # It had finished these, so they have the old bits.

@@ -39,25 +39,44 @@ TEST(Zones, AWriteFailsRatherThanStayInOneOfTwo) {
   EXPECT_NE(cluster.put(item_piece("n0"), some_bytes(100)).find("in two zones"), std::string::npos);
 }
 
-TEST(Zones, OneServesOnceTheOtherIsKnownToBeFullAndCopiesSpreadWhenThatHasRoom) {
+TEST(Zones, OneIsNotEnoughThoughTheOtherIsKnownToBeFull) {
   ZonedCluster cluster("xxxy");
   const PieceId earlier = item_piece("n0", 1);
-  const PieceId later = item_piece("n0", 2);
   ASSERT_EQ(cluster.put(earlier, some_bytes(100), Worth::precious), "");
   cluster.world.run_for(5s);
-  const auto capacity = std::exchange(cluster.disk("n3").capacity, 0);
+  cluster.disk("n3").capacity = 0;
   cluster.view.members[3].defect = Defect::Kind::disk;
   cluster.announce("n3", Member::State::up);
-  ASSERT_EQ(cluster.put(later, some_bytes(100), Worth::precious), "");
+  EXPECT_NE(cluster.put(item_piece("n0", 2), some_bytes(100), Worth::precious), "");
   cluster.world.run_for(2min);
   EXPECT_EQ(cluster.zones_with(earlier), "xxy");
-  EXPECT_EQ(cluster.zones_with(later), "xx");
+}
 
-  cluster.disk("n3").capacity = capacity;
-  cluster.view.members[3].defect.reset();
+TEST(Zones, ALookupCountsCopiesInOneAsOneOnceAnotherIsUp) {
+  ZonedCluster cluster("xxxy");
+  cluster.announce("n3", Member::State::down);
+  const Bytes bytes = some_bytes(100);
+  const Hash content = checksum(bytes.view());
+  const PieceId id = input_piece("ann", content);
+  NodeStore& store = *cluster.stores["n0"];
+  ASSERT_FALSE(cluster.await<std::optional<PutError>>(
+      [&](auto done) { store.put(id, bytes, Worth::precious, done); }));
+  const auto expect_copies = [&](std::size_t copies) {
+    std::optional<std::size_t> counted;
+    std::optional<bool> may_be_submitted;
+    store.count_copies({id}, true, [&](std::size_t fewest) { counted = fewest; });
+    store.find_inputs("ann", {content}, [&](auto missing) { may_be_submitted = missing.empty(); });
+    cluster.world.run_for(5s);
+    EXPECT_EQ(counted, copies);
+    EXPECT_EQ(may_be_submitted, copies == 2);
+  };
+  expect_copies(2);
+  const auto capacity = std::exchange(cluster.disk("n3").capacity, 0);
   cluster.announce("n3", Member::State::up);
+  expect_copies(1);
+  cluster.disk("n3").capacity = capacity;
   cluster.world.run_for(15s);
-  EXPECT_EQ(cluster.zones_with(later), "xxy");
+  expect_copies(2);
 }
 
 TEST(Zones, AFullThirdZoneCostsNoCopy) {
