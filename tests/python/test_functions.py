@@ -36,6 +36,8 @@ def test_the_grid_stays_where_a_replaced_image_put_it(local: adhex.Cluster, tmp_
     maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
     forward = local.run(job | {"kind": "forward"})  # The gradient is run again densely.
     np.testing.assert_array_equal(maps(SIGMA_L)[0], forward.activation())
+    assert right.info["dense_reruns"] == 1
+    np.testing.assert_allclose(forward.activation(), right.activation(), rtol=1e-12)
 
 
 def test_a_derived_job_keeps_the_place_of_its_replaced_images(tmp_path: Path) -> None:

@@ -144,7 +144,8 @@ class Story {
     if (plan_.trial != Trial::storm) {
       wait_for_errands(world_.random.up_to(plan_.work + 3s));
       faults_.strike_until_healed();
-      if (has_room_in_only_one_zone()) relieve_full_zone();
+      has_full_zone_ = has_room_in_only_one_zone();
+      if (has_full_zone_) relieve_full_zone();
     }
     check_results();
     faults_.heal();
@@ -294,7 +295,7 @@ class Story {
                     errand.fingerprint().digest == plan_.jobs[i]->undisturbed.digest ? "the same"
                                                                                      : "another");
     }
-    const std::size_t for_room = has_room_in_only_one_zone() ? audit_.saves_freed() : 0;
+    const std::size_t for_room = has_full_zone_ ? audit_.saves_freed() : 0;
     audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == for_room,
                   "one fault sent a job back behind its last saved step");
     audit_.expect(world_.longest_turn() < longest_turn, "one turn of an event loop took {} s",
@@ -356,6 +357,7 @@ class Story {
   const Plan& plan_;
   SimArchive archive_;
   bool is_archive_healed_ = false;
+  bool has_full_zone_ = false;
   World world_;
   SimLog log_{world_, true};
   SimCluster cluster_;

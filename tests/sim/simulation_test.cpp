@@ -45,7 +45,8 @@ TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violat
 
 TEST_F(Simulation, ResultsWaitForRoomInTheSecondOfTwoZones) {
   EXPECT_EQ(simulate({.seed = 2049, .zones = 2}).violation, "");
-  EXPECT_EQ(simulate({.seed = 43075, .machines = 3, .zones = 2}).violation, "");
+  for (const std::uint64_t seed : {43075, 47504})
+    EXPECT_EQ(simulate({.seed = seed, .machines = 3, .zones = 2}).violation, "") << seed;
 }
 
 TEST_F(Simulation, AFailedCheckTakesTheShownStepBackWhileAHolderIsDown) {
