@@ -67,6 +67,7 @@ formats::Arrays arrays(const Design& design, Random& random) {
   arrays.memory["mask"] = field(shape, tissue);
   arrays.memory["halves"] = field(shape, [&](Index cell) { return 2 * cell[1] < shape[1]; });
   arrays.memory["observed"] = design.electrodes ? electrodes(design, random) : field(shape, time);
+  arrays.memory["durations"] = arrays.memory["observed"];
   return arrays;
 }
 
@@ -98,7 +99,7 @@ std::string job_text(const Design& design) {
         beat * 0.8);
     if (design.frames) text += fmt::format("snapshot_interval = {}\n", (3 + 4 * beat) * dt);
     if (!design.ends) continue;
-    text += "observed_apd = 'observed'\ninitial = {h = 0.9}\n";
+    text += "observed_apd = 'durations'\ninitial = {h = 0.9}\n";
     text += design.kind == std::string_view("fit") ? "final_state = true\n"
                                                    : "final_cotangent = {v = 'sigma'}\n";
   }
