@@ -22,6 +22,8 @@ A loose tolerance would make that last check fail in most large jobs. So the ban
 | the promised bound on the times as the reach | nearly every job of 500 million cells would be rerun |
 | a rerun for any such crossing | at 1e-6 a million cells have one, and its jump is far under the tolerance |
 
+Then 41 small sheets were tuned likewise, each with tolerances from 1e-7 to 1e-4. All were rerun, so they don't show how tight the estimate is.
+
 **Test.** `tests/band/test_kinks.py`.
 
 **Left.** A cell whose voltage peaks within the two runs' difference under the threshold may cross in the dense run alone. We did not build that case, and nothing looks for it unless the cell lingers.

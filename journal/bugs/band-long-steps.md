@@ -19,4 +19,7 @@ It had coarse cells and a step near the stability limit. The band's own seeds ha
 **Fix.** The law has a term for that lag, and is used only for steps up to half an upstroke. Beyond that, the drift was still up to four times its figure.
 Cells keep the declared band above an abruptness of 0.1, and don't sleep above 1. The Larchmont run's edges are as they were. With the lag and the gate's limits, the worst 149 of the 600 were within 0.12 of the bound.
 
+After the fix, 349 new seeds of that kind were within 0.094 of the bound. The same model found nothing in 601 runs of 170 to 600 ms with walls, rings, scars and late stimuli, whose worst was at 0.014,
+nor in 36 fits against dense forward jobs of their fields.
+
 **Test.** `test_a_long_step_or_an_abrupt_gate_keeps_the_bound` in `tests/band/test_steady.py`.
