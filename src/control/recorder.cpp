@@ -68,6 +68,8 @@ void Recorder::then_in_any_zone(Callback confirmed) {
   begin_soon_.pull();
 }
 
+void Recorder::end_transaction() { entries_.push_back({.begins_transaction = true}); }
+
 std::shared_ptr<const Ahead> Recorder::write_ahead(Record record, Callback ready) {
   std::shared_ptr<Ahead> ahead = parts_.plan_ahead(std::move(record));
   if (!ahead) return nullptr;
@@ -101,6 +103,7 @@ void Recorder::begin() {
   std::map<std::string, std::optional<Bytes>> latest;
   std::size_t bytes = 0;
   for (entries_in_flight_ = 0; entries_in_flight_ < entries_.size(); ++entries_in_flight_) {
+    if (entries_[entries_in_flight_].begins_transaction && !latest.empty()) break;
     const Change& change = entries_[entries_in_flight_].change;
     bytes += bytes_of(change);
     const std::size_t keys = change.puts.size() + change.erases.size();

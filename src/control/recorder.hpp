@@ -34,6 +34,9 @@ class Recorder {
   /// For news of the members, without which no second zone could be seated or given up. It waits
   /// for none, so it may overtake then().
   void then_in_any_zone(Callback confirmed);
+  /// Later changes share no transaction with earlier ones. Call it before taking back a change that
+  /// a waiting answer may tell of, or that change would never be recorded.
+  void end_transaction();
   /// Writes the parts of a record that a later change will put, one at a time, so that nothing else
   /// waits for more than one. Gives null if it has none, and then `ready` does not run.
   std::shared_ptr<const Ahead> write_ahead(Record record, Callback ready);
@@ -46,6 +49,7 @@ class Recorder {
   struct Entry {
     Change change;
     Callback confirmed;
+    bool begins_transaction = false;
   };
   void step_ahead();
   void begin();

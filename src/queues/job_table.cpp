@@ -266,7 +266,10 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption, bool keeps_pa
   live.age(host_.now());
   live.end_epoch(std::move(interruption));
   Change change;
-  if (!keeps_pass) give_up_pass(live, change);
+  if (!keeps_pass) {
+    recorder_.end_transaction();
+    give_up_pass(live, change);
+  }
   change.puts.push_back(run_record(live));
   recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
@@ -286,6 +289,8 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   if (refuse_if_too_large(live.id, saved)) return false;
   Change change;
   const control::ShownSave shown = shown_beside(live, progress);
+  if (live.progress && saves::comes_before(progress.position, live.progress->position))
+    recorder_.end_transaction();
   hold_or_release(live, progress, change);
   if (!live.held) live.run.shown = copied ? std::nullopt : std::optional(shown);
   live.progress = progress;

@@ -53,6 +53,10 @@ TEST_F(Simulation, AFailedCheckTakesTheShownStepBackWhileAHolderIsDown) {
   EXPECT_EQ(simulate({.seed = 146}).violation, "");
 }
 
+TEST_F(Simulation, AStepThatStatusShowsIsRecordedThoughAFailedCheckFollowsAtOnce) {
+  EXPECT_EQ(simulate({.seed = 52324}).violation, "");
+}
+
 TEST_F(Simulation, KeepsThemWithZonesAndNotices) {
   for (std::uint64_t seed = 100; seed < 140; ++seed) {
     EXPECT_EQ(simulate({.seed = seed, .zones = 3}).violation, "")
