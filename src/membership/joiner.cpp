@@ -58,6 +58,7 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   host_.bind_name(leader.name, Site{leader.address, leader.machine});
   const Duration turn = leader.name == host_.name() ? Duration{} : crowd::draw_turn(host_, nodes());
   next_join_ = host_.now() + turn;
+  in_line_until_ = {};
   joining_.reset();
   if (turn == Duration{}) {
     joining_.restart(host_.now());
@@ -131,7 +132,8 @@ void Joiner::tick() {
     joins_ = 0;
     if (host_.now() >= next_look_at_room_)
       next_look_at_room_ = host_.now() + crowd::draw_long_pause(host_, nodes());
-  } else if (leader_.term != 0 && host_.now() >= next_join_ && joining_.due(host_.now())) {
+  } else if (leader_.term != 0 && host_.now() >= next_join_ && !waits_in_line() &&
+             joining_.due(host_.now())) {
     join_again();
   }
   const bool unanswered = leader_.term == 0 || host_.now() - leader_heard_ > settings_.silence;
@@ -144,9 +146,17 @@ void Joiner::tick() {
   pause_ = std::min<Duration>(pause_ + pause_ / 2, 250ms);
 }
 
+/// A request on a link that is open has most likely not been lost, and only waits behind those of
+/// the crowd. Repeats would then take most of the leader's time.
+bool Joiner::waits_in_line() const {
+  return joins_ > 0 && host_.now() < in_line_until_ &&
+         host_.absence(leader_.name) == Absence::paused;
+}
+
 /// It may have been admitted and missed the news, which normally comes from its parent.
 void Joiner::join_again() {
   next_join_ = host_.now() + crowd::time_for_calls(nodes()) / 2;
+  in_line_until_ = host_.now() + 2 * crowd::time_for_calls(nodes());
   send(host_, leader_.name, control::Join{offer()});
   const control::ClusterState& state = tree_.state();
   if (++joins_ > 1)

@@ -55,6 +55,7 @@ class Joiner {
   void leave_line();
   void tick();
   bool offer_changed() const;
+  bool waits_in_line() const;
   void join_again();
   void put_off_wide_search();
   void seek();
@@ -80,6 +81,7 @@ class Joiner {
   Duration next_wide_search_{};        ///< When it may next ask nodes at random.
   Duration content_at_ = host_.now();  ///< When it last had no need to seek.
   Duration next_join_{};
+  Duration in_line_until_{};
   control::Backoff joining_{500ms, 2s};
   int joins_ = 0;  ///< Since it was last admitted.
   Lifetime lifetime_;
