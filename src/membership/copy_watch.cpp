@@ -22,6 +22,7 @@ CopyReporter::CopyReporter(Host& host, const Joiner& joiner, const HeartbeatTree
       services_(services),
       pass_on_(std::move(pass_on)),
       trigger_(host, [this] {
+        if (tree_.is_filling()) return wake();
         const bool same = sent_in_term_ == tree_.state().leader().term &&
                           gist(services_.shortfall()) == gist(sent_.shortfall);
         if (!same) report(500ms);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/crowd.hpp"
+
 namespace adhex::membership {
 
 HeartbeatTree::HeartbeatTree(Host& host, Duration period,
@@ -16,8 +18,11 @@ void HeartbeatTree::receive(const NodeName& from, const control::StateUpdate& up
   if (update.leader.term < state_.leader().term) return;
   if (from == parent_) parent_heard_ = host_.now();
   if (from == update.leader.name) leader_heard_ = host_.now();
+  const std::size_t before = state_.nodes().size();
   const std::optional<control::StateUpdate> news = state_.apply(update);
   if (!news) return;
+  if (state_.nodes().size() > std::max(before + 1, crowd::few))
+    filling_until_ = host_.now() + std::chrono::seconds(1);
   if (news->since == 0 || !news->nodes.empty()) adopt_neighbours();
   on_news_(*news);
   for (auto& [name, child] : children_) send_update(name, child);

@@ -26,6 +26,9 @@ class HeartbeatTree {
   const NodeName& uplink() const;
   /// Whether neither has answered for the silence limit.
   bool orphaned() const;
+  /// Whether a crowd of nodes is joining. That takes all of a small leader's time, so reports that
+  /// can wait should.
+  bool is_filling() const { return host_.now() < filling_until_; }
 
  private:
   struct Child {
@@ -43,6 +46,7 @@ class HeartbeatTree {
   NodeName parent_;
   Duration parent_heard_{};
   Duration leader_heard_{};
+  Duration filling_until_{};
   std::map<NodeName, Child> children_;
   Lifetime lifetime_;
 };

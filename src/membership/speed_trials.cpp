@@ -50,7 +50,7 @@ void SpeedTrials::report() {
 
 void SpeedTrials::tick() {
   const control::ClusterState& state = tree_.state();
-  if (!joiner_.admitted() || state.single_machine()) return;
+  if (!joiner_.admitted() || state.single_machine() || tree_.is_filling()) return;
   if (std::exchange(term_, state.leader().term) != state.leader().term) pauses_.reset();
   const Duration now = host_.now();
   if (running_ > 0 || services_.has_blocks() || now < not_before_ || !pauses_.due(now)) return;
