@@ -19,10 +19,14 @@ int large_setting(const char* name, int otherwise) {
   return given != nullptr ? std::stoi(given) : otherwise;
 }
 
-bool is_an_offer(const Bytes& bytes) {
+control::Message unwrapped(const Bytes& bytes) {
   const control::Message message = control::decode_message(bytes);
-  if (const auto* wrapped = std::get_if<control::InLine>(&message))
-    return is_an_offer(wrapped->message);
+  const auto* wrapped = std::get_if<control::InLine>(&message);
+  return wrapped != nullptr ? control::decode_message(wrapped->message) : message;
+}
+
+bool is_an_offer(const Bytes& bytes) {
+  const control::Message message = unwrapped(bytes);
   const auto* join = std::get_if<control::Join>(&message);
   return join != nullptr && join->stamp.term != 0;
 }
@@ -118,6 +122,34 @@ TEST_F(ManySmallMachines, StartSoonUnderOneLeaderAndHaveFewPeers) {
   EXPECT_LE(world.tunnels->ranked(0.5).peers, 16U);
   EXPECT_EQ(leaders, 1);
   EXPECT_EQ(marked_down, 0);
+}
+
+/// The leader stands still for a second as the others begin to join.
+class ManySmallMachinesWithABusyLeader : public ManySmallMachines {
+ protected:
+  void SetUp() override {
+    world.network.tap = [this](const Message& sent) {
+      if (sent.channel != Channel::cluster) return true;
+      const control::Message message = unwrapped(sent.bytes);
+      if (const auto* report = std::get_if<control::CopyReport>(&message))
+        copy_reports += report->hops <= 1 ? 1 : 0;
+      if (std::holds_alternative<control::Join>(message) && ++joins == 20) {
+        world.after({}, [this, leader = sent.to] { world.host(leader).pause(); });
+        world.after(1s, [this, leader = sent.to] { world.host(leader).resume(); });
+      }
+      return true;
+    };
+    ManySmallMachines::SetUp();
+  }
+
+  int joins = 0;
+  int copy_reports = 0;
+};
+
+TEST_F(ManySmallMachinesWithABusyLeader, SendItLittleButOneRequestAndOneOfferEach) {
+  fmt::print("{} joins, {} reports of copies\n", joins, copy_reports);
+  EXPECT_LT(joins, 2.2 * size);
+  EXPECT_LT(copy_reports, size / 2);
 }
 
 TEST_F(ManySmallMachines, BeginAJobOverColdPathsWithNoFalseAlarm) {
