@@ -101,7 +101,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Heartbeats go through a tree, and the leader probes before it blames](heartbeats.md)
 - [A calm cluster of a thousand](calm-cluster.md)
 - [What grows with the cluster in a wide job](wide-jobs.md)
-- [A thousand real machines](thousand-machines.md)
+- [Five hundred real machines, for want of a thousand](thousand-machines.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
 - [A first job is placed by trials of speed and samples of tissue](first-job.md)
 - [Placement has little left to give, so it must chiefly know the speeds, and keep still](uneven-machines.md)

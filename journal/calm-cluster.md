@@ -9,7 +9,7 @@ half a minute can take seconds, and the tunnels run on the node's one core.
 `tests/sim/sim_tunnels` charges 0.13 ms a message and 7 ns a byte at both ends, which were measured. Two figures are guesses: 4 ms a
 handshake, and a cold path's wait of up to 2 ms for each other path that is being opened. With them, untuned, the old code started under
 three or four leaders. The simulated records are not slowed by a busy keeper, and the keepers' guards run in a model of their own, so the
-87 s was not reproduced. Nothing here has run on the real machines.
+87 s was not reproduced. It ran [on real machines](thousand-machines.md) only later.
 
 ## The causes, by reading the code
 | cause | change |

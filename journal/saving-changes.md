@@ -51,7 +51,7 @@ Parities for each tile would let a save check only the awake ones. That was not 
 
 ## A second look, for a thousand machines
 
-With blocks of 64³ cells and a save at every fold, a block saves 68 MB. So 2,048 of them save at most 140 GB, where 0.3.0 sent 995. At 7 ns a byte at each end, that is 2 s of a one-core node.
+With blocks of 64³ cells and a save at every fold, a block saves 68 MB. So we expected 2,048 of them to save at most 140 GB, where 0.3.0 sent 995. That forgot the saves between folds, which were most of the bytes [on real machines](thousand-machines.md). At 7 ns a byte at each end, 140 GB are 2 s of a one-core node.
 In a profile of such blocks on four local nodes, the check of the parities had 1.7% of all samples, the codec with its copies and the gradient's hash 1.4%, and all checksums together 0.24%.
 **So no copy or hash was worth removing, and the bytes are still 0.45 of 0.3.0's at the same steps.** We looked for the missing third on new dumps:
 
