@@ -149,7 +149,7 @@ class ManySmallMachinesWithABusyLeader : public ManySmallMachines {
 TEST_F(ManySmallMachinesWithABusyLeader, SendItLittleButOneRequestAndOneOfferEach) {
   fmt::print("{} joins, {} reports of copies\n", joins, copy_reports);
   EXPECT_LT(joins, 2.2 * size);
-  EXPECT_LT(copy_reports, size / 2);
+  EXPECT_LT(copy_reports, size / 7);
 }
 
 TEST_F(ManySmallMachines, BeginAJobOverColdPathsWithNoFalseAlarm) {
