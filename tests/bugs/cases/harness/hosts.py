@@ -167,7 +167,7 @@ class Lab:
         (folder / "cluster.toml").write_text(text)
 
     def add_host(self, host):
-        self.ip[host] = f"10.77.0.{len(self.ip) + 1}"
+        self.ip[host] = f"10.91.0.{len(self.ip) + 1}"
         sh(
             "ip",
             "-batch",

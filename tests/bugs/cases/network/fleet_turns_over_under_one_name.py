@@ -13,7 +13,7 @@ with lab(3) as c:
     names = c.root / "hosts"
 
     def publish():
-        dead = [f"10.77.0.{number}" for number in range(200, 240)]
+        dead = [f"10.91.0.{number}" for number in range(200, 240)]
         addresses = [*dead, *(c.ip[host] for host in c.nodes + later)]
         names.write_text("127.0.0.1 localhost\n" + "".join(f"{ip} fleet\n" for ip in addresses))
 
@@ -53,7 +53,7 @@ with lab(3) as c:
     c.kill(*later)
     for number, host in enumerate(later):
         c.on(host, "ip", "address", "flush", "st0")
-        c.ip[host] = f"10.77.0.{100 + number}"
+        c.ip[host] = f"10.91.0.{100 + number}"
         c.on(host, "ip", "address", "add", f"{c.ip[host]}/24", "dev", "st0")
     publish()
     began = now()

@@ -41,7 +41,7 @@ with lab(1) as c:
     assert c.result(c.submit(job(c.root / "first")))["rc"] == 0
     stop(c, *names)
     if not CONTROL:
-        c.on("h0", "ip", "addr", "add", "10.77.9.9/24", "dev", "st0")
+        c.on("h0", "ip", "addr", "add", "10.91.9.9/24", "dev", "st0")
     boot()
     reply = c("submit", job(c.root / "second", seed=2), "--timeout", 40)
     if reply["rc"] == 0:
