@@ -179,6 +179,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Random jobs against the manual's equations](random-combinations.md)
 - [An independent check of the promises](independent-check.md)
 - [What was run against the fixes of 0.2.0's bugs](checks-of-the-fixes.md)
+- [The new machinery under faults together](faults-together.md)
 - [What we assumed of etcd, the formats and the libraries](assumptions.md)
 - [Folders, names and the size of the control plane](folders.md)
 - [A manual of 15 pages](short-manual.md)
