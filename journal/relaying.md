@@ -37,4 +37,4 @@ On 16 machines of 4 cores a forward job saved 14 of 49 thousand packets, and too
 A node relays if that saves the job's mean node 8 packets an exchange for each thread, which is where the second job broke even. We had guessed 16.
 We had also expected the reverse pass alone to be best, since recomputation hides its hops. Those runs moved twice each, and show no gain.
 
-By this rule 128 machines of 4 cores are near the line. That was not run, and nor were 1,000 of one core, which save about 35.
+On [128 machines of 4 cores](sixteen-and-128.md) the two ways took the same time. 1,000 of one core, which save about 35, were not run.
