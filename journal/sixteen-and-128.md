@@ -71,7 +71,7 @@ These are the new build's timelines, in the mean thread's seconds. Here work is 
 ## Four users
 `bench/many_users.py` gave each user one gradient, each of another seed. The first pair ended after 124 and 127 s, which is no better than one at a time.
 **The second pair was slower:** at 135 s both were near reverse step 1,500, which the first had reached at 107. Our time ended there, so we have no result or timeline of any of the four.
-In reverse its shown step stood still twice for 5 s or more, while the share done rose. So it seems to have been planned with too little memory, and to have rebuilt checkpoints, as [once on one host](jobs-in-pairs.md).
+Its forward pass counted for 18% of the job, where the first pair's counted for 33%. In reverse its shown step stood still twice for 5 s or more, while the share done rose. So it seems to have been planned with too little memory, and to have rebuilt checkpoints, as [once on one host](jobs-in-pairs.md).
 
 ## What to build next
 The seconds are what each part costs now, and not measured gains.
