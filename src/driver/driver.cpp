@@ -105,7 +105,6 @@ void Driver::begin(saves::CheckpointPlan planned) {
   const Job& job = assignment_.job;
   work_.emplace(assignment_, std::move(planned), started_);
   if (stops_fit_) work_->program.stop_fit();
-  if (assignment_.shares.front().is_paired) pacer_.share_nodes();
   pacer_.expect(work_->plan.save_seconds());
   // A first fault may be a machine that is gone for good, and a move is no sign of faults at all.
   if (work_->recoveries.all().size() > 1 &&

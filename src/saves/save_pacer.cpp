@@ -99,8 +99,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   const double interval =
       forward ? pace.interval
               : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
-  const double least_wait = pace.wait_for_fold * (is_paired_ ? 2 : 1);
-  wait_for_fold_ = std::clamp(cost * pace.wait_per_save_second, least_wait, longest_wait);
+  wait_for_fold_ = std::clamp(cost * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
   const double waited = seconds(now - last_save_);
   // A tick that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {

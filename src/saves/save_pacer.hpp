@@ -41,9 +41,6 @@ class SavePacer {
     wary_until_ = now + std::chrono::minutes(1);
     starved_ = starved;
   }
-  /// Such a job takes twice as long from fold to fold. It still waits for them, since saves between
-  /// them would slow both jobs further.
-  void share_nodes() { is_paired_ = true; }
   void hurry() { hurried_ = true; }
 
  private:
@@ -59,7 +56,6 @@ class SavePacer {
   std::uint32_t next_ = 0;
   bool reached_ = false;
   bool hurried_ = false;
-  bool is_paired_ = false;
   bool starved_ = false;
   bool moving_ = false;  ///< Whether the blocks have left the tick at which they began.
   /// The fastest block's place, as a save number, when it was last seen to move.

@@ -44,9 +44,8 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
 
 TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   constexpr int rounds = 320;
-  const auto saves_between_folds = [](double save_seconds, int tenths = 4, bool is_paired = false) {
+  const auto saves_between_folds = [](double save_seconds, int tenths = 4) {
     SavePacer pacer({});
-    if (is_paired) pacer.share_nodes();
     Report report{.save_seconds = save_seconds};
     std::set<std::uint32_t> ordered;
     std::uint32_t recorded = 0;
@@ -61,7 +60,6 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   EXPECT_GT(saves_between_folds(0.5), 8);
   EXPECT_LE(saves_between_folds(3), 1);
   EXPECT_GT(saves_between_folds(0.5, 2), 8);
-  EXPECT_LE(saves_between_folds(0.5, 2, true), 1) << "so does a job that shares its nodes";
 }
 
 TEST(SavePacer, AfterRepeatedFaultsItsFirstSaveIsAtAFoldUnlessTheLastEpochSavedNothing) {
