@@ -18,6 +18,8 @@ constexpr double seconds_to_stay_free = 8;
 constexpr double seconds_to_notice = 2;
 /// Paces drift and fits end early, so a gain is counted for no more evaluations than this.
 constexpr double trusted_evaluations = 3;
+/// No evaluation takes a job further than this many of its average ones.
+constexpr double longest_stride = 2;
 constexpr int most_wariness = 64;
 /// Each of these without a move halves the wariness.
 constexpr Duration forgetting = 10min;
@@ -45,7 +47,9 @@ void MovePolicy::advance(const Standing& standing) {
     position_ = standing.position;
   }
   if (standing.fraction_done <= furthest_ && !next_evaluation) return;
-  if (!next_evaluation) now_.progress += standing.fraction_done - furthest_;
+  // A fit that converges leaps over its other iterations, which says nothing of its pace.
+  if (!next_evaluation)
+    now_.progress += std::min(standing.fraction_done - furthest_, longest_stride / evaluations_);
   if (next_evaluation) {
     fresh_ = began_.has_value();
     evaluation_ = now_.time - began_.value_or(now_).time;

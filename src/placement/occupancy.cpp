@@ -43,6 +43,18 @@ std::uint64_t disk_for(const control::Weight& weight, const Occupancy::Use& use)
   return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
 
+/// Frequent saves make more checkpoints than `ample` holds, so the plan must count on their being
+/// small, and the job goes back to its save if they are not. A little more memory rules that out.
+std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
+                                       const control::Weight& weight) {
+  constexpr std::uint64_t little = std::uint64_t{64} << 20;
+  const schedule::Segments& segments = demand.segments;
+  const std::uint64_t all = weight.fixed + segments.length * weight.per_taped_round +
+                            (segments.count(0, segments.rounds) - 1) * weight.per_slot;
+  const std::uint64_t more = minus(all, weight.ample);
+  return more <= little ? more : 0;
+}
+
 bool has_large_job(const Occupancy::Use& use) {
   return !std::ranges::all_of(use.jobs, [](const auto& job) { return is_small(*job.second.live); });
 }
@@ -289,12 +301,13 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     return uses_.at(node.name).jobs.empty() && memory + memory / 32 >= largest &&
            std::ranges::count(plan.placement.nodes, node.name) == 0;
   };
-  // In a wide job nearly all ghosts come from other nodes, and each that is kept is sent only once.
-  for (std::size_t node = 0; crowd::is_large(shares.size()) && node < shares.size(); ++node) {
+  for (std::size_t node = 0; node < shares.size(); ++node) {
     const control::Weight& weight = plan.weights[node];
     if (shares[node].memory < weight.ample) continue;
-    shares[node].memory =
-        std::min(weight.ample + room_for_ghosts(live.demand, weight), shares[node].most_memory);
+    std::uint64_t more = room_for_all_checkpoints(live.demand, weight);
+    // In a wide job nearly all ghosts come from other nodes, and a kept one is sent only once.
+    if (crowd::is_large(shares.size())) more += room_for_ghosts(live.demand, weight);
+    shares[node].memory = std::min(weight.ample + more, shares[node].most_memory);
   }
   if (of_a_pair || std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
     for (Share& share : shares) share.most_memory = 0;

@@ -201,7 +201,9 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   const std::set<std::uint32_t> slow = relieved_by(*plan, live, occupancy);
   bool at_once = false;
   if (!slow.empty()) {
-    gain = std::min(gain, share_spent_waiting(live, slow, occupancy));
+    // What more memory wins does not depend on who waits for whom.
+    const double waiting = share_spent_waiting(live, slow, occupancy);
+    gain = std::min(gain, 1 - (1 - waiting) / std::max(roomier, 1.0));
     if (quicker > roomier)
       gain = std::min(gain, gain_on_trial(live, *plan, present_seconds, occupancy));
     const std::vector<NodeName>& names = live.run.placement.nodes;

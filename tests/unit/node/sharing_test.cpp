@@ -133,6 +133,22 @@ TEST(Sharing, ALongJobGivesUpMemoryOnceForASweepAndGetsItBack) {
   EXPECT_EQ(cluster.stage.starts[id].back().assignment.shares[1].memory, ample);
 }
 
+TEST(Sharing, AFitWithBarelyItsLeastMemoryTakesMoreThoughANodeSeemsSlow) {
+  for (int slow = 0; slow < 3; ++slow) {
+    const Job fit = as_fit(job_taking(2, {8, 1, 1}), 3000);
+    FakeCluster cluster({.nodes = 3, .memory = room_for(3.05, fit)});
+    const JobId id = cluster.submit(alice, fit);
+    cluster.world.run_for(10s);
+    cluster.world.host(FakeCluster::name(slow)).slowness = 1.55;
+    cluster.world.run_for(2min);
+    const std::size_t starts = cluster.stage.starts[id].size();
+    for (const char* node : {"n3", "n4"}) cluster.add(node);
+    cluster.world.run_for(15s);
+    EXPECT_GT(cluster.stage.starts[id].size(), starts) << slow;
+    EXPECT_GT(cluster.stage.starts[id].back().assignment.shares.size(), 3U) << slow;
+  }
+}
+
 /// Four machines' share of the Larchmont run.
 Job larchmont_gradient(Index shape = {512, 256, 128}, Index counts = {4, 2, 2}) {
   Job job{.kind = JobKind::gradient,
@@ -163,6 +179,16 @@ TEST(AWideJob, GetsMemoryForTheGhostsOfItsSmallBlocksWhereNodesHaveSome) {
     EXPECT_GT(assignment.shares[node].memory, weights[node].ample + (150 << 20));
     EXPECT_LT(assignment.shares[node].memory, memory);
   }
+}
+
+TEST(Sharing, ASmallJobThatSavesOftenNeedNotCountOnSleepingTiles) {
+  Job job = larchmont_gradient({32, 24, 16}, {2, 1, 1});
+  job.resources.save_every = 16;
+  FakeCluster cluster({.nodes = 3});
+  const Assignment given = cluster.start_of(cluster.submit(alice, job)).assignment;
+  const saves::CheckpointPlan plan(given);
+  EXPECT_FALSE(plan.whole().work.advances_again);
+  for (const schedule::Budget& budget : plan.budgets()) EXPECT_FALSE(budget.savings.any());
 }
 
 TEST(Sharing, TwoBandedGradientsRecomputeOnceWhereOneDenseTapeFits) {

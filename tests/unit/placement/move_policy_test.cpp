@@ -24,6 +24,15 @@ class APrudentJob : public ::testing::Test {
     return waited;
   }
 
+  /// The seconds for which idle nodes had to offer half the time, if the fit converges meanwhile.
+  double seconds_to_grow_across_a_leap_to(double fraction) {
+    const Duration start = now_;
+    while (!look(1, {0.5, false}) && now_ - start < 1min) {
+      if (now_ - start == 2s) standing_.fraction_done = fraction;
+    }
+    return seconds(now_ - start);
+  }
+
   void fall_back_to(double fraction) {
     standing_.fraction_done = fraction;
     standing_.position.phase = Phase::forward;
@@ -66,6 +75,10 @@ TEST_F(APrudentJob, MovesWhileItRunsABeatAgain) {
   run(1s, 20'000);
   fall_back_to(0.01);
   EXPECT_NEAR(seconds_to_move(3s), 1, 1);
+}
+
+TEST_F(APrudentJob, TakesNoPaceFromTheIterationsThatAFitSkips) {
+  EXPECT_NEAR(seconds_to_grow_across_a_leap_to(0.998), 8, 1);  // Its trust takes 100 s more.
 }
 
 TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {
