@@ -26,4 +26,4 @@ Then 41 small sheets were tuned likewise, each with tolerances from 1e-7 to 1e-4
 
 **Test.** `tests/band/test_kinks.py`.
 
-**Left.** A cell whose voltage peaks within the two runs' difference under the threshold may cross in the dense run alone. We did not build that case, and nothing looks for it unless the cell lingers.
+**Related.** [A voltage that peaks at the threshold](band-grazes.md).

@@ -1,6 +1,7 @@
 // What the sweep asks of an equation's kernel. See equation.hpp for how they share a round.
 #pragma once
 
+#include "model/band/grazes.hpp"
 #include "model/block_state.hpp"
 #include "model/equation.hpp"
 #include "model/guarded.hpp"
@@ -49,6 +50,10 @@ class Stepper {
   virtual double departure(const Box& /*cells*/, double /*rest*/) const { return 0; }
   /// While there is a mask, the voltage is rounded to so many of its usual grains: see grain.hpp.
   virtual void scale_grain(double /*factor*/) {}
+  /// Whether an owned cell has grazed the threshold, in a round with samples, since the last call
+  /// of watch_for_grazes().
+  virtual bool has_grazed() const { return false; }
+  virtual void watch_for_grazes(NearThreshold /*near*/) {}
 
   /// With no mask, a stepper may still leave out cells that can change no bit of a beat's results.
   /// If it does, it tells how many simulated, owned cells a step of the chosen beat computes.

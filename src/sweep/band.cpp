@@ -32,6 +32,7 @@ void Band::start(int beat, bool dense, const model::BandWidth& width) {
   if (rule_ && !dense) {
     rule_->start(beat, width);
     stepper_.scale_grain(width.grain);
+    stepper_.watch_for_grazes(rule_->near_threshold());
     mask_ = &rule_->mask();
   }
   stepper_.set_mask(mask_);
@@ -76,6 +77,7 @@ model::Departure Band::departure() const {
 
 void Band::note(std::span<const model::Sample> samples) {
   rule_.value().note(samples.subspan(std::exchange(noted_, samples.size())));
+  if (stepper_.has_grazed()) rule_.value().note_graze();
 }
 
 void Band::observe(int step, std::span<const model::Sample> samples) {
@@ -100,7 +102,9 @@ void Band::decide(int step) {
 }
 
 void Band::finish() {
-  if (mask_ != nullptr) rule_.value().finish(departure());
+  if (mask_ == nullptr) return;
+  if (stepper_.has_grazed()) rule_.value().note_graze();
+  rule_.value().finish(departure());
 }
 
 Bytes Band::save(std::span<const model::Sample> samples) {

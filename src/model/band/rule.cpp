@@ -115,12 +115,14 @@ struct BandRule::State {
     constants ^= present_constants();
   }
 
+  double threshold() const { return problem.parameters[threshold_parameter].uniform.value(); }
+  double initial() const { return equation_of(problem).info().states.front().initial; }
+  double rise() const { return threshold() - initial(); }
+
   /// Sleepers cross no threshold, so the cell that stands for them must keep far from it.
   bool rests(int period) {
     constexpr double farthest = 0.25;  // Of the way from its initial voltage.
-    const double initial = equation_of(problem).info().states.front().initial;
-    const double threshold = problem.parameters[threshold_parameter].uniform.value();
-    return resting.at(period)[0] - initial < farthest * (threshold - initial);
+    return resting.at(period)[0] - initial() < farthest * rise();
   }
 
   Fingerprint present_constants() const {
@@ -182,6 +184,17 @@ void BandRule::note(std::span<const Sample> crossings) {
   }
 }
 
+NearThreshold BandRule::near_threshold() const {
+  // Grazes are rare, so a wide margin costs little. It covers a cell whose errors grow as it waits.
+  constexpr double least_share = 1e-10;
+  const Problem& problem = state_->problem;
+  const double share = std::max(reach_of_kinks(problem, true) / upstroke_of(problem), least_share);
+  const double near = problem.rough ? 0 : share * state_->rise();
+  return {state_->threshold() - near, state_->threshold() + near};
+}
+
+void BandRule::note_graze() { state_->holds = false; }
+
 void BandRule::observe(int period, const Departure& departure) {
   find_stirred(period, state_->calm(period), departure, state_->cells, state_->tiles);
 }
@@ -218,13 +231,11 @@ void BandRule::decide(int period, const Departure& departure) {
 void BandRule::finish(const Departure& departure) {
   State& s = *state_;
   if (s.problem.rough) return;
-  const double threshold = s.problem.parameters[threshold_parameter].uniform.value();
-  const double rise = threshold - equation_of(s.problem).info().states.front().initial;
-  const double near = rise * reach_of_kinks(s.problem, s.width.is_far) / upstroke_of(s.problem);
+  const double near = s.rise() * reach_of_kinks(s.problem, s.width.is_far) / upstroke_of(s.problem);
   s.tiles.owned.for_each([&](Index at) {
     if (!mask()[at].awake(band::period_of(s.problem.steps - 1))) return;
     const Box box = band::cells_of(at).intersect(s.cells.owned());
-    if (touches(threshold, rise, near, box, s.cells, departure)) s.holds = false;
+    if (touches(s.threshold(), s.rise(), near, box, s.cells, departure)) s.holds = false;
   });
 }
 

@@ -16,6 +16,7 @@
 #include <span>
 
 #include "band/mask.hpp"
+#include "model/band/grazes.hpp"
 #include "model/band/width.hpp"
 #include "model/equation.hpp"
 
@@ -51,6 +52,9 @@ class BandRule {
 
   /// The owned cells' first crossings since the last call.
   void note(std::span<const Sample> crossings);
+  /// See grazes.hpp. That no owned cell grazes the threshold is a premise.
+  NearThreshold near_threshold() const;
+  void note_graze();
   void observe(int period, const Departure& departure);
   /// For a box of owned tiles, in C order.
   std::vector<Signal> signals(int period, const Box& tiles) const;

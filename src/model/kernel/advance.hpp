@@ -60,7 +60,7 @@ class AdvancedCells {
       : arrays_(arrays),
         slice_(slice),
         parameters_(arrays),
-        switch_(parameters_, arrays.threshold),
+        switch_(parameters_, arrays.near.low, arrays.near.high),
         state_(arrays.state + slice.start, arrays.stride),
         taped_(moved(slice.tape.voltage, slice.live.begin * line_bytes)),
         crossings_(crossings) {}
@@ -113,12 +113,16 @@ class AdvancedCells {
       switch_.settle(lanes, value_of(before), [&](auto... settled) ADHEX_INLINE_LAMBDA {
         const N after = advance_part(at, lanes, before, inflows[part], double{settled}...);
         if ((settled || ...)) return;  // It is already above the threshold.
-        const Lanes level = widen<Lanes>(arrays_.threshold);
-        if (all_below(lanes, value_of(after), level)) [[likely]]
+        const Lanes low = widen<Lanes>(arrays_.near.low);
+        // A switch that is off shows that `before` is lower.
+        const Lanes highest =
+            sizeof...(settled) > 0 ? value_of(after) : larger(value_of(before), value_of(after));
+        if (all_below(lanes, highest, low)) [[likely]]
           return;
-        const unsigned risen =
-            reaching(lanes & below(value_of(before), level), value_of(after), level);
-        crossings_ = append_crossings(crossings_, risen, line.place + lane, before, after);
+        const LaneMask under = lanes & below(value_of(before), widen<Lanes>(arrays_.near.high));
+        const unsigned found = reaching(under, value_of(after), widen<Lanes>(arrays_.threshold)) |
+                               reaching(under, value_of(before), low);
+        crossings_ = append_crossings(crossings_, found, line.place + lane, before, after);
       });
     });
   }

@@ -21,6 +21,9 @@ void StripCrossings::keep(const Rows& rows, int x, int step, std::span<const Cro
     const Index cell{x, static_cast<int>(y), static_cast<int>(z)};
     if (!owned.contains(cell)) continue;
     const auto index = static_cast<std::uint32_t>(owned.index(cell));
+    if (near_.is_grazed(crossing.before, crossing.after)) grazes_.push_back({index, step});
+    const bool rises = crossing.before < threshold_ && threshold_ <= crossing.after;
+    if (!rises && !repolarises_) continue;
     found_.push_back({{index, step, crossing.before, crossing.after},
                       {index, step, crossing.before_change, crossing.after_change}});
   }
@@ -71,6 +74,18 @@ void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<
       if (tangents != nullptr) tangents->push_back(found.tangent);
     }
   }
+}
+
+bool FirstCrossings::has_graze(std::span<const StripCrossings> strips,
+                               std::span<const Sample> samples) const {
+  const auto counts = [&](const Sample& graze) {
+    if ((crossed_[graze.cell / 64] >> graze.cell % 64 & 1) == 0) return true;
+    const auto recent = std::ranges::lower_bound(samples, graze.step - 1, {}, &Sample::step);
+    return std::ranges::find(recent, samples.end(), graze.cell, &Sample::cell) != samples.end();
+  };
+  return std::ranges::any_of(strips, [&](const StripCrossings& strip) {
+    return std::ranges::any_of(strip.grazes(), counts);
+  });
 }
 
 }  // namespace adhex::model

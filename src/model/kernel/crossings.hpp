@@ -24,14 +24,24 @@ class alignas(line_bytes) StripCrossings {
     Sample tangent;
   };
 
+  /// Falls are kept only for a beat that `repolarises`, which never sleeps.
+  StripCrossings(const Arrays& arrays, bool repolarises)
+      : threshold_(arrays.threshold), near_(arrays.near), repolarises_(repolarises) {}
+
   /// Where a kernel may write a slice's crossings. It lasts until this thread's next call.
   static Crossing* room(const Slice& slice);
   /// Keeps those of owned cells, of one slice.
   void keep(const Rows& rows, int x, int step, std::span<const Crossing> crossings);
   /// Appends those of each slice that had any. They are in the order of their cells.
   void append_to(std::vector<std::span<const Found>>& slices) const;
+  /// The steps in which a cell grazed the threshold, unless it had crossed long before.
+  std::span<const Sample> grazes() const { return grazes_; }
 
  private:
+  double threshold_;
+  NearThreshold near_;
+  bool repolarises_;
+  std::vector<Sample> grazes_;
   std::vector<Found> found_;
   std::vector<std::size_t> ends_;  ///< Of each slice's.
 };
@@ -44,6 +54,8 @@ class FirstCrossings {
   /// Appends the crossings of cells that have none yet, sorted by (step, cell).
   void append(std::span<const StripCrossings> strips, std::vector<Sample>& samples,
               std::vector<Sample>* tangents);
+  /// After that: whether one of the strips' grazes counts. See band/grazes.hpp.
+  bool has_graze(std::span<const StripCrossings> strips, std::span<const Sample> samples) const;
 
   Guarded guarded() const;
 

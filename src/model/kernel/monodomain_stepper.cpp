@@ -167,15 +167,15 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
   const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states(),
                             !is_sampled(round));
-  std::vector<StripCrossings> strips(wavefront.strips());
+  const bool finds_falls = samples != nullptr && beat_->repolarisation;
+  std::vector strips(wavefront.strips(), StripCrossings(arrays_, finds_falls));
   std::vector<Parities> parities(wavefront.strips());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   const bool takes_signals = potentials_ && samples != nullptr;
   if (takes_signals) potentials_->begin(round, awake_, *samples, pass == Pass::tangent);
   const Camera camera(rows_, arrays_.state, round, std::exchange(frames_, {}));
   std::optional<FallSearch> falls;
-  if (samples != nullptr && beat_->repolarisation)
-    falls = {kernel, beat_->repolarisation->threshold, pass == Pass::tangent};
+  if (finds_falls) falls = {kernel, beat_->repolarisation.value().threshold, pass == Pass::tangent};
   wavefront.for_each([&](Slice& slice) {
     if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
@@ -196,6 +196,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
   if (samples == nullptr) return;
   crossings_.append(strips, *samples, tangents);
+  has_grazed_ = has_grazed_ || crossings_.has_graze(strips, *samples);
   probes_.finish(round, *samples, tangents);
   if (takes_signals) potentials_->finish(round, awake_, *samples, tangents);
 }
@@ -368,10 +369,17 @@ void MonodomainStepper::scale_grain(double factor) {
   constants_parity_ ^= guarded_constants().actual_parity();
 }
 
+void MonodomainStepper::watch_for_grazes(NearThreshold near) {
+  constants_parity_ ^= guarded_constants().actual_parity();
+  arrays_.near = near;
+  constants_parity_ ^= guarded_constants().actual_parity();
+  has_grazed_ = false;
+}
+
 Guarded MonodomainStepper::guarded_constants() const {
   Guarded constants{"constants", constants_parity_};
-  for (const double* number :
-       {&arrays_.dt, &arrays_.threshold, &arrays_.voltage_shift, &arrays_.mean_square}) {
+  for (const double* number : {&arrays_.dt, &arrays_.threshold, &arrays_.near.low,
+                               &arrays_.near.high, &arrays_.voltage_shift, &arrays_.mean_square}) {
     constants.add(std::span(number, 1));
   }
   constants.add(elements_.scales());

@@ -46,6 +46,8 @@ class MonodomainStepper final : public Stepper {
     return largest_departure(rows_, stored_, arrays_.state, cells, rest);
   }
   void scale_grain(double factor) override;
+  bool has_grazed() const override { return has_grazed_; }
+  void watch_for_grazes(NearThreshold near) override;
   void choose_beat(int beat) override;
   void start(int beat, std::span<const Sample> sampled) override;
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
@@ -105,6 +107,7 @@ class MonodomainStepper final : public Stepper {
   Stimuli stimuli_;
   Probes probes_{rows_, rates_};
   FirstCrossings crossings_;
+  bool has_grazed_ = false;
   const Beat* beat_ = nullptr;              ///< The one that was started last.
   std::span<Exposure> frames_;              ///< Of the next round.
   std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.

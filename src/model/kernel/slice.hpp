@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "model/band/grazes.hpp"
 #include "model/kernel/line.hpp"
 #include "model/kernel/parities.hpp"
 
@@ -72,6 +73,7 @@ struct Arrays {
   InflowKernels inflows{};
   double dt = 0;
   double threshold = 0;
+  NearThreshold near{threshold, threshold};
   double voltage_shift = 0;  ///< See model/grain.hpp.
   double mean_square = 0;    ///< The q of diffusion.hpp.
   double* state = nullptr;
@@ -154,7 +156,7 @@ struct Slice {
   }
 };
 
-/// A cell of a slice whose voltage rose through the threshold.
+/// A cell of a slice whose voltage rose through the threshold, or began the step near it.
 struct Crossing {
   std::uint32_t place;
   double before;

@@ -84,10 +84,13 @@ bool BeatRun::forward(ReferencePass pass, Sleep* sleep,
 
 void BeatRun::note_crossings(int step, const State& before, const State& after, Sleep* sleep) {
   const double low = beat_.repolarisation.value_or(Repolarisation()).threshold;
+  const NearThreshold near = sleep != nullptr ? sleep->rule().near_threshold() : NearThreshold();
   for (std::size_t i = 0; i < rises_.size(); ++i) {
     const double from = before[simulation_.voltage(i)];
     const double to = after[simulation_.voltage(i)];
     const double high = simulation_.threshold(i);
+    const bool is_fresh = rises_[i].step < 0 || rises_[i].step == step - 1;
+    if (sleep != nullptr && is_fresh && near.is_grazed(from, to)) sleep->rule().note_graze();
     if (rises_[i].step >= 0) {
       if (!falls_.empty() && falls_[i].step < 0 && from >= low && low > to)
         falls_[i] = {step, from, to, low};
