@@ -57,6 +57,12 @@ Thousands of samples of processor time, the system's included. The three program
 
 Without the system's time, it takes 0 to 9% longer than 0.2.0. Most of that is the forward pass's parities.
 
+## Beats that cancel
+Two beats that cancel to under 1e-4 missed the reference by 1.4e-12 to 2.4e-12, even with a wide adjoint: each beat's gradient was rounded to a double before they were added.
+We had filed that with the cardiac gradients that no doubles can mend, which was wrong. A wave's forward pass has the reference's bits, so only the sum was at fault.
+
+A wide pass of several beats now keeps each gradient's remainder through the last fold, the ghosts' scatter-add, the teams' hand-in and the saves between beats. Three beats that leave 1e-9 then hold the bound.
+It costs one register for each gradient. Fits, plain passes and single beats have none.
+
 ## What is left
 - A rerun repeats the forward pass too.
-- Two beats that cancel to under 1e-4 miss the reference by 1.4e-12 to 2.4e-12, as they did before: each beat's gradient is rounded to a double before they are added.

@@ -87,7 +87,9 @@ sweep::Names Evaluator::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
   sweep::Names names = outputs_of_beats(problem_, wants_maps(reverse) ? finished : 0);
   for (const std::string& name : variables(problem_)) {
-    if (reverse && finished > 0) names.push_back(model::gradient_name(name));
+    if (!reverse || finished == 0) break;
+    names.push_back(model::gradient_name(name));
+    if (keeps_remainders()) names.push_back(sweep::remainder_name(names.back()));
   }
   for (int beat = 0; reverse && std::cmp_less(beat, finished); ++beat)
     std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
@@ -341,6 +343,12 @@ bool Evaluator::has_plain_adjoint() const {
                                   model::plain_adjoint_may_suffice(problem_));
 }
 
+/// Whether the beats' gradients are added in two doubles, since they may cancel.
+bool Evaluator::keeps_remainders() const {
+  return problem_.beats.size() > 1 && assignment_.job.kind != JobKind::fit &&
+         equation_of(problem_).info().wide_adjoint && !has_plain_adjoint();
+}
+
 /// It is 0 unless the beat slept and its gradient is handed out.
 double Evaluator::reach_of_kinks(int beat, const sweep::BandTotals& band) const {
   if (!problem_.sleeps || assignment_.job.kind == JobKind::fit ||
@@ -366,7 +374,7 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
     const sweep::BandTotals& band = measured.bands.at(team);
     const double scale = coarser * adjoint_scale(assignment_.job, problem_, number, sums, band);
     ops.emplace_back(sweep::Reverse{pull, scale, has_plain_adjoint(), !band.lacks_midpoints,
-                                    reach_of_kinks(number, band)});
+                                    reach_of_kinks(number, band), keeps_remainders()});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});
@@ -385,7 +393,11 @@ Ops Evaluator::hand_in(const Batch& batch, bool reverse) const {
     for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
   }
   for (const std::string& name : variables(problem_)) {
-    if (reverse) lists.push_back({sweep::Names(givers, model::gradient_name(name)), true});
+    if (!reverse) break;
+    const std::string sum = model::gradient_name(name);
+    lists.push_back({sweep::Names(givers, sum), true, keeps_remainders() ? sum : ""});
+    if (keeps_remainders())
+      lists.push_back({sweep::Names(givers, sweep::remainder_name(sum)), true, sum});
   }
   return {lists.begin(), lists.end()};
 }

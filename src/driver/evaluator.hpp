@@ -75,6 +75,7 @@ class Evaluator {
   Routine find_far_beats(const Batch& batch, TeamOps& ops);
   Routine pause(sweep::Totals& measured);
   bool has_plain_adjoint() const;
+  bool keeps_remainders() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   double reach_of_kinks(int beat, const sweep::BandTotals& band) const;
   Ops hand_in(const Batch& batch, bool reverse) const;

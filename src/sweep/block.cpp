@@ -360,12 +360,11 @@ Routine Block::run(const Reverse& op) {
     totals_.maxima.insert(totals_.maxima.end(), terms.begin(), terms.end());
   }
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
-  Parity stored = 0;  // A scatter-add leaves zeros in the ghosts, so the owned cells have it all.
-  for (auto& entry : gradient.padded) {
-    co_await ghosts_->scatter_add(entry.first, entry.second, &gradient.parity);
-    stored ^= put(model::gradient_name(entry.first), cells_->unpad(entry.second), adds);
+  if (op.keeps_remainders) {
+    co_await put_wide_gradient(gradient, adds);
+  } else {
+    co_await put_gradient(gradient, adds);
   }
-  if (stored != gradient.parity) model::throw_corrupted("padded vectors");
   if (has_sources(*problem_))
     put(model::gradient_name(model::sources_name), stepper_->source_gradient(), adds);
 }

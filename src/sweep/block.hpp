@@ -128,6 +128,12 @@ class Block {
   void change_problem(const auto& change);
   /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.
   Parity put(const std::string& name, Values values, bool adds);
+  /// The same, for adding to a register and its remainder.
+  Parity add_widely(const std::string& name, Values values);
+  /// Brings a beat's `gradient` from the ghosts to its owners, and into the registers.
+  Routine put_gradient(InTransit& gradient, bool adds);
+  /// The same with the remainders.
+  Routine put_wide_gradient(InTransit& gradient, bool adds);
   /// Adds a vector with filled ghosts to `vectors`. `owned` is a register, or has just been made.
   Routine pad(std::string name, const Values& owned, InTransit& vectors);
   void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }

@@ -19,7 +19,12 @@ Routine Block::run(const HandIn& op) {
   Bytes held = gives ? Bytes::adopt(std::move(registers_.at(op.names[team - 1]))) : Bytes();
   for (const std::string& name : op.names) {
     co_await team_chain_.pass(TeamChain::Way::inward, held);
-    if (team == 0 && !name.empty()) put(name, held.to_vector<double>(), op.adds);
+    if (team != 0 || name.empty()) continue;
+    if (op.wide_sum.empty()) {
+      put(name, held.to_vector<double>(), op.adds);
+    } else {
+      add_widely(op.wide_sum, held.to_vector<double>());
+    }
   }
 }
 

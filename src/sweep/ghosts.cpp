@@ -106,15 +106,15 @@ Routine Ghosts::fill_nearest(std::string_view name, Values& padded) {
   return transfer_field(Pass::field, name, padded, nullptr, false);
 }
 
-Routine Ghosts::scatter_add(std::string_view name, Values& padded, Parity* parity) {
-  return transfer_field(Pass::field_gradient, name, padded, parity);
+Routine Ghosts::scatter_add(std::string_view name, Values& padded, Parity* parity, double* errors) {
+  return transfer_field(Pass::field_gradient, name, padded, parity, true, errors);
 }
 
 Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded, Parity* parity,
-                               bool deep) {
+                               bool deep, double* errors) {
   const auto field = static_cast<std::uint32_t>(checksum(name).low);
   Parity own = parity == nullptr ? parity_of_values(padded) : 0;
-  const halo::Field values(padded.data(), nullptr, parity == nullptr ? &own : parity);
+  const halo::Field values(padded.data(), errors, parity == nullptr ? &own : parity);
   begin(of_vectors_, {.pass = pass, .field = field}, {{{values, deep}}});
   plant_flip("flip-in-a-padded-vector", padded);
   co_await finish(pass);

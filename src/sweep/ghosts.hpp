@@ -54,7 +54,9 @@ class Ghosts {
   /// The same two for a padded vector. They keep its running `parity`. If it has none, they guard
   /// it while they wait.
   Routine fill(std::string_view name, Values& padded, Parity* parity = nullptr);
-  Routine scatter_add(std::string_view name, Values& padded, Parity* parity = nullptr);
+  /// If there are `errors`, they gain what the additions round away, and share that parity.
+  Routine scatter_add(std::string_view name, Values& padded, Parity* parity = nullptr,
+                      double* errors = nullptr);
   /// Fills only the first layer of ghosts.
   Routine fill_nearest(std::string_view name, Values& padded);
 
@@ -108,7 +110,7 @@ class Ghosts {
   bool is_rounded(const Lane& lane) const;
   std::uint64_t hash_of_sleep(std::size_t link) const;
   Routine transfer_field(halo::Pass pass, std::string_view name, Values& padded, Parity* parity,
-                         bool deep = true);
+                         bool deep = true, double* errors = nullptr);
   halo::Ledger& ledger_for(halo::Pass pass);
 
   const model::Problem& problem_;

@@ -125,10 +125,14 @@ struct Reverse {
   double scale = 0;
   /// Whether a wide adjoint is to be plain. Maxima: each team's Stepper::largest_terms(), in turn.
   bool plain = false;
-  bool by_halves = false;     ///< Only if no block lacks its midpoints: see midpoints.hpp.
-  double reach_of_kinks = 0;  ///< Unless it is 0, each team's BandTotals get the pull's kinks.
-  ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks)
+  bool by_halves = false;         ///< Only if no block lacks its midpoints: see midpoints.hpp.
+  double reach_of_kinks = 0;      ///< Unless it is 0, each team's BandTotals get the pull's kinks.
+  bool keeps_remainders = false;  ///< Of the gradients, which only a wide adjoint can.
+  ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders)
 };
+
+/// The register with what rounding to doubles took from this one. Beats that cancel need it.
+inline std::string remainder_name(const std::string& sum) { return "remainder." + sum; }
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
 struct Direct {
@@ -180,9 +184,10 @@ struct HandOut {
 
 /// Moves a register from each other team to the first, in their order. Every team must do it.
 struct HandIn {
-  Names names;        ///< From the second team on. An empty name stands for none.
-  bool adds = false;  ///< Whether each is added to the first team's register.
-  ADHEX_FIELDS(names, adds)
+  Names names;           ///< From the second team on. An empty name stands for none.
+  bool adds = false;     ///< Whether each is added to the first team's register.
+  std::string wide_sum;  ///< If it is given, each is added to this one and its remainder instead.
+  ADHEX_FIELDS(names, adds, wide_sum)
 };
 
 /// Checks the ledger, and starts a new one.

@@ -1,6 +1,5 @@
 """A cell whose voltage peaks so near the threshold that only one of two runs may cross it."""
 
-import numpy as np
 import pytest
 from test_kinks import assert_near_dense
 from test_sleeping import Run, dense

@@ -114,9 +114,32 @@ def test_so_does_that_of_the_difference_of_two_close_receivers(tmp_path):
     assert_matches_reference(tmp_path, job)
 
 
-@pytest.mark.xfail(strict=True, reason="each beat's gradient is rounded before they are added")
 def test_so_does_that_of_two_beats_that_leave_under_a_ten_thousandth(tmp_path):
     assert_matches_reference(tmp_path, saved_job(tmp_path, 3247))
+
+
+def test_so_does_that_of_three_that_leave_a_billionth_in_turn_or_side_by_side(tmp_path):
+    noise = np.random.default_rng(0).standard_normal((1, 300))
+    source = {"center": [20, 17, 0], "radius": 0.2, "frequency": 150, "amplitude": 1}
+    beat = {"stimulus": [source], "receivers": [[27.3, 25.1, 0]]}
+    job = {
+        "kind": "gradient",
+        "differentiate": ["speed", "damping"],
+        "grid": {"shape": [48, 40, 1], "spacing": 1, "blocks": [2, 2, 1]},
+        "time": {"dt": 1e-4, "steps": 300},
+        "model": {"name": "acoustic"},
+        "beat": [
+            beat | {"cotangent": save(tmp_path, f"cotangent{n}", share * noise)}
+            for n, share in enumerate([1, -0.3, 1e-9 - 0.7])
+        ],
+    }
+    assert_matches_reference(tmp_path, job)
+    digests = set()
+    for threads in (1, 8, 12):
+        out = tmp_path / f"out{threads}"
+        adhex("run", write(tmp_path, "job", job), "--threads", threads, "--out", out)
+        digests.add(read_result(out)["digest"])
+    assert len(digests) == 1
 
 
 def test_only_a_gradient_that_cancels_is_computed_again_with_a_wide_adjoint(tmp_path):
