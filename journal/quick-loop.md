@@ -45,4 +45,13 @@ The verdicts' key is not the preprocessed text, as was first proposed: that lack
 
 ## What is left
 An edit of a header that most sources see, such as `grid/cells.hpp` or `fit/settings.hpp`, still recompiles nearly everything, and clang-tidy parses it all again.
-The whole of the checks has not been timed with warm caches on a quiet machine. Its longest tests are the keepers' seeded models and the simulator under the address sanitizer, at up to ten minutes each under load.
+
+The whole of the checks takes 20 to 23 minutes on 32 cores with warm caches, **for a target of 15.** The cores are full throughout, and over half of the work is the simulator and the keepers' models under the address sanitizer.
+Its profile is flat: a fifth to two fifths are the sanitizer's allocator, and the rest is small functions. We timed one simulated test, `TimedFaults.ALinkIsCutOneWayForGood`, on a busy machine:
+
+| the sanitizer's build | processor seconds | with `malloc_context_size=2` |
+|---|---|---|
+| `-Og`, as now | 44, 42 | 39, 31 |
+| `-O2` | 28 | 25 |
+
+At `-O2` two of the test programs alone took 102 processor-minutes to compile, so a cold run would lose what it gains. Short stacks would leave a leak's report without its cause. We took neither, and both together would not reach the target.
