@@ -61,8 +61,9 @@ void write_points(const Files& files, Result& result, int beat, const Canvases& 
                   int threads) {
   const std::string held_out = held_out_name(beat);
   try {
-    if (const auto text = residuals_csv(result, beat, canvases, threads)) {
-      files.write(fmt::format("residuals_{}.csv", beat), *text);
+    for (const model::Output kind : timed_outputs) {
+      if (const auto text = residuals_csv(result, beat, kind, canvases, threads))
+        files.write(residuals_name(beat, kind), *text);
     }
     if (!holds_out_of_map(result, beat)) return;
     paint_held_out(result, beat, files.create(held_out, {result.job.problem.grid}), threads);

@@ -3,7 +3,8 @@
 import adhex
 import numpy as np
 import pytest
-from brief_beats import sheet
+from brief_beats import sheet, written
+from harness import adhex_json, read_result
 
 SHAPE, SPACING = (32, 28, 1), 0.4
 PLACES = np.moveaxis(np.indices(SHAPE), 0, -1) * SPACING
@@ -42,3 +43,34 @@ def test_wrong_annotations_of_electrodes_are_set_aside(durations):
     result = fitted(rows)
     assert result.info["beats"][0]["repolarisation_set_aside"] == [1, 2, 3, 4, 5, 6]
     assert "Set aside as wrongly annotated: 6 points" in result.info["verdict"]
+
+
+@pytest.mark.parametrize("listed", [False, True])
+@pytest.mark.parametrize("key", ["observed_apd", "observed_repolarisation"])
+def test_the_result_lists_each_point_and_what_was_held_out(tmp_path, key, listed):
+    truth = adhex.run(wider("forward", repolarisation=True).replace(model={"tau_close": TRUTH}))
+    clock = 500
+    recorded = truth.apd() if key == "observed_apd" else truth["repolarisation_0"] + clock
+    rows = np.column_stack([PLACES.reshape(-1, 3), recorded.ravel()])
+    beat = {key: rows if listed else recorded}
+    if key == "observed_repolarisation":
+        beat["observed"] = truth["activation_0"] + clock
+    files = {name: str(tmp_path / f"{name}.npy") for name in beat}
+    for name, values in beat.items():
+        np.save(files[name], values)
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}}
+    job = wider("fit", **files).replace(fit=keys | {"iterations": 1, "held_out": 0.2})
+    adhex_json("run", written(job, tmp_path), "--out", tmp_path / "fit")
+    (scores,) = read_result(tmp_path / "fit")["beats"]
+
+    table = np.genfromtxt(
+        tmp_path / "fit/residuals_repolarisation_0.csv", None, delimiter=",", names=True
+    )
+    assert table["recorded"] == pytest.approx(recorded.ravel())
+    assert table["residual"] == pytest.approx(table["simulated"] - table["recorded"], abs=1e-9)
+    for role, name in [("fitted", ""), ("held out", "held_out_")]:
+        rms = np.sqrt(np.mean(table["residual"][table["role"] == role] ** 2))
+        assert rms == pytest.approx(scores[name + "repolarisation_rms"])
+    if not listed and key == "observed_apd":
+        held_out = np.load(tmp_path / "fit/held_out_0.npy")
+        assert np.array_equal(held_out.ravel(), table["role"] == "held out")

@@ -9,51 +9,86 @@
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
 #include "formats/result/sources.hpp"
+#include "model/band/bound.hpp"
+#include "model/observables/names.hpp"
 #include "model/observables/time_loss.hpp"
 
 namespace adhex::formats {
 namespace {
 
 using model::Observation;
+using model::Output;
 using model::Residual;
 
-const fit::Findings* findings_of(const Result& result, int beat) {
-  if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
-  // A benchmark's recording is made on the nodes, and stays there.
-  if (!result.job.inputs.contains(model::observed_name(beat))) return nullptr;
-  const Observation kind = result.job.problem.beats[beat].of_times();
-  const std::optional<fit::Findings>& found = result.outcome.beats[beat].findings;
-  return found && (kind == Observation::map || kind == Observation::electrodes) ? &*found : nullptr;
+Observation observation_of(const Result& result, int beat, Output kind) {
+  return observable(kind).term(result.job.problem.beats[beat]).observation;
 }
 
-Fields recordings(const Result& result, int beat, std::uint32_t place, const Cells& cells) {
+std::vector<std::string> input_names(const Result& result, int beat, Output kind) {
+  return observable(kind).input_names(result.job.problem.beats[beat], beat);
+}
+
+std::string map_name(int beat, Output kind) {
+  return kind == Output::times ? model::observed_name(beat)
+                               : model::observed_repolarisation_name(beat);
+}
+
+const fit::Findings* findings_of(const Result& result, int beat, Output kind) {
+  if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
+  // A benchmark's recording is made on the nodes, and stays there.
+  if (!result.job.inputs.contains(map_name(beat, kind))) return nullptr;
+  const Observation form = observation_of(result, beat, kind);
+  if (form != Observation::map && form != Observation::electrodes) return nullptr;
+  const BeatOutcome& outcome = result.outcome.beats[beat];
+  if (kind != Output::times && !outcome.repolarisation) return nullptr;
+  const std::optional<fit::Findings>& found =
+      kind == Output::times ? outcome.findings : outcome.repolarisation.value().findings;
+  return found ? &*found : nullptr;
+}
+
+Fields recordings(const Result& result, int beat, Output kind, std::uint32_t place,
+                  const Cells& cells) {
   const model::Beat& given = result.job.problem.beats[beat];
-  const std::string recorded = model::recorded_name(given, beat);
+  const std::vector<std::string> names = input_names(result, beat, kind);
   const auto piece = [&](const std::string& name) {
     return result.input(fitted_input(result, beat, name), place);
   };
-  if (given.listed()) return {{recorded, piece(recorded).to_vector<double>()}};
+  if (kind == Output::times ? given.listed() : given.of_repolarisation() == Observation::electrodes)
+    return {{names.front(), piece(names.front()).to_vector<double>()}};
   Fields inputs;
-  for (const std::string& name : {recorded, model::weights_name(beat), model::pixels_name(beat)}) {
+  for (const std::string& name : names) {
     if (result.job.inputs.contains(name)) inputs[name] = owned_values(piece(name), cells, name);
   }
   return inputs;
 }
 
 /// Calls visit(cells, loss, times) for each block, on several threads.
-void for_each_loss(const Result& result, int beat, const Canvases& canvases, int threads,
-                   const auto& visit) {
+void for_each_loss(const Result& result, int beat, Output kind, const Canvases& canvases,
+                   int threads, const auto& visit) {
   const model::Problem& problem = result.job.problem;
-  const Canvas& activation = canvases.at(model::activation_name(beat));
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
     const Cells cells = result_cells(result, place);
-    const Fields inputs = recordings(result, beat, place, cells);
-    const model::TimeLoss loss(problem, beat, cells, inputs);
+    const Fields inputs = recordings(result, beat, kind, place, cells);
+    const model::TimeLoss loss(problem, beat, cells, inputs, kind);
     Values times;
-    cells.for_each(loss.reads_ghosts() ? cells.padded() : cells.owned(),
-                   [&](Index cell, auto) { times.push_back(activation[problem.grid.wrap(cell)]); });
+    for (const std::string& name : observable(kind).compared_names(problem.beats[beat], beat)) {
+      const Canvas& map = canvases.at(name);
+      cells.for_each(loss.reads_ghosts() ? cells.padded() : cells.owned(),
+                     [&](Index cell, auto) { times.push_back(map[problem.grid.wrap(cell)]); });
+    }
     visit(cells, loss, times);
   });
+}
+
+/// The first of the beat's recordings that is a map, if a part of it was held out.
+std::optional<Output> held_out_map(const Result& result, int beat) {
+  if (!(result.job.problem.beats[beat].held_out > 0)) return std::nullopt;
+  for (const Output kind : timed_outputs) {
+    if (findings_of(result, beat, kind) != nullptr &&
+        observation_of(result, beat, kind) == Observation::map)
+      return kind;
+  }
+  return std::nullopt;
 }
 
 std::string_view role_of(const Residual& point, bool set_aside) {
@@ -71,22 +106,32 @@ std::string name_of(const Residual& point, const model::Problem& problem, bool e
 
 }  // namespace
 
-std::optional<std::string> residuals_csv(const Result& result, int beat, const Canvases& canvases,
-                                         int threads) {
-  const fit::Findings* found = findings_of(result, beat);
+std::string residuals_name(int beat, Output kind) {
+  return fmt::format("residuals_{}{}.csv", kind == Output::times ? "" : "repolarisation_", beat);
+}
+
+std::optional<std::string> residuals_csv(const Result& result, int beat, Output kind,
+                                         const Canvases& canvases, int threads) {
+  const fit::Findings* found = findings_of(result, beat, kind);
   if (found == nullptr) return std::nullopt;
   const model::Problem& problem = result.job.problem;
-  const auto& recording = problem.beats[beat].recording;
-  const bool electrodes = problem.beats[beat].observation == Observation::electrodes;
-  const bool all = recording ? std::cmp_less_equal(recording->points, most_electrodes) : electrodes;
+  const model::Beat& given = problem.beats[beat];
+  const bool electrodes = observation_of(result, beat, kind) == Observation::electrodes;
+  bool all = electrodes;
+  if (kind != Output::times) {
+    all = all || std::cmp_less_equal(model::tissue_cells(problem), most_electrodes);
+  } else if (given.recording) {
+    all = std::cmp_less_equal(given.recording->points, most_electrodes);
+  }
   const auto aside = [&](const Residual& point) {
     return std::ranges::binary_search(found->set_aside, point.point);
   };
-  const double clock = problem.beats[beat].clock;
+  const double clock = kind == Output::times || given.shifts_repolarisation() ? given.clock : 0;
+  const model::Alignment alignment{result.outcome.beats[beat].offset - given.clock};
   std::mutex mutex;
   std::vector<Residual> points;
-  for_each_loss(result, beat, canvases, threads, [&](auto& cells, auto& loss, auto& times) {
-    auto own = loss.residuals(times, result.outcome.beats[beat].offset - clock, cells.owned());
+  for_each_loss(result, beat, kind, canvases, threads, [&](auto& cells, auto& loss, auto& times) {
+    auto own = loss.residuals(times, loss.offset_in(alignment), cells.owned());
     std::erase_if(own, [&](const Residual& point) { return !all && !aside(point); });
     const std::lock_guard lock(mutex);
     points.insert(points.end(), own.begin(), own.end());
@@ -105,9 +150,7 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, const C
 }
 
 bool holds_out_of_map(const Result& result, int beat) {
-  const model::Beat& settings = result.job.problem.beats[beat];
-  return findings_of(result, beat) != nullptr && settings.held_out > 0 &&
-         settings.observation == Observation::map;
+  return held_out_map(result, beat).has_value();
 }
 
 void note_lost_points(Result& result, int beat, const PieceLost& lost) {
@@ -118,14 +161,15 @@ void note_lost_points(Result& result, int beat, const PieceLost& lost) {
 
 void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads) {
   const model::Problem& problem = result.job.problem;
+  const Output kind = held_out_map(result, beat).value();
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
     const Cells cells = result_cells(result, place);
     const auto read = [&](const std::string& name) {
       if (!result.job.inputs.contains(name)) return Values();
       return owned_values(result.input(fitted_input(result, beat, name), place), cells, name);
     };
-    const Values times = read(model::observed_name(beat));
-    const Values pixels = read(model::pixels_name(beat));
+    const Values times = read(map_name(beat, kind));
+    const Values pixels = kind == Output::times ? read(model::pixels_name(beat)) : Values();
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
       if (std::isnan(times[i])) return;
       const std::uint64_t pixel =

@@ -1,6 +1,7 @@
 // A fit's recorded points beside its result: their residuals, and the part that each played.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -8,10 +9,15 @@
 
 namespace adhex::formats {
 
-/// The text of "residuals_<beat>.csv", if the beat is a fit's and has recorded times. A map with
-/// over most_electrodes pixels lists only those that were set aside.
-std::optional<std::string> residuals_csv(const Result& result, int beat, const Canvases& canvases,
-                                         int threads);
+/// Those whose recordings are points with a time each.
+inline constexpr std::array timed_outputs{model::Output::times, model::Output::repolarisation};
+
+std::string residuals_name(int beat, model::Output kind);
+
+/// That file's text, if the beat is a fit's and has such a recording. A map with over
+/// most_electrodes pixels lists only those that were set aside.
+std::optional<std::string> residuals_csv(const Result& result, int beat, model::Output kind,
+                                         const Canvases& canvases, int threads);
 
 /// Whether the beat is a fit's, and has a map of which a part was held out.
 bool holds_out_of_map(const Result& result, int beat);
