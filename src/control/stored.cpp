@@ -40,6 +40,11 @@ struct Source {
   }
 };
 
+bool is_in_any(const auto& ranges, JobId id) {
+  return std::ranges::any_of(
+      ranges, [id](const auto& range) { return id > range.first && id <= range.second; });
+}
+
 }  // namespace
 
 std::string keys::of(std::string_view prefix, JobId id) {
@@ -147,9 +152,10 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
 }
 
 bool ForgottenRecord::contains(JobId id) const {
-  const auto holds = [id](const auto& range) { return id > range.first && id <= range.second; };
-  return std::ranges::any_of(ranges, holds) && !removed.contains(id);
+  return (is_in_any(ranges, id) || is_in_gap(id)) && !removed.contains(id);
 }
+
+bool ForgottenRecord::is_in_gap(JobId id) const { return is_in_any(gaps, id); }
 
 #define ADHEX_STORED(T)                             \
   template Record to_record(std::string, const T&); \

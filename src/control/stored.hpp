@@ -140,9 +140,13 @@ struct ForgottenRecord {
   std::set<JobId> removed;
   Epoch skipped = 0;       ///< No epoch before the last setback was higher. It is 0 until format 4.
   std::set<JobId> naming;  ///< Jobs that named inputs of which these records know nothing.
-  ADHEX_FIELDS(ranges, removed, skipped, naming)
+  /// Like `ranges`, but skipped without a setback, since the archive might have jobs under them.
+  std::set<std::pair<JobId, JobId>> gaps;
+  std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms)
 
   bool contains(JobId id) const;
+  bool is_in_gap(JobId id) const;
 };
 
 struct ResultRecord {

@@ -7,6 +7,9 @@ namespace {
 constexpr JobId ids_each = 1'000'000;
 constexpr Epoch epochs_each = 10'000;
 constexpr Epoch least_leap = 100;
+/// No records are taken to have used more ids than this since any copy of them that is restored.
+constexpr JobId most_unknown_ids = ids_each * least_leap / 2;
+constexpr JobId least_gap = 500'000;
 
 }  // namespace
 
@@ -26,8 +29,9 @@ void Forgotten::infer_from(JobId last_id) {
 /// Two setbacks that know nothing of each other can have one number, hence the random part.
 Record Forgotten::add(const Record& setback, JobId known, const std::set<JobId>& incomplete) {
   const JobId number = control::keys::id_in(setback.key);
-  const JobId offset = host_.random() % (ids_each * least_leap / 2);
-  recorded_.ranges.emplace_back(known, std::max(known, number * ids_each + offset));
+  const JobId offset = host_.random() % most_unknown_ids;
+  recorded_.ranges.emplace_back(known,
+                                std::max(known + most_unknown_ids, number * ids_each) + offset);
   recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);
   if (!setback.value.empty()) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
@@ -38,6 +42,21 @@ Record Forgotten::add(const Record& setback, JobId known, const std::set<JobId>&
     }
   }
   return control::to_record(control::keys::forgotten, recorded_);
+}
+
+/// The records that old disks have replaced may have skipped from the same id, hence the random
+/// part.
+JobId Forgotten::add_gap(JobId known, JobId highest) {
+  const JobId end = std::max(known, highest) + least_gap + host_.random() % least_gap;
+  recorded_.gaps.emplace(known, end);
+  recorder_.change({{control::to_record(control::keys::count, end),
+                     control::to_record(control::keys::forgotten, recorded_)}});
+  return end;
+}
+
+void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms) {
+  recorded_.gaps.insert(other.gaps.begin(), other.gaps.end());
+  recorded_.skipped_terms += terms;
 }
 
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }

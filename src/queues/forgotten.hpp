@@ -21,6 +21,10 @@ class Forgotten {
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
   /// Of the `incomplete` jobs these records may lack some inputs: a cotangent, or all.
   Record add(const Record& setback, JobId known, const std::set<JobId>& incomplete);
+  /// Records a gap from the id `known` to far above `highest`. Returns its end, the new last id.
+  JobId add_gap(JobId known, JobId highest);
+  /// Takes over the gaps of other records, and skips `terms`. The next add_gap() records that.
+  void pass(const control::ForgottenRecord& other, std::uint64_t terms);
   JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
   /// 0 for a job that came after the last setback.
   Epoch skipped(JobId id) const { return id <= last_id() ? recorded_.skipped : 0; }

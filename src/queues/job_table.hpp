@@ -86,6 +86,9 @@ class JobTable {
   void abandon(JobId id);
   void remove(JobId id);
   void remove_forgotten(JobId id);
+  /// The next job's id is far above the last, and above `highest`. Those between count as
+  /// forgotten.
+  void skip_ids(JobId highest = 0) { last_id_ = forgotten_.add_gap(last_id_, highest); }
 
   const std::map<JobId, control::JobRecord>& kept() const { return kept_; }
   placement::LiveJobs& live() { return live_; }

@@ -148,14 +148,42 @@ def test_old_disks_give_no_id_that_the_archive_knows(job, tmp_path):
         assert int(cluster.submit(job)) > int(later)
 
 
-def test_an_id_that_was_given_again_while_the_archive_failed_keeps_its_last_job(job, tmp_path):
+def test_old_disks_give_no_id_twice_while_the_archive_fails(job, tmp_path):
+    digests = dict([roll_back_past_a_job(job, tmp_path)])
+    shutil.copytree(tmp_path / "c/nodes", tmp_path / "snapshot")
+    for seed in 3, 4, 5:
+        shutil.rmtree(tmp_path / "c/nodes")
+        shutil.copytree(tmp_path / "snapshot", tmp_path / "c/nodes")
+        (tmp_path / "archive").rename(tmp_path / "away")
+        with lasting_cluster(tmp_path / "c", 3) as cluster:
+            made = cluster.submit(write_job(tmp_path / f"other{seed}", seed=seed))
+            assert made not in digests
+            digest = cluster.result(made, tmp_path / f"out{seed}")["digest"]
+            (tmp_path / "away").rename(tmp_path / "archive")
+            catch_up(cluster)
+            assert set(cluster.json("status")["forgotten"]) == set(digests)
+            digests[made] = digest
+    # The next leader keeps the archive too.
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        made = cluster.submit(job)
+        digests[made] = cluster.result(made, tmp_path / "last")["digest"]
+        catch_up(cluster)
+        lose_every_machine(cluster)
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        assert restore(cluster)["restored"] == 6
+        for made, digest in digests.items():
+            assert cluster.result(made, tmp_path / f"back{made}")["digest"] == digest
+
+
+def test_an_id_that_was_given_again_without_the_archive_keeps_its_last_job(job, tmp_path):
     later, _ = roll_back_past_a_job(job, tmp_path)
-    (tmp_path / "archive").rename(tmp_path / "away")
+    file = tmp_path / "c/cluster.toml"
+    text = file.read_text()
+    file.write_text(text.replace("archive = ", "# archive = "))
     with lasting_cluster(tmp_path / "c", 3) as cluster:
         assert cluster.submit(write_job(tmp_path / "other", seed=3)) == later
         digest = cluster.result(later, tmp_path / "other/out")["digest"]
-    (tmp_path / "away").rename(tmp_path / "archive")
-    with lasting_cluster(tmp_path / "c", 3) as cluster:
+    with with_archive(tmp_path / "c", tmp_path / "archive") as cluster:
         catch_up(cluster)
         lose_every_machine(cluster)
     with lasting_cluster(tmp_path / "c", 3) as cluster:

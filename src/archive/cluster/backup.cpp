@@ -88,6 +88,7 @@ std::map<JobId, std::vector<std::string>> wanted_folders(const ArchiveContents& 
 control::ForgottenRecord forgotten_by(const Backup& backup, const Head& head, JobId last_id) {
   control::ForgottenRecord forgotten = head.forgotten;
   forgotten.naming.clear();
+  forgotten.skipped_terms = 0;  // A restore's own terms are above those of all heads.
   JobIds lacking;
   for (const JobId id : backup.lacking) lacking.append(id);
   std::ranges::copy(lacking.ranges, std::back_inserter(forgotten.ranges));

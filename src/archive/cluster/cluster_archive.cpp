@@ -80,6 +80,7 @@ void ClusterArchive::list_then(Callback listed) {
   sweeper_.list([this, listed = std::move(listed)](const std::optional<ArchiveError>& error) {
     if (error) return end_round(error);
     awaited_until_ = {};
+    is_next_id_safe_ = true;
     next_listing_ = context_.host.now() + between_listings;
     listed();
   });
@@ -180,6 +181,13 @@ std::optional<std::string> ClusterArchive::obstacle_to_new_job() const {
   if (has_later_jobs()) return "no job is taken, since " + trouble().value();
   if (context_.host.now() < awaited_until_) return "the new leader is still reading the archive";
   return std::nullopt;
+}
+
+void ClusterArchive::make_next_id_safe() {
+  if (std::exchange(is_next_id_safe_, true)) return;
+  context_.job_table.skip_ids();
+  spdlog::warn("the archive has not been read, so the ids up to {} are skipped",
+               context_.job_table.last_id());
 }
 
 void ClusterArchive::describe(ClusterStatus& status) {

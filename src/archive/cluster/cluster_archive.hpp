@@ -1,7 +1,7 @@
 // The leader's care for a lasting cluster's archive. docs/cluster-archive.md says what users see.
 //
 // The archive never votes: nothing is saved or released because of it, or waits for it to be
-// written. Nothing of it is recorded either. A new leader begins from the last head.
+// written. The records do not say what it has, so a new leader begins from the last head.
 #pragma once
 
 #include "archive/cluster/copier.hpp"
@@ -22,6 +22,9 @@ class ClusterArchive {
   /// Why it may not give out an id, if that is so: the archive may have another job under it. A new
   /// leader waits only briefly for an archive that does not answer.
   std::optional<std::string> obstacle_to_new_job() const;
+  /// Call it before a job gets its id. No leader can tell that all disks are old copies, so one
+  /// that has not read the archive first skips the ids that it may have.
+  void make_next_id_safe();
   void recall(JobId id, Archive::Done done) { recaller_.recall(id, std::move(done)); }
   void describe(ClusterStatus& status);
   void describe(JobStatus& status) const;
@@ -50,6 +53,7 @@ class ClusterArchive {
   Recaller recaller_{context_};
   std::optional<Head> found_;  ///< Until the copier has begun from it.
   bool has_begun_ = false;
+  bool is_next_id_safe_ = false;
   bool is_in_round_ = false;
   Hash gist_;               ///< At the start of the last round.
   Duration awaited_until_;  ///< By new jobs, unless the archive answers sooner.

@@ -5,7 +5,8 @@ namespace adhex::archive {
 Heads::Heads(const ClusterContext& context, std::uint64_t term)
     : job_table_(context.job_table),
       archive_(context.open(context.location, cluster_key)),
-      last_{term, 0, context.publisher.life().id} {}
+      last_{term + job_table_.forgotten().recorded().skipped_terms, 0,
+            context.publisher.life().id} {}
 
 void Heads::look(Archive::Done done) {
   archive_->list([this, done = std::move(done)](std::vector<std::string> names, const auto& error) {
@@ -51,6 +52,8 @@ void Heads::read_first_sound(std::vector<HeadName> names, Archive::Done done) {
 /// Terms alone can't tell, since those of old disks pass the archive's after a restart or two, or
 /// once they have met a node of a restored cluster.
 void Heads::judge(Head latest) {
+  const bool is_ahead = owner_ == Owner::later_records || latest.last_id > job_table_.last_id();
+  if (is_ahead && has_gone_on_without(latest)) take_over(latest);
   has_later_jobs_ = latest.has_given(job_table_.last_id() + 1);
   if (latest.last_id > job_table_.last_id() && latest.has_given(latest.last_id))
     owner_ = Owner::later_records;
@@ -60,6 +63,25 @@ void Heads::judge(Head latest) {
   } else {
     established_.reset();
   }
+}
+
+/// Whether these records took jobs while they could not read the archive, and its head knows
+/// nothing of that. A head with other setbacks may be that of a restored cluster, which keeps the
+/// archive.
+bool Heads::has_gone_on_without(const Head& latest) const {
+  const control::ForgottenRecord& ours = job_table_.forgotten().recorded();
+  return latest.last_id > 0 && latest.forgotten.ranges == ours.ranges &&
+         !std::ranges::includes(latest.forgotten.gaps, ours.gaps);
+}
+
+/// The archive's later jobs then count as forgotten, so they stay, and a restore brings back both
+/// those and ours. Our heads have its gaps too, so its writer would not take the archive back.
+void Heads::take_over(const Head& latest) {
+  const std::uint64_t term = std::max(last_.term, heads_among(listed_).front().term + 1);
+  job_table_.forgotten().pass(latest.forgotten, term - last_.term);
+  job_table_.skip_ids(latest.last_id);
+  last_.term = term;
+  owner_ = Owner::this_leader;
 }
 
 void Heads::write(const Head& head, Archive::Done done) {

@@ -2,7 +2,8 @@
 //
 // An archive belongs to one life of one cluster, and there to the highest term. Terms grow through
 // restores too. So a cluster that was made afresh, or one that a restored cluster has replaced,
-// changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back.
+// changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back,
+// unless it has taken jobs of its own since. It then skips the archive's ids and keeps their jobs.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -29,8 +30,10 @@ class Heads {
  private:
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);
   void judge(Head latest);
+  bool has_gone_on_without(const Head& latest) const;
+  void take_over(const Head& latest);
 
-  const queues::JobTable& job_table_;
+  queues::JobTable& job_table_;
   std::unique_ptr<Archive> archive_;
   HeadName last_;  ///< That it has tried to write.
   std::optional<HeadName> established_;

@@ -52,9 +52,10 @@ struct Head {
   std::set<std::string> strangers;     ///< See Sweeper::strangers().
   ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses, strangers)
 
-  /// Whether its records gave this id to a job, and did not skip it in a setback.
+  /// Whether its records have got past this id, and not by a setback.
   bool has_given(JobId id) const {
-    return id <= last_id && (kept.contains(id) || !forgotten.contains(id));
+    return id <= last_id &&
+           (kept.contains(id) || forgotten.is_in_gap(id) || !forgotten.contains(id));
   }
 };
 
