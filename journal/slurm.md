@@ -37,6 +37,9 @@ All on Debian's Slurm 22.05, with each machine a network namespace of one host, 
 | three tasks a machine, with 500 MB for each core | one node with 3 threads and 1,200 MiB |
 | under `salloc`, from a machine outside the allocation | the same digest |
 
+The first two were repeated shortly before 0.4.0, on four cores that 24 other nodes and 200 seeded kills shared. The gradient passed, and so did the kills, 103 of them within a write.
+The fit went on from iterations 6, 7, 8 and 12, each time at the step where it had been told to end. It had reached 120 of 150 when the case's 600 s ran out, so its digest was not compared. Give that case cores of its own.
+
 ## Wrong guesses
 
 - **That srun kills its tasks when a cancelled job sends it SIGTERM,** as its "forcing job termination" suggests. That would leave no time to archive. The tasks were still running 15 s later.

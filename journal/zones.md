@@ -57,6 +57,7 @@ A model wrote and ran all of this, on one busy host.
 | what | outcome |
 |---|---|
 | one of three zones of 24 real nodes destroyed, beside five jobs, 20 seeds | every digest right, no operator; the keepers spread again each time |
+| the same with the seeds 400 to 419, on a build shortly before 0.4.0 and four overloaded cores | all 20 passed |
 | 6 of 24 real nodes with 30 s of notice, all five keepers among them in half of 20 seeds | nothing lost; they left after 3.1 to 8.1 s |
 | the simulator's storms with lost zones and notices, 400 seeds with three zones and 200 with two | no promise broken |
 
