@@ -66,3 +66,16 @@ The paths of the rerun test took about 175 more between the passes, by count. Th
 | the same with the coarse grid, which needs no fine tape | 407 | 394 | 0.97 |
 
 The target is 0.5. The narrower band came at the same time, and the two gains were not measured apart. Three things could each save 25 to 100 MiB a block: shorter segments where nothing is saved, seeds that are made round by round, and checkpoints that lie in the tape's pool.
+
+## On real machines
+[There](sixteen-and-128.md) the first pair gained nothing, and the second was far slower. Change 5 was taken back, since no job may save more rarely than in 0.3.0.
+
+**The second pair lacked disk, and not memory as we had guessed.** We ran the leader and the driver's planner at the true sizes. The real jobs had saved at rounds that show segments of 11, and their forward pass had counted for 18%. The last row gives both.
+
+| a job's share of each node | rounds in a segment | checkpoints | forward rounds computed, for 1,000 |
+|---|---|---|---|
+| all its memory, and 2.5 to 7 GB of disk | 32 | 31 | 1,992 |
+| half, and 3.5 GB | 16 | 62 | 1,992 |
+| half, and 2.5 GB or less | 11 | 4 | **4,672** |
+
+A job got half of the free disk that each node had last reported. It starts just as another ends, so that report still counted both earlier jobs' saves as used.
