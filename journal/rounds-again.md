@@ -17,7 +17,7 @@ We had expected about 70 s, and so cut the clients off too soon. A first job was
 An earlier start was lost by our own mistake. The cluster's file listed each host with its port, which then becomes part of the node's name, and we gave `--name` the bare host. Such nodes log each other's names, and never find a leader.
 
 ## The chain that sets the pace
-The first job moved once, after about 20 s, from a machine at 39% of its speed. These are the 103 s from there on.
+The first job moved once, after 17 s, from a machine at 39% of its speed to the spare. These are the 103 s from there on.
 
 | on the chain | seconds |
 |---|---|
@@ -28,7 +28,7 @@ The first job moved once, after about 20 s, from a machine at 39% of its speed. 
 | from a task's end until its packet is sent | 0.6 |
 | a ready task waits for a thread | 0.5 |
 
-- **One machine had 71 s of the chain.** Its threads were off their cores for 43% of their time in stages, and 48 of those 116 thread-seconds were in stages that lost over 10 ms. The calmest machines lost 12 or 13%, mostly in bits of under 3 ms.
+- **The former spare had 71 s of the chain, and no second move was planned.** Its threads were off their cores for 43% of their time in stages, and 48 of those 116 thread-seconds were in stages that lost over 10 ms. The calmest machines lost 12 or 13%, mostly in bits of under 3 ms.
 - **The chain's block had 1.2 to 2.1 threads.** In reverse the busiest machine had about 3 of its 4 threads in tasks, and the mean one about 2.
 - Sending and waking are 1% of the chain, so a quicker event thread has little to give on such a day. The median packet took 2.3 to 4.1 ms, by its size, and one in a hundred took over 17 ms.
 
