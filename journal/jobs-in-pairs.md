@@ -79,3 +79,17 @@ The target is 0.5. The narrower band came at the same time, and the two gains we
 | half, and 2.5 GB or less | 11 | 4 | **4,672** |
 
 A job got half of the free disk that each node had last reported. It starts just as another ends, so that report still counted both earlier jobs' saves as used.
+The reports themselves were not logged, so that last step is inferred.
+
+**Why the first pair gained nothing.** A discrete-event model of those machines, which replays their recorded speeds, gave these seconds for each gradient, as means of 12 seeds. It knows no memory and no disks.
+For half the memory we guessed 1.4 times the ghosts' bytes, since fewer are kept for the recomputation, and 1.5 times the saves'.
+
+| | with short dips in speed | with long slow spells | real |
+|---|---|---|---|
+| one at a time on 16 machines | 57.5 | 56.7 | 63 |
+| a pair, if half the memory cost nothing | 51.9 | 52.3 | |
+| a pair | 58.0 | 59.8 | 63 |
+| each job on 8 machines of its own | **46.6** | **49.7** | not run |
+
+In that model the filled waits gain a tenth, and the extra bytes take it back. On machines of its own a job waits for the slowest of 8, and sends 0.7 of a paired job's ghosts.
+Our first trial had judged that design by when its later job ended, which counts machines as idle that a queue would use.
