@@ -163,6 +163,40 @@ def test_a_second_wave_on_its_own_clock(truth: Array) -> None:
         refusal(scored(form(second), twice, time=time), "repeated-activation")
 
 
+@pytest.mark.parametrize("duration", [2.5, 4, 5])
+def test_a_run_may_end_soon_after_a_stimulus_that_fired_its_cells(duration: float) -> None:
+    """No row of this plane front happens to cross in the run's last steps."""
+    edge = {"lo": [0, 0, 0], "hi": [3, 9, 9], "duration": 2, "amplitude": 0.5}
+    job = sheet(
+        grid={"shape": [40, 4, 1], "spacing": 0.25},
+        time={"dt": 0.025, "duration": duration},
+        tissue={"sigma_l": 0.3, "sigma_t": 0.15},
+        beat=[{"stimulus": [edge]}],
+    )
+    assert np.isfinite(activation(job)[14]).all()
+    tiny = pace((5, 0.5, 0), radius=0.1)
+    refusal(job | {"beat": [{"stimulus": [tiny]}]}, "no-capture", "--threads=1")
+
+
+@pytest.mark.parametrize(
+    ("model", "sound", "wrong"),
+    [
+        ("mitchell-schaeffer", {"v": 1.3, "h": -0.01}, {"v": -85}),
+        ("mitchell-schaeffer", {"h": 0.8}, {"h": 80}),
+        ("aliev-panfilov", {"w": 2.5}, {"v": 20}),
+        ("ten-tusscher", {"v": 60, "na_i": 14, "ca_ss": 2}, {"v": -85_000}),
+    ],
+)
+def test_an_initial_state_in_other_units(model: str, sound: Keys, wrong: Keys) -> None:
+    job = sheet(model={"name": model}, accept=["coarse-grid", "coarse-step"])
+    check(job | {"beat": [{"initial": sound}]})
+    ((state, value),) = wrong.items()
+    field = np.zeros(SHAPE)
+    field[-1, -1] = value
+    message = refusal(job | {"beat": [{"initial": {state: save(field)}}]}, "units")
+    assert f"the initial state {state} runs from" in message
+
+
 def test_a_few_steps_are_a_trial_run_but_give_no_gradient(truth: Array) -> None:
     few = {"dt": 0.05, "steps": 8}
     assert np.isnan(activation(sheet(time=few))).all()

@@ -57,6 +57,7 @@ class BeatCutter {
   double points_apart() const { return times_.apart(); }
 
   const PlacedElectrodes& electrodes() const { return electrodes_.placed; }
+  const EndStateCutter& states() const { return states_; }
   const std::optional<RepolarisationCutter>& repolarisation() const { return repolarisation_; }
   const Moves& receiver_moves() const { return receiver_moves_; }
   std::uint64_t covered_cells(std::size_t stimulus) const {

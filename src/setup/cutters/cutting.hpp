@@ -66,15 +66,18 @@ class Tally {
 }
 
 /// Emits a field's piece as `input`. `what` says what it holds, should a value not be finite.
-inline void cut_finite(const Field& field, std::string_view what, const std::string& input,
-                       const Block& block) {
+inline Spread cut_finite(const Field& field, std::string_view what, const std::string& input,
+                         const Block& block) {
   Values values = field.read(block.cells, block.cells.owned());
   const auto bad = std::ranges::find_if_not(values, [](double v) { return std::isfinite(v); });
   if (bad != values.end()) {
     reject_value(field, block.cells, block.cells.owned(), bad - values.begin(),
                  fmt::format("has {}, but {} must be finite", *bad, what));
   }
+  Spread spread;
+  for (const double value : values) spread.add(value);
   block.emit(input, Bytes::adopt(std::move(values)));
+  return spread;
 }
 
 }  // namespace adhex::setup

@@ -24,7 +24,8 @@ bool has_end_states(const JobFile& file) {
                              [&](const BeatSpec& beat) { return has_end_states(file, beat); });
 }
 
-EndStateCutter::EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf, const Grid& grid) {
+EndStateCutter::EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf, const Grid& grid)
+    : beat_(beat) {
   if (!has_end_states(file, file.beats[beat])) return;
   const EndStatesSpec& spec = file.beats[beat].states;
   model::EndStates& states = states_.emplace();
@@ -35,6 +36,7 @@ EndStateCutter::EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf,
     if (spec.initial.contains(name) || std::ranges::count(states.differentiated, name) > 0) {
       const FieldSpec usual{"differentiate", state.initial};
       states.initial.push_back(name);
+      spreads_.try_emplace(name);
       initial_.try_emplace(model::initial_name(name, beat),
                            spec.initial.contains(name) ? spec.initial.at(name) : usual, shelf,
                            grid);
@@ -47,8 +49,11 @@ EndStateCutter::EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf,
   }
 }
 
-void EndStateCutter::cut(const Block& block) const {
-  for (const auto& [input, field] : initial_) cut_finite(field, "a state", input, block);
+void EndStateCutter::cut(const Block& block) {
+  for (auto& [state, spread] : spreads_) {
+    const std::string input = model::initial_name(state, beat_);
+    spread.add(cut_finite(initial_.at(input), "a state", input, block));
+  }
   for (const auto& [input, field] : cotangents_) cut_finite(field, "a cotangent", input, block);
 }
 

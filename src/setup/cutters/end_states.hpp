@@ -14,10 +14,14 @@ class EndStateCutter {
   EndStateCutter(const JobFile& file, int beat, ArrayShelf& shelf, const Grid& grid);
 
   const std::optional<model::EndStates>& states() const { return states_; }
-  void cut(const Block& block) const;
+  void cut(const Block& block);
+  /// Of an initial state that the beat has, once all blocks are cut.
+  Spread spread_of(const std::string& state) const { return spreads_.at(state).total(); }
 
  private:
+  int beat_;
   std::optional<model::EndStates> states_;
+  std::map<std::string, Tally> spreads_;
   /// Each under its input's name.
   std::map<std::string, Field> initial_;
   std::map<std::string, Field> cotangents_;

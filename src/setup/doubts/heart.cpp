@@ -37,6 +37,7 @@ class Examination {
       raise(doubt_time_marks(beat));
       raise(doubt_recorded_units(beat));
       raise(doubt_voltage(beat));
+      raise(doubt_initial_states(beat));
     }
     if (tissue_.conducts()) {
       const std::vector<Values> sample = survey_.tissue();

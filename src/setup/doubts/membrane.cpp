@@ -83,6 +83,26 @@ double Membrane::peak() const {
   return highest;
 }
 
+Values Membrane::largest_states() const {
+  constexpr double longest = 1000;  // ms
+  const double dt = std::min(info_.longest_step, 1 / stiffness_);
+  Values state = excited();
+  Values largest(state.size());
+  const auto note = [&](const Values& values) {
+    for (std::size_t i = 0; i < values.size(); ++i)
+      largest[i] = std::max(largest[i], std::abs(values[i]));
+  };
+  note(rest_);
+  for (int step = 0; step * dt < longest && step < most_steps; ++step) {
+    note(state);
+    cell_.step(state.data(), parameters_.data(), dt);
+  }
+  for (std::size_t i = 1; i < state.size(); ++i) {
+    if (!(std::abs(state[i]) <= largest[i])) largest[i] = INFINITY;
+  }
+  return largest;
+}
+
 double Membrane::action_potential(double dt, double longest) const {
   dt = std::max(dt, std::min(info_.longest_step, 1 / stiffness_));
   Values state = excited();

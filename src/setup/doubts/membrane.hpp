@@ -28,6 +28,10 @@ class Membrane {
   /// The highest voltage of a lone cell's action potential.
   double peak() const;
 
+  /// Each state's largest magnitude in that action potential. It is infinite for one, other than
+  /// the voltage, that does not turn back, such as a sum over time.
+  Values largest_states() const;
+
   /// ms: how long a cell stays excited, or `longest` if that is less.
   double action_potential(double dt, double longest) const;
 

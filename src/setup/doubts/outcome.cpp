@@ -22,15 +22,14 @@ bool is_trial_run(const Job& job, const model::Beat& beat) {
          std::ranges::any_of(beat.stimuli, is_on);
 }
 
-/// A run that gives its state to the next may end before a front has had time to leave.
-bool hands_over_early(const model::Problem& problem, const model::Beat& beat) {
+/// Whether the run ends before a front has had time to leave a stimulus.
+bool ends_early(const model::Problem& problem, const model::Beat& beat) {
   constexpr double time_to_leave = 5;  // ms
   const auto is_recent = [&](const model::Stimulus& stimulus) {
     return stimulus.first_step < problem.steps &&
            problem.dt * (problem.steps - stimulus.end_step) < time_to_leave;
   };
-  return beat.states && !beat.states->written.empty() &&
-         std::ranges::any_of(beat.stimuli, is_recent);
+  return std::ranges::any_of(beat.stimuli, is_recent);
 }
 
 std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, std::size_t number) {
@@ -43,15 +42,19 @@ std::optional<Doubt> doubt_capture(const Job& job, const BeatOutcome& outcome, s
                            outcome.trace_rms.value_or(0) < 0.9;
   // A stimulus may well meet refractory tissue there, and there need be none.
   if (beat.states && !beat.states->initial.empty()) return std::nullopt;
-  if (only_traces || is_trial_run(job, beat) || hands_over_early(job.problem, beat) ||
-      outcome.late > 0 || activated > outcome.unactivated ||
-      2 * activated > 3 * job.provenance.appraisal.paced_cells[number]) {
+  // A run that ends early is sound if most paced cells have fired, or if another goes on from its
+  // state.
+  const std::uint64_t paced = job.provenance.appraisal.paced_cells[number];
+  const bool hands_over = beat.states && !beat.states->written.empty();
+  if (ends_early(job.problem, beat) && (hands_over || 2 * activated > paced)) return std::nullopt;
+  if (only_traces || is_trial_run(job, beat) || outcome.late > 0 ||
+      activated > outcome.unactivated || 2 * activated > 3 * paced) {
     return std::nullopt;
   }
   return Doubt{"no-capture",
                fmt::format("the stimuli of beat {} did not capture: they cover {} cells, and only "
                            "{} of {} activated",
-                           number, job.provenance.appraisal.paced_cells[number], activated, cells),
+                           number, paced, activated, cells),
                "Make them stronger, longer or wider, and check that they start within the run"};
 }
 

@@ -358,4 +358,27 @@ std::optional<Doubt> doubt_voltage(const Pacing& pacing) {
                "Scale them to it"};
 }
 
+std::optional<Doubt> doubt_initial_states(const Pacing& pacing) {
+  // A strong stimulus overshoots, and a concentration may build up over many beats.
+  constexpr double leeway_of_voltage = 3;
+  constexpr double leeway_of_others = 10;
+  if (pacing.spec.states.initial.empty()) return std::nullopt;
+  const std::vector<model::StateInfo>& states = equation_of(pacing.problem).info().states;
+  const Values largest = pacing.tissue.membrane().largest_states();
+  for (std::size_t i = 0; i < states.size(); ++i) {
+    if (!pacing.spec.states.initial.contains(states[i].name)) continue;
+    const Spread given = pacing.cutter.states().spread_of(states[i].name);
+    const double limit =
+        (i == 0 ? leeway_of_voltage : leeway_of_others) * std::max(largest[i], 1.0);
+    if (std::max(-given.least, given.most) <= limit) continue;
+    return Doubt{
+        "units",
+        fmt::format("{}: the initial state {} runs from {:.3g} to {:.3g}, but in this "
+                    "model's action potential its size is at most {:.3g}",
+                    pacing.spec.key, states[i].name, given.least, given.most, largest[i]),
+        fmt::format("Scale it to the model, in which it rests at {:g}", states[i].initial)};
+  }
+  return std::nullopt;
+}
+
 }  // namespace adhex::setup

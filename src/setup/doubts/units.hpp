@@ -25,6 +25,9 @@ std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
 /// Doubts recorded traces against the model's voltage.
 std::optional<Doubt> doubt_voltage(const Pacing& pacing);
 
+/// Doubts an initial state that is far from all that a cell of this model goes through.
+std::optional<Doubt> doubt_initial_states(const Pacing& pacing);
+
 /// Conductivities in mS/cm, and lengths in cm where no recording shows it. The tissue conducts.
 std::optional<Doubt> doubt_threshold(const TypicalTissue& tissue);
 /// `sample` has some cells' values of all parameters.
