@@ -19,4 +19,8 @@ The reach is that of the kinks, and at least 1e-10 of the way from rest. An ordi
 
 **Cost.** One more instruction for a vector whose gate is switching. The others have none.
 
+**A second miss lay beside it.** We then let the cell's eight neighbours lift it, so that its peak is smooth, with 1e-6 more amplitude than grazes. Both runs crossed in the same step, yet the gradient of that time was **2.0 bounds** off at 1e-12, with no rerun.
+A time's slopes divide by the voltage's rise in its step, which is tiny there. Only the paths had a term for slow crossings, and plain tissue follows none. Our first two such jobs showed nothing, since they were lifted further ahead of the front.
+The estimate now has a term for the slowest crossing that the loss pulls on, by its share of the gradient's peak. A rerun for any slow crossing would have been simpler, but a stimulus's edge or a scar may well have one.
+
 **Test.** `tests/band/test_grazes.py`.

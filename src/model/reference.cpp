@@ -120,9 +120,9 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     if (pass == ReferencePass::gradient) {
       if (held && sleep) {
         Passage& passage = passages[beat];
-        passage.kinks =
-            find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()), found.by_time,
-                       problem.dt, reach_of_kinks(problem, passage.is_far, passage.amplification));
+        passage.kinks = find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()), run.rises(),
+                                   found.by_time, problem.dt,
+                                   reach_of_kinks(problem, passage.is_far, passage.amplification));
       }
       run.reverse(found);
       std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));

@@ -347,7 +347,7 @@ Routine Block::run(const Reverse& op) {
   if (op.reach_of_kinks > 0) {
     totals_.bands.resize(context_.team.number + 1);
     totals_.bands.back().kinks = model::find_kinks(get(model::activation_name(passes_->beat())),
-                                                   pull, problem_->dt, op.reach_of_kinks);
+                                                   rises(), pull, problem_->dt, op.reach_of_kinks);
   }
   check_registers();  // The saves of this pass rest on all that the seeds were made from.
   const std::span<const double> final_pull = outputs_->on_final_states(pull);

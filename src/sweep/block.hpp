@@ -90,6 +90,8 @@ class Block {
   Routine run(const CarryWeights& op);
   Routine run(const GaugePaths& op);
   void add_weights_left();
+  /// By how much each time comes later for a unit less of voltage.
+  Values rises() const;
   // In block_planted.cpp.
   Routine run(const Plant& op);
   // In block_coarse.cpp.

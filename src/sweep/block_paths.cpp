@@ -11,12 +11,13 @@ const std::string flow_name = "flow";
 /// Each stage costs a round trip to the driver.
 constexpr int exchanges_in_a_stage = 3;
 
-/// By how much each time comes later for a unit less of voltage.
-Values rises_of(const model::Readout& readout, std::span<const model::Sample> samples) {
-  return readout.tangent(samples, std::vector(samples.size(), model::Sample{0, 0, -1, -1}));
-}
-
 }  // namespace
+
+Values Block::rises() const {
+  const std::span<const model::Sample> samples = passes_->samples();
+  return model::Readout(*problem_, passes_->beat(), *cells_)
+      .tangent(samples, std::vector(samples.size(), model::Sample{0, 0, -1, -1}));
+}
 
 Routine Block::run(const FindPaths& op) {
   const int beat = passes_->beat();
@@ -25,9 +26,8 @@ Routine Block::run(const FindPaths& op) {
   co_await pad(times, get(times), vectors);
   model::Paths::Tissue tissue;
   for (std::size_t p = 0; p < tissue.size(); ++p) tissue[p] = stepper_->tissue(p);
-  paths_ = std::make_unique<model::Paths>(
-      *problem_, *cells_, tissue, vectors.padded.at(times),
-      rises_of(model::Readout(*problem_, beat, *cells_), passes_->samples()));
+  paths_ =
+      std::make_unique<model::Paths>(*problem_, *cells_, tissue, vectors.padded.at(times), rises());
   registers_[FindPaths::weights_name] = model::weights_for_paths(get(op.weights), get(times));
   registers_[flow_name] = Values(info_.cells);
   add_weights_left();

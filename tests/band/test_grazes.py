@@ -1,8 +1,9 @@
 """A cell whose voltage peaks so near the threshold that only one of two runs may cross it."""
 
+import numpy as np
 import pytest
 from test_kinks import assert_near_dense
-from test_sleeping import Run, dense
+from test_sleeping import Run, dense, near_dense
 
 CELL = (100, 6, 0)
 
@@ -62,3 +63,24 @@ def test_nor_do_cells_that_sink_through_it_after_their_plateau(tmp_path):
     job = sheet(1e-4) | {"model": {"tau_close": 30}}
     job["time"]["steps"] = 4000
     assert assert_near_dense(tmp_path, job).share < 1
+
+
+def test_a_slow_crossing_just_under_a_smooth_peak_keeps_the_gradients_bound(tmp_path):
+    """Its neighbours lift CELL, so its voltage hardly rises in the step in which it crosses."""
+    alone, ring = np.zeros((2, 120, 12, 1))
+    alone[CELL] = ring[99:102, 5:8] = 1
+    np.save(tmp_path / "alone.npy", alone)
+    np.save(tmp_path / "ring.npy", ring - alone)
+
+    def lifted(amplitude, **score):
+        job = sheet() | {"kind": "gradient" if score else "forward"}
+        lift = {"region": "ring.npy", "start": 43, "duration": 0.1, "amplitude": amplitude}
+        beat = {"stimulus": [*job["beat"][0]["stimulus"], lift]} | score
+        return job | {"time": {"dt": 0.005, "steps": 9500}, "beat": [beat]}
+
+    grazing = 5.384907345869578  # Found by bisection.
+    assert Run(tmp_path, lifted(grazing * (1 - 1e-6))).times[CELL] > 43.4
+    for excess, reruns in (1e-6, 1), (0.1, 0):
+        run = near_dense(tmp_path, lifted(grazing * (1 + excess), cotangent="alone.npy"))
+        assert run.times[CELL] < 43.4
+        assert run.info["dense_reruns"] == reruns

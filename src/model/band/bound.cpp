@@ -9,6 +9,7 @@
 #include "model/numbers/math.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
 namespace {
@@ -115,6 +116,17 @@ double error_of_kinks(const Problem& problem, const Gauges& gauges, const Kinks&
   const double peak = last_stretch / cells_behind(problem, gauges, last_stretch);
   return static_cast<double>(kinks.count) * kinks.largest_pull * change *
          std::max(problem.steps * problem.dt / size.weighed_sum, peak / size.weighed_peak);
+}
+
+/// The relative error of an array, if the last bits of the two voltages of one slow crossing
+/// differ. No entry of that time's gradient is more than the ms that the whole way from rest would
+/// take at its pace. That its terms cancel with those of others is left to error_of_slopes().
+double error_of_slowest(const Problem& problem, const Kinks& kinks, const GradientSize& size) {
+  constexpr double bits = 4;
+  const double threshold = problem.parameters[threshold_parameter].uniform.value();
+  const double way = threshold - equation_of(problem).info().states.front().initial;
+  return bits * last_bit * std::max(way, std::abs(threshold)) / problem.dt *
+         std::min(kinks.slowest, way * kinks.slowest_pulled / size.weighed_peak);
 }
 
 bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
@@ -244,7 +256,8 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
     for (const SleepingBeat& beat : gauges.beats) {
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
       hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
-      slopes += error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
+      slopes += std::max(error_of_slopes(problem, gauges, beat, array) / size.weighed_sum,
+                         error_of_slowest(problem, beat.passage.kinks, size));
       slopes += last_bit * (beat.passage.amplification - 1);
       drift += error_of_drift(problem, gauges, beat.passage, array);
       kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
@@ -349,7 +362,7 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
 Care care_needed(const Problem& problem, Gauges gauges) {
   if (share_of_bound(problem, gauges) <= 1) return Care::least;
   for (SleepingBeat& beat : gauges.beats) {
-    if (beat.passage.is_far) beat.passage.kinks = {};  // The usual band's reach is shorter.
+    if (beat.passage.is_far) beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
     beat.passage.is_far = false;
   }
   return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;

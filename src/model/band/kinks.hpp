@@ -4,6 +4,9 @@
 // to another step, and the gradient jumps there. A crossing that moves past the last step leaves
 // the map. So a beat that slept may be far from its dense run, if a crossing lies nearer to a
 // step's end than the two runs' times agree.
+//
+// A time's slopes also divide by what the voltage rose in its step. Near a smooth peak that is so
+// little that the voltage's last bits count.
 #pragma once
 
 #include <algorithm>
@@ -18,16 +21,22 @@ namespace adhex::model {
 struct Kinks {
   std::uint64_t count = 0;
   double largest_pull = 0;
-  ADHEX_FIELDS(count, largest_pull)
+  /// Of all crossings that the loss pulls on: the largest rise, and the largest square of one times
+  /// its pull. A rise is the ms that a unit of voltage took.
+  double slowest = 0;
+  double slowest_pulled = 0;
+  ADHEX_FIELDS(count, largest_pull, slowest, slowest_pulled)
 
   void add(const Kinks& other) {
     count += other.count;
     largest_pull = std::max(largest_pull, other.largest_pull);
+    slowest = std::max(slowest, other.slowest);
+    slowest_pulled = std::max(slowest_pulled, other.slowest_pulled);
   }
 };
 
 /// Those within `reach` ms of a step's end. `pull` begins with d loss / d times.
-Kinks find_kinks(std::span<const double> times, std::span<const double> pull, double dt,
-                 double reach);
+Kinks find_kinks(std::span<const double> times, std::span<const double> rises,
+                 std::span<const double> pull, double dt, double reach);
 
 }  // namespace adhex::model
