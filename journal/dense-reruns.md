@@ -171,3 +171,9 @@ None of these was built.
 - **A wider band as the remedy.** The error is not what the band cuts, so only equal bits would end it, and a job that rounds its voltage never has those. [A floor 1,000 times lower changed nothing](sleeping-tiles.md).
 - **A dense forward pass alone,** whose times would correct the residuals of a sleeping reverse pass. It would cost about 1.5 in place of 1.95, and needs no estimate of the lead. It is the best lead that is left, but needs a second map in every save.
 - **A second reverse pass with an even residual,** which gives the delays exactly. It costs about as much as the rerun that it would avoid.
+
+## New seeds for 0.4.0
+A model ran 500 new seeds against their dense runs: 200 near fits, 150 steady fronts, 100 hidden paths and 50 hearts. One blew up in its dense run, as it does in 0.3.0.
+The worst result of the others was at **0.14 of its bound.** They are made to be hard, and 296 were rerun. Three of those reruns are owed to the term for [slow crossings](bugs/band-grazes.md), and were needless.
+
+We left the reruns near a fit and at the kinks as they are, and listed them as numerics-10. A crossing that does change its step moves a large gradient by far more than 1e-12, so only a band that measures its own drift could shorten that reach.

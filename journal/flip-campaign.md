@@ -29,3 +29,7 @@ The heap also holds the simulator and its client, and these jobs are tiny, so po
 - The first run with indices showed five wrong results in one job. A child had written through a flipped index into the undisturbed result, which it shared with its parent. That is private now.
 
 Wrong arithmetic was not tried: the moments lie between rounds. Nor were fits, which [have their own flips](resting-vectors.md), or stencil models.
+
+## Again for 0.4.0
+Seeds 1000 to 1249 gave 6,250 flips in the arrays of values. Of these 1,147 mattered, and all were repaired. One named another machine.
+Seeds 21000 to 21999 of `tests/combinations` ran once each on the engine, with no comparison, and none failed a check.
