@@ -17,43 +17,43 @@ namespace adhex::formats {
 namespace {
 
 using model::Observation;
-using model::Output;
 using model::Residual;
 
-Observation observation_of(const Result& result, int beat, Output kind) {
+Observation observation_of(const Result& result, int beat, model::Output kind) {
   return observable(kind).term(result.job.problem.beats[beat]).observation;
 }
 
-std::vector<std::string> input_names(const Result& result, int beat, Output kind) {
+std::vector<std::string> input_names(const Result& result, int beat, model::Output kind) {
   return observable(kind).input_names(result.job.problem.beats[beat], beat);
 }
 
-std::string map_name(int beat, Output kind) {
-  return kind == Output::times ? model::observed_name(beat)
-                               : model::observed_repolarisation_name(beat);
+std::string map_name(int beat, model::Output kind) {
+  return kind == model::Output::times ? model::observed_name(beat)
+                                      : model::observed_repolarisation_name(beat);
 }
 
-const fit::Findings* findings_of(const Result& result, int beat, Output kind) {
+const fit::Findings* findings_of(const Result& result, int beat, model::Output kind) {
   if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
   // A benchmark's recording is made on the nodes, and stays there.
   if (!result.job.inputs.contains(map_name(beat, kind))) return nullptr;
   const Observation form = observation_of(result, beat, kind);
   if (form != Observation::map && form != Observation::electrodes) return nullptr;
   const BeatOutcome& outcome = result.outcome.beats[beat];
-  if (kind != Output::times && !outcome.repolarisation) return nullptr;
+  if (kind != model::Output::times && !outcome.repolarisation) return nullptr;
   const std::optional<fit::Findings>& found =
-      kind == Output::times ? outcome.findings : outcome.repolarisation.value().findings;
+      kind == model::Output::times ? outcome.findings : outcome.repolarisation.value().findings;
   return found ? &*found : nullptr;
 }
 
-Fields recordings(const Result& result, int beat, Output kind, std::uint32_t place,
+Fields recordings(const Result& result, int beat, model::Output kind, std::uint32_t place,
                   const Cells& cells) {
   const model::Beat& given = result.job.problem.beats[beat];
   const std::vector<std::string> names = input_names(result, beat, kind);
   const auto piece = [&](const std::string& name) {
     return result.input(fitted_input(result, beat, name), place);
   };
-  if (kind == Output::times ? given.listed() : given.of_repolarisation() == Observation::electrodes)
+  if (kind == model::Output::times ? given.listed()
+                                   : given.of_repolarisation() == Observation::electrodes)
     return {{names.front(), piece(names.front()).to_vector<double>()}};
   Fields inputs;
   for (const std::string& name : names) {
@@ -63,7 +63,7 @@ Fields recordings(const Result& result, int beat, Output kind, std::uint32_t pla
 }
 
 /// Calls visit(cells, loss, times) for each block, on several threads.
-void for_each_loss(const Result& result, int beat, Output kind, const Canvases& canvases,
+void for_each_loss(const Result& result, int beat, model::Output kind, const Canvases& canvases,
                    int threads, const auto& visit) {
   const model::Problem& problem = result.job.problem;
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
@@ -81,9 +81,9 @@ void for_each_loss(const Result& result, int beat, Output kind, const Canvases& 
 }
 
 /// The first of the beat's recordings that is a map, if a part of it was held out.
-std::optional<Output> held_out_map(const Result& result, int beat) {
+std::optional<model::Output> held_out_map(const Result& result, int beat) {
   if (!(result.job.problem.beats[beat].held_out > 0)) return std::nullopt;
-  for (const Output kind : timed_outputs) {
+  for (const model::Output kind : timed_outputs) {
     if (findings_of(result, beat, kind) != nullptr &&
         observation_of(result, beat, kind) == Observation::map)
       return kind;
@@ -106,11 +106,12 @@ std::string name_of(const Residual& point, const model::Problem& problem, bool e
 
 }  // namespace
 
-std::string residuals_name(int beat, Output kind) {
-  return fmt::format("residuals_{}{}.csv", kind == Output::times ? "" : "repolarisation_", beat);
+std::string residuals_name(int beat, model::Output kind) {
+  return fmt::format("residuals_{}{}.csv", kind == model::Output::times ? "" : "repolarisation_",
+                     beat);
 }
 
-std::optional<std::string> residuals_csv(const Result& result, int beat, Output kind,
+std::optional<std::string> residuals_csv(const Result& result, int beat, model::Output kind,
                                          const Canvases& canvases, int threads) {
   const fit::Findings* found = findings_of(result, beat, kind);
   if (found == nullptr) return std::nullopt;
@@ -118,7 +119,7 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, Output 
   const model::Beat& given = problem.beats[beat];
   const bool electrodes = observation_of(result, beat, kind) == Observation::electrodes;
   bool all = electrodes;
-  if (kind != Output::times) {
+  if (kind != model::Output::times) {
     all = all || std::cmp_less_equal(model::tissue_cells(problem), most_electrodes);
   } else if (given.recording) {
     all = std::cmp_less_equal(given.recording->points, most_electrodes);
@@ -126,7 +127,8 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, Output 
   const auto aside = [&](const Residual& point) {
     return std::ranges::binary_search(found->set_aside, point.point);
   };
-  const double clock = kind == Output::times || given.shifts_repolarisation() ? given.clock : 0;
+  const double clock =
+      kind == model::Output::times || given.shifts_repolarisation() ? given.clock : 0;
   const model::Alignment alignment{result.outcome.beats[beat].offset - given.clock};
   std::mutex mutex;
   std::vector<Residual> points;
@@ -161,7 +163,7 @@ void note_lost_points(Result& result, int beat, const PieceLost& lost) {
 
 void paint_held_out(const Result& result, int beat, const Canvas& canvas, int threads) {
   const model::Problem& problem = result.job.problem;
-  const Output kind = held_out_map(result, beat).value();
+  const model::Output kind = held_out_map(result, beat).value();
   parallel_for(problem.blocks.size(), threads, [&](std::size_t place) {
     const Cells cells = result_cells(result, place);
     const auto read = [&](const std::string& name) {
@@ -169,7 +171,7 @@ void paint_held_out(const Result& result, int beat, const Canvas& canvas, int th
       return owned_values(result.input(fitted_input(result, beat, name), place), cells, name);
     };
     const Values times = read(map_name(beat, kind));
-    const Values pixels = kind == Output::times ? read(model::pixels_name(beat)) : Values();
+    const Values pixels = kind == model::Output::times ? read(model::pixels_name(beat)) : Values();
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
       if (std::isnan(times[i])) return;
       const std::uint64_t pixel =
