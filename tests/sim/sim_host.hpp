@@ -64,6 +64,13 @@ class SimHost final : public Host {
 
   /// A task takes its cost times this, give or take a half.
   double slowness = 1;
+  /// If set, the machine wants a tenth of its core, and its host steals this share of that.
+  std::optional<double> stolen_share;
+  std::optional<Usage> usage() override {
+    if (!stolen_share) return std::nullopt;
+    const double wanted = seconds(now()) / 10;
+    return Usage{.event_own = wanted * (1 - *stolen_share), .stolen = wanted * *stolen_share};
+  }
   /// So many of the next tasks that have an `overdue` callback never end.
   int tasks_to_hang = 0;
 

@@ -256,6 +256,38 @@ TEST(AFirstJob, OfALargeClusterSoonKnowsItsSlowMachines) {
               testing::Not(testing::Contains("n105")));
 }
 
+TEST(AFirstJob, LeavesOutAMachineWhoseTrialsAreQuickButWhoseHostStealsItsTime) {
+  for (const NodeName robbed : {"n3", "n6"}) {
+    FakeCluster cluster({.nodes = 10, .keepers = 1, .tries_speeds = true});
+    cluster.world.host(robbed).stolen_share = 0.65;
+    cluster.world.run_for(30s);
+    const JobId id = cluster.submit(alice, job_taking(60, {2, 2, 2}));
+    EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes,
+                testing::Not(testing::Contains(robbed)));
+  }
+}
+
+TEST(AWideJob, BlamesALinkOnlyOnceItsFirstSecondsAreOver) {
+  FakeCluster cluster({.nodes = 81});
+  cluster.stage.duty = 0.3;
+  const JobId id = cluster.submit(alice, job_taking(200, {5, 4, 4}));
+  const std::vector<NodeName> nodes = cluster.start_of(id).assignment.placement.nodes;
+  const auto complain_for = [&](Duration time) {
+    for (; time > 0s; time -= 500ms) {
+      for (const int witness : {1, 2}) {
+        control::send(cluster.world.host(nodes[witness]), cluster.leader(),
+                      control::HealthReport{.slow_links = {nodes[3]}});
+      }
+      cluster.world.run_for(500ms);
+    }
+  };
+  complain_for(10s);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+  complain_for(20s);
+  EXPECT_THAT(cluster.start_of(id, 2).assignment.placement.nodes,
+              testing::Not(testing::Contains(nodes[3])));
+}
+
 TEST(AJobBesideManyTinyOnes, HasTheDiskForAllItsCheckpoints) {
   FakeCluster cluster({.nodes = 2, .threads = 32, .keepers = 1});
   const Job job = job_taking(5, {1, 1, 1});
