@@ -16,6 +16,9 @@ constexpr Duration hangs_last = 5min;
 constexpr int least_witnesses = 2;
 /// Any less, and a job that stalls for another reason would have a slow link count for too much.
 constexpr double least_pace = 0.1;
+/// As an epoch begins, nodes touch fresh memory and open links, and so answer late. Among many,
+/// some would always be blamed for that.
+constexpr Duration wide_jobs_settle = 12s;
 
 }  // namespace
 
@@ -121,15 +124,20 @@ std::set<NodeName> SickNodes::blamed_links() const {
 void SickNodes::judge_links(const std::set<NodeName>& blamed) {
   std::map<NodeName, double> paces;
   for (const NodeName& node : blamed) paces[node] = 1;
+  std::set<NodeName> excused;
   for (const JobLoad& job : loads_()) {
+    const bool settles = job.nodes.size() > crowd::few && job.running_since &&
+                         host_.now() - *job.running_since < wide_jobs_settle;
     for (const NodeName& node : job.nodes) {
       if (blamed.contains(node)) {
         paces[node] = std::min(paces[node], std::max(job.busiest, least_pace));
+        if (settles) excused.insert(node);
       } else if (job.running_since && job.nodes.size() > least_witnesses) {
         members_.health(node).acquit_link_if_blamed_after(*job.running_since);
       }
     }
   }
+  for (const NodeName& node : excused) paces.erase(node);
   for (const auto& [node, pace] : paces) members_.health(node).blame_link(host_.now(), pace);
 }
 
