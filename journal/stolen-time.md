@@ -30,3 +30,6 @@ A node lags below 0.7. Such nodes then compete for the spares with the robbed on
 - Rank the nodes to relieve by how busy they are, and count a thin front's fixed costs.
 - Keep a tenth of a large cluster spare.
 - Let blocks that stay keep their coefficients and tapes in a move.
+
+## What was then changed
+A machine of one core now weighs its trials by its stolen time, and no link is blamed in the first 12 s of an epoch on over 64 nodes. Each has a test that fails without it. **Neither has been timed on real machines.**

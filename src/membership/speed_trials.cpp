@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 
 namespace adhex::membership {
 namespace {
@@ -17,6 +18,11 @@ constexpr int early_reports = 5;
 /// Its first report is ready as it joins, and is the median of so many trials.
 constexpr std::size_t trials_before_joining = 4;
 constexpr Duration between_those = 150ms;
+/// What each tick leaves of the stolen time, which so counts for about ten seconds.
+constexpr double memory_of_stolen_time = 0.95;
+/// The system counts in hundredths of a second, so a share of less than this is chance.
+constexpr double least_wanted_seconds = 0.2;
+constexpr double most_stolen_share = 0.75;
 
 }  // namespace
 
@@ -40,15 +46,37 @@ void SpeedTrials::prepare_to_join() {
   host_.after(between_those, lifetime_.bind([this] { prepare_to_join(); }));
 }
 
+void SpeedTrials::read_stolen_time() {
+  // What slowdown_by_host() infers is known to hold only for machines of one core.
+  if (host_.threads() > 1 || settings_.single_machine) return;
+  const std::optional<Usage> usage = host_.usage();
+  if (!usage) return;
+  const double own = usage->pool + usage->event_own + usage->event_system + usage->background;
+  const CoreTime now{usage->stolen, usage->stolen + own + usage->other_processes};
+  const CoreTime last = std::exchange(last_read_, now).value_or(now);
+  lately_ = {lately_.stolen * memory_of_stolen_time + now.stolen - last.stolen,
+             lately_.wanted * memory_of_stolen_time + now.wanted - last.wanted};
+}
+
+/// An idle machine waits for its host at every waking, so it loses a far larger share than it will
+/// at work. That is about the cube of it. It counts twice, since the machine's network then takes
+/// more of what is left.
+double SpeedTrials::slowdown_by_host() const {
+  const double share = lately_.stolen / std::max(lately_.wanted, least_wanted_seconds);
+  const double left = 1 - std::pow(std::clamp(share, 0.0, most_stolen_share), 3);
+  return 1 / (left * left);
+}
+
 void SpeedTrials::report() {
   if (unreported_.empty() || !joiner_.admitted()) return;
   std::ranges::sort(unreported_);
-  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2]});
+  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2] * slowdown_by_host()});
   unreported_.clear();
   ++reports_;
 }
 
 void SpeedTrials::tick() {
+  read_stolen_time();
   const control::ClusterState& state = tree_.state();
   if (!joiner_.admitted() || state.single_machine() || tree_.is_filling()) return;
   if (std::exchange(term_, state.leader().term) != state.leader().term) pauses_.reset();

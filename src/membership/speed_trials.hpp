@@ -1,6 +1,9 @@
 // A node that has no blocks times a short, fixed computation on all its threads now and then. So
 // the leader knows which machines are slow before it places a job, and learns when a machine that
 // it has relieved is quick again. A node that has blocks is measured by them.
+//
+// A crowded host lets a virtual machine that has just woken run for as long as a trial takes. So a
+// trial is also weighed by the time that the host has lately stolen from the machine.
 #pragma once
 
 #include "control/local_services.hpp"
@@ -19,6 +22,8 @@ class SpeedTrials {
   void report();
   void tick();
   void run_trial();
+  void read_stolen_time();
+  double slowdown_by_host() const;
 
   Host& host_;
   const control::NodeSettings& settings_;
@@ -35,6 +40,13 @@ class SpeedTrials {
   std::vector<double> unreported_;  ///< The seconds of trials.
   std::int64_t reports_ = 0;
   bool is_warm_ = false;
+  /// Seconds of the machine's core.
+  struct CoreTime {
+    double stolen = 0;
+    double wanted = 0;  ///< Stolen or used.
+  };
+  std::optional<CoreTime> last_read_;
+  CoreTime lately_;
   Lifetime lifetime_;
 };
 
