@@ -164,6 +164,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The main job against 0.3.0, as changes arrive](main-job-runs.md)
 - [Sixteen real machines, against 0.3.0](sixteen-machines.md)
 - [16 and 128 real machines, against 0.3.0](sixteen-and-128.md)
+- [The final runs of 0.4.0 on machines of 4 cores](final-runs.md)
 - [What sixteen machines still wait for](rounds-again.md)
 - [The baseline](baseline.md)
 - [Inputs for the Larchmont run and its stand-ins](larchmont-inputs.md)
