@@ -1,6 +1,6 @@
 """Writes an archive for the tests beside it: make.py KIND-N.tar.xz.
 
-KIND is format, busy or fitting. Run it with PYTHONPATH=tests/support.
+KIND is format, busy, fitting or archived. Run it with PYTHONPATH=tests/support.
 ADHEX_PROGRAM is the release that stores.
 Once a format has been released its archives stay as they are, and a new format gets new ones.
 """
@@ -16,6 +16,7 @@ import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
+from archived import leave_an_archive
 from busy import keep_busy
 from fitting import keep_fitting
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
@@ -79,6 +80,10 @@ if __name__ == "__main__":
     target = Path(__file__).with_name(sys.argv[1])
     with tempfile.TemporaryDirectory() as folder:
         kinds = {"format": use, "busy": keep_busy, "fitting": keep_fitting}
-        make(Path(folder), kinds[target.name.split("-")[0]])
+        kind = target.name.split("-")[0]
+        if kind == "archived":
+            leave_an_archive(Path(folder))
+        else:
+            make(Path(folder), kinds[kind])
         with tarfile.open(target, "w:xz") as archive:
             archive.add(folder, ".", filter=published)

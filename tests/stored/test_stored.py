@@ -15,17 +15,18 @@ def replace_in(file: Path, old: bytes, new: bytes) -> None:
     file.write_bytes(content.replace(old, new, 1))
 
 
-@pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in (1, 2, 3, 4)])
+@pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in (1, 2, 3, 4, 5)])
 def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path) -> None:
+    earlier = archive != "format-5.tar.xz"
     old_defaults = archive in {"format-1.tar.xz", "format-2.tar.xz"}
     fit = with_first_defaults(stored / "fit") if old_defaults else stored / "fit/job.toml"
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         for job_id in (1, 2):
             cluster.result(job_id, tmp_path / f"result-{job_id}")
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
-        assert read_result(tmp_path / "result-1")["pace"] is None
-        refusal = cluster.run("result", 1, "--timeline", tmp_path / "trace.json", code=2).stderr
-        assert "has no timeline" in refusal
+        assert (read_result(tmp_path / "result-1")["pace"] is None) == earlier
+        trace = cluster.run("result", 1, "--timeline", tmp_path / "trace.json", code=2 * earlier)
+        assert ("has no timeline" in trace.stderr) == earlier
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
         assert cluster.submit(fit, "--key", "monday") == "2"
@@ -33,8 +34,20 @@ def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path
         assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
     recovery = resumed["recoveries"][0]
     # A gradient of other numerics starts again.
-    assert any("An earlier release stored" in note for note in resumed["notes"])
-    assert (recovery["phase"], recovery["saved_step"]) == ("reverse", 0)
+    assert any("An earlier release stored" in note for note in resumed["notes"]) == earlier
+    assert (recovery["phase"], recovery["saved_step"] == 0) == ("reverse", earlier)
+
+
+@pytest.mark.parametrize("archive", ["archived-1.tar.xz"])
+def test_a_stored_archive_brings_its_jobs_back(archive: str, tmp_path: Path) -> None:
+    subprocess.run(["tar", "-xf", Path(__file__).with_name(archive)], cwd=tmp_path, check=True)
+    with lasting_cluster(tmp_path / "new", 1, more=("--archive", tmp_path / "archive")) as cluster:
+        cluster.run("records", "restore", "--archive", "--data", cluster.data("n0"))
+        assert cluster.submit(tmp_path / "gradient/job.toml", "--key", "monday") == "1"
+        cluster.result(1, tmp_path / "gradient/new")
+        assert "archive" in cluster.result(2, tmp_path / "fit/new")["recoveries"][0]["cause"]
+    assert_same_result(tmp_path / "result-1", tmp_path / "gradient/new")
+    assert_close_result(tmp_path / "result-2", tmp_path / "fit/new", within=1e-9)
 
 
 def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:
