@@ -1,6 +1,7 @@
 #include "fit/memory.hpp"
 
 #include <cmath>
+#include <cstring>
 
 #include "fit/smoother.hpp"
 
@@ -45,15 +46,16 @@ Row chunk_of(const Values& values, std::size_t first) {
 
 /// The Iterates of one chunk. Beyond the block's last cell they are zero.
 struct Iterates {
-  Row level{};
-  Row slope{};
+  Row level;
+  Row slope;
 
   Iterates(const Values& packed, std::size_t first) {
-    const std::size_t count = std::min(chunk, packed.size() - first);
-    for (std::size_t i = 0; i < count; ++i) {
-      const Iterate iterate = Iterate::unpack(packed[first + i]);
-      level[i] = iterate.level;
-      slope[i] = iterate.slope;
+    std::array<Iterate, chunk> iterates{};
+    std::memcpy(iterates.data(), &packed[first],
+                std::min(chunk, packed.size() - first) * sizeof(Iterate));
+    for (std::size_t i = 0; i < chunk; ++i) {
+      level[i] = iterates[i].level;
+      slope[i] = iterates[i].slope;
     }
   }
 
@@ -70,6 +72,11 @@ struct Iterates {
 Row change(const Row& earlier, Row later) {
   for (std::size_t i = 0; i < chunk; ++i) later[i] -= earlier[i];
   return later;
+}
+
+void write_free_change(const Row& earlier, const Row& later, const Row& free,
+                       double* __restrict changes) {
+  for (std::size_t i = 0; i < chunk; ++i) changes[i] = (later[i] - earlier[i]) * free[i];
 }
 
 /// A Memory's vectors, for one chunk after another. They are zero where a bound holds a cell.
@@ -99,8 +106,8 @@ class Pairs {
     y.back() = times(later.slope, free);
     for (std::size_t k = s.size(); k-- > 0;) {
       const Iterates earlier(*packed_[k], first);
-      s[k] = times(change(earlier.level, later.level), free);
-      y[k] = times(change(earlier.slope, later.slope), free);
+      write_free_change(earlier.level, later.level, free, s[k].data());
+      write_free_change(earlier.slope, later.slope, free, y[k].data());
       later = earlier;
     }
     const Row s_size = weighted_squares(s, memory_.s_floor);

@@ -42,8 +42,8 @@ double median_of_neighbours(std::array<double, neighbour_count> values) {
   return (values[neighbour_count / 2] + values[neighbour_count / 2 - 1]) / 2;
 }
 
-double robust_deviation(std::span<const double> values) {
-  const auto count = static_cast<double>(values.size());
+double robust_deviation(const std::array<double, neighbour_count>& values) {
+  constexpr double count = neighbour_count;
   double mean = 0;
   for (const double value : values) mean += value / count;
   double variance = 0;
@@ -56,27 +56,35 @@ struct Setting {
   double difference = 0;  ///< From their median residual.
   double deviation = 0;   ///< Of their residuals.
   double crossing = 0;    ///< The longest simulated time from it to one of them.
-  double reach = 0;       ///< The longest distance to one of them, in mm.
 };
 
 Setting setting_of(const model::Residual& point, std::span<const model::Residual> points,
                    const Neighbours& neighbours) {
   std::array<double, neighbour_count> around{};
   double crossing = 0;
-  double reach = 0;
+#pragma GCC unroll 8
   for (std::size_t k = 0; k < neighbour_count; ++k) {
     const model::Residual& other = points[neighbours[k]];
     around[k] = other.value();
     crossing = std::max(crossing, std::abs(other.simulated - point.simulated));
-    double square = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double apart = other.position[axis] - point.position[axis];
-      square += apart * apart;
-    }
-    reach = std::max(reach, std::sqrt(square));
   }
   const double scatter = robust_deviation(around);
-  return {std::abs(point.value() - median_of_neighbours(around)), scatter, crossing, reach};
+  return {std::abs(point.value() - median_of_neighbours(around)), scatter, crossing};
+}
+
+/// The longest distance to a neighbour, in mm.
+double reach_of(const model::Residual& point, std::span<const model::Residual> points,
+                const Neighbours& neighbours) {
+  double longest = 0;
+  for (const std::uint32_t other : neighbours) {
+    double square = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double apart = points[other].position[axis] - point.position[axis];
+      square += apart * apart;
+    }
+    longest = std::max(longest, square);
+  }
+  return std::sqrt(longest);
 }
 
 }  // namespace
@@ -89,11 +97,13 @@ std::vector<double> oddness(std::span<const model::Residual> points,
   std::vector<double> crossings;
   std::vector<double> conductivities;
   settings.reserve(points.size());
+  for (auto* values : {&differences, &crossings, &conductivities}) values->reserve(points.size());
   for (std::size_t i = 0; i < points.size(); ++i) {
     const Setting& setting = settings.emplace_back(setting_of(points[i], points, neighbours[i]));
     differences.push_back(setting.difference * std::sqrt(points[i].weight));
     crossings.push_back(of_repolarisation
-                            ? steepest_repolarisation * setting.reach * points[i].simulated
+                            ? steepest_repolarisation * reach_of(points[i], points, neighbours[i]) *
+                                  points[i].simulated
                             : setting.crossing);
     conductivities.push_back(points[i].conductivity);
   }

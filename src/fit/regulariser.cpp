@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "fit/fibre.hpp"
+#include "grid/places.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -55,7 +56,16 @@ class Terms {
     // The terms of the ghosts below the block reach into it. Their values count in their own
     // blocks.
     const Box reaching{cells_.owned().lo - Index{1, 1, 1}, cells_.owned().hi};
-    cells_.for_each(reaching, [&](Index cell, std::size_t /*i*/) { add(cell, penalty); });
+    const auto seen = [&](int axis, int steps) {
+      return places_seen(cells_, reaching, axis, steps);
+    };
+    const Places own = seen(0, 0);
+    const std::array next{seen(0, 1), seen(1, 1), seen(2, 1)};
+    cells_.for_each(reaching, [&](Index cell, std::size_t i) {
+      const double cost = add_slopes(own[i], {next[0][i], next[1][i], next[2][i]}, penalty);
+      const Index& lo = cells_.owned().lo;
+      if (cell[0] >= lo[0] && cell[1] >= lo[1] && cell[2] >= lo[2]) penalty.value.add(cost);
+    });
     for (Values& slopes : penalty.slopes) slopes = cells_.unpad(slopes);
     return penalty;
   }
@@ -67,28 +77,29 @@ class Terms {
     return value;
   }
 
-  void add(Index cell, Penalty& penalty) const {
-    const std::size_t here = cells_.padded_index(cell);
-    std::array<std::size_t, 3> next{here, here, here};
+  /// Returns the cell's term.
+  double add_slopes(std::uint32_t here, std::array<std::uint32_t, 3> next, Penalty& penalty) const {
     std::array<Gap<components>, 3> gaps;
     double squared = 0;
+#pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
-      Index neighbour = cell;
-      ++neighbour[axis];
-      if (!cells_.simulated(neighbour)) continue;
-      next[axis] = cells_.padded_index(neighbour);
+      if (next[axis] == beyond_the_tissue) {
+        next[axis] = here;
+        continue;
+      }
       gaps[axis] = gap(at(here), at(next[axis]));
       squared += gaps[axis].squared * inverse_square_[axis];
     }
     const auto [cost, stiffness] = unweighted(term_, squared);
-    if (cells_.owned().contains(cell)) penalty.value.add(term_.cell_weight * cost);
     const double weight = penalty.stiffness[here] = term_.cell_weight * stiffness;
+#pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
       for (std::size_t c = 0; c < components; ++c) {
         penalty.slopes[c][next[axis]] += weight * gaps[axis].by_next[c] * inverse_square_[axis];
         penalty.slopes[c][here] += weight * gaps[axis].by_here[c] * inverse_square_[axis];
       }
     }
+    return term_.cell_weight * cost;
   }
 
   Term term_;

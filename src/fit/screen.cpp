@@ -25,8 +25,8 @@ struct Comparison {
              bool of_repolarisation)
       : kept(std::move(points)) {
     for (int round = 0; kept.size() >= fewest_screened; ++round) {
-      std::vector<Point> positions;
-      for (const Residual& point : kept) positions.push_back(point.position);
+      std::vector<Point> positions(kept.size());
+      std::ranges::transform(kept, positions.begin(), &Residual::position);
       neighbours = nearest_neighbours(positions, spacing);
       if (!rejects || round == most_rounds) return;
       if (!reject(oddness(kept, neighbours, round == 0, of_repolarisation))) return;

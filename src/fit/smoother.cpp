@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fit/registers.hpp"
+#include "grid/places.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -22,21 +23,18 @@ struct Link {
 /// weigh(lower, upper) takes two neighbours' padded places, and is multiplied by 1 / spacing^2.
 Values make_links(const Cells& cells, const auto& weigh) {
   Values links(sides * cells.owned_count());
-  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    const std::size_t here = cells.padded_index(cell);
-    for (std::size_t side = 0; side < sides; ++side) {
-      const int axis = static_cast<int>(side / 2);
-      const bool above = side % 2 == 1;
-      Index neighbour = cell;
-      neighbour[axis] += above ? 1 : -1;
-      if (!cells.simulated(neighbour)) continue;
-      const std::size_t there = cells.padded_index(neighbour);
-      const double h = cells.grid().spacing[axis];
-      const double weight = (above ? weigh(here, there) : weigh(there, here)) / (h * h);
-      links[sides * i + side] =
-          Link{static_cast<std::uint32_t>(there), static_cast<float>(weight)}.pack();
+  const Places own = places_seen(cells, cells.owned(), 0, 0);
+  for (std::size_t side = 0; side < sides; ++side) {
+    const int axis = static_cast<int>(side / 2);
+    const bool above = side % 2 == 1;
+    const double h = cells.grid().spacing[axis];
+    const Places beside = places_seen(cells, cells.owned(), axis, above ? 1 : -1);
+    for (std::size_t i = 0; i < own.size(); ++i) {
+      if (beside[i] == beyond_the_tissue) continue;
+      const double weight = (above ? weigh(own[i], beside[i]) : weigh(beside[i], own[i])) / (h * h);
+      links[sides * i + side] = Link{beside[i], static_cast<float>(weight)}.pack();
     }
-  });
+  }
   return links;
 }
 
