@@ -87,3 +87,8 @@ The leader's part is as simulated. Each of the other stages waits for the slowes
 2. **Keep a tenth of a large cluster spare,** and find out why so many nodes seem slow at a job's end.
 3. **Make a save between folds cheap, or fold more often.** That is half of the saved bytes here.
 4. **Admit a node for less.** Each join moves 32 KB of padding, and each batch of them has the leader build its view anew.
+
+## An open question
+The first run had no 0.3.0 on the same cluster, and these machines' speed changes from day to day. **How many times as fast is this release there?**
+No smaller cluster answers that, since cold paths and the number of slow machines grow with the size.
+**That run was not made, for want of time, so the question is open.** The figures above are of builds before the release.
