@@ -68,7 +68,7 @@ CLI::Option* add_timeline_option(CLI::App& command, OutputOptions& options) {
 
 CLI::Option* add_output_options(CLI::App& command, OutputOptions& options) {
   CLI::Option* out =
-      command.add_option("--out", options.folder, "The result's folder, which is new");
+      command.add_option("--out", options.folder, "The result's folder: new or empty");
   command.add_option("--format", options.format_name, "Of its arrays: npy, nifti, hdf5 or vti")
       ->capture_default_str();
   return out->type_name("DIR");

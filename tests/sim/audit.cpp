@@ -171,6 +171,8 @@ void Audit::check_job(const control::JobRecord& record) {
   const JobId first = tokens_.emplace(record.token, id).first->second;
   expect(first == id, "one submission made jobs {} and {}", first, id);
   const control::JobRecord& old = jobs_[id].record;
+  expect(old.summary.id == id || id > highest_listed_, "job {} was listed before job {}",
+         highest_listed_, id);
   expect(old.token.empty() || old.token == record.token, "two submissions became job {}", id);
   expect(!has_ended(old.summary.state) || old.summary.state == record.summary.state,
          "job {} changed after it had ended", id);
@@ -371,8 +373,10 @@ void Audit::saw_released(const std::string& queue, JobId after,
   for (const JobSummary& job : jobs) {
     check_released(job);
     expect(job.id > after, "job {} was listed after job {}", job.id, after);
-    for (JobId id = after + 1; id < job.id; ++id) {
-      const History& other = jobs_[id];
+    // Ids may be skipped. check_job() sees to it that such an id is not used later.
+    highest_listed_ = std::max(highest_listed_, job.id);
+    for (const auto& [id, other] : jobs_) {
+      if (id <= after || id >= job.id) continue;
       expect(other.removed || !(queue.empty() || other.record.summary.queue == queue),
              "job {} was listed before job {}", job.id, id);
     }

@@ -101,6 +101,7 @@ class Audit {
   SimCluster& cluster_;
   std::string violation_;
   std::map<JobId, History> jobs_;
+  JobId highest_listed_ = 0;
   std::map<std::string, JobId> tokens_;
   std::map<JobId, control::RecordedSaves> recorded_;
   Copies excused_;
