@@ -35,8 +35,26 @@ KINDS = {
     "sites": "fit",  # finds where its beat began
     "bars": "fit",  # with error bars, and held-out points
     "waves": "gradient",  # of a stencil model
+    "ecg": "gradient",
+    "leads": "fit",  # to an ECG
+    "repolarisation": "gradient",
+    "durations": "fit",
+    "movie": "forward",
+    "states": "gradient",  # from an initial state, with a cotangent of the final one
+}
+# What these kinds add to their beat.
+OUTPUTS = {
+    "ecg": 'observed_signals = "voltage.npy"',
+    "leads": 'observed_signals = "voltage.npy"',
+    "repolarisation": 'observed_repolarisation = "apd.npy"',
+    "durations": 'observed_apd = "apd.npy"\nsnapshot_times = [3.0, 9.0]',
+    "movie": "repolarisation = true\nsnapshot_times = [1.0, 2.5, 7.0, 16.0]\nfinal_state = true",
+    "states": 'initial = { h = "gate.npy" }\nfinal_cotangent = { h = "lat.npy" }',
 }
 PLAIN = ("forward", "gradient", "traces", "beats", "fit", "fibres", "nodal", "sites")
+SIGNALS = ("ecg", "leads")
+BRIEF_BEAT = "tau_close = 3\ntau_out = 3"  # so that the cells repolarise within the run
+DIFFERENTIATED = {"stall": ["sigma_l"], "states": ["sigma_l", "initial_v", "initial_h"]}
 STEP = {"stall": 0.005, "waves": 0.2}  # ms, where it is not the usual one
 
 SIZES = {
@@ -51,6 +69,7 @@ SIZES = {
     # Its coarse grid has several blocks, and not the job's.
     "patch": Size((112, 100, 1), (3, 3, 1), 2400, 14, 1, ("coarse", "sites", "bars")),
     "pool": Size((48, 40, 24), (3, 2, 2), 300, 10, 2, ("waves",)),
+    "plate": Size((18, 12, 4), (3, 2, 1), 1000, 150, 2, tuple(OUTPUTS)),
     "rod": Size((120, 1, 1), (3, 1, 1), 8000, 6, 1, ("stall",)),
     "strip": Size(
         (256, 32, 1), (8, 2, 1), 4000, 20, 1, ("forward", "gradient", "nodal"), sleeps=True
@@ -112,6 +131,14 @@ def read_array(path: Path) -> "array.array[float]":
     return array.array("d", data[10 + header_size :])
 
 
+def further_inputs(size: Size, chance: random.Random) -> dict[str, bytes]:
+    cells = range(math.prod(size.shape))
+    return {
+        "apd.npy": npy(size.shape, [chance.uniform(14, 16) for _ in cells]),
+        "gate.npy": npy(size.shape, [chance.uniform(0.9, 1) for _ in cells]),
+    }
+
+
 @functools.cache
 def inputs_of(recipe: str, size: Size) -> dict[str, bytes]:
     chance = random.Random(recipe)
@@ -127,15 +154,16 @@ def inputs_of(recipe: str, size: Size) -> dict[str, bytes]:
         "sigma_l.npy": npy(size.shape, sigma),
         "lat.npy": npy(size.shape, times),
         "voltage.npy": npy((2, size.steps), voltage),
-    }
+    } | (further_inputs(size, chance) if recipe.split("-")[1] in OUTPUTS else {})
 
 
 def beat(recipe: str, x: float, y: float, traced: bool = False, amplitude: float = 0.5) -> str:
     """One that is paced at (x, y, 0)."""
+    outputs = OUTPUTS.get(recipe.split("-")[1], "")
     traces = 'receivers = [[1.1, 0.6, 0.3], [2.1, 1.2, 0.8]]\nobserved_traces = "voltage.npy"'
     return f"""[[beat]]
 observed = "lat.npy"
-{traces if traced else ""}
+{traces if traced else outputs}
 [[beat.stimulus]]
 center = [{x}, {y}, 0.0]
 radius = 1.5
@@ -171,8 +199,11 @@ center = [4.6, 4.1, 2.9]
 radius = 0.3
 frequency = 0.15
 amplitude = 1.0"""
+    electrodes = "[signals]\npositions = [[-2.0, 1.0, 3.0], [4.0, 6.5, 2.5]]"
     return f"""[model]
 name = "{"ten-tusscher" if kind == "stall" else "mitchell-schaeffer"}"
+{BRIEF_BEAT if kind in OUTPUTS else ""}
+{electrodes if kind in SIGNALS else ""}
 [tissue]
 sigma_l = "sigma_l.npy"
 sigma_t = 0.1
@@ -191,11 +222,11 @@ def write_job(
         (folder / name).write_bytes(data)
     path = folder / "job.toml"
     stalls = kind == "stall"
-    periodic = int(variant) % 3 == 1 and kind != "coarse"
+    periodic = int(variant) % 3 == 1 and kind not in ("coarse", *SIGNALS)
     path.write_text(f"""kind = "{"gradient" if recipe == OVERFLOW else KINDS[kind]}"
 name = "{label}"
 accept = ["all"]
-{'differentiate = ["sigma_l"]' if stalls else ""}
+{f"differentiate = {DIFFERENTIATED[kind]}" if kind in DIFFERENTIATED else ""}
 [grid]
 shape = {list(size.shape)}
 spacing = {0.05 if stalls else 0.25}
@@ -205,6 +236,7 @@ periodic = [false, {str(periodic).lower()}, false]
 [time]
 dt = {STEP.get(kind, 0.025)}
 steps = {size.steps}
+{"trace_interval = 0.025" if kind in SIGNALS else ""}
 dense = {str(dense).lower()}
 {equation_of(recipe, kind, size)}
 [fit]

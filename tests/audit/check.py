@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import passing_promises  # noqa: F401
+import restored  # noqa: F401
 from catalogue import CALLER, size_of
 from history import History
 from recorder import Call, read_record
@@ -63,6 +64,10 @@ def extent(history: History) -> dict[str, Any]:
         ),
         "downloads": sum(bool(call["folder"]) for call in history.honest("result")),
         "recoveries": Counter(r["phase"] for s in summaries for r in s["recoveries"]),
+        "moves off a draining node": sum(
+            "is being drained" in r["cause"] for s in summaries for r in s["recoveries"]
+        ),
+        "downloads after a restore": sum("restored" in call for call in history.honest("result")),
         "longest job's seconds": max((s["seconds"] for s in summaries), default=0),
         "trespasses": sum("trespass" in call for call in history.calls),
         "bad jobs": sum("bad" in call for call in history.calls),

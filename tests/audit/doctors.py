@@ -377,3 +377,19 @@ def job_never_released(history: History) -> None:
 @breaks("every_job_ends")
 def command_hangs(history: History) -> None:
     add(history, "status", code=-9)
+
+
+@breaks("the_archive_brings_all_back")
+def restore_lacks_the_last_job(history: History) -> None:
+    add(history, "results", restored=True, lines=history.final[:-1])
+
+
+@breaks("the_archive_brings_all_back")
+def restored_result_is_lost(history: History) -> None:
+    job = download(history)["arguments"][0]
+    add(history, "result", restored=True, arguments=[job], code=3, folder=None)
+
+
+@breaks("the_archive_brings_all_back")
+def restored_cluster_gives_an_old_id(history: History) -> None:
+    add(history, "rerun", restored=True, passing="", lines=history.final[-1:])

@@ -14,7 +14,7 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -50,6 +50,10 @@ class Load:
     scratch: Path
     ends: float
     callers: int
+    is_prolonged: Callable[[], bool]
+
+    def goes_on(self) -> bool:
+        return time.monotonic() < self.ends or self.is_prolonged()
 
     def call(self, client: Client, verb: str, *arguments: object, **notes: object) -> Call:
         return self.recorder.add(client.call(verb, *arguments) | notes)
@@ -164,7 +168,7 @@ def work(load: Load, client: Client, seed: int) -> None:
     chance = random.Random(f"{seed}-{client.user}")
     errands: list[Future[None]] = []
     with ThreadPoolExecutor(OPEN_JOBS_PER_USER) as pool:
-        while time.monotonic() < load.ends:
+        while load.goes_on():
             room = OPEN_JOBS_PER_USER - sum(not errand.done() for errand in errands)
             for _ in range(min(room, chance.choice([1, 1, 1, 1, OPEN_JOBS_PER_USER]))):
                 label = f"{client.user}-{seed}-{len(errands)}"
@@ -204,7 +208,7 @@ def use_and_remove(load: Load, client: Client, label: str) -> None:
 def pass_through(load: Load, seed: int, number: int) -> None:
     """Jobs that leave no trace: `verify`, and those that are removed."""
     for turn in itertools.count():
-        if time.monotonic() > load.ends:
+        if not load.goes_on():
             return
         label, client = f"{PASSING}-{seed}-{number}-{turn}", load.users[turn % len(load.users)]
         if turn % 4:
@@ -300,7 +304,9 @@ def run(load: Load, seed: int) -> None:
         following.result()
 
 
-def main(command_line: list[str] | None = None) -> None:
+def main(
+    command_line: list[str] | None = None, is_prolonged: Callable[[], bool] = lambda: False
+) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=shlex.split, required=True, help="the adhex command")
     parser.add_argument("--cluster", type=Path, required=True, help="of a cluster without jobs")
@@ -320,8 +326,18 @@ def main(command_line: list[str] | None = None) -> None:
     users = [Client(options.program, file.stem, file, deadline) for file in options.users]
     over = threading.Event()
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool:
+        options.record.write_text("")
         recorder = Recorder(options.record)
-        load = Load(recorder, operator, users, options.sizes, Path(scratch), ends, options.callers)
+        load = Load(
+            recorder,
+            operator,
+            users,
+            options.sizes,
+            Path(scratch),
+            ends,
+            options.callers,
+            is_prolonged,
+        )
         waiting = pool.submit(wait_while_jobs_advance, operator, options.patience, over)
         try:
             run(load, options.seed)

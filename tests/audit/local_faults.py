@@ -1,6 +1,7 @@
 """Seeded faults for a local cluster, one at a time, as docs/promises.md says it can bear."""
 
 import random
+import re
 import shutil
 import signal
 import time
@@ -11,6 +12,12 @@ from harness import LastingCluster
 # docs/operating.md: copies are made again 3 s after a node returns. Two lost disks within that
 # time may cost a saved step.
 REPAIR_SECONDS = 6
+CRASH = re.compile("broken invariant|terminate called")
+
+
+def crashed_logs(folder: Path) -> list[Path]:
+    """A fault's restart would hide a node that had stopped by itself."""
+    return [log for log in folder.glob("nodes/*/log") if CRASH.search(log.read_text())]
 
 
 def data_of(cluster: LastingCluster, node: str) -> Path:

@@ -24,7 +24,6 @@ class Recorder:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._lock = threading.Lock()
-        path.write_text("")
 
     def add(self, call: Call) -> Call:
         with self._lock, self._path.open("a") as file:

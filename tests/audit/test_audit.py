@@ -5,7 +5,6 @@ import fcntl
 import importlib.util
 import os
 import pickle
-import re
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,14 +16,13 @@ from check import expectations, extent, violations
 from doctors import DOCTORS
 from harness import PROGRAM, lasting_cluster
 from history import History
-from local_faults import torment
+from local_faults import crashed_logs, torment
 from recorder import read_record
 from registry import PROMISES
 
 SEED = int(os.environ.get("ADHEX_AUDIT_SEED", "1"))
 SECONDS = float(os.environ.get("ADHEX_AUDIT_SECONDS", "25"))
 SIZES = os.environ.get("ADHEX_AUDIT_SIZES", "tiny small sheet rod strip").split()
-CRASH = re.compile("broken invariant|terminate called")
 
 
 @pytest.fixture(scope="module")
@@ -48,8 +46,7 @@ def record_under_faults(folder: Path, callers: int) -> History:
         options += ["--seconds", SECONDS, "--seed", SEED, "--record", record]
         load.main([*map(str, options), "--callers", str(callers), "--sizes", *SIZES])
         (folder / "faults.txt").write_text("\n".join(faults.result()))
-    # A fault's restart would hide a node that had stopped by itself.
-    assert not [log for log in folder.glob("cluster/nodes/*/log") if CRASH.search(log.read_text())]
+    assert not crashed_logs(cluster.folder)
     calls = read_record(record)
     return History(calls, expectations([str(PROGRAM)], calls, {}))
 

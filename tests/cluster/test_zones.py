@@ -6,40 +6,17 @@ ADHEX_FLEETS=FIRST:END gives other seeds, which then get 24 nodes.
 import fcntl
 import os
 import random
-import shutil
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
+from fleets import destroy, has_exited, wait_for_calm
 from harness import PROGRAM, adhex, finish, lasting_cluster, read_result, wait_until, write_job
 
 SEEDS = range(*map(int, os.environ.get("ADHEX_FLEETS", "0:1").split(":")))
 NODES = 24 if "ADHEX_FLEETS" in os.environ else 6
-
-
-def has_exited(cluster, node):
-    try:
-        return not Path(f"/proc/{cluster.pid(node)}/cmdline").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return True
-
-
-def destroy(cluster, nodes):
-    running = [node for node in nodes if not has_exited(cluster, node)]
-    for number in signal.SIGSTOP, signal.SIGKILL:
-        for node in running:
-            cluster.signal(node, number)
-    wait_until(lambda: all(has_exited(cluster, node) for node in nodes))
-    for node in nodes:
-        shutil.rmtree(cluster.data(node).rename(cluster.data(node).with_name("gone")), True)
-
-
-def wait_for_calm(cluster):
-    wait_until(lambda: cluster.count_up() == len(cluster.nodes))
-    wait_until(lambda: all("suspicions" in text for text in cluster.json("status")["warnings"]))
 
 
 def check_jobs_through(fault, cluster, folder, seed):
