@@ -34,6 +34,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [When a gradient is run again densely](dense-reruns.md)
 - [The width of the band](band-width.md)
 - [A fit computes only what it needs](tolerance.md)
+- [Where a fit's time and memory go](fit-profile.md)
 - [Nodal quadrature: more accuracy from a cell](quadrature.md)
 - [The step of a job that gives only a duration](default-step.md)
 - [Steps, sources and gains for stencil models](stencil-accuracy.md)
