@@ -93,3 +93,11 @@ For half the memory we guessed 1.4 times the ghosts' bytes, since fewer are kept
 
 In that model the filled waits gain a tenth, and the extra bytes take it back. On machines of its own a job waits for the slowest of 8, and sends 0.7 of a paired job's ghosts.
 Our first trial had judged that design by when its later job ended, which counts machines as idle that a queue would use.
+
+## Designed, and not built
+0.4.0 still has pairs, and still counts an ended job's saves as used disk. Time ran out before either change below was written, so neither has been measured.
+
+1. **Disks.** A node's offer gives the bytes of saved steps by job, and `disk_for()` counts those of ended jobs as free. Waiting for a new offer would be slow: a node reports a change in its room at most every 10 s.
+   The leader's `slowdown()` must also heed `checkpoints_on_disk()`. It prices only memory, so it makes a pair whose checkpoints the disks can't hold.
+2. **Half the machines in place of pairs.** While another large job waits, `Placer::best` and `Placer::next` offer a job half of the sound nodes, if their memory and disks allow about one recomputation.
+   That needs 1 as much as pairs do: a node's 8 blocks need about 6.8 GB by the plan's count, and the real nodes had 6.8 to 7.3.
