@@ -7,7 +7,7 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parents[1] / "docs"
-TICKS = [0.5, 1, 1.5, 2, 3, 4, 6]
+TICKS = [0.4, 0.5, 0.7, 1, 1.5, 2, 3, 4]
 
 
 @dataclass
@@ -55,7 +55,7 @@ def draw(rows: list[Comparison], picture: Path) -> None:
     axes.minorticks_off()
     axes.invert_yaxis()
     axes.grid(color="0.9")
-    axes.legend(loc="upper right")
+    axes.legend(loc="upper left")
     figure.savefig(picture, dpi=80, metadata={"Software": None})
 
 
