@@ -18,7 +18,9 @@ struct TreeNode {
   Member member;
   std::uint32_t slot = 0;     ///< Its place in the tree. A newcomer may take a forgotten node's.
   std::uint64_t version = 0;  ///< Of the update that last changed it.
-  ADHEX_FIELDS(member, slot, version)
+  /// By the records, it may have pieces from the time of one machine that lack a second copy.
+  bool owes_copies = false;
+  ADHEX_FIELDS(member, slot, version, owes_copies)
 
   bool answers() const {
     return member.state == Member::State::up || member.state == Member::State::draining;

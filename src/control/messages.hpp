@@ -53,8 +53,10 @@ struct Offer {
   std::optional<Crash> crash;
   std::string zone;
   bool has_notice = false;  ///< This process will soon end, so it drains.
+  /// Its Member::changes, as it knew them. They name the drain that `drained` is about.
+  std::uint64_t changes = 0;
   ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper,
-               copies, crash, zone, has_notice)
+               copies, crash, zone, has_notice, changes)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.

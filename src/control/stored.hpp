@@ -54,8 +54,10 @@ struct NodeRecord {
   std::optional<JobId> barred;
   Duration absent_for{};  ///< As far as leaders have counted it.
   bool lapsed = false;    ///< It has `left` by staying away, so even the same process may return.
+  /// It restarted while it had the only copies of pieces. See leader/doubted_disks.hpp.
+  bool disk_in_doubt = false;
   ADHEX_FIELDS(offer, slot, down, draining, left, changes, single_machine, barred, absent_for,
-               lapsed)
+               lapsed, disk_in_doubt)
 };
 
 /// A user, and what made their submission unique.

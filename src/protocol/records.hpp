@@ -53,7 +53,8 @@ struct RecordsHealth {
   std::vector<NodeName> with_set_aside;  ///< Keepers that hold records which have lost to these.
   /// On a keeper: former keepers that an order may wait for. Its records need not name them.
   std::set<NodeName> replaced;
-  ADHEX_FIELDS(keepers, warning, lagging, lone, with_set_aside, replaced)
+  std::set<NodeName> failing;  ///< On a keeper: those of the `keepers` that could not vote now.
+  ADHEX_FIELDS(keepers, warning, lagging, lone, with_set_aside, replaced, failing)
 };
 
 /// Used on the event thread. Every call is answered, within a few seconds.

@@ -43,8 +43,9 @@ struct Member {
   bool disk_fails = false;    ///< It still serves what it can read, but that counts for no copy.
   std::uint64_t changes = 0;  ///< How often the operator has drained, resumed or forgotten it.
   std::string zone;           ///< See protocol/zones.hpp.
+  bool has_notice = false;    ///< It drains because its process will end, and by no one's order.
   ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect, disk_fails,
-               changes, zone)
+               changes, zone, has_notice)
 
   /// Whether copies belong on it.
   bool holds_copies() const { return state == State::up && !disk_fails; }

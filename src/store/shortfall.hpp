@@ -14,7 +14,9 @@ struct Shortfall {
   /// Those that lack a second copy, or a third for which a sound machine has room.
   std::uint64_t pieces = 0;
   std::string stuck_file;  ///< See Disk::stuck_file().
-  ADHEX_FIELDS(layout, pieces, stuck_file)
+  /// Those that have two copies, and a machine for a third, which has no room for it.
+  std::uint64_t without_room = 0;
+  ADHEX_FIELDS(layout, pieces, stuck_file, without_room)
 };
 
 }  // namespace adhex::store
