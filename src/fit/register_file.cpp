@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "halo/unsound.hpp"
 #include "model/guarded.hpp"
 
 namespace adhex::fit {
@@ -56,12 +57,27 @@ void Registers::check() const {
   for (const std::string& name : std::exchange(read_, {})) verify(name);
 }
 
+void Registers::note_saved(const std::string& name) { saved_parities_[name] = parity(name); }
+
+void Registers::check_as_saved(const std::string& name) const {
+  const auto saved = saved_parities_.find(name);
+  if (saved != saved_parities_.end() && contains(name) && saved->second != parity(name))
+    throw halo::Unsound(name + " has been written since it was saved");
+}
+
 void Registers::keep_only(const std::set<std::string, std::less<>>& kept) {
+  saved_parities_.clear();
   read_.clear();
   std::erase_if(values_, [&](const auto& entry) { return !kept.contains(entry.first); });
   std::erase_if(parities_, [&](const auto& entry) { return !kept.contains(entry.first); });
   std::erase_if(written_, [&](const std::string& name) { return !kept.contains(name); });
   seal();
+}
+
+Parity Registers::parity(const std::string& name) const {
+  const auto sealed = parities_.find(name);
+  return sealed != parities_.end() ? sealed->second
+                                   : parity_of(std::as_bytes(std::span(values_.at(name))));
 }
 
 void Registers::verify(const std::string& name) const {

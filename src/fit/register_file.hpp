@@ -36,16 +36,22 @@ class Registers {
 
   void seal();
   void check() const;
+  /// Notes that a save has the register as it is now.
+  void note_saved(const std::string& name);
+  /// Throws halo::Unsound if it has been given other values since. It may have been erased.
+  void check_as_saved(const std::string& name) const;
   /// Abandons all that was read and written, and every register that is not in `kept`.
   void keep_only(const std::set<std::string, std::less<>>& kept);
 
  private:
+  Parity parity(const std::string& name) const;
   void verify(const std::string& name) const;
 
   Fields values_;
   std::map<std::string, Parity> parities_;  ///< Of all registers but the `written_` ones.
-  std::set<std::string> written_;           ///< Since the last seal().
-  mutable std::set<std::string> read_;      ///< Sealed ones, since the last check().
+  std::map<std::string, Parity> saved_parities_;
+  std::set<std::string> written_;       ///< Since the last seal().
+  mutable std::set<std::string> read_;  ///< Sealed ones, since the last check().
 };
 
 }  // namespace adhex::fit

@@ -12,14 +12,14 @@ namespace adhex::saves {
 namespace {
 
 using sweep::Item;
+using Life = Item::Lifetime;
 
-/// What depends on an item grows from one kind to the next.
-enum class Role : std::uint8_t { checkpoint, sweep, carried, kept };
+Life life_of(const std::string& name) { return Item::named(name).lifetime(); }
 
-Role role_of(const std::string& name) {
-  const Item item = Item::named(name);
-  if (item.is_of_sweep()) return item.kind == Item::Kind::state ? Role::checkpoint : Role::sweep;
-  return item.is_output() ? Role::carried : Role::kept;
+/// Whether finished beats leave it for the rest of their evaluation.
+bool is_carried(const std::string& name) {
+  const Life life = life_of(name);
+  return life == Life::beat || life == Life::evaluation;
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ Role role_of(const std::string& name) {
 Progress before_beat(Progress progress) {
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
-    if (role_of(id.name) > Role::sweep) names.push_back(id.name);
+    if (life_of(id.name) > Life::pass) names.push_back(id.name);
   }
   progress.position = {progress.position.evaluation, progress.position.beat};
   progress.manifest = progress.manifest.only(names);
@@ -43,9 +43,9 @@ Progress before_evaluation(Progress progress) {
   progress.left_over.clear();
   progress.manifest.first_beats.clear();
   std::erase_if(progress.manifest.items,
-                [](const ItemId& id) { return role_of(id.name) != Role::kept; });
+                [](const ItemId& id) { return life_of(id.name) != Life::kept; });
   std::erase_if(progress.manifest.sums,
-                [](const auto& sums) { return role_of(sums.first) != Role::kept; });
+                [](const auto& sums) { return life_of(sums.first) != Life::kept; });
   return progress;
 }
 
@@ -56,8 +56,8 @@ SaveTracker::SaveTracker(const Assignment& assignment, const CheckpointPlan& pla
       last_(assignment.progress) {
   if (!last_) return;
   for (const ItemId& id : last_->manifest.items) {
-    if (role_of(id.name) == Role::kept) kept_[id.name] = id;
-    if (role_of(id.name) == Role::carried)
+    if (life_of(id.name) == Life::kept) kept_[id.name] = id;
+    if (is_carried(id.name))
       (Item::named(id.name).kind == Item::Kind::frame ? frames_ : carried_)[id.name] = id;
   }
   take_up(rest_of(last_->position.beat));
@@ -143,18 +143,15 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
   kept_.merge(shown_);
-  // A piece's name has its epoch's placement, so only this epoch's can be written again.
-  for (const auto& [name, id] : kept_) {
-    const bool is_doubted = doubts_shown_ && !point && id.epoch == assignment_.epoch;
-    if (is_doubted && std::ranges::count(registers, name) > 0) op.again[name] = id.save;
-  }
-  if (!op.again.empty()) rewrite_ = op.save;
   Items kept;
   for (const std::string& name : registers) {
     const bool known = kept_.contains(name);
-    kept[name] = known ? kept_[name] : item(op.save, name);
-    if (!known || op.again.contains(name)) op.registers.push_back(name);
+    const ItemId& id = kept[name] = known ? kept_[name] : item(op.save, name);
+    if (known) op.reused[name] = id.epoch == assignment_.epoch ? id.save : 0;
+    if (!known) op.registers.push_back(name);
   }
+  op.again = doubts_shown_ && !point;
+  if (op.again) rewrite_ = op.save;
   kept_ = std::move(kept);
   commit_ = std::move(point);
   if (commit_) commit_->save = op.save;
@@ -183,7 +180,9 @@ sweep::Forward SaveTracker::begin_beat(const Progress& point, int end, const swe
   beat_ = {point, end, op.first_save};
   if (reverse) beat_->cursor.emplace(op.shape, op.from);
   for (const std::string& name : carried) {
-    if (carried_.try_emplace(name, item(op.first_save, name)).second) op.carried.push_back(name);
+    ADHEX_CHECK(is_carried(name));
+    const bool is_new = carried_.try_emplace(name, item(op.first_save, name)).second;
+    (is_new ? op.carried : op.reused).push_back(name);
   }
   if (!all_samples_) all_samples_ = item(op.first_save + rounds_, sweep::samples_item);
   return op;
@@ -218,10 +217,9 @@ sweep::Names SaveTracker::inherited_frames() const {
 }
 
 void SaveTracker::end_beat(bool last) {
-  // A finished beat's map never changes, but the gradient does with each beat.
   std::erase_if(carried_, [&](const auto& entry) {
     const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
-    const bool changes = Item::named(entry.first).kind == Item::Kind::gradient;
+    const bool changes = life_of(entry.first) == Life::beat && !planted("save-reuses-a-sum");
     return changes || recorded == nullptr || *recorded != entry.second || last;
   });
   take_up(rest_of(std::exchange(beat_, std::nullopt).value().end));
@@ -347,7 +345,7 @@ void SaveTracker::recorded(const Progress& progress) {
 }
 
 bool SaveTracker::is_precious(const std::string& item) const {
-  return role_of(item) == Role::kept && assignment_.job.kind != JobKind::verify;
+  return life_of(item) == Life::kept && assignment_.job.kind != JobKind::verify;
 }
 
 /// The beat's checkpoints go first, and then the beats before it.
@@ -361,9 +359,8 @@ std::optional<Progress> SaveTracker::make_room() {
   }
   if (!waiting || *waiting <= last_number() + 1) return std::nullopt;
   const Progress last = last_.value_or(Progress());
-  const auto is_carried = [](const ItemId& id) { return role_of(id.name) == Role::carried; };
-  const bool keeps_beats =
-      *waiting > last_number() + 2 && std::ranges::any_of(last.manifest.items, is_carried);
+  const bool keeps_beats = *waiting > last_number() + 2 &&
+                           std::ranges::any_of(last.manifest.items, is_carried, &ItemId::name);
   Progress progress = keeps_beats ? before_beat(last) : before_evaluation(last);
   progress.save = *waiting - (keeps_beats ? 2 : 1);
   if (!frames_.empty()) {  // No block has them any more, and the result is about to name them.
@@ -389,32 +386,33 @@ Progress SaveTracker::fallback(const std::string& item) {
   };
   // The item is then of a beat that the last record had left over, and that record's own beat
   // stays.
-  if (role_of(item) <= Role::sweep && std::erase_if(progress.left_over, is_open) > 0) {
+  if (life_of(item) <= Life::pass && std::erase_if(progress.left_over, is_open) > 0) {
     progress.save = next_++;
     progress.holds_last = true;
     return progress;
   }
   const std::string start = sweep::state_item(plan_.tick_of(progress.position));
-  const Role role = item == start ? Role::sweep : role_of(item);
+  Life life = item == start ? Life::pass : life_of(item);
+  if (is_carried(item)) life = Life::evaluation;  // Either way, all its beats must run again.
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
-    if (role_of(id.name) > role || (role == Role::checkpoint && id.name == start))
+    if (life_of(id.name) > life || (life == Life::checkpoint && id.name == start))
       names.push_back(id.name);
   }
   JobState state = decode_state(progress.state);
-  if (role >= Role::sweep) progress.position = {state.evaluations, progress.position.beat};
-  if (role >= Role::carried) {
+  if (life >= Life::pass) progress.position = {state.evaluations, progress.position.beat};
+  if (life >= Life::evaluation) {
     progress.position.beat = 0;
     state.evaluation = {};
   }
-  if (role == Role::kept) {
+  if (life == Life::kept) {
     progress = {};
     state = {.earlier_effort = state.earlier_effort};
   }
   progress.save = next_++;
-  progress.holds_last = role != Role::kept;
+  progress.holds_last = life != Life::kept;
   progress.manifest = last_->manifest.only(names);
-  if (role == Role::checkpoint) progress.manifest.first_beats = last_->manifest.first_beats;
+  if (life == Life::checkpoint) progress.manifest.first_beats = last_->manifest.first_beats;
   progress.left_over.clear();  // The item may be theirs.
   progress.state = encode_state(state);
   return progress;

@@ -253,10 +253,15 @@ Routine Block::run(const Recall& op) {
 
 Routine Block::run(const Keep& op) {
   Save save{op.save, true};
-  for (const std::string& kept : op.registers) {
+  Names written = op.registers;
+  for (const auto& [kept, number] : op.reused) {
+    registers_.check_as_saved(kept);
+    if (op.again && number != 0) written.push_back(kept);
+  }
+  for (const std::string& kept : written) {
     Values piece;
     co_await piece_of(kept, piece);
-    const std::uint32_t number = op.again.contains(kept) ? op.again.at(kept) : op.save;
+    const std::uint32_t number = op.reused.contains(kept) ? op.reused.at(kept) : op.save;
     const Bytes bytes = Bytes::adopt(std::move(piece));
     save.pieces.push_back({number, kept, bytes, checksum(bytes.view())});
   }
@@ -300,6 +305,8 @@ Routine Block::run(const Prepare& op) {
 }
 
 Routine Block::run(const Forward& op) {
+  for (const std::string& name : op.reused) registers_.check_as_saved(name);
+  for (const std::string& name : op.carried) registers_.note_saved(name);
   co_await passes_->forward(op);
   totals_.digest.add(passes_->digest_of_frames());
   totals_.bands.resize(context_.team.number + 1);

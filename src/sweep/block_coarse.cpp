@@ -73,6 +73,7 @@ Routine Block::piece_of(std::string kept, Values& piece) {
     co_await scatter(item.of, piece);
   } else {
     context_.timed(&Spent::saving, [&] { piece = get(kept); });
+    registers_.note_saved(kept);
   }
 }
 
@@ -80,6 +81,7 @@ Routine Block::restore(std::string kept, Values piece) {
   const Item item = Item::named(kept);
   if (item.kind != Item::Kind::coarse) {
     registers_[kept] = std::move(piece);
+    registers_.note_saved(kept);
     co_return;
   }
   Values coarse;

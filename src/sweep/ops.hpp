@@ -18,6 +18,7 @@
 #include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
 #include "schedule/cursor.hpp"
+#include "sweep/item.hpp"
 #include "sweep/receipt.hpp"
 #include "sweep/team.hpp"
 
@@ -52,10 +53,12 @@ struct Recall {
 struct Keep {
   std::uint32_t save = 0;
   Names registers;
-  /// Those of them that were saved before, with that save's number. They are written under it
-  /// again, so a copy that is still there takes no more room.
-  std::map<std::string, std::uint32_t> again;
-  ADHEX_FIELDS(save, registers, again)
+  /// Others, whose earlier copies are to serve, so they must not have changed. Each has the number
+  /// of its save, or 0 if that was in an earlier epoch.
+  std::map<std::string, std::uint32_t> reused;
+  /// Whether those are written again under their old names. A sound copy takes no more room.
+  bool again = false;
+  ADHEX_FIELDS(save, registers, reused, again)
 };
 
 /// Fills the parameters' ghosts, and gives them to the kernel. Those in `shifted`, where the
@@ -87,8 +90,9 @@ struct Forward {
   enum class Part : std::uint8_t { whole, opening, rest };
   Part part = Part::whole;
   bool films = false;  ///< Whether it writes the beat's frames, and hands over their digest.
+  Names reused;        ///< Earlier beats' registers that a save has, so they must not have changed.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, width, part, films)
+               shown, width, part, films, reused)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -130,9 +134,6 @@ struct Reverse {
   bool keeps_remainders = false;  ///< Of the gradients, which only a wide adjoint can.
   ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders)
 };
-
-/// The register with what rounding to doubles took from this one. Beats that cancel need it.
-inline std::string remainder_name(const std::string& sum) { return "remainder." + sum; }
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.
 struct Direct {

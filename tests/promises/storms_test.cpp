@@ -52,8 +52,7 @@ class Storm {
     if (!rig.progress || rig.progress->manifest.items.empty()) return;
     const std::vector<ItemId>& items = rig.progress->manifest.items;
     const std::string name = items[below(items.size())].name;
-    if (const auto item = sweep::Item::named(name); item.is_of_sweep() || item.is_output())
-      rig.lose(name);
+    if (sweep::Item::named(name).lifetime() != sweep::Item::Lifetime::kept) rig.lose(name);
   }
 
   static constexpr int nodes = 8;

@@ -19,6 +19,7 @@ TEST(Item, ItsStoredNameGivesItBack) {
       {model::activation_name(12), {Kind::times, 12}},
       {model::traces_name(3), {Kind::traces, 3}},
       {model::gradient_name("sigma_l"), {Kind::gradient, 0, "sigma_l"}},
+      {"remainder.grad_speed", {Kind::remainder, 0, "grad_speed"}},
       {fit::coarse_prefix + "grad_chi", {Kind::coarse, 0, "grad_chi"}}};
   for (const auto& [name, item] : items) {
     EXPECT_EQ(Item::named(name), item) << name;
