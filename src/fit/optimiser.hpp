@@ -13,6 +13,7 @@
 #include "fit/field_op.hpp"
 #include "fit/front.hpp"
 #include "fit/settings.hpp"
+#include "fit/unreached.hpp"
 
 namespace adhex::fit {
 
@@ -51,13 +52,15 @@ struct Evaluated {
   std::optional<double> signal_rms;  ///< Relative.
   std::optional<double> held_out_signal_rms;
   std::optional<RepolarisationMisfit> repolarisation;
+  UnreachedPart of_unreached;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
                misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
-               signal_rms, held_out_signal_rms, repolarisation)
+               signal_rms, held_out_signal_rms, repolarisation, of_unreached)
   std::uint32_t unwritten_fields() const {
-    if (repolarisation) return 0;
-    if (signal_rms) return 1;
-    return !fronts.empty() ? 3 : (pull_on_size > 0 ? 4 : 6);
+    if (of_unreached.misfit != 0) return 0;
+    if (repolarisation) return 1;
+    if (signal_rms) return 2;
+    return !fronts.empty() ? 4 : (pull_on_size > 0 ? 5 : 7);
   }
 };
 

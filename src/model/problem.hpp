@@ -147,8 +147,12 @@ struct Recording {
   /// Whether the loss reads centres_name(beat), and the map is only shown. If not, it compares
   /// each cell with its pixel.
   bool centred = false;
-  ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch, centred)
-  std::uint32_t unwritten_fields() const { return centred ? 0 : 1; }
+  /// The offset of the points that no front reaches, if the beat's is fitted. By sharing that one,
+  /// they would pull on all others. It counts from Beat::clock.
+  double unreached_offset = 0;
+  ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch, centred,
+               unreached_offset)
+  std::uint32_t unwritten_fields() const { return unreached_offset != 0 ? 0 : centred ? 1 : 2; }
 };
 
 /// When each cell's voltage first falls through a threshold, after the cell has activated.

@@ -6,6 +6,7 @@
 
 #include "fit/error_bars.hpp"
 #include "fit/starts.hpp"
+#include "fit/unreached.hpp"
 #include "model/band/arrivals.hpp"
 #include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
@@ -28,12 +29,16 @@ struct BeatState {
   double signal_weight = 0;                ///< As trace_weight, after smoothing.
   double repolarisation_weight = 0;        ///< As `weight`.
   Values terms;  ///< Of a plain adjoint, for each parameter. See model/cancellation.hpp.
+  fit::UnreachedPart of_unreached;
+  fit::OffsetGap offset_gap;
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
-               passage, sites, signal_weight, repolarisation_weight, terms)
+               passage, sites, signal_weight, repolarisation_weight, terms, of_unreached,
+               offset_gap)
   std::uint32_t unwritten_fields() const {
-    if (!terms.empty()) return 0;
-    if (repolarisation_weight != 0) return 1;
-    return signal_weight != 0 ? 2 : sites.empty() ? 4 : 3;
+    if (of_unreached.misfit != 0 || offset_gap != fit::OffsetGap()) return 0;
+    if (!terms.empty()) return 2;
+    if (repolarisation_weight != 0) return 3;
+    return signal_weight != 0 ? 4 : sites.empty() ? 6 : 5;
   }
 };
 
@@ -125,9 +130,11 @@ struct JobState {
   /// The job's gradient was too small for the band's far edges or for a plain adjoint, and is being
   /// computed again.
   bool repeats_wider = false;
+  std::vector<fit::OffsetGap> offset_gaps;  ///< By beat, of the same iteration as `set_aside`.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
-               repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider)
+               repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider,
+               offset_gaps)
 };
 
 /// Of all its recordings, as in fit/set_aside.hpp.

@@ -37,7 +37,7 @@ struct ByOutput {
 /// itself. A kind leaves those at 0 that mean nothing to it.
 struct LossSums {
   ExactSum weight;
-  ExactSum residual;  ///< w r
+  ExactSum residual;  ///< w r, without the `unreached_residual`
   ExactSum square;    ///< w r^2
   ExactSum held_out_weight;
   ExactSum held_out_square;
@@ -50,8 +50,12 @@ struct LossSums {
   ExactSum pull_square;
   ExactSum never;  ///< The cells that have no value.
   ExactSum late;   ///< Those that got one in the last 5% of the steps.
+  /// w r and w r^2 of a fit's times that no front has reached.
+  ExactSum unreached_residual;
+  ExactSum unreached_square;
   ADHEX_FIELDS(weight, residual, square, held_out_weight, held_out_square, unreached_weight,
-               product, simulated_square, pull_weight, pull_residual, pull_square, never, late)
+               product, simulated_square, pull_weight, pull_residual, pull_square, never, late,
+               unreached_residual, unreached_square)
 };
 
 struct BeatSums : ByOutput<LossSums> {
