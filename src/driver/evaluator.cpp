@@ -190,7 +190,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   std::vector<Screened> screened(now.beats);
   if (screens) {
     state_.set_aside.resize(problem_.beats.size());
-    const Screener screener{problem_, stages_, now, turning_tick, smoothing_, state_.set_aside};
+    state_.offset_gaps.resize(problem_.beats.size());
+    const Screener screener{problem_,         stages_,           now, turning_tick, smoothing_,
+                            state_.set_aside, state_.offset_gaps};
     co_await screener.run(measured, screened);
   }
 

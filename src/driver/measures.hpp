@@ -28,13 +28,19 @@ struct OffsetSlopes {
   double second = 0;
 };
 
+/// Of the weight: that which a fitted offset moves.
+inline double shifted_share(const model::Beat& beat, const model::LossSums& sums) {
+  const double weight = sums.weight.value();
+  return beat.parts_offsets() ? (weight - sums.unreached_weight.value()) / weight : 1;
+}
+
 inline OffsetSlopes offset_slopes(const model::Beat& beat, const BeatSums& sums) {
   OffsetSlopes slopes;
   const auto add = [&](const model::LossSums& of, double term_weight) {
     const double weight = of.weight.value();
     if (weight <= 0) return;
     slopes.first += term_weight * (of.residual.value() / weight);
-    slopes.second += term_weight;
+    slopes.second += term_weight * shifted_share(beat, of);
   };
   if (beat.observation != model::Observation::cotangent) add(sums.times, 1);
   if (beat.shifts_repolarisation()) add(sums.repolarisation, beat.repolarisation.value().weight);
@@ -44,13 +50,15 @@ inline OffsetSlopes offset_slopes(const model::Beat& beat, const BeatSums& sums)
 /// `sums` are those with the given_offset().
 inline double final_offset(const model::Beat& beat, const BeatSums& sums) {
   const auto [first, second] = offset_slopes(beat, sums);
-  return beat.fit_offset && second > 0 ? -first / second : given_offset(beat);
+  if (beat.fit_offset && second > 0) return -first / second;
+  return beat.parts_offsets() ? beat.recording.value().unreached_offset : given_offset(beat);
 }
 
 /// The RMS residual of the times with the final_offset(), from the same sums. NaN without any.
 inline double final_residual(const model::Beat& beat, const BeatSums& sums) {
   const double shift = final_offset(beat, sums) - given_offset(beat);
-  return std::sqrt(sums.times.square.value() / sums.times.weight.value() - shift * shift);
+  return std::sqrt(sums.times.square.value() / sums.times.weight.value() -
+                   shift * shift * shifted_share(beat, sums.times));
 }
 
 /// The 2-norm of the loss's derivative by the recorded times that a front has reached, with the

@@ -42,10 +42,23 @@ void add_misfits(std::span<const BeatState> beats, fit::Evaluated& result) {
   double as_before = 0;
   for (const BeatState& beat : beats) {
     result.misfit += beat.outcome.misfit;
+    result.of_unreached.misfit += beat.of_unreached.misfit;
     as_before += beat.misfit_as_before.value_or(beat.outcome.misfit);
   }
   const auto changed = [](const BeatState& beat) { return beat.misfit_as_before.has_value(); };
   if (std::ranges::any_of(beats, changed)) result.misfit_as_before = as_before;
+}
+
+/// They are pooled as the residuals are whose part they are.
+void add_unreached_squares(std::span<const BeatState> beats, fit::UnreachedPart& part) {
+  Mean square;
+  Mean later;
+  for (const BeatState& beat : beats) {
+    if (beat.weight != 0) square.add(beat.of_unreached.square);
+    if (beat.repolarisation_weight != 0) later.add(beat.of_unreached.repolarisation_square);
+  }
+  part.square = square.value();
+  part.repolarisation_square = later.value();
 }
 
 /// The mean of beats of n_1, ..., n_k points is as noisy as that of k^2 / sum(1 / n) points.
@@ -169,6 +182,7 @@ fit::Evaluated pooled(std::span<const BeatState> beats) {
   if (!square.root())
     result.held_out_rms = result.trace_rms ? result.held_out_trace_rms : result.held_out_signal_rms;
   add_misfits(beats, result);
+  add_unreached_squares(beats, result.of_unreached);
   add_points(beats, result);
   return result;
 }

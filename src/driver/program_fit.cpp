@@ -73,8 +73,11 @@ Routine Program::add_up(Ops ops, Values& sums) {
 }
 
 void Program::accept_screening() {
+  state_.offset_gaps.resize(problem_.beats.size());
   for (std::size_t beat = 0; beat < beats_.size(); ++beat) {
-    if (beats_[beat].outcome.findings) state_.set_aside[beat] = points_set_aside(beats_[beat]);
+    if (!beats_[beat].outcome.findings) continue;
+    state_.set_aside[beat] = points_set_aside(beats_[beat]);
+    state_.offset_gaps[beat] = beats_[beat].offset_gap;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "driver/measures.hpp"
 #include "driver/pooling.hpp"
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
@@ -96,14 +97,21 @@ Routine Program::measure_shared(const saves::Ending& search, sweep::Names maps,
         model::BeatSums::from(std::vector<ExactSum>(list.begin(), list.end())).times;
     const double weight = sums.weight.value();
     if (weight == 0) continue;
-    const double shift = beat.fit_offset ? sums.residual.value() / weight : 0;
-    const double square = std::max(sums.square.value() / weight - shift * shift, 0.0);
+    const double share = beat.fit_offset ? shifted_share(beat, sums) : 0;
+    const double shift = share > 0 ? sums.residual.value() / weight / share : 0;
+    const double square = std::max(sums.square.value() / weight - shift * shift * share, 0.0);
     measured.misfits[number] += (square - outcome.rms * outcome.rms) / 2;
+    // What neither search can move is no part of the loss of which one must save a share.
+    measured.misfits[number] -= std::min(best.beats[number].of_unreached.misfit,
+                                         ending().beats[number].of_unreached.misfit);
+    beats[number].of_unreached.square = sums.unreached_square.value() / weight;
     outcome.rms = std::sqrt(square);
   }
   // The regulariser's weight follows the points too.
   fit::Evaluated shared = best.history.back().evaluated;
-  shared.rms = pooled(beats).rms;
+  const fit::Evaluated own = pooled(beats);
+  shared.rms = own.rms;
+  shared.of_unreached.square = own.of_unreached.square;
   const double growth = growth_of_weight(assignment_.job.fit, search, shared);
   measured.loss = sum_of(measured.misfits) + growth * regulariser;
 }

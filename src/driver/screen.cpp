@@ -75,8 +75,12 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
       screened[team].of_repolarisation =
           before.repolarisation_screenings[team].findings(beat.shifts_repolarisation() ? shift : 0);
     }
-    if (lists[team] == set_aside[beat_of(team)]) continue;
-    screened[team].misfit_as_before = least_misfit(beat, sums_of(before, team));
+    const BeatSums as_before = sums_of(before, team);
+    const fit::OffsetGap& accepted = offset_gaps[beat_of(team)];
+    const double wider =
+        saves::offset_gap(beat, as_before, accepted.offset).misfit - accepted.misfit;
+    if (lists[team] == set_aside[beat_of(team)] && wider == 0) continue;
+    screened[team].misfit_as_before = least_misfit(beat, as_before) + wider;
   }
 }
 

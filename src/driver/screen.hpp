@@ -7,6 +7,7 @@
 
 #include "driver/batch.hpp"
 #include "driver/stages.hpp"
+#include "fit/unreached.hpp"
 
 namespace adhex::driver {
 
@@ -25,6 +26,7 @@ struct Screener {
   int tick;
   double smoothing;                                          ///< See Alignment::least_smoothing.
   const std::vector<std::vector<std::uint64_t>>& set_aside;  ///< As in a JobState.
+  const std::vector<fit::OffsetGap>& offset_gaps;            ///< Likewise.
 
   /// Sets the wrong annotations aside, and measures the beats again without them.
   Routine run(sweep::Totals& measured, std::vector<Screened>& screened) const;

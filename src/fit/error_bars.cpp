@@ -58,7 +58,8 @@ bool ended_early(std::span<const Iteration> history, bool converged, int most_it
   constexpr double large_gain = 0.01;
   if (converged || std::ssize(history) <= most_iterations) return false;
   if (history.size() < 2) return true;
-  return history[history.size() - 2].loss > (1 + large_gain) * history.back().loss;
+  return history[history.size() - 2].loss - history.back().loss >
+         large_gain * history.back().movable_loss();
 }
 
 double ErrorBar::unseen_error() const {

@@ -1,8 +1,7 @@
 // No step of a fit may lose a beat's front, whatever it does to the loss.
 //
-// Where no front starts, every simulated time is the run's last. With a fitted clock that leaves
-// only the recorded times' variance, which is less than a very slow front leaves. But it has no
-// derivative, so a fit that went there would stay.
+// Where no front starts, every simulated time is the run's last. That may leave less of a misfit
+// than a very slow front does. But it has no derivative, so a fit that went there would stay.
 #pragma once
 
 #include <cstdint>

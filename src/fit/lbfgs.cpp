@@ -172,7 +172,7 @@ class Lbfgs final : public Descent {
     if (settings_.timed_beats > 0)
       return objective().whole_curvature(last.evaluated) / state_.cells;
     if (last.gradient_norm == 0) return 1;  // A stage that ends so is followed by a move of 0.
-    return last.gradient_norm * last.gradient_norm / std::abs(last.loss);
+    return last.gradient_norm * last.gradient_norm / std::abs(last.movable_loss());
   }
 
   const Values& means(const std::string& component) const {
@@ -277,7 +277,7 @@ class Lbfgs final : public Descent {
     if (anisotropy_) trial.crossed = sums.front() / state_.cells;
     trial.weight = objective().weight(weighed(settings_), trial.evaluated);
     trial.whole.curvature = objective().whole_curvature(trial.evaluated);
-    trial.whole.loss = trial.evaluated.misfit + trial.penalty;
+    trial.whole.loss = trial.evaluated.movable(trial.evaluated.misfit + trial.penalty);
     if (settings_.timed_beats == 0) trial.scale_shifts_by_loss(state_.cells);
     return trial;
   }
@@ -289,7 +289,7 @@ class Lbfgs final : public Descent {
       state_.stage = Stage::precondition;
       return;
     }
-    state_.search.aim(curvature().direction(products, history().back().loss), false);
+    state_.search.aim(curvature().direction(products, history().back().movable_loss()), false);
     state_.stage = Stage::evaluate;
   }
 

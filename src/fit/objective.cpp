@@ -6,6 +6,13 @@
 #include "fit/sweeps.hpp"
 
 namespace adhex::fit {
+namespace {
+
+double rms_without(double rms, double square) {
+  return square == 0 ? rms : std::sqrt(std::max(rms * rms - square, 0.0));
+}
+
+}  // namespace
 
 Extent Extent::take(std::span<const double>& sums) {
   const double cells = sums[SumPlaces::count];
@@ -29,7 +36,8 @@ double Objective::spread(const Evaluated& at) const {
 // gives way to noise alone. It has no spacing in it. See journal/default-objective.md.
 double Objective::pull_of_noise(const Unknown& unknown, const Evaluated& at) const {
   constexpr double trace_share = 0.4;  // See journal/trace-weight.md.
-  const double noise = settings_.noise.value_or(std::max(at.rms, least_noise));
+  const double rms = rms_without(at.rms, at.of_unreached.square);
+  const double noise = settings_.noise.value_or(std::max(rms, least_noise));
   const double of_times = 0.5 * settings_.timed_beats * noise * spread(at) * extent_.radius /
                           std::sqrt(std::max<double>(at.count, 1));
   if (!settings_.weighs_traces) return of_times;
@@ -51,7 +59,8 @@ double Objective::delay_of_repolarisation(const Unknown& unknown, const Evaluate
 double Objective::pull_of_repolarisation(const Unknown& unknown, const Evaluated& at) const {
   if (!at.repolarisation) return 0;
   const std::optional<double> given = settings_.timed_beats == 0 ? settings_.noise : std::nullopt;
-  const double noise = given.value_or(std::max(at.repolarisation->rms, least_repolarisation_noise));
+  const double rms = rms_without(at.repolarisation->rms, at.of_unreached.repolarisation_square);
+  const double noise = given.value_or(std::max(rms, least_repolarisation_noise));
   return noise * at.repolarisation->pull * delay_of_repolarisation(unknown, at) * extent_.radius;
 }
 

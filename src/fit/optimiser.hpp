@@ -38,7 +38,7 @@ struct Evaluated {
   std::optional<double> trace_rms;  ///< Relative.
   std::optional<double> held_out_trace_rms;
   /// Set if other points were set aside than at the last accepted iteration: the misfit without
-  /// that iteration's, which alone can be compared with its misfit.
+  /// that iteration's, which alone can be compared with its misfit. See also OffsetGap.
   std::optional<double> misfit_as_before;
   double count = 0;   ///< How many recorded points of equal weight the fitted ones are worth.
   double spread = 0;  ///< The deviation of their times, in ms.
@@ -62,6 +62,11 @@ struct Evaluated {
     if (signal_rms) return 2;
     return !fronts.empty() ? 4 : (pull_on_size > 0 ? 5 : 7);
   }
+
+  /// The part of a loss with this misfit that has a slope, by which steps and gains are measured.
+  double movable(double loss) const {
+    return loss > of_unreached.misfit ? loss - of_unreached.misfit : loss;
+  }
 };
 
 /// One line of a fit's history. Iteration 0 is the first guess.
@@ -84,6 +89,8 @@ struct Iteration {
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
                coarse_evaluations, has_gradient, sources, inside, smoothing)
   std::uint32_t unwritten_fields() const { return smoothing > 0 ? 0 : inside.empty() ? 2 : 1; }
+
+  double movable_loss() const { return evaluated.movable(loss); }
 };
 
 /// A history is in every save's record, which has no room for the sources and the fronts of

@@ -21,7 +21,7 @@ constexpr double large_gain = 0.1;
 
 Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before, double gain) {
   const Iteration& now = outcome.iteration;
-  const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.loss;
+  const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.movable_loss();
   const double pattern = now.evaluated.correlation;
   const bool sharp = outcome.jump > least_sharp_jump;
   const bool exhausted =
@@ -40,7 +40,7 @@ int later_iterations(const Coarsening& coarsening) {
 }
 
 bool seems_last(const Iteration& before, double expected_misfit) {
-  return before.evaluated.misfit - expected_misfit < last_gain * before.loss;
+  return before.evaluated.misfit - expected_misfit < last_gain * before.movable_loss();
 }
 
 Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history) {
@@ -49,7 +49,7 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
     return {true, covers_enough(1 - now.evaluated.unreached) ? pass : exact_gradients};
   const Iteration& before = history.back();
   if (loses_a_front(before.evaluated.fronts, now.evaluated.fronts)) return {false, exact_gradients};
-  const double gain = (before.loss - outcome.loss_as_before) / now.loss;
+  const double gain = (before.loss - outcome.loss_as_before) / now.movable_loss();
   if (gain > 0) return {true, after_accepting(outcome, before, gain), gain < large_gain};
   const bool nothing_left = gain > -slight_gain && outcome.settled &&
                             outcome.jump <= least_sharp_jump &&

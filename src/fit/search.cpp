@@ -142,7 +142,7 @@ bool Search::loses_front(const Trial& trial) const {
   return loses_a_front(history_.back().evaluated.fronts, trial.evaluated.fronts);
 }
 
-// Where little conducts, the loss says little: with a fitted clock it is the times' variance.
+// Where little conducts, the loss says little.
 bool Search::is_better(const Trial& trial, double loss) const {
   const double before = history_.back().evaluated.unreached;
   const double now = trial.evaluated.unreached;
@@ -198,11 +198,12 @@ bool Search::has_settled(const Settings& settings) const {
   if (settings.automatic) {
     return gains_.size() == settling_iterations &&
            std::accumulate(gains_.begin(), gains_.end(), 0.0) <
-               slight_gain_at(history_.back().loss, settings);
+               slight_gain_at(history_.back().movable_loss(), settings);
   }
   if (history_.size() <= stage_began_ + settling_iterations) return false;
-  const double earlier = history_[history_.size() - 1 - settling_iterations].loss;
-  return std::abs(earlier - history_.back().loss) < settled_gain * std::abs(earlier);
+  const Iteration& earlier = history_[history_.size() - 1 - settling_iterations];
+  return std::abs(earlier.loss - history_.back().loss) <
+         settled_gain * std::abs(earlier.movable_loss());
 }
 
 /// Goes to the minimum of the parabola through the two losses and the first slope, within limits.
@@ -216,7 +217,8 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
   }
   if (whole_) return descend();
   // The loss has slight kinks, which end a search that has nothing left to gain.
-  const double slight = slight_gain_at(history_.back().loss, settings) / settling_iterations;
+  const double slight =
+      slight_gain_at(history_.back().movable_loss(), settings) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
   if (curvature_.evaluations().size() == 1)
     return finish(fronts_lost_ >= losses_before_widening ? steps_lose_fronts : no_step_lowers);

@@ -31,7 +31,7 @@ void Trial::take_record(const Unknown& unknown, double cells, std::span<const do
 // A shift of 1% may be most of a trace's period. The curvature is that of descent's first step.
 void Trial::scale_shifts_by_loss(double cells) {
   constexpr double slight_share = 0.1;
-  const double loss = std::abs(evaluated.misfit + penalty);
+  const double loss = std::abs(evaluated.movable(evaluated.misfit + penalty));
   whole.curvature = cells * record[Record::free_gg] / loss;
   whole.slight_gain = slight_share * loss;
   if (!evaluated.signal_rms || !(evaluated.pull_on_size > 0)) return;

@@ -263,7 +263,8 @@ class TwoGrids final : public Optimiser {
                             .rms = std::sqrt(2 * misfit / settings_.timed_beats),
                             .count = exact.count,
                             .spread = exact.spread,
-                            .fronts = coarse.fronts});
+                            .fronts = coarse.fronts,
+                            .of_unreached = exact.of_unreached});
   }
 
   void descend(const std::vector<double>& sums) {

@@ -123,10 +123,6 @@ struct Electrode {
 struct Centre {
   Electrode electrode;
   std::uint64_t pixel;  ///< As in pixels_name().
-
-  /// Whether the map has no time at that corner, by a bit of the electrode's number. Such a corner
-  /// has its share only if a front reaches it, since it may be a dead pixel's or a scar's.
-  bool is_blank(std::size_t corner) const { return (electrode.number >> corner & 1) != 0; }
 };
 
 /// A place whose value is read at each step. It belongs to a block as an Electrode does.
@@ -137,7 +133,8 @@ struct Receiver {
   bool operator==(const Receiver&) const = default;
 };
 
-/// How a fit takes a beat's recorded points: its electrodes, or its map's pixels.
+/// How a fit takes a beat's recorded points: its electrodes, or its map's pixels. With one, a point
+/// reads only those of its cells that have a time, and is unreached only if none has.
 struct Recording {
   std::uint64_t points = 0;
   bool pixelated = false;  ///< Whether a map comes with the input pixels_name(beat).
@@ -209,6 +206,9 @@ struct Beat {
     if (fit_gain || gain != 1) return 6;
     return trace_observation ? 8 : 10;
   }
+
+  /// Whether the points that no front reaches have Recording::unreached_offset.
+  bool parts_offsets() const { return recording && fit_offset; }
 
   bool centred() const { return recording && recording->centred; }
   /// Whether its recorded times are a list, and not a value for each cell.

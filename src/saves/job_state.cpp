@@ -25,7 +25,31 @@ BeatState state_of_term(const model::Term& term, const model::LossSums& sums) {
   return state;
 }
 
+double unreached_mean_square(const model::LossSums& sums) {
+  const double weight = sums.weight.value();
+  return weight > 0 ? sums.unreached_square.value() / weight : 0;
+}
+
+fit::UnreachedPart unreached_part(const model::Beat& beat, const model::BeatSums& sums) {
+  const double square = unreached_mean_square(sums.times);
+  const double later = unreached_mean_square(sums.repolarisation);
+  const double weight = beat.repolarisation.value_or(model::Repolarisation()).weight;
+  return {(square + weight * later) / 2, square, later};
+}
+
 }  // namespace
+
+fit::OffsetGap offset_gap(const model::Beat& beat, const model::BeatSums& sums, double offset) {
+  if (!beat.parts_offsets()) return {};
+  const double shift = offset - beat.recording.value().unreached_offset;
+  const auto gain = [&](const model::LossSums& of) {
+    const double weight = of.unreached_weight.value();
+    if (weight <= 0) return 0.0;
+    return shift * (of.unreached_residual.value() + shift * weight / 2) / of.weight.value();
+  };
+  const double of_later = beat.shifts_repolarisation() ? beat.repolarisation.value().weight : 0;
+  return {offset, gain(sums.times) + of_later * gain(sums.repolarisation)};
+}
 
 BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
                      const model::Alignment& alignment) {
@@ -38,6 +62,8 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   BeatState state = beat.timed() ? terms.times : terms.traces;
   BeatOutcome& outcome = state.outcome;
   outcome.misfit = misfit;
+  state.of_unreached = unreached_part(beat, sums);
+  state.offset_gap = offset_gap(beat, sums, alignment.offset);
   outcome.offset = beat.clock + alignment.offset;
   outcome.unactivated = static_cast<std::uint64_t>(sums.times.never.value());
   outcome.late = static_cast<std::uint64_t>(sums.times.late.value());

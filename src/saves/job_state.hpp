@@ -42,6 +42,9 @@ struct BeatState {
   }
 };
 
+/// For this offset, from the sums of any Measure.
+fit::OffsetGap offset_gap(const model::Beat& beat, const model::BeatSums& sums, double offset);
+
 /// From the sums of a Measure with this alignment.
 BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
                      const model::Alignment& alignment);

@@ -123,19 +123,27 @@ class Simulation:
         """`beat["later"]` is to the repolarisation as the beat is to the activation."""
         if times is None:
             return 0
-        times, later = self.filled(times), beat.get("later", {})
-        terms = [(beat, times, 1)]
+        rises, later = self.filled(times), beat.get("later", {})
+        terms = [(beat, times, rises, 1)]
         if later:
-            terms.append((later, self.filled(falls) - times * later["is_apd"], later["weight"]))
-        loss, shifted = 0, []
-        for term, values, weight in terms:
+            values = self.filled(falls) - rises * later["is_apd"]
+            terms.append((later, falls, values, later["weight"]))
+        loss, shifted, earliest = 0, [], None
+        for term, crossings, values, weight in terms:
             if "cotangent" in term:
                 loss += (term["cotangent"] * values)[self.model.mesh.live].sum()
-            elif term.get("is_apd"):
-                errors, shares = self.errors(term, values)
+            if "cotangent" in term or "observed" not in term:
+                continue
+            dead = np.isnan(crossings).ravel() & beat.get("is_fitted", False)
+            errors, shares, lost, recorded = self.errors(term, values, dead)
+            if term.get("is_apd"):
                 loss += weight * shares @ errors**2 / 2
-            elif "observed" in term:
-                errors, shares = self.errors(term, values)
+                continue
+            if beat["offset"] == "fit":
+                earliest = recorded.min() if earliest is None else earliest
+                loss += weight * shares[lost] @ (errors[lost] + earliest) ** 2 / 2
+                errors, shares = errors[~lost], shares[~lost]
+            if len(errors):
                 shifted.append((errors, weight * shares))
         if not shifted:
             return loss
@@ -146,12 +154,22 @@ class Simulation:
     def filled(self, times: Array) -> Array:
         return np.where(np.isnan(times), self.dt * self.steps, times).ravel()
 
-    def errors(self, term: Beat, times: Array) -> tuple[Array, Array]:
-        """Of the recorded times, with their shares of the weight."""
+    def errors(self, term: Beat, times: Array, dead: Array) -> tuple[Array, Array, Array, Array]:
+        """Of the recorded times, with their shares of the weight, whether all their cells are
+        `dead`, and those times. The other points read no dead cell."""
         used = ~np.isnan(term["observed"])
         if "electrodes" in term:
-            times = self.model.mesh.trilinear(term["electrodes"]) @ times
+            rows = self.model.mesh.trilinear(term["electrodes"])
+            living = rows * ~dead
+            dead = ~living.any(1)
+            rows = np.where(dead[:, None], rows, living)
+            times = rows @ times / rows.sum(1)
         else:
             used &= self.model.mesh.live
         weights = term["weights"][used]
-        return (times - term["observed"])[used], weights / weights.sum()
+        return (
+            (times - term["observed"])[used],
+            weights / weights.sum(),
+            dead[used],
+            term["observed"][used],
+        )

@@ -209,7 +209,7 @@ def check_fit(case: Case, run: Run) -> None:
         with_fitted_sources(case, with_fitted_points(case, run, number), found.get("sources", []))
         for number, found in enumerate(run.info["beats"])
     ]
-    compare_with_numpy(case, run, p, beats)
+    compare_with_numpy(case, run, p, [beat | {"is_fitted": True} for beat in beats])
     if "regulariser" in fit:
         check_fits_loss(case, run, p)
 

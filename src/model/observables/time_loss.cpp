@@ -43,12 +43,13 @@ std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
   return centres;
 }
 
-void leave_out_unreached_blanks(const Centre& centre, const std::array<std::size_t, 8>& places,
-                                const Values& times, std::array<double, 8>& shares) {
+/// The others get their shares, if any has a time.
+void leave_out_unreached_corners(const std::array<std::size_t, 8>& places, const Values& times,
+                                 std::array<double, 8>& shares) {
   std::array<double, 8> kept = shares;
   double sum = 0;
   for (std::size_t i = 0; i < kept.size(); ++i) {
-    if (centre.is_blank(i) && std::isnan(times[places[i]])) kept[i] = 0;
+    if (std::isnan(times[places[i]])) kept[i] = 0;
     sum += kept[i];
   }
   if (kept == shares || sum == 0) return;
@@ -107,6 +108,11 @@ bool TimeLoss::is_set_aside(const Reading& term) const {
   return !term.held_out && std::ranges::binary_search(set_aside_, term.point);
 }
 
+double TimeLoss::shifted(const Reading& term, double offset) const {
+  const bool has_own = !term.reached && is_shifted() && beat_.parts_offsets();
+  return term.time + (has_own ? beat_.recording.value().unreached_offset : offset);
+}
+
 template <class Visit>
 void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) const {
   const double end = problem_.dt * problem_.steps;
@@ -132,7 +138,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
       shares[i] = corners[i].second;
       places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
-    if (is_centred()) leave_out_unreached_blanks(listed, places, times, shares);
+    if (beat_.recording) leave_out_unreached_corners(places, times, shares);
     const bool held_out = is_centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
                                        : is_held_out(beat_, cells_.grid(), electrode);
     interpolate({places, shares, electrode.observed - clock, electrode.weight, held_out,
@@ -168,7 +174,7 @@ std::vector<Residual> TimeLoss::residuals(const Values& times, double offset,
     if (term.listed == nullptr && term.weight == 0) return;
     const Point position = term.listed == nullptr ? grid.position(grid.box().cell(term.point))
                                                   : position_of(grid, term.listed->electrode);
-    found.push_back({term.point, position, term.weight, term.observed, term.time + offset,
+    found.push_back({term.point, position, term.weight, term.observed, shifted(term, offset),
                      term.held_out, term.reached});
   });
   return found;
@@ -189,11 +195,13 @@ LossSums TimeLoss::sums(const Values& times, const Alignment& alignment) const {
   LossSums sums;
   for_each_term(times, cells_.owned(), [&](const Reading& term) {
     if (is_set_aside(term)) return;
-    const double residual = term.time + offset - term.observed;
+    const double residual = shifted(term, offset) - term.observed;
     (term.held_out ? sums.held_out_weight : sums.weight).add(term.weight);
     (term.held_out ? sums.held_out_square : sums.square).add(term.weight * residual * residual);
     if (term.held_out) return;
-    sums.residual.add(term.weight * residual);
+    const bool is_apart = !term.reached && beat_.recording;
+    (is_apart ? sums.unreached_residual : sums.residual).add(term.weight * residual);
+    if (is_apart) sums.unreached_square.add(term.weight * residual * residual);
     if (kind_ != Output::times) sums.simulated_square.add(term.weight * term.time * term.time);
     if (!term.reached) return sums.unreached_weight.add(term.weight);
     const double pull = term.weight * residual;

@@ -62,6 +62,7 @@ class TimeLoss final : public Loss {
   bool is_of_durations() const { return kind_ != Output::times && beat_.has_recorded_durations(); }
   bool is_shifted() const { return observation_ != Observation::cotangent && !is_of_durations(); }
   double clock() const { return is_shifted() ? beat_.clock : 0; }
+  double shifted(const Reading& term, double offset) const;
   bool is_set_aside(const Reading& term) const;
   std::uint64_t pixel_at(const Index& cell, std::size_t place) const;
 

@@ -23,9 +23,13 @@ struct Reading {
   bool held_out;
   std::optional<Index> element;  ///< An electrode's.
   double simulated = 0;
+  bool reached = true;
+  std::optional<double> own_offset;
 
   /// Rounded in the engine's order: near a fit, a time's last bit is over 1e-12 of it.
-  double residual(double offset) const { return simulated + offset - observed; }
+  double residual(double offset) const {
+    return simulated + own_offset.value_or(offset) - observed;
+  }
 };
 
 /// `weights` and `pixels` may be empty.
@@ -72,26 +76,32 @@ std::vector<Reading> electrode_readings(const Problem& problem, int beat, const 
 }
 
 std::vector<Reading> centre_readings(const Problem& problem, int beat, const Cells& cells,
-                                     const ReferenceInputs& inputs, const Values& times,
-                                     double end) {
+                                     const ReferenceInputs& inputs) {
   std::vector<Reading> readings;
   for (const Centre& centre : inputs.at(centres_name(beat)).to_vector<Centre>()) {
     const bool held_out = is_held_out(problem.beats[beat], problem.grid, centre.pixel);
-    Reading& reading = readings.emplace_back(electrode_reading(cells, centre.electrode, held_out));
-    auto kept = reading.shares;
-    element_corners.for_each([&](Index corner) {
-      if (!centre.is_blank(element_corners.index(corner))) return;
-      const std::size_t cell = cells.owned_index(centre.electrode.element + corner);
-      std::erase_if(kept,
-                    [&](const auto& part) { return part.first == cell && times[cell] == end; });
-    });
-    if (kept.empty() || kept.size() == reading.shares.size()) continue;
-    double sum = 0;
-    for (const auto& part : kept) sum += part.second;
-    for (auto& part : kept) part.second /= sum;
-    reading.shares = kept;
+    readings.push_back(electrode_reading(cells, centre.electrode, held_out));
   }
   return readings;
+}
+
+/// A cell that has no time has `end` in `times`. A fit's points read only the others, if they can.
+void find_reached(const Beat& beat, const Values& times, double end, bool is_shifted,
+                  std::vector<Reading>& readings) {
+  for (Reading& reading : readings) {
+    auto kept = reading.shares;
+    if (std::erase_if(kept, [&](const auto& part) { return times[part.first] == end; }) == 0)
+      continue;
+    reading.reached = beat.recording && !kept.empty();
+    if (reading.reached) {
+      double sum = 0;
+      for (const auto& part : kept) sum += part.second;
+      for (auto& part : kept) part.second /= sum;
+      reading.shares = kept;
+    } else if (is_shifted && beat.parts_offsets()) {
+      reading.own_offset = beat.recording.value().unreached_offset;
+    }
+  }
 }
 
 /// The sum of weight times term(reading) over the held-out readings, or over the others.
@@ -113,26 +123,24 @@ void read_times(std::vector<Reading>& readings, const Values& times, double cloc
   }
 }
 
-double mean_residual(const std::vector<Reading>& readings) {
-  return total(readings, false, [](const Reading& r) { return r.residual(0); }) /
-         total(readings, false, one);
+/// The first two derivatives of their misfit by the offset, at 0.
+std::pair<double, double> offset_slopes(const std::vector<Reading>& readings) {
+  if (readings.empty()) return {0, 0};
+  const auto moves = [](const Reading& r) { return r.own_offset ? 0.0 : 1.0; };
+  const auto slope = [&](const Reading& r) { return moves(r) * r.residual(0); };
+  const double weight = total(readings, false, one);
+  return {total(readings, false, slope) / weight, total(readings, false, moves) / weight};
 }
 
-/// A cell that has no time has `end` in `times`.
 Part least_squares(const std::vector<Reading>& readings, double offset, const Values& times,
-                   double end, Arrivals* arrivals) {
+                   Arrivals* arrivals) {
   const double weight = total(readings, false, one);
   if (!(weight > 0)) bad_input("a beat has no observation with any weight");
   const auto squared = [&](const Reading& r) { return r.residual(offset) * r.residual(offset); };
   const double variance = total(readings, false, squared) / weight;
 
   Part misfit{{variance / 2, 0, std::sqrt(variance)}, Values(times.size())};
-  const auto unreached = [&](const Reading& r) {
-    const auto never = [&](const auto& part) {
-      return part.second > 0 && times[part.first] == end;
-    };
-    return std::ranges::any_of(r.shares, never) ? 1.0 : 0.0;
-  };
+  const auto unreached = [](const Reading& r) { return r.reached ? 0.0 : 1.0; };
   misfit.summary.unreached = total(readings, false, unreached) / weight;
   if (const double held = total(readings, true, one); held > 0) {
     misfit.summary.held_out_rms = std::sqrt(total(readings, true, squared) / held);
@@ -197,10 +205,9 @@ Part relative(const Beat& beat, const Term& term, std::size_t steps, const Value
 }
 
 std::vector<Reading> activation_readings(const Problem& problem, int beat, const Cells& cells,
-                                         const ReferenceInputs& inputs, const Values& times) {
+                                         const ReferenceInputs& inputs) {
   const Beat& settings = problem.beats[beat];
-  if (settings.centred())
-    return centre_readings(problem, beat, cells, inputs, times, problem.dt * problem.steps);
+  if (settings.centred()) return centre_readings(problem, beat, cells, inputs);
   if (settings.of_times() == Observation::electrodes)
     return electrode_readings(problem, beat, cells, inputs.at(observed_name(beat)));
   if (settings.of_times() != Observation::map) return {};
@@ -231,9 +238,11 @@ std::pair<Part, Part> of_times(const Problem& problem, int beat, const Cells& ce
   const Beat& settings = problem.beats[beat];
   const Repolarisation asked = settings.repolarisation.value_or(Repolarisation());
   const double end = problem.dt * problem.steps;
-  std::vector<Reading> rises = activation_readings(problem, beat, cells, inputs, times);
+  std::vector<Reading> rises = activation_readings(problem, beat, cells, inputs);
+  find_reached(settings, times, end, true, rises);
   read_times(rises, times, settings.clock);
   std::vector<Reading> falls = repolarisation_readings(problem, beat, cells, inputs);
+  find_reached(settings, repolarisation, end, !asked.of_durations, falls);
   Values compared = repolarisation;
   if (asked.of_durations) std::ranges::transform(compared, times, compared.begin(), std::minus());
   read_times(falls, compared, asked.of_durations ? 0 : settings.clock);
@@ -243,20 +252,25 @@ std::pair<Part, Part> of_times(const Problem& problem, int beat, const Cells& ce
   const double of_falls = settings.shifts_repolarisation() ? asked.weight : 0;
   double offset = settings.fit_offset ? 0 : settings.offset - settings.clock;
   if (settings.fit_offset && (has_rises || of_falls > 0)) {
-    const double slope = (has_rises ? mean_residual(rises) : 0) +
-                         (of_falls > 0 ? of_falls * mean_residual(falls) : 0);
-    offset = -slope / ((has_rises ? 1 : 0) + of_falls);
+    auto [first, second] = offset_slopes(rises);
+    if (of_falls > 0) {
+      const auto later = offset_slopes(falls);
+      first += of_falls * later.first;
+      second += of_falls * later.second;
+    }
+    offset =
+        second > 0 ? -first / second : settings.recording.value_or(Recording()).unreached_offset;
   }
 
   Part up{{}, Values(times.size())};
-  if (has_rises) up = least_squares(rises, offset, times, end, arrivals);
+  if (has_rises) up = least_squares(rises, offset, times, arrivals);
   if (settings.of_times() == Observation::cotangent)
     up = linear(inputs.at(observed_name(beat)).to_vector<double>(), times);
   if (has_rises || of_falls > 0) up.summary.offset = settings.clock + offset;
 
   Part down{{}, Values(repolarisation.size())};
   if (settings.has_recorded_repolarisation())
-    down = least_squares(falls, asked.of_durations ? 0 : offset, repolarisation, end, nullptr);
+    down = least_squares(falls, asked.of_durations ? 0 : offset, repolarisation, nullptr);
   if (asked.observation == Observation::cotangent)
     down = linear(input_field(inputs, observed_repolarisation_name(beat), cells), repolarisation);
   for (std::size_t i = 0; i < down.slopes.size(); ++i) {

@@ -76,6 +76,20 @@ double clock_of(const RecordedTimes& times, const model::Problem& problem) {
   return std::abs(usual) > far + problem.dt * problem.steps ? std::round(usual) : 0;
 }
 
+/// A time that lies a whole run before the usual one is a wrong annotation.
+double earliest_of(const RecordedTimes& times, const model::Problem& problem) {
+  Values some = times.few();
+  const double too_early = median(some) - problem.dt * problem.steps;
+  some.push_back(times.fitted().least);
+  std::erase_if(some, [&](double time) { return time < too_early; });
+  return std::ranges::min(some);
+}
+
+void settle_clock(const RecordedTimes& times, const model::Problem& problem, model::Beat& beat) {
+  beat.clock = clock_of(times, problem);
+  if (beat.recording) beat.recording->unreached_offset = earliest_of(times, problem) - beat.clock;
+}
+
 }  // namespace
 
 BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
@@ -315,8 +329,8 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
   }
   if (has_times(beat)) finish_times(beat, notes);
   if (repolarisation_) repolarisation_->finish(notes);
-  if (beat.shifts_repolarisation()) beat.clock = clock_of(repolarisation_.value().times(), problem);
-  if (has_times(beat)) beat.clock = clock_of(times_, problem);
+  if (beat.shifts_repolarisation()) settle_clock(repolarisation_.value().times(), problem, beat);
+  if (has_times(beat)) settle_clock(times_, problem, beat);
   beat.frames = steps_of_frames(spec_, problem);
   notes.insert(notes.end(), notes_.begin(), notes_.end());
   return beat;
