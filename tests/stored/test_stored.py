@@ -15,18 +15,19 @@ def replace_in(file: Path, old: bytes, new: bytes) -> None:
     file.write_bytes(content.replace(old, new, 1))
 
 
-@pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in (1, 2, 3, 4, 5)])
+@pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in range(1, 7)])
 def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path) -> None:
-    earlier = archive != "format-5.tar.xz"
+    earlier = archive != "format-6.tar.xz"
+    untimed = archive < "format-5.tar.xz"
     old_defaults = archive in {"format-1.tar.xz", "format-2.tar.xz"}
     fit = with_first_defaults(stored / "fit") if old_defaults else stored / "fit/job.toml"
     with lasting_cluster(stored / "cluster", nodes=3) as cluster:
         for job_id in (1, 2):
             cluster.result(job_id, tmp_path / f"result-{job_id}")
             assert_same_result(stored / f"result-{job_id}", tmp_path / f"result-{job_id}")
-        assert (read_result(tmp_path / "result-1")["pace"] is None) == earlier
-        trace = cluster.run("result", 1, "--timeline", tmp_path / "trace.json", code=2 * earlier)
-        assert ("has no timeline" in trace.stderr) == earlier
+        assert (read_result(tmp_path / "result-1")["pace"] is None) == untimed
+        trace = cluster.run("result", 1, "--timeline", tmp_path / "trace.json", code=2 * untimed)
+        assert ("has no timeline" in trace.stderr) == untimed
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
         assert cluster.submit(fit, "--key", "monday") == "2"
