@@ -25,6 +25,7 @@ struct Shelf {
   };
   Takes takes = Takes::all;
   std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
+  std::set<Stamp> spared;   ///< Their objects stay, whatever replaces them.
 
   using Listed = std::function<void(const Catalogue&)>;
   using Failed = std::function<void(const ArchiveError&)>;

@@ -207,6 +207,9 @@ void Writer::free_and_end(const Catalogue& listed) {
   if (failure && failure->kind == ArchiveError::Kind::full && kept_.size() > 1)
     kept_.erase(kept_.begin());
   std::vector<std::string> garbage = listed.garbage(id_, kept_);
+  std::erase_if(garbage, [this](const std::string& name) {
+    return shelf_.spared.contains(ObjectName::parse(name).value().stamp);
+  });
   if (garbage.empty()) return end({});
   shelf_.archive->remove(std::move(garbage), [this](const std::optional<ArchiveError>& error) {
     attempt_.value().written.untidy = error;

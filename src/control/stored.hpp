@@ -9,6 +9,7 @@
 //   state/node/NAME     NodeRecord
 //   state/parts/SET     PartsRecord a large record lies in parts; see record_parts.hpp
 //   state/progress/ID   Progress    until the job ends
+//   state/removal/ID    Bytes       the removed job's folder, until a head of the archive lacks it
 //   state/reserve/ID    Progress    the save that a job has gone back behind, until it passes it
 //   state/run/ID        RunRecord   until the job ends
 //   state/save/N/ID     Bytes       the Nth difference from that Progress; see saves.hpp
@@ -134,6 +135,8 @@ struct RunRecord {
                failed_checks, restored)
 
   Epoch last_used() const { return std::max({epoch, skipped, restored}); }
+  /// Whether it has not run since the records were set back.
+  bool is_set_back() const { return skipped > epoch; }
 };
 
 struct ForgottenRecord {
@@ -147,8 +150,12 @@ struct ForgottenRecord {
   std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
   ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms)
 
+  /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;
+  bool is_in_range(JobId id) const;
   bool is_in_gap(JobId id) const;
+  /// Whether setbacks have skipped all ids up to this one, and know of no job under any.
+  bool is_all_skipped(JobId last_id) const;
 };
 
 struct ResultRecord {
@@ -178,6 +185,7 @@ inline constexpr const char* life = "state/life";
 inline constexpr const char* node = "state/node/";
 inline constexpr const char* parts = "state/parts/";
 inline constexpr const char* progress = "state/progress/";
+inline constexpr const char* removal = "state/removal/";
 inline constexpr const char* reserve = "state/reserve/";
 inline constexpr const char* run = "state/run/";
 inline constexpr const char* save = "state/save/";
