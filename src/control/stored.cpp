@@ -52,8 +52,8 @@ std::string keys::of(std::string_view prefix, JobId id) {
 }
 
 bool keys::is_upkeep(std::string_view key) {
-  const auto upkeep = {leader, count, forgotten, job,   life,
-                       node,   parts, run,       token, setback_prefix};
+  const auto upkeep = {leader, count,   forgotten, job,   life,          node,
+                       parts,  removal, run,       token, setback_prefix};
   return std::ranges::any_of(upkeep, [&](const char* prefix) { return key.starts_with(prefix); });
 }
 
@@ -140,6 +140,8 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
     if (key.starts_with(keys::spec) || key.starts_with(keys::result))
       setback.naming.insert(keys::id_in(key));
     if (key == keys::forgotten) forgotten = from_record<ForgottenRecord>({key, value});
+    if (key.starts_with(setback_prefix) && !value.empty())  // No leader has seen it.
+      setback.naming.merge(from_record<ForgottenRecord>({key, value}).naming);
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.naming.merge(forgotten.naming);
@@ -153,8 +155,18 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
 }
 
 bool ForgottenRecord::contains(JobId id) const {
-  return (is_in_any(ranges, id) || is_in_gap(id)) && !removed.contains(id);
+  return (is_in_range(id) || is_in_gap(id) || naming.contains(id)) && !removed.contains(id);
 }
+
+bool ForgottenRecord::is_all_skipped(JobId last_id) const {
+  JobId reached = 0;
+  for (const auto& [before, last] : ranges) {
+    if (before == reached) reached = last;
+  }
+  return reached == last_id && naming.empty() && removed.empty();
+}
+
+bool ForgottenRecord::is_in_range(JobId id) const { return is_in_any(ranges, id); }
 
 bool ForgottenRecord::is_in_gap(JobId id) const { return is_in_any(gaps, id); }
 

@@ -288,7 +288,7 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   const std::optional<std::string> lack = queues::start_waits_for(job_table_, live, pass.occupancy);
   if (!lack) return false;
   const std::optional<std::string> never = outgrows_disks(live.demand, pass.occupancy);
-  if (never && members_.nodes().size() >= settings_.expected_nodes) {
+  if (never && knows_all_machines(live)) {
     refusals_[live.id] = *never;
     return true;
   }
@@ -375,10 +375,9 @@ bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
 void Scheduler::hold(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
   if (takes_doubtful_nodes(live)) return;
-  const bool all_known = members_.nodes().size() >= settings_.expected_nodes;
   const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
   const bool hopeless = has_never_fitted(live) || has_lost_its_model(live, pass);
-  if (never && all_known && hopeless) refusals_[live.id] = *never;
+  if (never && knows_all_machines(live) && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waiting.reason = never
                               ? "more nodes, since " + *never
@@ -407,6 +406,11 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
     make_room(live, *plan, pass.occupancy);
   }
+}
+
+/// Restored records may lack the machines for which a job was taken, and new ones its plug-in.
+bool Scheduler::knows_all_machines(const LiveJob& live) const {
+  return members_.nodes().size() >= settings_.expected_nodes && !live.run.is_set_back();
 }
 
 /// As it is now. After an upgrade the nodes get the time to come back with more memory.

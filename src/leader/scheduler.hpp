@@ -62,6 +62,7 @@ class Scheduler {
              const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
   bool takes_doubtful_nodes(placement::LiveJob& live);
   void hold(placement::LiveJob& live, Pass& pass);
+  bool knows_all_machines(const placement::LiveJob& live) const;
   bool has_never_fitted(const placement::LiveJob& live) const;
   bool has_lost_its_model(placement::LiveJob& live, const Pass& pass);
   bool some_node_may_return();

@@ -11,6 +11,12 @@ constexpr Epoch least_leap = 100;
 constexpr JobId most_unknown_ids = ids_each * least_leap / 2;
 constexpr JobId least_gap = 500'000;
 
+/// The records may lack some of such a job's inputs: a cotangent, or all.
+bool is_incomplete(const control::JobRecord& record) {
+  return (has_ended(record.summary.state) && !record.has_result_record()) ||
+         record.pause == Pause::wanted;
+}
+
 }  // namespace
 
 void Forgotten::load(const Record& record) {
@@ -27,7 +33,8 @@ void Forgotten::infer_from(JobId last_id) {
 }
 
 /// Two setbacks that know nothing of each other can have one number, hence the random part.
-Record Forgotten::add(const Record& setback, JobId known, const std::set<JobId>& incomplete) {
+Record Forgotten::add(const Record& setback, JobId known,
+                      const std::map<JobId, control::JobRecord>& kept) {
   const JobId number = control::keys::id_in(setback.key);
   const JobId offset = host_.random() % most_unknown_ids;
   recorded_.ranges.emplace_back(known,
@@ -37,8 +44,11 @@ Record Forgotten::add(const Record& setback, JobId known, const std::set<JobId>&
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
     for (const JobId id : replaced.naming) {
-      if (id > known ? contains(id) : incomplete.contains(id))
-        noticed_.insert(*recorded_.naming.insert(id).first);
+      if (kept.contains(id) && !is_incomplete(kept.at(id))) continue;
+      // A removal in these records knew nothing of what the job has done in the others.
+      if (!kept.contains(id)) recorded_.removed.erase(id);
+      noticed_.insert(*recorded_.naming.insert(id).first);
+      ADHEX_CHECK(kept.contains(id) || contains(id));
     }
   }
   return control::to_record(control::keys::forgotten, recorded_);

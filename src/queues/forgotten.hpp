@@ -19,8 +19,8 @@ class Forgotten {
   void infer_from(JobId last_id);
   /// Returns the record of a setback, before which the last id was `known`. The nodes may
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
-  /// Of the `incomplete` jobs these records may lack some inputs: a cotangent, or all.
-  Record add(const Record& setback, JobId known, const std::set<JobId>& incomplete);
+  /// Each job of the replaced records that is not `kept` is forgotten, whatever its id.
+  Record add(const Record& setback, JobId known, const std::map<JobId, control::JobRecord>& kept);
   /// Records a gap from the id `known` to far above `highest`. Returns its end, the new last id.
   JobId add_gap(JobId known, JobId highest);
   /// Takes over the gaps of other records, and skips `terms`. The next add_gap() records that.

@@ -107,12 +107,7 @@ void JobTable::load_spec(const Record& spec) {
 /// Nodes still hold the pieces and the fences of what was forgotten, and may still run it, so no id
 /// or epoch of it is used again.
 void JobTable::load_setback(const Record& setback) {
-  std::set<JobId> incomplete;
-  for (const auto& [id, record] : kept_) {
-    const bool is_recorded = live_.contains(id) || record.has_result_record();
-    if (!is_recorded || record.pause == Pause::wanted) incomplete.insert(id);
-  }
-  Record forgotten = forgotten_.add(setback, last_id_, incomplete);
+  Record forgotten = forgotten_.add(setback, last_id_, kept_);
   last_id_ = forgotten_.last_id();
   if (!setback_) setback_.emplace();
   setback_->puts = {to_record(keys::count, last_id_), std::move(forgotten)};

@@ -87,10 +87,15 @@ std::map<JobId, std::vector<std::string>> wanted_folders(const ArchiveContents& 
 /// Whatever a node or the archive still has of a job that does not come back must not be freed.
 control::ForgottenRecord forgotten_by(const Backup& backup, const Head& head, JobId last_id) {
   control::ForgottenRecord forgotten = head.forgotten;
-  forgotten.naming.clear();
+  std::erase_if(forgotten.naming,
+                [&](JobId id) { return backup.records.contains(keys::of(keys::job, id)); });
   forgotten.skipped_terms = 0;  // A restore's own terms are above those of all heads.
   JobIds lacking;
-  for (const JobId id : backup.lacking) lacking.append(id);
+  for (const JobId id : backup.lacking) {
+    lacking.append(id);
+    forgotten.naming.insert(id);
+    forgotten.removed.erase(id);
+  }
   std::ranges::copy(lacking.ranges, std::back_inserter(forgotten.ranges));
   forgotten.ranges.emplace_back(head.last_id, last_id);
   return forgotten;

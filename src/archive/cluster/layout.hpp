@@ -54,8 +54,8 @@ struct Head {
 
   /// Whether its records have got past this id, and not by a setback.
   bool has_given(JobId id) const {
-    return id <= last_id &&
-           (kept.contains(id) || forgotten.is_in_gap(id) || !forgotten.contains(id));
+    return id <= last_id && (kept.contains(id) || forgotten.is_in_gap(id) ||
+                             !forgotten.is_in_range(id) || forgotten.removed.contains(id));
   }
 };
 

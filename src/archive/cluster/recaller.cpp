@@ -24,7 +24,7 @@ bool misses_a_piece(const LiveJob& live) {
 
 Recaller::Recaller(const ClusterContext& context) : context_(context) {
   for (auto& [id, live] : context.job_table.live()) {
-    if (live.run.skipped <= live.run.epoch || context.find_record(id)->archive) continue;
+    if (!live.run.is_set_back() || context.find_record(id)->archive) continue;
     needs_[id].is_set_back = live.archiving.holds_job = true;
   }
 }

@@ -180,6 +180,55 @@ TEST_F(Setbacks, AForgottenJobThatHasNoArraysKeepsItsInputsUntilItIsRemoved) {
   EXPECT_THAT(node.collected.inputs, ElementsAre(Hash{1, 1}));
 }
 
+TEST_F(Setbacks, AJobThatOnlyTheRestoredRecordsHaveRemovedIsForgotten) {
+  for (const bool was_forgotten_first : {false, true}) {
+    const control::RecordTable empty = backup();
+    const JobId id = start_with_input();
+    const control::RecordTable running = backup();
+    was_forgotten_first ? restore(empty) : void(ask(alice, jobs::ChangeJob{id, Action::cancel}));
+    ask(admin, jobs::ChangeJob{id, Action::remove});
+    const control::RecordTable removed = backup();
+    restore(running);
+    const std::vector<ItemId> result{{id, status(id).epoch, 2, "activation_0"}};
+    restore(removed);
+    restore(removed);
+    EXPECT_TRUE(garbage_among(result).empty());
+    EXPECT_FALSE(frees_input());
+    EXPECT_THAT(ask(admin, jobs::GetCluster{}).forgotten, ElementsAre(id));
+    ask(admin, jobs::ChangeJob{id, Action::remove});
+    EXPECT_EQ(garbage_among(result), result);
+    EXPECT_TRUE(frees_input());
+  }
+}
+
+TEST_F(Setbacks, OneThatNoLeaderHasSeenHandsOnItsForgottenJobs) {
+  const Bytes first = control::setback_over({{control::keys::of(control::keys::spec, 7), {}}});
+  const Bytes second = control::setback_over({{setback_prefix + std::string("101"), first}});
+  EXPECT_THAT(control::from_record<control::ForgottenRecord>({"", second}).naming, ElementsAre(7));
+}
+
+TEST_F(Setbacks, AJobWaitsForMachinesThatTheRestoredRecordsDoNotKnow) {
+  for (auto* sizes : {&memories, &volumes}) {
+    const JobId id = start_long_job();
+    control::RecordTable archived = backup();
+    archived.commit({.erases = {control::keys::of(control::keys::run, id),
+                                control::keys::of(control::keys::progress, id)}});
+    for (const Record& save : archived.load(control::keys::save))
+      archived.commit({.erases = {save.key}});
+    for (int node = 0; node < 4; ++node) {
+      archived.commit({.erases = {control::keys::node + name(node)}});
+      (*sizes)[name(node)] = 1000;
+      restart(name(node));
+    }
+    restore(archived);
+    world.run_for(5min);
+    EXPECT_EQ(status(id).summary.reason, "");
+    sizes->clear();
+    for (int node = 0; node < 4; ++node) restart(name(node));
+    EXPECT_EQ(wait(id, 1h).summary.state, JobState::done);
+  }
+}
+
 TEST_F(Setbacks, AJobThatIsCancelledAfterOneKeepsItsInputsUntilItIsRemoved) {
   const JobId id = start_with_input();
   restore(backup());
