@@ -40,6 +40,8 @@ constexpr Duration restart_patience = 60s;
 constexpr int patiences_without_candidate = 60;
 /// A keeper that leaves waits this many times as long for a successor.
 constexpr int patiences_for_successor = 3;
+/// Notices that all nodes get at once may reach the view over this time.
+constexpr Duration notices_spread = 2s;
 
 const Report* first_damaged(const Roster& roster, const Reports& reports) {
   for (const Seat& seat : roster.seats) {
@@ -72,9 +74,19 @@ std::vector<NodeName> members_down(const View& view) {
   return nodes;
 }
 
-std::string risk_of(const Launch& launch, const Reports& reports,
-                    const std::set<NodeName>& silent) {
-  const Roster& roster = launch.roster;
+/// The keepers that could not vote now.
+std::set<NodeName> failing_keepers(const Launch& launch, const Reports& reports,
+                                   const std::set<NodeName>& silent) {
+  std::set<NodeName> failing;
+  for (const Seat& seat : without_learner(launch.roster.seats)) {
+    if (silent.contains(seat.node) || has_ended(seat, launch.founder, reports) ||
+        state_of(seat, reports).value_or(Report::State::serving) != Report::State::serving)
+      failing.insert(seat.node);
+  }
+  return failing;
+}
+
+std::string risk_of(const Roster& roster, const Reports& reports, std::size_t failing) {
   if (const Report* damaged = first_damaged(roster, reports)) {
     return fmt::format(
         "the records on the disk of {} are damaged, and are replaced once all "
@@ -88,10 +100,7 @@ std::string risk_of(const Launch& launch, const Reports& reports,
         "results with that disk. Three machines are needed to avoid both",
         seats.front().node);
   }
-  const std::size_t alive = std::ranges::count_if(seats, [&](const Seat& seat) {
-    return !silent.contains(seat.node) && !has_ended(seat, launch.founder, reports) &&
-           state_of(seat, reports).value_or(Report::State::serving) == Report::State::serving;
-  });
+  const std::size_t alive = seats.size() - failing;
   if (alive > seats.size() / 2 + 1) return "";
   return fmt::format("only {} keepers are left, and the cluster waits if one more is lost", alive);
 }
@@ -129,6 +138,7 @@ RecordsHealth Guard::health() const {
   health.with_set_aside = with_set_aside_;
   health.lone = !life_.launch.roster.is_for_saving();
   health.replaced = life_.launch.roster.past.noted_by;
+  health.failing = life_.failing;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
     health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
   }
@@ -138,7 +148,9 @@ RecordsHealth Guard::health() const {
 /// A keeper's member ends with its node, so a view may be the first news of a lost vote.
 void Guard::set_view(const View& view) {
   const View before = std::exchange(view_, view);
-  witnesses_.set_view(view);
+  const Zones zones(view.members);  // A machine is in one zone, whatever its nodes say.
+  for (Member& member : view_.members) member.zone = zones.of(member.machine);
+  witnesses_.set_view(view_);
   for (const Member& member : view.members) survey_.address_is_known(member.name);
   for (const Seat& seat : life_.launch.roster.seats) {
     const auto was = std::ranges::find(before.members, seat.node, &Member::name);
@@ -213,6 +225,7 @@ void Guard::tick(Duration period) {
   } else if (life_.state != State::opening) {
     watch(reports, period);
   }
+  life_.failing = failing_keepers(life_.launch, reports, survey_.silent_for(short_silence));
   warning_ = warning(reports);
   with_set_aside_.clear();
   for (const auto& [node, report] : reports) {
@@ -266,8 +279,7 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
     nodes.insert(origin.keepers.begin(), origin.keepers.end());
     add_one_of(candidates(roster, view_));
-    if (has_several_zones(view_.members))
-      add_one_of(in_emptiest_zones(candidates(roster, view_), roster, view_));
+    if (has_several_zones(view_.members)) add_one_of(best_candidates(roster, view_, origin));
   }
   if (life_.verdict.kind == Verdict::Kind::canvass && life_.verdict.source == host_.name()) {
     for (std::size_t left = canvassed_at_once(origin); left > 0; --left) {
@@ -326,7 +338,7 @@ std::string Guard::warning(const Reports& reports) const {
           "only {} keeps the records, and nothing is saved until {} can hear that they were "
           "replaced. If those are gone for good, `adhex cluster forget` them",
           host_.name(), fmt::join(unaware, ", "));
-    return risk_of(life_.launch, reports, survey_.silent_for(short_silence));
+    return risk_of(life_.launch.roster, reports, life_.failing.size());
   }
   const Verdict& verdict = life_.verdict;
   if (verdict.kind == Verdict::Kind::lost) return verdict.reason;
@@ -636,7 +648,8 @@ void Guard::tend(const Standing& standing) {
                       survey_.silent_for(short_silence),
                       survey_.silent_for(settings_.patience),
                       survey_.silent_for(patiences_without_candidate * settings_.patience),
-                      life_.leaver_waited > patiences_for_successor * settings_.patience};
+                      life_.leaver_waited > patiences_for_successor * settings_.patience,
+                      life_.leaver_waited < notices_spread};
   if (const auto change = next_change(now, view_, settings_.origin)) {
     replica_.change(*change, standing,
                     in_this_life([this, change](const std::optional<Roster>& roster) {

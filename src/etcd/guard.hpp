@@ -81,6 +81,7 @@ class Guard {
     Duration seats_changed{};  ///< When, or when a keeper's node restarted.
     /// Keepers that have just restarted or got their seats, until they are heard to serve.
     std::set<NodeName> awaited;
+    std::set<NodeName> failing;  ///< See RecordsHealth.
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};

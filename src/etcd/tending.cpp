@@ -1,6 +1,7 @@
 #include "etcd/tending.hpp"
 
 #include "os/config.hpp"
+#include "protocol/shrinking.hpp"
 #include "protocol/zones.hpp"
 
 namespace adhex::etcd {
@@ -12,6 +13,11 @@ using State = Report::State;
 const Member* find_member(const View& view, const NodeName& node) {
   const auto found = std::ranges::find(view.members, node, &Member::name);
   return found == view.members.end() ? nullptr : &*found;
+}
+
+bool has_left(const View& view, const NodeName& node) {
+  const Member* member = find_member(view, node);
+  return member != nullptr && member->state == Member::State::left;
 }
 
 bool is_leaving(const View& view, const NodeName& node) {
@@ -38,29 +44,29 @@ bool has_two_tiny_zones(const View& view) {
   if (!has_several_zones(view.members)) return false;
   std::map<std::string_view, std::set<std::string_view>> machines;
   for (const Member& member : view.members) {
-    if (member.state == Member::State::up || member.state == Member::State::down)
-      machines[member.zone].insert(member.machine);
+    if (member.state != Member::State::left) machines[member.zone].insert(member.machine);
   }
   const auto is_tiny = [](const auto& zone) { return zone.second.size() == 1; };
   return machines.size() == 3 && !machines.contains("") &&
          std::ranges::count_if(machines, is_tiny) == 2;
 }
 
-/// Machines that are only down still count, so that an outage does not shrink the roster for good.
+/// Machines count until they are forgotten, so that neither an outage nor a notice to all shrinks
+/// the roster.
 std::size_t wanted(const Roster& roster, const View& view, const Origin& origin) {
   if (view.single_machine) return 1;  // Though its nodes may still have two names for it.
+  const std::size_t least = fewest_machines(view, origin.single_machine);
+  const auto is_out = least == 1 ? is_leaving : has_left;
   std::set<std::string> machines;
   for (const Seat& seat : staying(roster, view)) machines.insert(machine_of(view, seat.node));
   for (const Member& member : view.members) {
-    if (!member.machine.empty() && !is_leaving(view, member.name)) machines.insert(member.machine);
+    if (!member.machine.empty() && !is_out(view, member.name)) machines.insert(member.machine);
   }
   for (const NodeName& node : origin.keepers) {
-    if (!is_leaving(view, node)) machines.insert(machine_of(view, node));
+    if (!is_out(view, node)) machines.insert(machine_of(view, node));
   }
   if (view.members.size() >= origin.nodes.size() && has_two_tiny_zones(view)) return 3;
   const std::size_t first = origin.keepers.size();
-  // Only a cluster that was made with one machine may go down to one disk.
-  const std::size_t least = origin.single_machine ? 1 : 2;
   return std::max({os::keepers_for(machines.size()), first <= machines.size() ? first : 0, least});
 }
 
@@ -88,12 +94,42 @@ const Seat& most_crowded(const Roster& roster, const View& view) {
   });
 }
 
+std::string_view main_zone(const Roster& roster, const View& view) {
+  return zone_of(view, most_crowded(roster, view).node);
+}
+
+/// Those of `nodes` whose zones have the fewest seats.
+std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
+                                        const View& view) {
+  const std::set<std::string_view> given(nodes.begin(), nodes.end());
+  std::multiset<std::string_view> seated;
+  for (const Seat& seat : staying(roster, view)) seated.insert(zone_of(view, seat.node));
+  std::map<std::size_t, std::vector<NodeName>> by_seats;
+  for (const Member& member : view.members) {
+    if (given.contains(member.name)) by_seats[seated.count(member.zone)].push_back(member.name);
+  }
+  return by_seats.empty() ? nodes : by_seats.begin()->second;
+}
+
+/// Nothing is saved without a keeper in a second zone. So if no node outside the main zone is
+/// sound, these may have a seat in spite of their defects.
+std::vector<NodeName> last_witnesses(const Roster& roster, const View& view) {
+  const std::string_view main = main_zone(roster, view);
+  std::vector<NodeName> nodes;
+  for (const Member& member : view.members) {
+    if (member.zone == main || !member.holds_copies()) continue;
+    if (!member.defect) return {};
+    if (member.defect != Defect::Kind::records) nodes.push_back(member.name);
+  }
+  return nodes;
+}
+
 /// Whether the seats would be spread more evenly over the zones if `node` took one over.
 bool would_spread(const NodeName& node, const Roster& roster, const View& view) {
   const auto is_known = [&](const Seat& seat) { return find_member(view, seat.node) != nullptr; };
   return is_sound(view, node) && std::ranges::all_of(roster.seats, is_known) &&
          seats_in(zone_of(view, node), roster, view) + 1 <
-             seats_in(zone_of(view, most_crowded(roster, view).node), roster, view);
+             seats_in(main_zone(roster, view), roster, view);
 }
 
 bool is_my_turn(const Situation& now, const View& view) {
@@ -116,7 +152,8 @@ bool should_lose(const Seat& seat, const Situation& now, const View& view) {
   if (has_ended(seat, now.launch.founder, now.reports) || now.long_lost.contains(seat.node))
     return true;
   const bool lost = now.lost.contains(seat.node);
-  const bool lags = state_of(seat, now.reports) == State::waiting && !is_sound(view, seat.node);
+  const bool lags = state_of(seat, now.reports) == State::waiting && !is_sound(view, seat.node) &&
+                    std::ranges::count(last_witnesses(roster, view), seat.node) == 0;
   if (!lost && !lags) return false;
   if (lost && (roster.seats.size() > 3 || is_leaving(view, seat.node))) return true;
   const std::vector<NodeName> others = candidates(roster, view);
@@ -158,12 +195,7 @@ std::optional<Change> repair(const Situation& now, const View& view) {
 }
 
 std::optional<Change> recruit(const Situation& now, const View& view, const Origin& origin) {
-  std::vector<NodeName> nodes = candidates(now.launch.roster, view);
-  std::erase_if(nodes, [&](const NodeName& node) { return now.lost.contains(node); });
-  nodes = in_emptiest_zones(nodes, now.launch.roster, view);
-  if (staying(now.launch.roster, view).size() >= wanted(now.launch.roster, view, origin))
-    std::erase_if(
-        nodes, [&](const NodeName& node) { return !would_spread(node, now.launch.roster, view); });
+  std::vector<NodeName> nodes = best_candidates(now.launch.roster, view, origin, now.lost);
   std::stable_partition(nodes.begin(), nodes.end(), [&](const NodeName& node) {
     return std::ranges::count(origin.keepers, node) > 0;
   });
@@ -178,15 +210,20 @@ std::optional<Change> recruit(const Situation& now, const View& view, const Orig
   return std::nullopt;
 }
 
-std::optional<Change> dismiss(const Situation& now, const View& view, std::size_t wanted) {
+std::optional<Change> dismiss(const Situation& now, const View& view, const Origin& origin) {
   const std::vector<Seat>& seats = now.launch.roster.seats;
+  const std::size_t enough = wanted(now.launch.roster, view, origin);
+  // While nodes can't hand their pieces over, the cluster will need their disks again.
+  const std::size_t least = fewest_machines(view, origin.single_machine);
+  const bool may_shrink = machines_staying(view, least) == least;
   // Where there should be several, a leaver stays until two others hold every write.
-  if (seats.size() <= std::min<std::size_t>(wanted, 2)) return std::nullopt;
+  if (seats.size() <= (may_shrink && enough == 1 ? 1 : 2)) return std::nullopt;
   for (const Seat& seat : seats) {
-    if (seat.node != now.self && is_leaving(view, seat.node)) return Change{Kind::remove, seat};
+    if (seat.node == now.self || !is_leaving(view, seat.node)) continue;
+    if (may_shrink || !find_member(view, seat.node)->has_notice) return Change{Kind::remove, seat};
   }
   const Seat& surplus = most_crowded(now.launch.roster, view);
-  if (seats.size() <= wanted || surplus.node == now.self) return std::nullopt;
+  if (!may_shrink || seats.size() <= enough || surplus.node == now.self) return std::nullopt;
   return Change{Kind::remove, surplus};
 }
 
@@ -228,23 +265,24 @@ std::vector<NodeName> candidates(const Roster& roster, const View& view) {
   return nodes;
 }
 
-std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
-                                        const View& view) {
-  const std::set<std::string_view> given(nodes.begin(), nodes.end());
-  std::multiset<std::string_view> seated;
-  for (const Seat& seat : staying(roster, view)) seated.insert(zone_of(view, seat.node));
-  std::map<std::size_t, std::vector<NodeName>> by_seats;
-  for (const Member& member : view.members) {
-    if (given.contains(member.name)) by_seats[seated.count(member.zone)].push_back(member.name);
-  }
-  return by_seats.empty() ? nodes : by_seats.begin()->second;
+std::vector<NodeName> best_candidates(const Roster& roster, const View& view, const Origin& origin,
+                                      const std::set<NodeName>& lost) {
+  const auto is_lost = [&](const NodeName& node) { return lost.contains(node); };
+  std::vector<NodeName> nodes = candidates(roster, view);
+  std::erase_if(nodes, is_lost);
+  nodes = in_emptiest_zones(nodes, roster, view);
+  const std::size_t seats = staying(roster, view).size();
+  if (seats < wanted(roster, view, origin)) return nodes;
+  std::erase_if(nodes, [&](const NodeName& node) { return !would_spread(node, roster, view); });
+  if (nodes.empty() && std::cmp_equal(seats, seats_in(main_zone(roster, view), roster, view)))
+    return last_witnesses(roster, view);
+  return nodes;
 }
 
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
   const auto seats = staying(roster, view).size() <=> wanted(roster, view, origin);
   if (std::is_neq(seats) || !has_several_zones(view.members)) return std::is_lt(seats);
-  const std::vector<NodeName> best = in_emptiest_zones(candidates(roster, view), roster, view);
-  return !best.empty() && would_spread(best.front(), roster, view);
+  return !best_candidates(roster, view, origin).empty();
 }
 
 bool has_leaver(const Roster& roster, const View& view) {
@@ -286,8 +324,9 @@ std::optional<Change> next_change(const Situation& now, const View& view, const 
   }
   // A successor comes first, so that the roster outlasts as many faults as before all along.
   const std::size_t seats = wanted(roster, view, origin);
-  if (roster.seats.size() > seats || candidates(roster, view).empty() || now.leaver_is_overdue) {
-    if (auto change = dismiss(now, view, seats)) return change;
+  const bool has_no_successor = candidates(roster, view).empty() && !now.leaver_is_new;
+  if (roster.seats.size() > seats || has_no_successor || now.leaver_is_overdue) {
+    if (auto change = dismiss(now, view, origin)) return change;
   }
   return has_vacancy(roster, view, origin) ? recruit(now, view, origin) : std::nullopt;
 }

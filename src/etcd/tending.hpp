@@ -45,15 +45,16 @@ struct Situation {
   std::set<NodeName> lost;    ///< Silent for longer than the cluster's patience.
   std::set<NodeName> long_lost;
   bool leaver_is_overdue = false;  ///< It has waited long enough for a successor.
+  bool leaver_is_new = false;      ///< So the news of other nodes' notices may be on its way.
 };
 
 /// The nodes that could take a seat, on machines that have none. Those with a defect count only
 /// if there is no other.
 std::vector<NodeName> candidates(const Roster& roster, const View& view);
 
-/// Those of `nodes` whose zones have the fewest seats.
-std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
-                                        const View& view);
+/// Those that should get the next seat. If none is vacant, they would spread the seats over zones.
+std::vector<NodeName> best_candidates(const Roster& roster, const View& view, const Origin& origin,
+                                      const std::set<NodeName>& lost = {});
 
 /// Whether another keeper should be added, if there is a candidate. That may be to take over a seat
 /// from a zone that has too many.

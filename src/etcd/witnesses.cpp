@@ -8,13 +8,8 @@ void Witnesses::set_view(const View& view) {
   elsewhere_.clear();
   const auto self = std::ranges::find(view.members, host_.name(), &Member::name);
   if (self == view.members.end() || Zones(view.members).up() < 2) return;
-  const auto is_elsewhere = [&](const Member& member) { return member.zone != self->zone; };
-  const auto may_get_a_seat = [&](const Member& member) {
-    return is_elsewhere(member) && member.holds_copies() && !member.defect;
-  };
-  if (std::ranges::none_of(view.members, may_get_a_seat)) return;
   for (const Member& member : view.members) {
-    if (is_elsewhere(member)) elsewhere_.insert(member.name);
+    if (member.zone != self->zone) elsewhere_.insert(member.name);
   }
 }
 

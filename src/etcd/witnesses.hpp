@@ -1,6 +1,7 @@
 // A write is on a majority of the keepers, and one zone may have such a majority: always if there
 // are only two, and otherwise until the seats have spread. The write then counts as saved only once
-// a *witness*, which is a keeper in another zone, has synced it too.
+// a *witness*, which is a keeper in another zone, has synced it too. As for pieces, that holds
+// whenever two zones are up, whatever defects their nodes have.
 #pragma once
 
 #include <deque>

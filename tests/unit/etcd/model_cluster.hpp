@@ -36,6 +36,8 @@ struct ModelNode {
   std::unique_ptr<Guard> guard;
   std::string machine;  ///< If it has none of its own.
   std::string zone;
+  std::optional<Defect::Kind> defect;  ///< Beside that of an etcd that lags.
+  bool has_notice = false;
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
@@ -61,13 +63,27 @@ class ModelCluster {
     node.host.start();
     ++node.incarnation;
     node.replica = std::make_unique<ModelReplica>(world, node.host, node.disk, etcd_);
-    node.guard = std::make_unique<Guard>(node.host, *node.replica, GuardSettings{origin_, "here"});
+    const auto catch_up = [&node](const Callback& synced) {
+      if (node.serves() && node.replica->write(std::nullopt)) synced();
+    };
+    node.guard = std::make_unique<Guard>(
+        node.host, *node.replica,
+        GuardSettings{.origin = origin_, .address = "here", .catch_up = catch_up});
   }
 
   static void kill(ModelNode& node) {
     node.host.kill();
     node.guard.reset();
     node.replica.reset();
+  }
+
+  /// As when a firewall closes etcd's port.
+  void cut_off_etcd_of(const NodeName& name) {
+    world.network.mute = {name};
+    world.network.tap = [this](const sim::Message& message) {
+      world.deliver(message);
+      return false;
+    };
   }
 
   /// Whether a write is acknowledged within `limit`.
@@ -163,7 +179,9 @@ class ModelCluster {
       view.members.push_back({name, "here", machine,
                               follows(node) ? node.state : Member::State::down, node.incarnation});
       view.members.back().zone = node.zone;
-      if (node.guard && node.guard->health().lagging)
+      view.members.back().has_notice = node.has_notice;
+      view.members.back().defect = node.defect;
+      if (!node.defect && node.guard && node.guard->health().lagging)
         view.members.back().defect = Defect::Kind::records;
     }
     for (ModelNode& node : nodes) {

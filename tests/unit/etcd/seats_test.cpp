@@ -33,15 +33,6 @@ class Seats : public testing::Test {
   }
   ModelNode& node(int index) { return cluster->nodes[index]; }
   void pass(Duration span) { cluster->world.run_for(span); }
-  /// As when a firewall closes etcd's port.
-  void cut_off_etcd_of(const NodeName& name) {
-    sim::World& world = cluster->world;
-    world.network.mute = {name};
-    world.network.tap = [&world](const sim::Message& message) {
-      world.deliver(message);
-      return false;
-    };
-  }
 
   std::optional<ModelCluster> cluster;
 };
@@ -110,6 +101,56 @@ TEST_F(Seats, AllKeepersMayLeaveAtOnce) {
   EXPECT_EQ(cluster->wrong_answers, 0);
 }
 
+TEST_F(Seats, AreKeptThroughANoticeToAllSoThatTheRestartBearsAsManyLostDisks) {
+  for (const auto& [size, first, seats] :
+       {std::array{6, 1, 3}, {6, 3, 3}, {18, 1, 5}, {18, 5, 5}}) {
+    for (const Duration gap : {0ms, 150ms}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} at first, {} ms", size, first, gap / 1ms));
+      cluster.emplace(story_seed(), size, first);
+      cluster->pass_to_calm(60s);
+      const std::vector<NodeName> before = cluster->keepers();
+      ASSERT_EQ(std::ssize(before), seats);
+      for (ModelNode& each : cluster->nodes | std::views::reverse) {
+        each.state = Member::State::draining;
+        each.has_notice = true;
+        pass(gap);
+      }
+      pass(5s);
+      for (ModelNode& each : cluster->nodes) {  // Those with nothing to hand over exit early.
+        if (!cluster->roster().has(each.host.name())) ModelCluster::kill(each);
+      }
+      cluster->pass_to_calm(60s);
+      const std::vector<NodeName> keepers = cluster->keepers();
+      ASSERT_GE(std::ssize(keepers), seats);
+      for (ModelNode& each : cluster->nodes) ModelCluster::kill(each);
+      for (int lost = 0; lost < seats / 2; ++lost)
+        node(std::stoi(keepers[lost].substr(1))).disk = {};
+      for (ModelNode& each : cluster->nodes) cluster->start(each);
+      EXPECT_TRUE(cluster->takes_a_write());
+      EXPECT_EQ(cluster->wrong_answers, 0);
+    }
+  }
+}
+
+TEST_F(Seats, AreKeptWhileOnlyOneMachineHasNoNotice) {
+  for (const int first : {1, 5}) {
+    cluster.emplace(story_seed(), 16, first);
+    cluster->pass_to_calm(60s);
+    const std::vector<NodeName> before = cluster->keepers();
+    const auto stays = std::ranges::find_if_not(cluster->nodes, &ModelNode::serves);
+    for (ModelNode& each : cluster->nodes) {
+      each.has_notice = &each != &*stays;
+      if (each.has_notice) each.state = Member::State::draining;
+    }
+    cluster->pass_to_calm(60s);
+    EXPECT_THAT(cluster->keepers(), testing::IsSupersetOf(before));
+    for (ModelNode& each : cluster->nodes) ModelCluster::kill(each);
+    for (const int lost : {0, 1}) node(std::stoi(before.at(lost).substr(1))).disk = {};
+    for (ModelNode& each : cluster->nodes) cluster->start(each);
+    EXPECT_TRUE(cluster->takes_a_write());
+  }
+}
+
 TEST_F(Seats, WhileAKeeperLeavesAnyOneDiskMayBeLostInAPowerCut) {
   for (const int size : {3, 4}) {
     for (int victim = 0; victim < size; ++victim) {
@@ -156,7 +197,7 @@ TEST_F(Seats, OnceTwoKeepersSaveEitherDiskMayBeLost) {
 
 TEST_F(Seats, ANewcomerWhoseEtcdIsCutOffStopsNothing) {
   cluster.emplace(1, 2, 1);
-  cut_off_etcd_of("n1");
+  cluster->cut_off_etcd_of("n1");
   ASSERT_TRUE(cluster->takes_a_write());
   for (int second = 0; second < 300; ++second) ASSERT_TRUE(cluster->takes_a_write(2s));
   ModelCluster::kill(node(0));
@@ -167,7 +208,7 @@ TEST_F(Seats, ANewcomerWhoseEtcdIsCutOffStopsNothing) {
 
 TEST_F(Seats, ALeaverGoesThoughItsSuccessorFails) {
   cluster.emplace(1, 4, 3);
-  cut_off_etcd_of("n3");
+  cluster->cut_off_etcd_of("n3");
   pass(10s);
   node(0).state = Member::State::draining;
   pass(150s);

@@ -1,0 +1,62 @@
+// Records count as saved only in two zones, whatever ails the second. On the model.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "model_cluster.hpp"
+
+namespace adhex::etcd::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The last of four nodes is alone in its zone, and is no keeper at first.
+struct LoneWitness : ModelCluster {
+  LoneWitness() : ModelCluster(story_seed(), 4, 3) {
+    spdlog::set_level(spdlog::level::off);
+    nodes[3].zone = "b";
+  }
+  bool saves_within(Duration limit) {
+    const auto saved = std::make_shared<bool>();
+    nodes[0].guard->once_in_two_zones([saved] { *saved = true; });
+    return world.run_until([&] { return *saved; }, limit);
+  }
+};
+
+TEST(Witness, WhoseEtcdIsCutOffIsAwaitedUntilItFollowsOrIsDrained) {
+  for (const bool is_drained : {false, true}) {
+    LoneWitness cluster;
+    cluster.pass_to_calm(30s);
+    ASSERT_TRUE(cluster.saves_within(5s));
+    cluster.cut_off_etcd_of("n3");
+    for (int look = 0; look < 40; ++look) ASSERT_FALSE(cluster.saves_within(5s)) << look;
+    if (is_drained) cluster.nodes[3].state = Member::State::draining;
+    if (!is_drained) cluster.world.network.mute = {};
+    EXPECT_TRUE(cluster.saves_within(90s));
+  }
+}
+
+TEST(Witness, GetsASeatInSpiteOfADefectIfNoOtherCan) {
+  for (const auto defect : {Defect::Kind::disk, Defect::Kind::memory, Defect::Kind::threads}) {
+    LoneWitness cluster;
+    cluster.nodes[3].defect = defect;
+    cluster.nodes[3].replica->etcd_fails = true;
+    cluster.pass_to_calm(30s);
+    EXPECT_FALSE(cluster.saves_within(60s));
+    EXPECT_TRUE(cluster.takes_a_write(5s));
+    cluster.nodes[3].replica->etcd_fails = false;
+    cluster.pass_to_calm(60s);
+    EXPECT_THAT(cluster.keepers(), testing::Contains("n3"));
+    EXPECT_TRUE(cluster.saves_within(5s));
+  }
+}
+
+TEST(Witness, IsInTheZoneOfItsMachine) {
+  ModelCluster cluster(story_seed(), 5, 3);
+  cluster.nodes[1].machine = "n0";  // The first node's zone counts.
+  cluster.nodes[1].zone = cluster.nodes[4].zone = "b";
+  cluster.pass_to_calm(60s);
+  EXPECT_THAT(cluster.keepers(), testing::Contains("n4"));
+}
+
+}  // namespace
+}  // namespace adhex::etcd::test
