@@ -1,19 +1,17 @@
 #include "leader/dead_nodes.hpp"
 
-#include "recovery/second_copies.hpp"
-#include "saves/save_tracker.hpp"
-
 namespace adhex::leader {
 namespace {
 
 /// An absence is recorded this often, since leaders may change more often than nodes are forgotten.
 constexpr Duration longest_unrecorded = 5min;
-constexpr Duration between_searches = 100ms;
 
 }  // namespace
 
 DeadNodes::DeadNodes(Parts parts)
-    : context_(parts), period_(std::min(parts.settings.forget_after / 10, longest_unrecorded)) {
+    : context_(parts),
+      period_(std::min(parts.settings.forget_after / 10, longest_unrecorded)),
+      search_(parts.host, parts.services, parts.job_table, parts.results) {
   lifetime_.repeat(context_.host, period_, [this] { tick(); });
 }
 
@@ -32,7 +30,12 @@ void DeadNodes::tick() {
     if (before.contains(name)) context_.members.add_absence(name, period_);
   }
   vacate_places();
-  if (!is_searching_ && !long_dead().empty() && is_calm()) search_after(0);
+  if (long_dead().empty() || !is_calm()) return;
+  search_.begin([this](std::optional<JobId> lacking) {
+    if (lacking || !is_calm()) return;
+    for (const NodeName& name : long_dead()) context_.members.let_lapse(name);
+    vacate_places();
+  });
 }
 
 /// A barred machine must not come back as a sound one.
@@ -71,42 +74,6 @@ bool DeadNodes::is_calm() const {
   return !context_.copy_watch.warning() && context_.records.health().replaced.empty() &&
          context_.job_table.unread().empty() &&
          std::ranges::none_of(context_.job_table.live(), may_need_them);
-}
-
-void DeadNodes::search_after(JobId last) {
-  const auto next = context_.job_table.kept().upper_bound(last);
-  is_searching_ = next != context_.job_table.kept().end();
-  if (!is_searching_) {
-    if (!is_calm()) return;
-    for (const NodeName& name : long_dead()) context_.members.let_lapse(name);
-    return vacate_places();
-  }
-  const JobId id = next->first;
-  const std::function<void(store::Fetched::Status)> go_on =
-      lifetime_.bind([this, id](store::Fetched::Status status) {
-        is_searching_ =
-            status == store::Fetched::Status::found || !context_.job_table.kept().contains(id);
-        if (is_searching_)
-          context_.host.after(between_searches, lifetime_.bind([this, id] { search_after(id); }));
-      });
-  const auto search = [this, go_on](const Job& job, const Manifest& computed) {
-    std::vector<PieceId> pieces = recovery::inputs_of(job);
-    std::ranges::move(recovery::pieces_of(computed, job), std::back_inserter(pieces));
-    context_.services.find_lost(std::move(pieces), go_on);
-  };
-  if (const auto live = context_.job_table.live().find(id);
-      live != context_.job_table.live().end()) {
-    // A running fit frees its saves as it goes, and says so itself if it misses a piece.
-    const std::optional<Progress>& save = live->second.progress;
-    return search(live->second.job, save && !live->second.run.active
-                                        ? saves::before_evaluation(*save).manifest
-                                        : Manifest());
-  }
-  if (!next->second.has_result_record()) return search({}, {});
-  context_.results.load(id, lifetime_.bind([=](const queues::ResultReader::Loaded& loaded) {
-    if (loaded.result) return search(loaded.result->job, loaded.result->outcome.manifest);
-    go_on(store::Fetched::Status::unreachable);
-  }));
 }
 
 }  // namespace adhex::leader

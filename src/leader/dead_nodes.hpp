@@ -5,9 +5,8 @@
 // a forgotten node that returns joins again.
 #pragma once
 
+#include "leader/piece_search.hpp"
 #include "membership/copy_watch.hpp"
-#include "queues/job_table.hpp"
-#include "queues/result_reader.hpp"
 
 namespace adhex::leader {
 
@@ -25,19 +24,19 @@ class DeadNodes {
   };
   explicit DeadNodes(Parts parts);
 
+  const Parts& parts() const { return context_; }
+
  private:
   void tick();
   bool is_absent(const NodeName& name, const membership::MemberEntry& node) const;
   std::vector<NodeName> long_dead() const;
   void vacate_places();
   bool is_calm() const;
-  /// Goes on to forget them once the pieces of all later jobs have been found.
-  void search_after(JobId last);
 
   Parts context_;
   Duration period_;
   std::set<NodeName> absent_;  ///< At the last tick.
-  bool is_searching_ = false;
+  PieceSearch search_;
   Lifetime lifetime_;
 };
 

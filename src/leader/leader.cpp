@@ -6,6 +6,7 @@
 
 #include "leader/call_handler.hpp"
 #include "leader/dead_nodes.hpp"
+#include "leader/doubted_disks.hpp"
 #include "leader/scheduler.hpp"
 #include "placement/observed.hpp"
 #include "placement/rebalancer.hpp"
@@ -243,6 +244,7 @@ class Leader::Parts {
   queues::ResultReader results_;
   queues::LostResults lost_results_;
   DeadNodes dead_nodes_;
+  DoubtedDisks doubted_disks_{dead_nodes_.parts()};
   StatusBuilder status_builder_;
   std::optional<archive::ClusterArchive> cluster_archive_;
   CallHandler calls_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "leader/doubted_disks.hpp"
 #include "leader/zone_warnings.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/work_meter.hpp"
@@ -46,9 +47,7 @@ std::string note_on(const NodeName& name, const membership::MemberEntry& node, D
                        node.record.offer.numerics, numerics_version);
   }
   if (node.answers() && node.record.offer.has_notice) return "it has notice, and is handing over";
-  if (node.state() == Member::State::draining && node.record.offer.drained) {
-    return "drained: it can be stopped and forgotten";
-  }
+  if (node.is_drained()) return "drained: it can be stopped and forgotten";
   if (node.answers() && node.defect) return "defective: it " + node.defect->cause;
   if (node.record.barred && !node.record.left) {
     return fmt::format(
@@ -225,8 +224,10 @@ std::vector<std::string> StatusBuilder::warnings() const {
   warn_of_one_copy(members_, warnings);
   if (const auto few = too_few_machines()) warnings.push_back(*few);
   if (const auto lack = copy_watch_.warning()) warnings.push_back(*lack);
+  if (const auto lack = copy_watch_.lack_of_room()) warnings.push_back(*lack);
+  std::ranges::move(disk_doubts(members_), std::back_inserter(warnings));
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
-  std::ranges::move(zone_warnings(members_, records_.health().keepers),
+  std::ranges::move(zone_warnings(members_.members(), records_.health()),
                     std::back_inserter(warnings));
   for (const auto& [a, b] : detector_.cuts()) {
     warnings.push_back(fmt::format("{} and {} can't reach each other, and share no job", a, b));

@@ -1,46 +1,88 @@
 #include "leader/zone_warnings.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-namespace adhex::leader {
+#include "protocol/zones.hpp"
 
-std::vector<std::string> zone_warnings(const membership::MemberTable& members,
-                                       const std::vector<NodeName>& keepers) {
-  struct Zone {
-    std::string_view first_node;
-    bool is_up = false;
-    bool has_room = false;
-    std::size_t keepers = 0;
-  };
-  std::map<std::string_view, Zone> zones;
-  for (const auto& [name, node] : members.nodes()) {
-    if (node.record.left) continue;
-    Zone& zone = zones.try_emplace(node.record.offer.zone, Zone{name}).first->second;
-    const bool is_up = node.state() == Member::State::up && !node.disk_fails();
-    zone.is_up |= is_up;
-    zone.has_room |= is_up && !node.has(Defect::Kind::disk);
-    zone.keepers += std::ranges::count(keepers, name);
-  }
-  if (zones.size() < 2) return {};
-  if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.is_up; }) == 1)
+namespace adhex::leader {
+namespace {
+
+struct Zone {
+  std::string_view first_node;
+  bool is_up = false;
+  std::set<std::string_view> machines_with_room;
+  std::size_t votes = 0;  ///< Of its keepers that work.
+
+  bool has_room() const { return !machines_with_room.empty(); }
+};
+using ZonesByName = std::map<std::string_view, Zone>;
+
+std::ptrdiff_t count_zones(const ZonesByName& zones,
+                           const std::function<bool(const Zone&)>& counts) {
+  return std::ranges::count_if(zones, counts, &ZonesByName::value_type::second);
+}
+
+/// That takes room in two zones, or on two machines of the only zone that is up.
+bool could_save_without(std::string_view lost, ZonesByName zones) {
+  zones.erase(lost);
+  if (count_zones(zones, &Zone::is_up) > 1) return count_zones(zones, &Zone::has_room) > 1;
+  return count_zones(zones, [](const Zone& zone) { return zone.machines_with_room.size() > 1; }) >
+         0;
+}
+
+std::vector<std::string> warnings_of(const ZonesByName& zones, std::size_t seats) {
+  if (count_zones(zones, &Zone::is_up) == 1)
     return {"only one zone is up, so what is saved now would be lost with it"};
-  if (std::ranges::count_if(zones, [](const auto& zone) { return zone.second.has_room; }) == 1)
+  const auto with_room = count_zones(zones, &Zone::has_room);
+  if (with_room == 1)
     return {"only one zone has room on its disks, so nothing more is saved until another has"};
 
+  std::size_t votes = 0;
+  for (const auto& [name, zone] : zones) votes += zone.votes;
   std::vector<std::string> warnings;
   for (const auto& [name, zone] : zones) {
     if (name.empty() && zone.is_up) {
       warnings.push_back(fmt::format(
           "{} has no --zone, though other nodes have; all such nodes count as one more zone",
           zone.first_node));
-    } else if (zone.keepers > 0 && 2 * zone.keepers >= keepers.size()) {
+    } else if (zone.votes > 0 && 2 * (votes - zone.votes) <= seats) {
       warnings.push_back(fmt::format(
-          "zone '{}' has {} of the {} keepers, so its loss would stop the cluster. They "
+          "zone '{}' has {} of the {} working keepers, so its loss would stop the cluster. They "
           "spread out by themselves while three zones are up",
-          name, zone.keepers, keepers.size()));
+          name, zone.votes, votes));
+    }
+    if (votes > 1 && zone.votes == votes && with_room > 0) {
+      warnings.emplace_back(
+          "only one zone has a working keeper, so jobs wait until another has. If that lasts, mend "
+          "or drain the other zones' nodes");
+    }
+    if (zones.size() > 2 && with_room < 3 && zone.is_up && !could_save_without(name, zones)) {
+      warnings.push_back(fmt::format(
+          "too few disks outside zone '{}' have room, so nothing could be saved after its loss",
+          name));
     }
   }
   return warnings;
+}
+
+}  // namespace
+
+std::vector<std::string> zone_warnings(std::vector<Member> members, const RecordsHealth& records) {
+  std::erase_if(members, [](const Member& member) { return member.state == Member::State::left; });
+  if (!has_several_zones(members)) return {};
+  const Zones of_machines(members);
+  ZonesByName zones;
+  for (const Member& member : members) {
+    Zone& zone = zones.try_emplace(of_machines.of(member.machine), Zone{member.name}).first->second;
+    zone.is_up |= member.holds_copies();
+    if (member.holds_copies() && member.defect != Defect::Kind::disk)
+      zone.machines_with_room.insert(member.machine);
+    if (member.state != Member::State::down && !records.failing.contains(member.name))
+      zone.votes += std::ranges::count(records.keepers, member.name);
+  }
+  return warnings_of(zones, records.keepers.size());
 }
 
 }  // namespace adhex::leader

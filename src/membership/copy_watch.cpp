@@ -9,7 +9,8 @@ namespace {
 
 /// All but the count, which changes with every copy that is made.
 auto gist(const store::Shortfall& shortfall) {
-  return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.stuck_file);
+  return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.without_room > 0,
+                    shortfall.stuck_file);
 }
 
 }  // namespace
@@ -57,9 +58,7 @@ void CopyWatch::receive(const control::CopyReport& report) {
 /// A failing disk may never be listed, and its pieces' other holders report them.
 const CopyWatch::Summary& CopyWatch::summary() const {
   if (summary_) return *summary_;
-  std::vector<Member> members;
-  for (const auto& [name, node] : members_.nodes())
-    members.push_back(MemberTable::member(name, node));
+  const std::vector<Member> members = members_.members();
   const std::uint64_t present = layout(members);
   Summary& summary = *(summary_ = Summary());
   for (const Member& member : members) {
@@ -70,6 +69,7 @@ const CopyWatch::Summary& CopyWatch::summary() const {
       continue;
     }
     summary.pieces += report->second.shortfall.pieces;
+    summary.without_room += report->second.shortfall.without_room;
   }
   return summary;
 }
@@ -90,6 +90,14 @@ std::optional<std::string> CopyWatch::warning() const {
           ? fmt::format("up to {} pieces lack copies", now.pieces)
           : fmt::format("the nodes have changed, and {} is still counting copies", now.counting[0]);
   return cause + ": take no machine or disk away until this warning has gone";
+}
+
+std::optional<std::string> CopyWatch::lack_of_room() const {
+  if (summary().without_room == 0) return std::nullopt;
+  return fmt::format(
+      "up to {} pieces have two copies, and no disk has room for a third: remove jobs, or add "
+      "disk space",
+      summary().without_room);
 }
 
 }  // namespace adhex::membership

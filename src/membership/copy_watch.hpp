@@ -45,6 +45,8 @@ class CopyWatch {
 
   /// Why no further disk should be taken away just now, if that is so.
   std::optional<std::string> warning() const;
+  /// The warning of third copies that can't be made until the operator acts.
+  std::optional<std::string> lack_of_room() const;
   /// See store::Shortfall.
   std::string stuck_file(const NodeName& name) const;
 
@@ -52,6 +54,7 @@ class CopyWatch {
   struct Summary {
     std::vector<NodeName> counting;
     std::uint64_t pieces = 0;
+    std::uint64_t without_room = 0;
   };
   const Summary& summary() const;
 

@@ -53,6 +53,7 @@ void Joiner::hear_of(const control::LeaderId& leader) {
   resigned_ = false;
   leader_heard_ = host_.now();
   offered_at_ = {};  // It does not know what has been written lately, so the room is due now.
+  offered_.drained = false;
   host_.learn_address(leader.name, leader.address);
   // Or a second process of that name could take its place here, until there is another leader.
   host_.bind_name(leader.name, Site{leader.address, leader.machine});
@@ -89,6 +90,10 @@ bool Joiner::admitted() const {
          tree_node->member.state != Member::State::down;
 }
 
+bool Joiner::owes_copies() const {
+  return is_member(host_.name()) && tree_.state().find(host_.name())->owes_copies;
+}
+
 control::Offer Joiner::offer() const {
   control::Offer offer{
       settings_.address,
@@ -102,6 +107,8 @@ control::Offer Joiner::offer() const {
   offer.has_notice = has_notice_;
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
+  if (const control::TreeNode* self = tree_.state().find(host_.name()))
+    offer.changes = self->member.changes;
   return offer;
 }
 
@@ -113,13 +120,17 @@ bool Joiner::offer_changed() const {
     return less < more - more / part;
   };
   if (differs(&Capacity::disk, Capacity::precision)) return true;
-  // An offer may be lost, so the notice is repeated until the view shows it.
+  // An offer may be lost, so these are repeated until the leader's news show them.
+  if (now.copies == control::Copies::two && owes_copies()) return true;
   if (has_notice_ && tree_.state().find(host_.name())->member.state == Member::State::up)
     return true;
   const bool room_differs = differs(&Capacity::free_disk, 4) ||
                             differs(&Capacity::room, Capacity::precision) ||
                             differs(&Capacity::yieldable, Capacity::precision);
-  const bool worth_repeating = now.drained || (room_differs && host_.now() >= next_look_at_room_);
+  const bool worth_repeating = now.drained ||
+                               (now.copies == control::Copies::second_due && owes_copies()) ||
+                               (room_differs && host_.now() >= next_look_at_room_);
+  if (now.drained && now.changes != offered_.changes) return true;
   return now.drained != offered_.drained || now.keeper != offered_.keeper ||
          now.copies != offered_.copies || (worth_repeating && host_.now() - offered_at_ > 10s);
 }

@@ -48,6 +48,8 @@ class Joiner {
   void receive(const NodeName& from, const control::Challenge& challenge);
   /// Whether the present leader counts this process as a member that is not down.
   bool admitted() const;
+  /// Whether the leader has yet to record that this node's pieces have their second copies.
+  bool owes_copies() const;
   /// Those that are known or listed, whichever are more.
   std::size_t nodes() const;
 

@@ -40,6 +40,11 @@ Member::State MemberEntry::state() const {
   return record.draining || record.offer.has_notice ? Member::State::draining : Member::State::up;
 }
 
+bool MemberEntry::is_drained() const {
+  return answers() && record.draining && record.offer.drained &&
+         record.offer.changes == record.changes;
+}
+
 MemberTable::MemberTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
                          const control::NodeSettings& settings, Events events)
     : host_(host),
@@ -61,12 +66,21 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
           node.defect ? std::optional(node.defect->kind) : std::nullopt,
           node.disk_fails(),
           node.record.changes,
-          offer.zone};
+          offer.zone,
+          offer.has_notice && node.answers() && !node.record.draining};
+}
+
+std::vector<Member> MemberTable::members() const {
+  std::vector<Member> all;
+  all.reserve(nodes_.size());
+  for (const auto& [name, node] : nodes_) all.push_back(member(name, node));
+  return all;
 }
 
 void MemberTable::load(const Record& record) {
   const NodeName name = record.key.substr(std::string_view(control::keys::node).size());
   MemberEntry& node = nodes_[name] = {control::from_record<control::NodeRecord>(record)};
+  node.record.offer.drained = false;  // This may be a backup. The node tells each leader anew.
   // A backup can bring back a node whose slot another has taken since.
   if (slots_.contains(node.record.slot)) node.record.slot = lowest_free_slot();
   slots_.insert(node.record.slot);
@@ -79,7 +93,7 @@ void MemberTable::load(const Record& record) {
   const std::optional<bool> single = node.record.single_machine;
   if (single_machine_ && (single ? !*single : std::ranges::any_of(nodes_, is_old_and_elsewhere)))
     set_several_machines();
-  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  publish(name, node);
 }
 
 void MemberTable::write(const NodeName& name, control::NodeRecord& record) {
@@ -87,9 +101,15 @@ void MemberTable::write(const NodeName& name, control::NodeRecord& record) {
   recorder_.change({{control::to_record(control::keys::node + name, record)}});
 }
 
+void MemberTable::publish(const NodeName& name, const MemberEntry& node) {
+  publisher_.tell(TreeNode{.member = member(name, node),
+                           .slot = node.record.slot,
+                           .owes_copies = may_hold_single_copies(node.record)});
+}
+
 void MemberTable::store(const NodeName& name, MemberEntry& node) {
   write(name, node.record);
-  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  publish(name, node);
   events_.changed();
 }
 
@@ -122,7 +142,7 @@ void MemberTable::set_defect(const NodeName& name, const std::optional<Defect>& 
   if (same) return;
   defect ? spdlog::warn("{} {}", name, defect->cause)
          : spdlog::info("{} reports no defect any more", name);
-  publisher_.tell(TreeNode{member(name, node), node.record.slot});
+  publish(name, node);
   events_.changed();
 }
 
@@ -155,10 +175,11 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
     offer.copies = control::Copies::two;
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && !record.lapsed && (record.left || !record.down)) {
-    const bool had_notice = record.offer.has_notice;
-    offer.has_notice |= had_notice;  // An earlier offer may come late.
+    offer.has_notice |= record.offer.has_notice;  // An earlier offer may come late.
+    const bool is_news =
+        offer.has_notice != record.offer.has_notice || offer.copies != record.offer.copies;
     record.offer = offer;
-    return offer.has_notice == had_notice ? write(name, record) : store(name, node);
+    return is_news ? store(name, node) : write(name, record);
   }
   node.is_vacant = false;
   if (same_process && node.marked_down) events_.returned(name, host_.now() - *node.marked_down);
@@ -166,8 +187,12 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   spdlog::info("{} joined, at {}", name, offer.address);
   const std::optional<JobId> barred =
       record.barred && !record.left ? record.barred : bar_on(offer.machine);
+  const bool disk_in_doubt =
+      !record.left && (record.disk_in_doubt ||
+                       (!same_process && !single_machine_ && may_hold_single_copies(record)));
   record = {offer, record.slot, false, record.draining && !record.left, false, record.changes};
   record.barred = barred;
+  record.disk_in_doubt = disk_in_doubt;
   node.twin.reset();
   const bool grew = single_machine_ && is_on_second_machine(offer);
   if (grew) set_several_machines();
@@ -212,6 +237,14 @@ void MemberTable::let_lapse(const NodeName& name) {
   node.record.left = node.record.lapsed = true;
   node.marked_down.reset();
   store(name, node);
+}
+
+void MemberTable::judge_disk(const NodeName& name, std::optional<JobId> job_without_copy) {
+  MemberEntry& node = nodes_.at(name);
+  node.job_without_copy = job_without_copy;
+  if (job_without_copy) return;
+  node.record.disk_in_doubt = false;
+  write(name, node.record);
 }
 
 /// A machine may have another name after a restart, so the records of other nodes prove nothing.
@@ -282,7 +315,7 @@ void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
     if (node.record.left) bad_input("{} has left; start it again to have it join", change.node);
     node.record.draining = change.action == Action::drain;
     if (change.action == Action::resume) lift_bar(node.record.offer.machine);
-  } else if (node.answers() && !(node.record.draining && node.record.offer.drained)) {
+  } else if (node.answers() && !node.is_drained()) {
     bad_input(
         "{} is running and may hold the only copies of pieces; drain it first, and wait "
         "until its status says that it is drained",
@@ -303,7 +336,7 @@ void MemberTable::publish_health() {
     std::tie(node.slow_disk, node.slow_link) = found;
     const std::string slowness = node.health.slowness(host_.now());
     spdlog::info("{} {}", name, slowness.empty() ? "is no longer taken to be slow" : slowness);
-    publisher_.tell(TreeNode{member(name, node), node.record.slot});
+    publish(name, node);
   }
 }
 

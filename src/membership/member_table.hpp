@@ -24,10 +24,13 @@ struct MemberEntry {
   std::optional<std::pair<std::string, Duration>> twin;
   int challenges = 0;  ///< That it has not answered.
   Duration challenged{};
-  bool is_vacant = false;  ///< See MemberTable::vacate().
+  bool is_vacant = false;                 ///< See MemberTable::vacate().
+  std::optional<JobId> job_without_copy;  ///< That keeps its disk in doubt.
 
   Member::State state() const;
   bool answers() const { return !record.down && !record.left; }
+  /// Whether it has said so of the drain that holds now.
+  bool is_drained() const;
   bool has(Defect::Kind kind) const { return defect && defect->kind == kind; }
   bool disk_fails() const { return defect && defect->disk_fails; }
 };
@@ -66,6 +69,8 @@ class MemberTable {
   void let_lapse(const NodeName& name);
   /// Lets a newcomer take the slot of a node that has lapsed, whose entry is then erased.
   void vacate(const NodeName& name) { nodes_.at(name).is_vacant = true; }
+  /// For leader/doubted_disks.hpp. The doubt ends if there is no such job.
+  void judge_disk(const NodeName& name, std::optional<JobId> job_without_copy);
 
   NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
   /// Tells every node of the disks and links whose verdicts have changed.
@@ -89,6 +94,7 @@ class MemberTable {
   bool were_recorded() const { return were_recorded_; }
   /// Whether pieces from the time of one machine may still have one copy.
   bool lacks_second_copies() const;
+  std::vector<Member> members() const;
   static Member member(const NodeName& name, const MemberEntry& node);
 
  private:
@@ -96,6 +102,7 @@ class MemberTable {
   /// For a node that has no entry yet.
   std::uint32_t take_slot();
   void write(const NodeName& name, control::NodeRecord& record);
+  void publish(const NodeName& name, const MemberEntry& node);
   void store(const NodeName& name, MemberEntry& node);
   bool is_on_second_machine(const control::Offer& offer) const;
   void set_several_machines();

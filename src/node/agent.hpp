@@ -36,6 +36,7 @@ class Agent {
   /// The store's shortfall may have changed.
   void report_copies() { copy_reporter_.wake(); }
   void take_notice() { joiner_.take_notice(); }
+  bool owes_copies() const { return joiner_.owes_copies(); }
   const View& view() const { return *view_; }
   bool has_leader() const { return joiner_.admitted() && !tree_.orphaned(); }
   void introduce(const NodeName& node, const std::string& address);

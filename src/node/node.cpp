@@ -27,6 +27,7 @@ class Node::Parts final : public control::LocalServices {
                                          : std::bind_front(&Agent::recall, &agent_)}),
         porter_(host, store_, settings.open_archive) {
     forget_jobs();
+    if (made_with_one_machine_) store_.set_made_with_one_machine();
     if (settings.most_piece_bytes) store_.limit_to(*settings.most_piece_bytes);
   }
 
@@ -104,7 +105,8 @@ class Node::Parts final : public control::LocalServices {
   void wait_for_hand_over(const Callback& handed_over) {
     const bool has_seat = std::ranges::count(records_.health().keepers, host_.name()) > 0;
     const bool has_work = !worker_->jobs().empty() || !drivers_->running().empty();
-    if (store_.has_handed_over() && !has_seat && !has_work) return handed_over();
+    const bool is_awaited = agent_.owes_copies() && !agent_.view().single_machine;
+    if (store_.has_handed_over() && !has_seat && !has_work && !is_awaited) return handed_over();
     host_.after(std::chrono::milliseconds(50),
                 lifetime_.bind([=, this] { wait_for_hand_over(handed_over); }));
   }

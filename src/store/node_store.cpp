@@ -215,6 +215,8 @@ void NodeStore::count_copies(std::vector<PieceId> pieces, bool thorough,
 
 void NodeStore::limit_to(std::uint64_t bytes) { parts_->local.limit_to(bytes); }
 
+void NodeStore::set_made_with_one_machine() { parts_->repair.set_made_with_one_machine(); }
+
 void NodeStore::set_view(std::shared_ptr<const View> view) {
   parts_->local.enter(view->life);
   parts_->ring = Ring(std::move(view));
@@ -231,9 +233,11 @@ void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
 }
 
 bool NodeStore::drained() const {
-  const auto gone = [](const auto& listed) { return listed.second.gone(); };
+  const auto is_done = [this](const auto& listed) {
+    return listed.second.gone() || parts_->repair.is_handed_on(listed.first);
+  };
   return parts_->repair.draining() && parts_->local.listed() &&
-         std::ranges::all_of(parts_->local.entries(), gone) && parts_->holder.idle();
+         std::ranges::all_of(parts_->local.entries(), is_done) && parts_->holder.idle();
 }
 
 void NodeStore::take_notice() { parts_->repair.take_notice(); }

@@ -66,6 +66,8 @@ class NodeStore final : public Pieces {
   /// Takes the disk to have room for no more than `bytes` of pieces.
   void limit_to(std::uint64_t bytes);
 
+  /// See protocol/shrinking.hpp. Call it before the first view.
+  void set_made_with_one_machine();
   /// Pass on every view.
   void set_view(std::shared_ptr<const View> view);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/shrinking.hpp"
+
 namespace adhex::store {
 namespace {
 
@@ -47,6 +49,8 @@ bool Repair::draining() const {
 void Repair::follow_ring() {
   const View& view = ring_.view();
   if (view.single_machine) has_seen_second_copies_ = false;
+  leaves_one_machine_ =
+      draining() && fewest_machines(view, made_with_one_machine_) < copies_needed(view);
   const std::uint64_t now = layout(view.members);
   const bool spares_the_same = std::exchange(spared_, ring_.spared()) == ring_.spared();
   if (spares_the_same &&
@@ -59,6 +63,7 @@ void Repair::follow_ring() {
   }
   std::tie(layout_, single_machine_, life_) = std::tie(now, view.single_machine, view.life);
   ++changes_;
+  handed_on_.clear();
   // Changes that never end leave half of the time for third copies.
   if (!settled_at_ || host_.now() >= *settled_at_ + settling_time) {
     settled_at_ = host_.now() + settling_time;
@@ -82,7 +87,9 @@ bool Repair::has_handed_over() {
 bool Repair::is_current() const { return checkpoints_.is_current() && precious_.is_current(); }
 
 Shortfall Repair::shortfall() const {
-  return {is_current() ? layout_ : 0, lack_second_.size() + lack_third_.size()};
+  return {.layout = is_current() ? layout_ : 0,
+          .pieces = lack_second_.size() + lack_third_.size(),
+          .without_room = without_room_.ids.size()};
 }
 
 void Repair::survey_within(Duration delay) {
@@ -120,7 +127,8 @@ void Repair::judge(const Survey& survey, const PieceId& id, const Survey::Tally&
   if (need == Need::tidying) forget(id);
   if (!survey.is_current() || lack_second_.contains(id)) note_lack(id, need);
   const bool stays = tally.belongs_here || keeps_all();
-  if (held < tally.wanted || !stays) enqueue(id, need);
+  if (held < tally.wanted) handed_on_.erase(id);
+  if (held < tally.wanted || !(stays || is_handed_on(id))) enqueue(id, need);
 }
 
 /// The fault of a failing disk may pass, and a node with notice may come back.
@@ -136,9 +144,9 @@ void Repair::note_lack(const PieceId& id, Need need) {
 }
 
 void Repair::forget(const PieceId& id) {
-  without_room_.ids.erase(id);
+  handed_on_.erase(id);
   for (Queue& queue : queues_) queue.ids.erase(id);
-  if (lack_second_.erase(id) + lack_third_.erase(id) > 0) changed_();
+  if (lack_second_.erase(id) + lack_third_.erase(id) + without_room_.ids.erase(id) > 0) changed_();
 }
 
 void Repair::top_up(const PieceId& id) {
@@ -246,6 +254,7 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
   const bool partly = need == Need::rescue && holders.size() > 2;
   const bool surplus = enough && !partly && !keeps_all() &&
                        std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
+  const bool hands_on = leaves_one_machine_;
   entry.leaving = surplus;
   const auto ended = [=, this, changes = changes_](const Replicator::Result& result) {
     LocalCopies::Entry* now = local_.find(id);
@@ -255,6 +264,7 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
     const bool has_all = !partly && (!result.error || result.lacks_room);
     if (now != nullptr && changes == changes_) {  // Or else the new survey judges.
       note_lack(id, !has_second ? Need::second_copy : has_all ? Need::tidying : Need::third_copy);
+      if (hands_on && !result.error) handed_on_.insert(id);
     }
     if (without_room_.ids.erase(id) > 0 && result.moved && !result.error) use_new_room();
     if (has_second && has_all && result.error) await_room(id);
@@ -273,7 +283,7 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
     if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
     done(result.moved || surplus);
   };
-  Offer offer{id, entry.worth, entry.size, surplus, host_.now() - entry.wanted_at};
+  Offer offer{id, entry.worth, entry.size, surplus || hands_on, host_.now() - entry.wanted_at};
   offer.spare = entry.worth == Worth::precious;
   const std::size_t wanted = partly ? 2 : holders.size();
   const auto replicated = [=, this](const Replicator::Result& result) {

@@ -43,6 +43,12 @@ class Repair {
   /// Whether all that it holds has had two copies at some time since the node started.
   bool has_seen_second_copies() const { return has_seen_second_copies_; }
   bool draining() const;
+  /// See protocol/shrinking.hpp. Call it before the first view.
+  void set_made_with_one_machine() { made_with_one_machine_ = true; }
+  /// Whether a drain leaves one machine, which has checked its copy. This one is kept all the same.
+  bool is_handed_on(const PieceId& id) const {
+    return leaves_one_machine_ && handed_on_.contains(id);
+  }
   /// From now on it gives up no copy, even while it drains.
   void take_notice() { has_notice_ = true; }
   bool has_notice() const { return has_notice_; }
@@ -104,8 +110,11 @@ class Repair {
   std::size_t giving_up_ = 0;
   std::uint64_t room_kept_ = 0;
   Duration room_kept_until_{};
-  Queue without_room_;  ///< For their third copies. They are no shortfall until there is some.
+  Queue without_room_;  ///< For their third copies.
   bool probing_ = false;
+  bool made_with_one_machine_ = false;
+  bool leaves_one_machine_ = false;
+  std::set<PieceId> handed_on_;  ///< Under the present layout.
   bool has_notice_ = false;
   bool has_recounted_ = false;  ///< Since the notice, and after the last write.
   std::optional<std::size_t> spared_;

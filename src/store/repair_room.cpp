@@ -47,6 +47,7 @@ void Repair::hear_of_third(const PieceId& id, bool has_third) {
   local_.note_third(id, has_third);
   without_room_.ids.erase(id);
   if (!has_third) await_room(id);
+  changed_();
 }
 
 void Repair::await_room(const PieceId& id) {

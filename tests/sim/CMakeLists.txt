@@ -11,7 +11,7 @@ add_executable(adhex_sim main.cpp)
 target_link_libraries(adhex_sim PRIVATE adhex_simulation)
 
 add_executable(test_sim archive_test.cpp cluster_archive_test.cpp turnover_test.cpp
-               defects_test.cpp failed_checks_test.cpp flips_test.cpp
+               defects_test.cpp failed_checks_test.cpp first_machine_test.cpp flips_test.cpp
                midpoints_test.cpp recovery_time_test.cpp second_copies_test.cpp simulation_test.cpp slowness_test.cpp
                timed_faults_test.cpp timeline_test.cpp zones_test.cpp large_cluster_test.cpp)
 target_link_libraries(test_sim PRIVATE adhex_simulation adhex_test_main)
