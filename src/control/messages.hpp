@@ -118,8 +118,8 @@ struct Order {
   Epoch epoch = 0;
   bool stop = false;
   std::optional<std::string> yield;  ///< Why it should give way after its next save, if it should.
-  bool rewrite = false;  ///< A disk may have been lost in this epoch, with what it wrote early.
-  bool start_saving = false;  ///< It began on one machine, and a second has joined.
+  bool rewrite = false;              ///< A piece of its last save is on no disk.
+  bool start_saving = false;         ///< It began on one machine, and a second has joined.
   ADHEX_FIELDS(job, epoch, stop, yield, rewrite, start_saving)
 };
 

@@ -215,7 +215,7 @@ void Driver::pause(AwaitCotangents& need) {
 void Driver::run_program() {
   ADHEX_CHECK(state_ == State::running);
   need_ = nullptr;  // If the program throws, the frame that the last need pointed into is gone.
-  if (rewrites_maps_) work_->saves.doubt_shown();
+  if (std::exchange(rewrites_maps_, false)) work_->saves.doubt_copies();
   need_ = work_->program.resume();
   if (need_ == nullptr) return finish();
   if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");

@@ -51,7 +51,7 @@ class Drivers {
   void end(JobId job);
   /// Ends a fit at its last finished iteration. Repeat it after each start().
   void stop_fit(JobId job);
-  /// Has the result's maps written with the rest of it, even if they were written early.
+  /// Has the maps and other registers that saves reuse written again, at the next chance.
   void rewrite_maps(JobId job);
   /// Has the driver report a Trouble with this cause right after its next save, so that the job
   /// can be moved with little loss.

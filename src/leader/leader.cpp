@@ -131,7 +131,9 @@ class Leader::Parts {
                    [&](const control::ArchiveReply& reply) { archiver_.receive(from, reply); },
                    [&](const control::HealthReport& report) { detector_.receive(from, report); },
                    [&](const control::SpeedReport& report) { detector_.receive(report); },
-                   [&](const control::CopyReport& report) { copy_watch_.receive(report); },
+                   [&](const control::CopyReport& report) {
+                     if (copy_watch_.receive(report)) second_copies_.note_loss();
+                   },
                    [&](const control::Call& call) { calls_.receive(from, call); },
                    [&](const control::Review& review) { answer(review); },
                    [](const auto& /*other*/) {},

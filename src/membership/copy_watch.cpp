@@ -10,7 +10,7 @@ namespace {
 /// All but the count, which changes with every copy that is made.
 auto gist(const store::Shortfall& shortfall) {
   return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.without_room > 0,
-                    shortfall.stuck_file);
+                    shortfall.stuck_file, shortfall.damaged);
 }
 
 }  // namespace
@@ -46,13 +46,15 @@ void CopyReporter::report(Duration repeat_after) {
               }));
 }
 
-void CopyWatch::receive(const control::CopyReport& report) {
+bool CopyWatch::receive(const control::CopyReport& report) {
   const MemberEntry* node = members_.find(report.node);
-  if (node == nullptr || node->record.offer.incarnation != report.incarnation) return;
+  if (node == nullptr || node->record.offer.incarnation != report.incarnation) return false;
   control::CopyReport& last = reports_[report.node];
-  if (last.incarnation == report.incarnation && last.number >= report.number) return;
+  if (last.incarnation == report.incarnation && last.number >= report.number) return false;
+  const std::uint64_t known = last.incarnation == report.incarnation ? last.shortfall.damaged : 0;
   last = report;
   summary_.reset();
+  return report.shortfall.damaged > known;
 }
 
 /// A failing disk may never be listed, and its pieces' other holders report them.

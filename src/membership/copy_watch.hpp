@@ -39,7 +39,8 @@ class CopyWatch {
  public:
   explicit CopyWatch(const MemberTable& members) : members_(members) {}
 
-  void receive(const control::CopyReport& report);
+  /// Returns whether it tells of copies that were newly found damaged.
+  bool receive(const control::CopyReport& report);
   /// Call it with every change of the members.
   void members_changed() { summary_.reset(); }
 

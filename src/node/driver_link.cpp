@@ -100,8 +100,7 @@ void DriverLink::receive(const control::Order& order) {
   Driven* driven = find(order.job, order.epoch);
   if (driven == nullptr) return;
   if (order.stop && !std::exchange(driven->obeyed.stop, true)) services_.stop_fit(order.job);
-  if (order.rewrite && !std::exchange(driven->obeyed.rewrite, true))
-    services_.rewrite_maps(order.job);
+  if (order.rewrite) services_.rewrite_maps(order.job);
   if (order.start_saving && !std::exchange(driven->obeyed.start_saving, true))
     services_.start_saving(order.job);
   if (order.yield && !driven->obeyed.yield) {

@@ -129,12 +129,18 @@ void Epochs::return_to_held(LiveJob& live) {
   job_table_.return_to_held(live);
 }
 
+/// Repair can't bring that back, but the job's blocks may still have it in memory.
+bool Epochs::has_lost_an_item(const LiveJob& live) const {
+  const std::optional<SecondCopies::Lack> lack = second_copies_.lack(live.id);
+  return live.run.shown && lack && lack->none_since && !lack->of_input;
+}
+
 void Epochs::send_order(const LiveJob& live) {
   const control::Order order{live.id,
                              live.run.epoch,
                              job_table_.kept().at(live.id).stop,
                              live.move.is_ordered() ? std::optional(live.move.cause) : std::nullopt,
-                             second_copies_.is_disturbed(live),
+                             has_lost_an_item(live),
                              live.move.step == Move::Step::to_save};
   if (!live.run.active) return;
   const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
@@ -165,6 +171,7 @@ void Epochs::tick() {
         host_.now() - *live.contact.overdue_since > limits_until_lost * detector_.silence()) {
       leave(live, live.run.placement.nodes.front(), "and the leader lose their long messages");
     }
+    if (has_lost_an_item(live)) send_order(live);
     const Duration silent = host_.now() - live.contact.heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);

@@ -54,6 +54,7 @@ class Epochs {
   void take(placement::LiveJob& live, const Trouble& trouble);
   void take(placement::LiveJob& live, const control::Paused& paused);
   void take(placement::LiveJob& live, const Outcome& outcome);
+  bool has_lost_an_item(const placement::LiveJob& live) const;
   void finish_if_copied(placement::LiveJob& live);
   bool names_garbage(placement::LiveJob& live, const Manifest& manifest);
   bool is_refused_for(placement::LiveJob& live, const Trouble& trouble);

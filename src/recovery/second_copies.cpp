@@ -76,17 +76,24 @@ void SecondCopies::members_changed() {
   if (holders == holders_ && !got_second_zone) return;
   const bool lost = got_second_zone || !std::ranges::includes(holders, holders_);
   holders_ = std::move(holders);
+  if (lost) return note_loss();
   for (auto& [id, known] : jobs_) {
-    Search& search = known.search;
-    if (lost) {
-      known.first_epoch.reset();
-      known.found.clear();
-    }
-    if (!lost && !search.lack) continue;
-    search.open.reset();
-    search.again.reset();
-    if (search.lack) search.lack->lost_since.reset();
+    if (known.search.lack) known.search.restart();
   }
+}
+
+void SecondCopies::note_loss() {
+  for (auto& [id, known] : jobs_) {
+    known.first_epoch.reset();
+    known.found.clear();
+    known.search.restart();
+  }
+}
+
+void SecondCopies::Search::restart() {
+  open.reset();
+  again.reset();
+  if (lack) lack->lost_since.reset();
 }
 
 void SecondCopies::begin_epoch(const LiveJob& live) {
@@ -95,11 +102,6 @@ void SecondCopies::begin_epoch(const LiveJob& live) {
   if (!known.first_epoch) known.first_epoch = live.run.epoch;
   look_anew(live.id);
   are_known(live, {});  // So that its first save need not wait for the inputs.
-}
-
-bool SecondCopies::is_disturbed(const LiveJob& live) const {
-  const auto known = jobs_.find(live.id);
-  return !members_.single_machine() && (known == jobs_.end() || !known->second.first_epoch);
 }
 
 void SecondCopies::keep_only(const placement::LiveJobs& live_jobs) {

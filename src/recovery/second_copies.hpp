@@ -1,9 +1,10 @@
 // Whether all that a job's save or result needs is on two machines. Nothing is shown as saved on
 // any other ground.
 //
-// An item is known to be if its epoch began after the last loss of a member or a disk, since no
-// write succeeds with less; or if a lookup has found it so since that loss. Inputs are always
-// looked up. A new leader knows nothing, and the time of one machine or one zone ends like a loss.
+// An item is known to be if its epoch began after the last loss of a member, a disk or a copy,
+// since no write succeeds with less; or if a lookup has found it so since that loss. Inputs are
+// always looked up. A new leader knows nothing, and the time of one machine or one zone ends like a
+// loss.
 #pragma once
 
 #include <map>
@@ -35,9 +36,9 @@ class SecondCopies {
 
   /// Call it with every change of the members.
   void members_changed();
+  /// Any piece may have lost a copy.
+  void note_loss();
   void begin_epoch(const placement::LiveJob& live);
-  /// Whether its present epoch may have begun before a loss.
-  bool is_disturbed(const placement::LiveJob& live) const;
   void keep_only(const placement::LiveJobs& live_jobs);
 
   /// Of `items` and the job's inputs. If it is not known, it looks some of them up, unless it
@@ -61,6 +62,9 @@ class SecondCopies {
     control::Backoff again{100ms, 2s};
     std::optional<Duration> in_vain_since;
     std::optional<Lack> lack;
+
+    /// The answers that are on their way may be out of date.
+    void restart();
   };
   struct Known {
     std::optional<Epoch> first_epoch;  ///< That began since the last loss.

@@ -150,7 +150,7 @@ sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progr
     if (known) op.reused[name] = id.epoch == assignment_.epoch ? id.save : 0;
     if (!known) op.registers.push_back(name);
   }
-  op.again = doubts_shown_ && !point;
+  op.again = std::exchange(doubts_kept_, false) || !point;
   if (op.again) rewrite_ = op.save;
   kept_ = std::move(kept);
   commit_ = std::move(point);
@@ -217,10 +217,11 @@ sweep::Names SaveTracker::inherited_frames() const {
 }
 
 void SaveTracker::end_beat(bool last) {
+  if (std::exchange(doubts_carried_, false) || last) carried_.clear();
   std::erase_if(carried_, [&](const auto& entry) {
     const ItemId* recorded = last_ ? last_->manifest.find(entry.first) : nullptr;
     const bool changes = life_of(entry.first) == Life::beat && !planted("save-reuses-a-sum");
-    return changes || recorded == nullptr || *recorded != entry.second || last;
+    return changes || recorded == nullptr || *recorded != entry.second;
   });
   take_up(rest_of(std::exchange(beat_, std::nullopt).value().end));
 }

@@ -24,7 +24,9 @@ class SaveTracker {
   SaveTracker(const Assignment& assignment, const CheckpointPlan& plan);
 
   /// Orders the saving of those of `registers` that are new. From then on they replace all that
-  /// was kept. With `point`, that is recorded as a place to go on from.
+  /// was kept. With `point`, that is recorded as a place to go on from. Without, they are the
+  /// result, and memory is about to forget them. So the old ones are written again too, which only
+  /// reads back the copies that are sound.
   sweep::Keep keep(const sweep::Names& registers, std::optional<Progress> point);
   /// Whether the last keep() is on two machines, and recorded if it was to be.
   bool kept() const;
@@ -37,12 +39,12 @@ class SaveTracker {
   sweep::Names inherited_frames() const;
 
   /// Orders the saving of registers within a beat, for a client to read. No record names them, and
-  /// none frees them before the beat has ended. A later keep() does not write them again.
+  /// none frees them before the beat has ended. A later keep() reuses them.
   sweep::Keep show(const sweep::Names& registers);
   /// They are about to be computed again.
   void forget_shown() { shown_.clear(); }
-  /// Pieces may have been lost, so the keep() of a result writes its earlier items again.
-  void doubt_shown() { doubts_shown_ = true; }
+  /// Pieces have been lost, so the next keep() and the next beat write all their registers again.
+  void doubt_copies() { doubts_kept_ = doubts_carried_ = true; }
   bool shown() const { return is_complete(shown_); }
   Manifest shown_manifest() const { return manifest_of(shown_); }
 
@@ -132,8 +134,9 @@ class SaveTracker {
 
   Items kept_;
   Items shown_;
-  bool doubts_shown_ = false;
-  std::uint32_t rewrite_ = 0;  ///< The save that writes them again.
+  bool doubts_kept_ = false;
+  bool doubts_carried_ = false;
+  std::uint32_t rewrite_ = 0;  ///< The last keep() that wrote its earlier items again.
   std::optional<Progress> commit_;
   std::optional<Beat> beat_;
   Items carried_;

@@ -249,6 +249,7 @@ bool NodeStore::has_handed_over() {
 Shortfall NodeStore::shortfall() const {
   Shortfall shortfall = parts_->repair.shortfall();
   shortfall.pieces += parts_->mender.pieces();
+  shortfall.damaged = damaged();
   shortfall.stuck_file = parts_->host.disk().stuck_file();
   return shortfall;
 }

@@ -16,7 +16,9 @@ struct Shortfall {
   std::string stuck_file;  ///< See Disk::stuck_file().
   /// Those that have two copies, and a machine for a third, which has no room for it.
   std::uint64_t without_room = 0;
-  ADHEX_FIELDS(layout, pieces, stuck_file, without_room)
+  /// How often this process has found a copy damaged, unreadable or missing.
+  std::uint64_t damaged = 0;
+  ADHEX_FIELDS(layout, pieces, stuck_file, without_room, damaged)
 };
 
 }  // namespace adhex::store

@@ -256,7 +256,7 @@ Routine Block::run(const Keep& op) {
   Names written = op.registers;
   for (const auto& [kept, number] : op.reused) {
     registers_.check_as_saved(kept);
-    if (op.again && number != 0) written.push_back(kept);
+    if (op.again && registers_.contains(kept)) written.push_back(kept);
   }
   for (const std::string& kept : written) {
     Values piece;

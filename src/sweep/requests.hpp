@@ -60,7 +60,7 @@ struct Flush {
 /// Write these pieces in the background. They are all that save `number` still lacks of the block.
 struct Save {
   struct Piece {
-    std::uint32_t number;  ///< Of its item.
+    std::uint32_t number;  ///< Of its item. With 0, the epoch has inherited that.
     std::string name;
     Bytes bytes;
     /// If it is set, the bytes are written only if they still have this checksum when their turn

@@ -118,16 +118,18 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
                  bool is_new, store::PutDone done) {
   writing_.change(host_.now(), 1);
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
-    if (piece.sum && *piece.sum != sum) {
+    const PieceId id = piece.number == 0
+                           ? saved_piece(block, std::nullopt, piece.name)
+                           : setup_.placement.piece({job_, epoch_, piece.number, piece.name},
+                                                    static_cast<std::uint32_t>(block),
+                                                    short_sum(sum, setup_.sum_length));
+    if (piece.sum.value_or(sum) != sum || !id.admits(sum)) {
       damaged_ = {.message = fmt::format("block {}: its {} changed in memory before it was saved",
                                          block, piece.name),
                   .failed_on = host_.name(),
                   .corrupted = true};
       return changed_();
     }
-    const PieceId id = setup_.placement.piece({job_, epoch_, piece.number, piece.name},
-                                              static_cast<std::uint32_t>(block),
-                                              short_sum(sum, setup_.sum_length));
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
       writing_.change(host_.now(), -1);
       note_ = error ? error->reason : "";

@@ -143,6 +143,41 @@ TEST(CoarseFit, ItsResultIsWrittenAgainIfDisksWereLostInItsTrust) {
   EXPECT_EQ(rig.output("sigma_l"), calm.output("sigma_l"));
 }
 
+TEST(CoarseFit, SoItIsIfNobodyKnowsOfTheLossAndAnEarlierEpochWroteIt) {
+  Rig calm(coarse_fit(1), 2);
+  calm.run();
+  Rig rig(coarse_fit(1), 2);
+  rig.run([&] { return rig.progress && rig.progress->manifest.find("fitted.sigma_l"); });
+  rig.assign();
+  rig.run([&] { return rig.standing().position.phase == Phase::finishing; });
+  rig.lose("fitted.sigma_l");
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.output("sigma_l"), calm.output("sigma_l"));
+}
+
+TEST(CoarseFit, AllThatItKeepsCanBeWrittenAgainAtAnyTime) {
+  CutJob fit = coarse_fit(1);
+  fit.job.problem.steps = 100;
+  fit.job.fit.members = 4;
+  Rig calm(fit, 2);
+  calm.run();
+  Rig rig(fit, 2);
+  rig.run([&] {
+    rig.rewrite_maps();
+    return rig.progress && rig.progress->manifest.find("fitted.sigma_l");
+  });
+  rig.lose("fitted.sigma_l");
+  rig.rewrite_maps();
+  const int evaluation = rig.progress.value().position.evaluation;
+  rig.run([&] { return rig.progress->position.evaluation > evaluation + 1; });
+  ASSERT_FALSE(rig.outcome);
+  rig.assign();
+  rig.run([&] { return rig.standing().lack != Lack::none; });
+  ASSERT_TRUE(rig.outcome) << rig.standing().note;
+  EXPECT_EQ(rig.outcome->digest, calm.outcome.value().digest);
+}
+
 /// It has exact probes with no coarse grid, and coarse ones with one.
 class ErrorBars : public ::testing::TestWithParam<bool> {};
 

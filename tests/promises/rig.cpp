@@ -145,6 +145,7 @@ void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth 
               store::PutDone done) {
   world.host(id.home).after(writing_takes, [this, id, bytes = std::move(bytes),
                                             done = std::move(done)] {
+    if (pieces_.contains(id) && pieces_[id].view() == bytes.view()) return done(std::nullopt);
     if (turns_away(id) || (room && stored_bytes() + bytes.size() > *room))
       return done(store::PutError{store::PutError::Kind::lacks_room, "too few disks have room"});
     pieces_[id] = bytes;

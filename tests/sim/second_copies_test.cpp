@@ -193,6 +193,45 @@ TEST_F(FourMachines, AFileThatHangsIsNamedAndHoldsNoOtherNodesDrain) {
   EXPECT_TRUE(run_until([&] { return note_of(faulty).find(file) != std::string::npos; }, 15s));
 }
 
+class TwoMachines : public SecondCopies {
+ protected:
+  TwoMachines() : SecondCopies(2) {}
+
+  /// Both copies of each piece with this in its name. Returns the last.
+  PieceId damage(const std::string& part) {
+    std::optional<store::FileName> last;
+    for (SimNode& node : cluster.nodes()) {
+      for (const auto& [name, bytes] : node.host.disk().files) {
+        if (name.find(part) == std::string::npos) continue;
+        audit.excuse(name, node.machine);
+        node.host.disk().damage(name);
+        last = store::FileName::parse(name);
+      }
+    }
+    return last.value().id;
+  }
+};
+
+TEST_F(TwoMachines, NoLaterStepIsShownOnceACheckpointIsFoundDamaged) {
+  start_job();
+  ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+  world.call_and_wait("n0", Service::pieces, {"ann", true},
+                      encode(PieceRequest(GetPiece{damage("samples")})));
+  world.run_for(1s);
+  const auto before = shown();
+  const std::size_t saves = audit.saves();
+  ASSERT_TRUE(run_until([&] { return audit.saves() > saves + 1; }));
+  EXPECT_EQ(shown(), before);
+}
+
+TEST_F(TwoMachines, MapsWhoseDamageNobodyHasFoundAreWrittenAgain) {
+  start_job();
+  ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+  damage("activation");
+  finish_job();
+  EXPECT_THAT(errand->outcome().recoveries, testing::IsEmpty());
+}
+
 /// n0 and n2 are in one zone, and n1 is the other.
 class TwoZones : public SecondCopies {
  protected:
