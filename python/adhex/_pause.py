@@ -13,6 +13,7 @@ from ._errors import BadInputError, Error
 from ._job import Job, prepare
 from ._result import Result
 
+_FETCHES = 3
 _SECONDS_BETWEEN_CALLS = 0.25
 _MOST_SKIPPED = 200
 
@@ -46,9 +47,7 @@ class PausedJob:
     def forward(self) -> Result | None:
         """The maps and traces, or None if the pause ended before they had been fetched."""
         try:
-            self._future._wait(source=self._submission, or_paused=True)
-            with self._attended():
-                return self._future._fetch(paused=True)
+            return self._fetch_once_paused(_FETCHES)
         except BadInputError:
             if self._exists():
                 raise
@@ -74,6 +73,18 @@ class PausedJob:
         if not self._done_with:
             self._done_with = True
             self._cluster._unwanted.add(self._future._ref)
+
+    def _fetch_once_paused(self, tries: int) -> Result | None:
+        """A fault ends the pause, and the job then gets there again from its last saved step."""
+        if self._future._wait(source=self._submission, or_paused=True) != "paused":
+            return None
+        try:
+            with self._attended():
+                return self._future._fetch(paused=True)
+        except BadInputError:
+            raise
+        except Error:
+            return self._fetch_once_paused(tries - 1) if tries > 1 else None
 
     def _exists(self) -> bool:
         try:

@@ -412,6 +412,10 @@ void Driver::wait_for_piece(const Fault& fault) {
   double patience = lost ? 0 : seconds_to_wait_for_holders();
   if (is_input || work_->saves.is_precious(fault.item)) {
     if (!lost) return;
+    // The true cotangents may have come since the epoch began, and freed the first ones.
+    if (is_input && assignment_.pause == Pause::wanted &&
+        std::ranges::count(assignment_.interruptions, fault.message, &Interruption::cause) == 0)
+      return end_epoch({fault.message});
     if (!assignment_.temporary && !(is_input ? assignment_.was_removed : assignment_.set_back)) {
       lack_ = Lack::stranded;
       return;

@@ -48,10 +48,7 @@ void LiveJob::pause(const Outcome& shown) {
   paused_ = shown;
 }
 
-void LiveJob::resume() {
-  ADHEX_CHECK(state() == State::paused);
-  paused_.reset();
-}
+void LiveJob::resume() { paused_.reset(); }
 
 void LiveJob::conclude(Outcome outcome) {
   ADHEX_CHECK(state() == State::running || planted("missing-epoch-check"));

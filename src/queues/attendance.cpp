@@ -20,6 +20,12 @@ double grace(const placement::LiveJob& live, Duration absent, bool others_wait) 
   return std::clamp(share_of_run * attended, least, most_grace);
 }
 
+/// A job that recovers from a fault has no epoch for a moment, though no other is in its way.
+bool may_wait_for_others(const placement::LiveJob& live) {
+  return live.state() == placement::LiveJob::State::queued ||
+         live.waiting.want == placement::Waiting::Want::memory;
+}
+
 }  // namespace
 
 Attendance::Attendance(Host& host, JobTable& job_table) : job_table_(job_table) {
@@ -29,8 +35,8 @@ Attendance::Attendance(Host& host, JobTable& job_table) : job_table_(job_table) 
 void Attendance::tick() {
   const placement::LiveJobs& jobs = job_table_.live();
   std::erase_if(absent_, [&](const auto& entry) { return !jobs.contains(entry.first); });
-  const bool others_wait =
-      std::ranges::any_of(jobs, [](const auto& entry) { return !entry.second.run.active; });
+  const bool others_wait = std::ranges::any_of(
+      jobs, [](const auto& entry) { return may_wait_for_others(entry.second); });
   count_walk(jobs, 2);
   std::vector<JobId> abandoned;
   for (const auto& [id, live] : jobs) {

@@ -225,7 +225,8 @@ void JobTable::pause(LiveJob& live, const Outcome& shown) {
 void JobTable::conclude(LiveJob& live, Outcome outcome) { live.conclude(std::move(outcome)); }
 
 bool JobTable::resume(LiveJob& live, const Job& job) {
-  if (!live.paused() || !can_pause(job) || job.owner != live.job.owner) return false;
+  JobRecord& record = kept_.at(live.id);
+  if (record.pause != Pause::wanted || !can_pause(job) || job.owner != live.job.owner) return false;
   Job expected = live.job;
   for (auto& [name, contents] : cotangents_of(job)) {
     if (expected.inputs.contains(name)) expected.inputs[name] = std::move(contents);
@@ -234,7 +235,6 @@ bool JobTable::resume(LiveJob& live, const Job& job) {
   live.resume();
   live.job = job;
   live.job_fingerprint = fingerprint(job);
-  JobRecord& record = kept_.at(live.id);
   record.pause = Pause::over;
   record.checksum = checksum_of(job);
   recorder_.change({{to_record(keys::of(keys::job, live.id), record),

@@ -55,7 +55,8 @@ class JobTable {
   /// are.
   bool write_ahead(placement::LiveJob& live, const Outcome& outcome, Callback ready);
   void pause(placement::LiveJob& live, const Outcome& shown);
-  /// Puts `job` in the place of a paused one. Returns false if they differ in more than cotangents.
+  /// Puts `job` in the place of one that lacks its cotangents, whether that is paused or a fault
+  /// has ended its pause. Returns false if they differ in more than cotangents.
   bool resume(placement::LiveJob& live, const Job& job);
   /// Keeps the outcome until it is known to be on two machines, and finish() can record it.
   static void conclude(placement::LiveJob& live, Outcome outcome);

@@ -151,6 +151,7 @@ void Epochs::send_order(const LiveJob& live) {
 }
 
 void Epochs::resume(const LiveJob& live) {
+  if (!live.run.active) return;
   recorder_.then([this, driver = live.run.placement.nodes.front(),
                   resume = control::Resume{live.id, live.run.epoch, cotangents_of(live.job)}] {
     send(host_, driver, resume);

@@ -29,7 +29,8 @@ class Epochs {
                  bool keeps_pass = true);
   /// Tells the driver what the leader wishes of it, if anything.
   void send_order(const placement::LiveJob& live);
-  /// Gives a paused driver the cotangents that its job has now.
+  /// Gives a paused driver the cotangents that its job has now. Any other gets them when it pauses,
+  /// or with its assignment.
   void resume(const placement::LiveJob& live);
   /// Has the job go on from its held save, whose pieces are all back.
   void return_to_held(placement::LiveJob& live);

@@ -51,6 +51,18 @@ TEST(Pause, AGradientThatIsComputedAgainDenselyPausesOnceAndOutlivesACrash) {
   EXPECT_EQ(rig.outcome->digest, alone.outcome.value().digest);
 }
 
+TEST(Pause, TheCotangentsMayComeWhileTheFirstOnesAreStillToBeLoaded) {
+  const Scene scene{.blocks = {3, 1, 1}};
+  Rig rig(seeded(scene), 3);
+  const Job with_cotangents = std::exchange(rig.job, unseeded(scene).job);
+  rig.pause = Pause::wanted;
+  rig.assign();
+  rig.job = with_cotangents;
+  rig.pause = Pause::over;
+  rig.run([&] { return rig.standing().lack == Lack::stranded; });
+  EXPECT_TRUE(rig.outcome);
+}
+
 class Pausing : public ::testing::TestWithParam<int> {
  protected:
   Pausing() {

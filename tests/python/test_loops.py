@@ -60,6 +60,22 @@ def test_a_gradient_is_one_job_for_each_beat(local: adhex.Cluster, transform: An
     np.testing.assert_array_equal(gradient, engines_gradient(local))
 
 
+def test_a_fault_while_the_maps_are_fetched_costs_no_second_job(
+    local: adhex.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fetch, failed = adhex.Future._fetch, set()
+
+    def fail_once(future: adhex.Future, **options: Any) -> Any:
+        if options.get("paused") and future.id not in failed:
+            failed.add(future.id)
+            raise adhex.Error(f"job {future.id} is not released yet")
+        return fetch(future, **options)
+
+    monkeypatch.setattr(adhex.Future, "_fetch", fail_once)
+    test_a_gradient_is_one_job_for_each_beat(local, lambda f: f)
+    assert failed
+
+
 def test_a_backward_pass_needs_no_pause(local: adhex.Cluster) -> None:
     maps = adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local)
     times, backward = jax.vjp(maps, SIGMA_L)

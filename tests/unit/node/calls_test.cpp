@@ -97,6 +97,65 @@ TEST_F(Calls, OnlyAGradientOfACotangentPauses) {
   EXPECT_NE(ask(alice, jobs::Submit{"t", "", long_job, {}, {.resumes = running}}).id, running);
 }
 
+class Cotangents : public Calls {
+ protected:
+  Job seeded_with(std::uint64_t content) const {
+    Job job = long_job;
+    job.problem.beats[0].observation = model::Observation::cotangent;
+    job.inputs[model::observed_name(0)].assign(2, Hash{content, content});
+    return job;
+  }
+
+  /// Job 1 has saved a step, and loses a node.
+  void crash() {
+    ask(alice, jobs::Submit{"first", "", seeded_with(1), {}, {.pauses = true}});
+    wait(1, 1s);
+    const std::vector<NodeName> nodes = start_of(1).assignment.placement.nodes;
+    kill(nodes.back() == leader() ? nodes.front() : nodes.back());
+  }
+
+  JobId resume() {
+    return ask(alice, jobs::Submit{"second", "", seeded_with(2), {}, {.resumes = 1}}).id;
+  }
+};
+
+TEST_F(Cotangents, AreTakenByAJobThatIsOnItsWayBackToItsPause) {
+  crash();
+  EXPECT_TRUE(start_of(1, 2).assignment.progress);
+  EXPECT_EQ(resume(), 1U);
+}
+
+TEST_F(Cotangents, AreTakenByAJobThatIsBetweenTwoEpochs) {
+  crash();
+  const auto restart_all_with = [this](std::uint64_t memory) {
+    for (int node = 0; node < 4; ++node) {
+      memories[name(node)] = memory;
+      restart(name(node));
+    }
+    wait(1, 1s);
+  };
+  restart_all_with(limits::mebibyte);
+  EXPECT_EQ(resume(), 1U);
+  restart_all_with(Layout().memory);
+  const Assignment& last = stage.starts[1].back().assignment;
+  EXPECT_EQ(last.pause, Pause::over);
+  EXPECT_EQ(last.job.inputs, seeded_with(2).inputs);
+  EXPECT_TRUE(last.progress);
+}
+
+TEST_F(Cotangents, AreStillWaitedForWhileAnotherJobRecovers) {
+  stage.save_every = 1h;
+  ask(alice, jobs::Submit{"first", "", seeded_with(1), {}, {.pauses = true}});
+  const NodeName driver = start_of(1).assignment.placement.nodes.front();
+  services(driver).leadership->show(1, 1, {}, [](const Inputs& /*cotangents*/) {});
+  const JobId other = submit(bob, long_job);
+  start_of(other);
+  world.run_for(5s);
+  stage.unsound = {other};
+  EXPECT_EQ(wait(other).summary.state, JobState::refused);
+  EXPECT_FALSE(status(1).abandoned);
+}
+
 TEST_F(Calls, AQueueReleasesInOrderAndHoldsUpNoOther) {
   overtake();
   EXPECT_EQ(status(2).summary.state, JobState::done);
