@@ -27,6 +27,15 @@ constexpr Duration wait_for_room = std::chrono::seconds(4);
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
+bool has_dense_pass(const Stage& stage) {
+  const auto is_dense = [](const sweep::Op& op) {
+    const auto* forward = std::get_if<sweep::Forward>(&op);
+    return forward != nullptr && forward->dense;
+  };
+  return std::ranges::any_of(stage.ops,
+                             [&](const Ops& ops) { return std::ranges::any_of(ops, is_dense); });
+}
+
 }  // namespace
 
 Driver::Work::Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now)
@@ -228,7 +237,7 @@ void Driver::run_program() {
     follow_in_timeline();
     return advance();
   }
-  fix_saves();
+  fix_saves((*dispatch)->stage);
   ADHEX_CHECK((*dispatch)->stage.number == order_.stage_number + 1);
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
@@ -271,14 +280,16 @@ bool Driver::saves_steps() const {
          (period && host_.now() - last_record_ >= *period);
 }
 
-void Driver::fix_saves() {
+void Driver::fix_saves(const Stage& stage) {
   const saves::SaveTracker& saves = work_->saves;
   const auto first_save = saves.first_save();
   if (!first_save || std::exchange(first_save_, *first_save) == *first_save) return;
   sweep::SavePlan& plan = order_.save_plan;
   plan.owed.clear();
   const Duration now = host_.now();
-  const auto ticks = work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses());
+  const bool sleeps = assignment_.job.problem.sleeps && !has_dense_pass(stage);
+  const auto ticks =
+      work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses(), sleeps);
   const bool for_archive = work_->fixed.for_archive_alone() && !report_.lacks_room;
   if ((saves_steps() || for_archive) && plan.every == 0) {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);

@@ -67,7 +67,7 @@ class Driver {
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
   bool saves_steps() const;
-  void fix_saves();
+  void fix_saves(const Stage& stage);
   bool awaits_opening_save() const;
   bool awaits_regular_save() const;
   void pace_saves();

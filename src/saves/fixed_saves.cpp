@@ -28,9 +28,8 @@ FixedSaves::FixedSaves(const Assignment& assignment, const CheckpointPlan& plan)
   std::size_t threads = 0;
   for (const Share& share : assignment.shares) threads += share.threads;
   threads = std::clamp<std::size_t>(threads, 1, assignment.placement.node_of_block.size());
-  seconds_per_cell_step_ =
-      work /
-      static_cast<double>(threads * plan.cell_steps(plan.whole(), job.kind != JobKind::forward));
+  const std::uint64_t cell_steps = plan.cell_steps(plan.whole(), job.kind != JobKind::forward);
+  paces_.fill({work / static_cast<double>(threads * cell_steps)});
 }
 
 void FixedSaves::link(const std::vector<std::pair<BlockId, BlockId>>& links) {
@@ -62,20 +61,22 @@ bool FixedSaves::is_overdue(Duration unsaved, const Report& report) const {
 }
 
 /// A block waits for its last save before the next, so they must leave the disks time. But only a
-/// save shows that slow disks have recovered.
+/// save shows that slow disks have recovered. An archive may want one at any moment, on notice.
 int FixedSaves::saves_in(double pass_seconds, bool is_long, const Report& report) const {
   const double affordable = std::max(
       std::max(pass_seconds, 1.0) / (interval_per_save_second * save_seconds(report)), 1.0);
   const double wanted =
       for_archive_alone_
-          ? pass_seconds / std::max(seconds(*for_archive_alone_), 0.1)
+          ? pass_seconds / std::clamp(seconds(*for_archive_alone_), 0.1, interval)
           : std::max<double>(pass_seconds / interval, is_long ? fewest_in_a_long_pass : 0);
   return static_cast<int>(
       std::min({wanted, affordable, most_saves_ahead / adrift_, most_in_a_pass}));
 }
 
 std::vector<int> FixedSaves::begin_beat(Duration now, const Report& report,
-                                        const CheckpointPlan::Schedule& schedule, bool reverse) {
+                                        const CheckpointPlan::Schedule& schedule, bool reverse,
+                                        bool sleeps) {
+  const Pace& pace = paces_[sleeps_ = sleeps];
   began_ = now;
   before_ = report.effort;
   saves_ = 0;
@@ -83,10 +84,11 @@ std::vector<int> FixedSaves::begin_beat(Duration now, const Report& report,
   const SavePacer::Beat beat{schedule.shape.segments, 0, schedule.work};
   const int rounds = beat.segments.rounds;
   const auto seconds_of = [&](bool both_passes) {
-    return seconds_per_cell_step_ * static_cast<double>(plan_.cell_steps(schedule, both_passes));
+    return pace.seconds_per_cell_step *
+           static_cast<double>(plan_.cell_steps(schedule, both_passes));
   };
   const bool is_long =
-      seconds_of(reverse) > interval || (!measured_ && rounds >= rounds_of_a_long_beat);
+      seconds_of(reverse) > interval || (!pace.measured && rounds >= rounds_of_a_long_beat);
   std::vector<int> ticks;
   const auto spread = [&](int first, int end, double pass_seconds) {
     const int count = first < end ? saves_in(pass_seconds, is_long, report) : 0;
@@ -112,9 +114,9 @@ void FixedSaves::end_beat(Duration now, const Report& report) {
   const double busy =
       effort.computing + effort.recomputing - before_.computing - before_.recomputing;
   const double for_saves = saves_ * interval_per_save_second * save_seconds(report);
-  seconds_per_cell_step_ = std::max(took - for_saves, std::clamp(busy, 0.0, took)) /
-                           static_cast<double>(effort.dense_cell_steps - before_.dense_cell_steps);
-  measured_ = true;
+  paces_[sleeps_] = {std::max(took - for_saves, std::clamp(busy, 0.0, took)) /
+                         static_cast<double>(effort.dense_cell_steps - before_.dense_cell_steps),
+                     true};
 }
 
 }  // namespace adhex::saves

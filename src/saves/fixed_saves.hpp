@@ -7,6 +7,7 @@
 // limit. Their ticks are spread over the beat, and each saves there whenever it arrives.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "saves/checkpoint_plan.hpp"
@@ -24,14 +25,15 @@ class FixedSaves {
   /// Takes the pairs of blocks that exchange ghosts.
   void link(const std::vector<std::pair<BlockId, BlockId>>& links);
 
-  /// On one machine, steps are saved only for an archive, and only this often.
+  /// On one machine, steps are saved only for an archive, and where the pacer can order one
+  /// at any time, only this often.
   const std::optional<Duration>& for_archive_alone() const { return for_archive_alone_; }
 
   /// Whether a beat should open with a save, if there has been none for `unsaved`.
   bool is_overdue(Duration unsaved, const Report& report) const;
-  /// The ticks for a beat that begins now.
+  /// The ticks for a beat that begins now. If it `sleeps`, its tiles may.
   std::vector<int> begin_beat(Duration now, const Report& report,
-                              const CheckpointPlan::Schedule& schedule, bool reverse);
+                              const CheckpointPlan::Schedule& schedule, bool reverse, bool sleeps);
   void end_beat(Duration now, const Report& report);
 
  private:
@@ -42,8 +44,13 @@ class FixedSaves {
   const CheckpointPlan& plan_;
   std::optional<Duration> for_archive_alone_;
   double adrift_ = 0;  ///< The share of the cells that are not linked to the largest part.
-  double seconds_per_cell_step_ = 0;
-  bool measured_ = false;
+  struct Pace {
+    double seconds_per_cell_step = 0;
+    bool measured = false;
+  };
+  std::array<Pace, 2>
+      paces_;  ///< Of dense beats, and of sleeping ones, which say nothing of those.
+  bool sleeps_ = false;
   Duration began_{};
   Effort before_;
   double saves_ = 0;  ///< Those that were fixed for this beat.

@@ -46,6 +46,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
                         .silence = 2s};
   assignment.pause = pause;
   assignment.single_machine = single_machine;
+  assignment.archive_period = archive_period;
   assignment.temporary = temporary;
   assignment.set_back = set_back;
   assignment.was_removed = was_removed;
@@ -143,14 +144,14 @@ void Rig::report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) {
 
 void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth /*worth*/,
               store::PutDone done) {
-  world.host(id.home).after(writing_takes, [this, id, bytes = std::move(bytes),
-                                            done = std::move(done)] {
-    if (pieces_.contains(id) && pieces_[id].view() == bytes.view()) return done(std::nullopt);
-    if (turns_away(id) || (room && stored_bytes() + bytes.size() > *room))
-      return done(store::PutError{store::PutError::Kind::lacks_room, "too few disks have room"});
-    pieces_[id] = bytes;
-    done(std::nullopt);
-  });
+  world.host(id.home).after(
+      writing_takes, [this, id, bytes = std::move(bytes), done = std::move(done)] {
+        if (pieces_.contains(id) && pieces_[id].view() == bytes.view()) return done(std::nullopt);
+        if (turns_away(id) || (room && stored_bytes() + bytes.size() > *room))
+          return done(store::PutError{turned_away_as, "too few disks have room"});
+        pieces_[id] = bytes;
+        done(std::nullopt);
+      });
 }
 
 void Rig::get(const PieceId& id, std::function<void(store::Fetched)> done) {

@@ -48,6 +48,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::uint64_t memory = std::uint64_t{1} << 32;
   std::optional<std::uint64_t> room;  ///< For all pieces.
   std::function<bool(const PieceId&)> turns_away = [](const PieceId&) { return false; };
+  store::PutError::Kind turned_away_as = store::PutError::Kind::lacks_room;
   std::uint64_t most_memory = 0;
   std::uint64_t disk = std::uint64_t{1} << 36;
   int teams = 1;                ///< For the next assign().
@@ -55,6 +56,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
   bool single_machine = false;
+  std::optional<Duration> archive_period;
   bool temporary = false;
   bool set_back = false;
   bool was_removed = false;

@@ -4,6 +4,8 @@
 #include "base/codec.hpp"
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
+#include "saves/fixed_saves.hpp"
+#include "sweep/observer.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -125,6 +127,42 @@ TEST(UnsavedStretches, AnIslandBesideOtherBlocksStopsNoSaveOfLaterBeats) {
   const double gap = longest_gap(rig);
   expect_same(rig, calm);
   EXPECT_LT(gap, rig.outcome->seconds / 12);
+}
+
+TEST(UnsavedStretches, AnIslandStopsNoSaveOfADenseRerunThatIsFarSlower) {
+  Scene scene = with_an_island();
+  scene.sleeps = true;
+  const PlantBug plant("premise-fails");
+  const Outcome calm = outcome_of(scene);
+  ASSERT_EQ(calm.dense_reruns, 1U);
+  Rig rig(cut(scene), 4);
+  rig.assign({0, 1, 2, 3});
+  sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+    if (round.beat.dense) slow_down(rig, 3, 100 / calm.seconds);
+  };
+  const double gap = longest_gap(rig);
+  sweep::round_observer() = {};
+  expect_same(rig, calm);
+  EXPECT_LT(gap, rig.outcome->seconds / 4);
+}
+
+TEST(UnsavedStretches, AnIslandLeavesAnArchiveARecentSaveHoweverLongItsPeriod) {
+  Scene scene = with_an_island();
+  scene.kind = JobKind::forward;
+  scene.steps = 4'000'000;
+  Assignment assignment{.job = cut(scene).job,
+                        .placement = {{"n0"}, {0, 0, 0, 0}},
+                        .shares = {{std::uint64_t{1} << 32}},
+                        .single_machine = true};
+  assignment.archive_period = 1h;
+  const saves::CheckpointPlan plan(assignment);
+  saves::FixedSaves fixed(assignment, plan);
+  fixed.link({{0, 1}, {1, 2}});
+  double takes = 0;
+  for (const model::BlockInfo& block : assignment.job.problem.blocks)
+    takes += estimated_seconds(assignment.job, block);
+  ASSERT_GT(takes, 20);
+  EXPECT_GT(fixed.begin_beat({}, {}, plan.whole(), false, false).size(), takes / 4);
 }
 
 TEST(UnsavedStretches, BeatsThatEndBeforeTheirOwnSaveIsWrittenAreSaved) {
