@@ -173,6 +173,7 @@ void SaveIo::write_next(std::size_t block) {
   put(block, writers_.at(block).left.front(), store::Worth::recomputable, true,
       [=, this](const auto& error) {
         const bool written = !error;
+        if (error) note_failed_step(*error);
         Writer& writer = writers_.at(block);
         writer.written += written ? 1 : 0;
         written ? writer.left.pop_front() : writer.left.clear();
@@ -187,12 +188,18 @@ void SaveIo::write_next(std::size_t block) {
       });
 }
 
+void SaveIo::note_failed_step(const store::PutError& error) {
+  if (error.kind != store::PutError::Kind::other) return failed_steps_.reset();
+  failed_steps_ = {failed_steps_ ? failed_steps_->first : host_.now(), host_.now()};
+}
+
 void SaveIo::settle(std::uint32_t save) {
   const Saving saving = saving_.at(save);
   if (saving.blocks < blocks_) return;
   const bool written = saving.pending == 0;
   if (written) saving_.erase(save);
   if (saving.failed || !(written || planted("save-reported-early"))) return;
+  failed_steps_.reset();
   complete_.insert(save);
   changed_();
 }
@@ -227,8 +234,10 @@ void SaveIo::add_to(Report& report) const {
   report.note = note_;
   report.lacks_room =
       std::ranges::any_of(without_room_, [](const auto& write) { return write.second; });
-  if (failing_since_ && host_.now() - *failing_since_ > limits_until_stuck * setup_.silence)
-    report.stuck = host_.name();
+  const Duration failing =
+      std::max(host_.now() - failing_since_.value_or(host_.now()),
+               failed_steps_ ? failed_steps_->second - failed_steps_->first : Duration());
+  if (failing > limits_until_stuck * setup_.silence) report.stuck = host_.name();
   report.writing =
       std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
   if (!report.fault) report.fault = damaged_;

@@ -66,6 +66,7 @@ class SaveIo {
   void put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece,
                     const Callback& written);
   void write_next(std::size_t block);
+  void note_failed_step(const store::PutError& error);
   void settle(std::uint32_t save);
 
   Host& host_;
@@ -83,6 +84,9 @@ class SaveIo {
   std::map<PieceId, Fault> missing_;
   std::optional<Fault> damaged_;
   std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
+  /// The first and the last time at which a step's save failed, though not for lack of room, since
+  /// one last succeeded. It is not tried again, so the time after the last says nothing.
+  std::optional<std::pair<Duration, Duration>> failed_steps_;
   /// Precious writes that found no room, and whether the job might make some.
   std::map<std::tuple<std::size_t, std::uint32_t, std::string>, bool> without_room_;
   std::string note_;

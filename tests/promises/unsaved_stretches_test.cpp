@@ -177,6 +177,22 @@ TEST(UnsavedStretches, BeatsThatEndBeforeTheirOwnSaveIsWrittenAreSaved) {
   EXPECT_LT(gap, rig.outcome->seconds / 3);
 }
 
+TEST(UnsavedStretches, ANodeWhoseSavesKeepFailingIsStuckUnlessTheDisksAreFull) {
+  using Kind = store::PutError::Kind;
+  const Scene scene = small(JobKind::forward, 1, 1200);
+  const Outcome calm = outcome_of(scene);
+  for (const Kind kind : {Kind::other, Kind::lacks_room}) {
+    Rig rig(cut(scene), 1);
+    slow_down(rig, 1, 100 / calm.seconds);
+    rig.turned_away_as = kind;
+    rig.turns_away = [&](const PieceId&) { return rig.world.now() < 30s; };
+    rig.run([&] { return rig.world.now() > 29s; });
+    EXPECT_EQ(rig.standing().stuck.has_value(), kind == Kind::other);
+    rig.run([&] { return rig.world.now() > 50s; });
+    EXPECT_FALSE(rig.standing().stuck);
+  }
+}
+
 TEST(UnsavedStretches, VerifyGoesOnAfterEachRun) {
   for (const bool sleeps : {false, true}) {
     Scene scene = small(JobKind::verify, 2, 120);
