@@ -27,13 +27,14 @@ constexpr Duration wait_for_room = std::chrono::seconds(4);
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
-bool has_dense_pass(const Stage& stage) {
-  const auto is_dense = [](const sweep::Op& op) {
+/// Whether a team has a forward pass for which this is set.
+bool has_pass(const Stage& stage, bool sweep::Forward::*flag) {
+  const auto has_it = [flag](const sweep::Op& op) {
     const auto* forward = std::get_if<sweep::Forward>(&op);
-    return forward != nullptr && forward->dense;
+    return forward != nullptr && forward->*flag;
   };
   return std::ranges::any_of(stage.ops,
-                             [&](const Ops& ops) { return std::ranges::any_of(ops, is_dense); });
+                             [&](const Ops& ops) { return std::ranges::any_of(ops, has_it); });
 }
 
 }  // namespace
@@ -198,13 +199,23 @@ void Driver::advance() {
 }
 
 /// A job that waits for room may have taken it itself, with saves that only a later record frees.
+/// Its saved step goes last. Others may free some room meanwhile, so it first waits as it would
+/// for a missing piece.
 void Driver::make_room() {
-  const bool waits =
-      std::holds_alternative<AwaitKept>(*need_) || std::holds_alternative<AwaitCotangents*>(*need_);
+  auto* const* dispatch = std::get_if<Dispatch*>(need_);
+  const bool films = dispatch != nullptr && has_pass((*dispatch)->stage, &sweep::Forward::films);
+  const bool waits = films || std::holds_alternative<AwaitKept>(*need_) ||
+                     std::holds_alternative<AwaitCotangents*>(*need_);
   if (!waits || !report_.lacks_room || recording_) return crowded_since_.reset();
   if (!crowded_since_) crowded_since_ = host_.now();
-  if (host_.now() - *crowded_since_ < wait_for_room) return;
-  if (auto progress = work_->saves.make_room()) record(std::move(*progress), [] {});
+  const Duration waited = host_.now() - *crowded_since_;
+  if (waited < wait_for_room) return;
+  std::optional<Progress> progress = work_->saves.drop_checkpoints(films);
+  if (!progress && (has_waited_for_room_ || seconds(waited) >= seconds_worth_waiting())) {
+    has_waited_for_room_ = true;
+    progress = work_->saves.give_up_step(films);
+  }
+  if (progress) record(std::move(*progress), [] {});
 }
 
 void Driver::pause(AwaitCotangents& need) {
@@ -272,9 +283,13 @@ void Driver::record(Progress progress, const Callback& then) {
   }));
 }
 
+/// No step can be recorded before what is kept, which must not lose its room to one.
+bool Driver::has_room_for_steps() const {
+  return !report_.lacks_room && !work_->saves.has_given_up_beat();
+}
+
 bool Driver::saves_steps() const {
-  // No step can be recorded before what is kept, which must not lose its room to one.
-  if (report_.lacks_room) return false;
+  if (!has_room_for_steps()) return false;
   const std::optional<Duration>& period = work_->fixed.for_archive_alone();
   return work_->plan.saves() || (work_->plan.can_save() && departure_) ||
          (period && host_.now() - last_record_ >= *period);
@@ -287,7 +302,7 @@ void Driver::fix_saves(const Stage& stage) {
   sweep::SavePlan& plan = order_.save_plan;
   plan.owed.clear();
   const Duration now = host_.now();
-  const bool sleeps = assignment_.job.problem.sleeps && !has_dense_pass(stage);
+  const bool sleeps = assignment_.job.problem.sleeps && !has_pass(stage, &sweep::Forward::dense);
   const auto ticks =
       work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses(), sleeps);
   const bool for_archive = work_->fixed.for_archive_alone() && !report_.lacks_room;
@@ -322,8 +337,8 @@ bool Driver::awaits_regular_save() const {
 
 void Driver::pace_saves() {
   order_.halt = 0;
-  if (report_.lacks_room) order_.save_plan = {};
-  if (!report_.lacks_room && work_->plan.saves())
+  if (!has_room_for_steps()) order_.save_plan = {};
+  if (has_room_for_steps() && work_->plan.saves())
     order_.save_plan.every = save_every_rounds(assignment_.job);
   const auto first_save = work_->saves.first_save();
   if (!saves_steps() || !first_save || report_.stage != order_.stage_number) return;
@@ -364,7 +379,7 @@ void Driver::watch() {
 /// Machines that hold a saved step usually come back. Waiting for as long as it would take to do
 /// the evaluation's work again at most doubles the cost if they don't. Time in a queue, or without
 /// nodes, is no work.
-double Driver::seconds_to_wait_for_holders() const {
+double Driver::seconds_worth_waiting() const {
   Effort spent = earlier_effort();
   spent.add(report_.effort);
   const double work =
@@ -420,7 +435,7 @@ void Driver::wait_for_piece(const Fault& fault) {
   const double waited = seconds(host_.now() - *missing_since_);
   if (waited < seconds(assignment_.silence)) return;
   const bool is_input = fault.item.empty();
-  double patience = lost ? 0 : seconds_to_wait_for_holders();
+  double patience = lost ? 0 : seconds_worth_waiting();
   if (is_input || work_->saves.is_precious(fault.item)) {
     if (!lost) return;
     // The true cotangents may have come since the epoch began, and freed the first ones.

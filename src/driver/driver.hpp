@@ -62,10 +62,11 @@ class Driver {
   void finish();
   void dismiss();
   void watch();
-  double seconds_to_wait_for_holders() const;
+  double seconds_worth_waiting() const;
   bool waits_for_cause(const Fault& fault);
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
+  bool has_room_for_steps() const;
   bool saves_steps() const;
   void fix_saves(const Stage& stage);
   bool awaits_opening_save() const;
@@ -118,6 +119,7 @@ class Driver {
   };
   std::optional<FailedCheck> failed_check_;
   std::optional<Duration> crowded_since_;
+  bool has_waited_for_room_ = false;  ///< In vain, so a fit does not wait again in each iteration.
 
   Duration started_;
   Duration last_record_;

@@ -10,7 +10,7 @@
 #include "protocol/branches.hpp"
 #include "protocol/crowd.hpp"
 #include "recovery/failed_checks.hpp"
-#include "saves/checkpoint_plan.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::recovery {
 
@@ -42,6 +42,12 @@ void open_tree(Host& host, const Placement& placement) {
     const control::Meet meet{children_of(placement, place)};
     if (!meet.nodes.empty()) send(host, placement.nodes[place], meet);
   }
+}
+
+/// A record that only makes room may have the number of the last.
+bool follows(const Progress& next, const Progress& last) {
+  if (next.epoch != last.epoch || next.save > last.save) return true;
+  return next.save == last.save && saves::needs_of(next).size() < saves::needs_of(last).size();
 }
 
 }  // namespace
@@ -308,9 +314,7 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
 /// A repeat of an earlier save must not replace a later one, whose notice may have freed its
 /// pieces.
 void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress) {
-  const bool repeat = live.progress && live.progress->epoch == progress.epoch &&
-                      live.progress->save >= progress.save;
-  if (!repeat) {
+  if (!live.progress || follows(progress, *live.progress)) {
     if (names_garbage(live, progress.manifest)) return;
     live.troubles.in_a_row = 0;
     live.troubles.stuck_on.clear();

@@ -24,6 +24,13 @@ bool is_carried(const std::string& name) {
 
 }  // namespace
 
+std::vector<ItemId> needs_of(const Progress& progress) {
+  std::vector<ItemId> items = progress.manifest.items;
+  for (const SavedBeats& beats : progress.left_over)
+    std::ranges::copy(beats.manifest.items, std::back_inserter(items));
+  return items;
+}
+
 Progress before_beat(Progress progress) {
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
@@ -287,6 +294,7 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
     if (round != tick && planted("save-drops-checkpoints")) continue;
     const std::string name = sweep::state_item(round);
     items[name] = first_tick ? item(beat_->first_save + *first_tick, name) : inherited_.at(name);
+    if (beat_->dropped.contains(items[name])) items.erase(name);
   }
   return items;
 }
@@ -317,7 +325,7 @@ std::optional<Progress> SaveTracker::next_record() {
                             ? complete_.end()
                             : std::ranges::lower_bound(complete_, shown_.begin()->second.save);
   const std::uint32_t latest = of_ticks == complete_.begin() ? 0 : *std::prev(of_ticks);
-  if (beat_ && latest > std::max(beat_->first_save, last_number())) {
+  if (beat_ && !beat_->is_given_up && latest > std::max(beat_->first_save, last_number())) {
     const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;
     progress.save = latest;
@@ -349,27 +357,73 @@ bool SaveTracker::is_precious(const std::string& item) const {
   return life_of(item) == Life::kept && assignment_.job.kind != JobKind::verify;
 }
 
-/// The beat's checkpoints go first, and then the beats before it.
-std::optional<Progress> SaveTracker::make_room() {
-  std::optional<std::uint32_t> waiting;
-  for (const Items* items : {&kept_, &shown_}) {
+/// The number of the first item that must be written, and that no record has.
+std::optional<std::uint32_t> SaveTracker::first_waiting(bool of_frames) const {
+  std::optional<std::uint32_t> first;
+  for (const Items* items : {&kept_, &shown_, &frames_}) {
+    if (items == &frames_ && !of_frames) continue;
     for (const auto& [name, id] : *items) {
       if (id.epoch == assignment_.epoch && id.save > last_number())
-        waiting = std::min(waiting.value_or(id.save), id.save);
+        first = std::min(first.value_or(id.save), id.save);
     }
   }
-  if (!waiting || *waiting <= last_number() + 1) return std::nullopt;
-  const Progress last = last_.value_or(Progress());
-  const bool keeps_beats = *waiting > last_number() + 2 &&
-                           std::ranges::any_of(last.manifest.items, is_carried, &ItemId::name);
-  Progress progress = keeps_beats ? before_beat(last) : before_evaluation(last);
-  progress.save = *waiting - (keeps_beats ? 2 : 1);
-  if (!frames_.empty()) {  // No block has them any more, and the result is about to name them.
-    Items left;
-    for (const ItemId& id : progress.manifest.items) left[id.name] = id;
-    progress.manifest = manifest_of(with_frames(std::move(left), progress.save));
-  }
+  return first;
+}
+
+/// No block has its frames any more, so no record may free them.
+Progress SaveTracker::renumbered(Progress progress, std::uint32_t save) const {
+  const Manifest frames = manifest_of(with_frames({}, save));
+  Manifest& manifest = progress.manifest;
+  std::erase_if(manifest.items, [&](const ItemId& id) { return frames.sums.contains(id.name); });
+  std::ranges::copy(frames.items, std::back_inserter(manifest.items));
+  std::ranges::sort(manifest.items, {}, &ItemId::name);
+  manifest.placements.insert(frames.placements.begin(), frames.placements.end());
+  for (const auto& [name, sums] : frames.sums) manifest.sums[name] = sums;
+  progress.save = save;
   progress.holds_last = false;
+  return progress;
+}
+
+bool SaveTracker::frees_any(const Progress& next) const {
+  return next.save > last_number() || (last_ && needs_of(next).size() < needs_of(*last_).size());
+}
+
+/// An open beat's later saves may use what its unrecorded ones have written, so that stays.
+std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
+  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
+  if (!waiting) return std::nullopt;
+  const Progress last = last_.value_or(Progress());
+  Progress next = renumbered(without_checkpoints(last), beat_ ? last_number() : *waiting - 1);
+  if (!frees_any(next)) return std::nullopt;
+  for (const ItemId& id : last.manifest.items) {
+    if (beat_ && next.manifest.find(id.name) == nullptr) beat_->dropped.insert(id);
+  }
+  return next;
+}
+
+/// The beat goes first, and then the beats before it.
+std::optional<Progress> SaveTracker::give_up_step(bool for_frames) {
+  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
+  if (!waiting) return std::nullopt;
+  for (const auto go_back : {before_beat, before_evaluation}) {
+    Progress next = renumbered(go_back(last_.value_or(Progress())), *waiting - 1);
+    if (!frees_any(next)) continue;
+    if (beat_) beat_->is_given_up = true;
+    return next;
+  }
+  return std::nullopt;
+}
+
+/// A forward step's own state stays.
+Progress SaveTracker::without_checkpoints(Progress progress) const {
+  const std::string start = sweep::state_item(plan_.tick_of(progress.position));
+  std::vector<std::string> names;
+  for (const ItemId& id : progress.manifest.items) {
+    if (life_of(id.name) > Life::checkpoint || id.name == start) names.push_back(id.name);
+  }
+  Manifest rest = progress.manifest.only(names);
+  rest.first_beats = std::move(progress.manifest.first_beats);
+  progress.manifest = std::move(rest);
   return progress;
 }
 
@@ -397,8 +451,7 @@ Progress SaveTracker::fallback(const std::string& item) {
   if (is_carried(item)) life = Life::evaluation;  // Either way, all its beats must run again.
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
-    if (life_of(id.name) > life || (life == Life::checkpoint && id.name == start))
-      names.push_back(id.name);
+    if (life_of(id.name) > life) names.push_back(id.name);
   }
   JobState state = decode_state(progress.state);
   if (life >= Life::pass) progress.position = {state.evaluations, progress.position.beat};
@@ -412,8 +465,8 @@ Progress SaveTracker::fallback(const std::string& item) {
   }
   progress.save = next_++;
   progress.holds_last = life != Life::kept;
-  progress.manifest = last_->manifest.only(names);
-  if (life == Life::checkpoint) progress.manifest.first_beats = last_->manifest.first_beats;
+  progress.manifest =
+      life == Life::checkpoint ? without_checkpoints(*last_).manifest : last_->manifest.only(names);
   progress.left_over.clear();  // The item may be theirs.
   progress.state = encode_state(state);
   return progress;

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "saves/checkpoint_plan.hpp"
 #include "saves/piece_sums.hpp"
@@ -13,6 +14,8 @@
 
 namespace adhex::saves {
 
+/// All its items, with those of the beats that it has left over.
+std::vector<ItemId> needs_of(const Progress& progress);
 /// `progress` without all that the passes of its unfinished beats have saved.
 Progress before_beat(Progress progress);
 /// `progress` without all that its evaluation has computed, so with a fit's last iteration alone.
@@ -80,9 +83,15 @@ class SaveTracker {
   std::optional<Progress> next_record();
   /// The last record, less all that depends on the missing `item`.
   Progress fallback(const std::string& item);
-  /// The last record less some of its evaluation's work, under a number below that of all that
-  /// is still to be kept or shown. Nothing if there is no such number left.
-  std::optional<Progress> make_room();
+
+  // These two make room for what is to be kept or shown, and perhaps `for_frames`. Each gives a
+  // record that frees something, if there is one. It may have the number of the last.
+  /// The saved step stays, but a recovery would have to compute its checkpoints again.
+  std::optional<Progress> drop_checkpoints(bool for_frames);
+  std::optional<Progress> give_up_step(bool for_frames);
+  /// If so, none of the open beat's further saves can be recorded.
+  bool has_given_up_beat() const { return beat_ && beat_->is_given_up; }
+
   /// The last record, or the job's start, under a new number. The epoch must end with it.
   Progress last_again();
   /// Whether the item can't be recomputed from a fit's last iteration.
@@ -102,6 +111,8 @@ class SaveTracker {
     /// The blocks' own, as far as the last save. A forward pass that is not reversed has none.
     std::optional<schedule::Cursor> cursor;
     schedule::Action action{schedule::Action::Kind::load, 0};  ///< The cursor's last.
+    std::set<ItemId> dropped;  ///< Checkpoints that were freed to make room.
+    bool is_given_up = false;
   };
 
   ItemId item(std::uint32_t save, const std::string& name) const;
@@ -117,6 +128,10 @@ class SaveTracker {
   bool goes_back(const Position& to) const;
   /// `items`, and the frames that have been written by the save of this number.
   Items with_frames(Items items, std::uint32_t save) const;
+  std::optional<std::uint32_t> first_waiting(bool of_frames) const;
+  Progress renumbered(Progress progress, std::uint32_t save) const;
+  bool frees_any(const Progress& next) const;
+  Progress without_checkpoints(Progress progress) const;
   Items items_at_start() const;
   Items items_at(int tick);
 

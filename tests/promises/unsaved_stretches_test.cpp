@@ -255,6 +255,84 @@ TEST(UnsavedStretches, AJobsOwnSavesMakeRoomForItsResult) {
   }
 }
 
+/// A gradient of two beats, each with many checkpoints.
+class FullDisks : public ::testing::Test {
+ protected:
+  void start(const std::vector<int>& frames = {}) {
+    Scene scene = small(JobKind::gradient, 2, 240);
+    scene.resources.save_every = 10;
+    CutJob job = cut(scene);
+    job.job.problem.beats[1].frames = frames;
+    Rig alone(job, 3);
+    alone.run();
+    calm = alone.outcome.value();
+    rig = std::make_unique<Rig>(job, 3);
+    slow_down(*rig, 3, 100);
+  }
+
+  void run_to_save(Phase phase, int step) {
+    rig->run([&] {
+      const Position at = rig->progress.value_or(Progress()).position;
+      return (at.beat == 1 && at.phase == phase && at.step == step) || rig->world.now() > 10min;
+    });
+    ASSERT_EQ(rig->progress.value().position.phase, phase);
+  }
+
+  void run_for(Duration time) {
+    rig->run([this, end = rig->world.now() + time] { return rig->world.now() > end; });
+  }
+
+  /// Pieces with this in their names find room only once the last record lacks `item`.
+  void turn_away_until_freed(const std::string& part, const std::string& item) {
+    rig->turns_away = [=, this](const PieceId& id) {
+      return id.item.name.starts_with(part) && rig->progress->manifest.find(item) != nullptr;
+    };
+  }
+
+  void TearDown() override {
+    run_for(10min);
+    expect_same(*rig, calm);
+  }
+
+  Outcome calm;
+  std::unique_ptr<Rig> rig;
+};
+
+TEST_F(FullDisks, FramesTakeTheRoomOfCheckpointsAndTheSavesGoOn) {
+  start({100, 201, 210, 230});  // The second has the number after that of a save.
+  turn_away_until_freed("voltage_1_0001", "state.5");
+  run_to_save(Phase::reverse, 100);
+  rig->assign();
+}
+
+TEST_F(FullDisks, FramesTakeAllTheRoomOfSavesIfTheyMust) {
+  start({100, 201, 210, 230});
+  turn_away_until_freed("voltage_1_0001", "activation_0");
+}
+
+TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
+  for (const char* item : {"state.5", "samples", "activation_0"}) {
+    start({100, 207, 230});
+    turn_away_until_freed("voltage_1_0001", item);
+    run_to_save(Phase::forward, 200);
+    rig->run([&] { return !rig->progress->manifest.find(item) || rig->world.now() > 10min; });
+    rig->turns_away = [](const PieceId&) { return false; };
+    rig->assign();
+    TearDown();
+  }
+}
+
+TEST_F(FullDisks, AResultTakesTheSavedStepsRoomOnlyAsTheLastResort) {
+  start();
+  run_to_save(Phase::reverse, 100);
+  rig->turns_away = [](const PieceId&) { return true; };
+  rig->run([&] { return rig->standing().position.phase == Phase::finishing; });
+  run_for(25s);
+  EXPECT_EQ(rig->progress.value().position.phase, Phase::reverse);
+  EXPECT_EQ(rig->progress->manifest.find("state.5"), nullptr);
+  turn_away_until_freed("", "adjoint");
+}
+
 TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient}) {
     const Scene scene = small(kind, 1, 1200);

@@ -250,6 +250,9 @@ bool Audit::is_a_return(JobId id, const Progress& progress) {
     return save && save->epoch == progress.epoch && save->save == progress.save;
   };
   if (!is_it(history.held) && !is_it(history.last_save)) return false;
+  // A driver that makes room may use the last number again, and tells how the job stands by then.
+  if (!is_it(history.held) && history.last_save->state.view() != progress.state.view())
+    return false;
   if (is_it(history.held)) work_.fall_back(id, history.run.epoch);
   history.last_save = progress;
   history.left_epoch = history.run.epoch;

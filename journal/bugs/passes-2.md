@@ -1,0 +1,16 @@
+# passes-2: a gradient's own checkpoints kept its movie off the disks
+
+**Found** by a model working as a tester.
+
+**How it showed.** Other files nearly filled the disks. The job's saves took 78 MiB and its result needed 25, but it stood at its first frame until those files were removed.
+
+**Cause.** The driver made room only while it waited for a result, a fit's state or a pause's maps. Frames are waited for within a pass.
+
+**Fix.** It makes room for frames too, in the order of [residue-6](residue-6.md). The beat's later saves leave out the checkpoints that have gone. If the saved step itself has to go, the rest of that beat is not saved.
+A frame may have the very next number after the last record's, so a record that only frees items may now repeat that number.
+
+**Test.** `FullDisks.*` in `tests/promises`, and `passes/frames_wait_behind_own_checkpoints`.
+
+**Cost.** None while the disks have room.
+
+**Rejected.** Ending the epoch to free everything. The next epoch would write the same checkpoints, and stop at the same frame.
