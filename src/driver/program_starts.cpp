@@ -18,8 +18,9 @@ double sum_of(const Values& misfits) {
   return std::accumulate(misfits.begin(), misfits.end(), 0.0);
 }
 
+/// With the job's own loss, which the last iteration's is not if that smoothed its signals.
 fit::Tried on_own_points(const saves::Ending& search) {
-  fit::Tried tried{search.history.back().inside, search.history.back().loss};
+  fit::Tried tried{search.history.back().inside, search.loss.value_or(search.history.back().loss)};
   for (const saves::BeatState& beat : search.beats) tried.misfits.push_back(beat.outcome.misfit);
   return tried;
 }

@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "base/planted.hpp"
+#include "fit/starts.hpp"
 #include "promises/rig.hpp"
 #include "protocol/piece.hpp"
+#include "saves/job_state.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
@@ -65,6 +67,40 @@ TEST(Signals, KeepTheirBitsThroughALostNodeAndOtherTeamsAfterEverySave) {
     EXPECT_EQ(final_digest(rig), calm_digest(kind, 3));
     EXPECT_TRUE(rig.troubles.empty());
   }
+}
+
+/// Smoothing takes nearly all of its misfit away, and its second start has far worse times.
+CutJob noisy_fit_with_two_starts() {
+  CutJob made = job_with_signals(JobKind::fit, 1, 0);
+  Job& job = made.job;
+  job.problem.signals->leads[1] = {"b", {{0, 1}}};
+  job.problem.beats[0].signals->weight = 1e4;
+  job.fit.iterations = 12;
+  job.fit.smoothings = {32};
+  job.fit.inside = {{0}};
+  for (const std::string& name : fit::inputs_of_start(0)) {
+    if (job.inputs.contains(name)) job.inputs[fit::inside_name(name)] = job.inputs[name];
+  }
+  const auto raise_every = [&](std::size_t step, double by, Hash& content) {
+    Values values = made.pieces.at(content).to_vector<double>();
+    for (std::size_t i = 0; i < values.size(); i += step) values[i] += by;
+    const Bytes piece = Bytes::adopt(std::move(values));
+    made.pieces[content = content_hash(piece)] = piece;
+  };
+  raise_every(1, 0.1, job.inputs.at(model::observed_signals_name(0))[0]);
+  raise_every(2, 30, job.inputs.at(model::observed_name(0))[0]);
+  return made;
+}
+
+TEST(Signals, ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat) {
+  Rig rig(noisy_fit_with_two_starts(), 1);
+  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).contest; });
+  const int second_began = rig.progress.value().position.evaluation;
+  rig.run([&] { return rig.progress->position.evaluation > second_began; });
+  rig.stop_fit();
+  rig.run();
+  EXPECT_EQ(rig.outcome.value().history.back().inside, fit::InsideBeats{0});
+  EXPECT_EQ(rig.outcome->history.back().smoothing, 0);
 }
 
 TEST(Signals, AFlipInTheirArraysIsFound) {
