@@ -31,23 +31,50 @@ Routine Screener::run(sweep::Totals& measured, std::vector<Screened>& screened) 
   if (largest_shift > far_shift) co_await run_once(measured, screened, largest_shift);
 }
 
+Routine Screener::seek_company(std::vector<model::Alignment> alignments,
+                               sweep::Totals& found) const {
+  found.screenings.resize(stages.teams());
+  found.repolarisation_screenings.resize(stages.teams());
+  for (std::vector<model::ByOutput<fit::Vicinity>> near(stages.teams());;) {
+    TeamOps ops;
+    bool lacks_any = false;
+    const auto widen = [&](const fit::Screening& screening, fit::Vicinity& vicinity) {
+      if (vicinity.radius > 0 && vicinity.places.empty()) return;
+      vicinity = screening.lacking(vicinity.radius, problem.grid);
+      lacks_any = lacks_any || !vicinity.places.empty();
+    };
+    for (int team = 0; team < stages.teams(); ++team) {
+      widen(found.screenings[team], near[team].times);
+      widen(found.repolarisation_screenings[team], near[team].repolarisation);
+      ops.push_back({sweep::Screen{alignments[team], near[team]}});
+    }
+    if (!lacks_any) co_return;
+    sweep::Totals company;
+    co_await stages.run(std::move(ops), company, tick);
+    for (const auto kind :
+         {&sweep::Totals::screenings, &sweep::Totals::repolarisation_screenings}) {
+      for (std::size_t team = 0; team < (company.*kind).size(); ++team)
+        (found.*kind)[team].add((company.*kind)[team]);
+    }
+  }
+}
+
 Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& screened,
                            double& largest_shift) const {
   const auto beat_of = [&](int team) { return batch.first + batch.follows(team); };
-  Values offsets;
+  std::vector<model::Alignment> alignments;
   TeamOps ops;
   for (int team = 0; team < stages.teams(); ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
     const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing);
-    offsets.push_back(best.offset);
+    alignments.push_back(best);
     ops.push_back(
         {sweep::SetAside{set_aside[beat_of(team)]}, sweep::Measure{best}, sweep::Screen{best}});
   }
   sweep::Totals before;
   co_await stages.run(std::move(ops), before, tick);
+  co_await seek_company(alignments, before);
 
-  before.screenings.resize(stages.teams());
-  before.repolarisation_screenings.resize(stages.teams());
   std::vector<fit::PointList> lists;
   ops.clear();
   for (int team = 0; team < stages.teams(); ++team) {
@@ -66,7 +93,7 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
 
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
-    const double shift = final_offset(beat, sums_of(measured, team)) - offsets[team];
+    const double shift = final_offset(beat, sums_of(measured, team)) - alignments[team].offset;
     largest_shift = std::max(largest_shift, std::abs(shift));
     screened[team].misfit_as_before.reset();
     screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);

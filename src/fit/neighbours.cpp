@@ -114,6 +114,14 @@ class Lattice {
 
 }  // namespace
 
+double reach_of(const model::Residual& point, std::span<const model::Residual> points,
+                const Neighbours& neighbours) {
+  double longest = 0;
+  for (const std::uint32_t other : neighbours)
+    longest = std::max(longest, squared_gap(points[other].position, point.position));
+  return std::sqrt(longest);
+}
+
 std::vector<Neighbours> nearest_neighbours(const std::vector<Point>& points,
                                            const std::optional<Point>& spacing) {
   ADHEX_CHECK(points.size() > neighbour_count);

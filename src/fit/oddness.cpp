@@ -72,21 +72,6 @@ Setting setting_of(const model::Residual& point, std::span<const model::Residual
   return {std::abs(point.value() - median_of_neighbours(around)), scatter, crossing};
 }
 
-/// The longest distance to a neighbour, in mm.
-double reach_of(const model::Residual& point, std::span<const model::Residual> points,
-                const Neighbours& neighbours) {
-  double longest = 0;
-  for (const std::uint32_t other : neighbours) {
-    double square = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double apart = points[other].position[axis] - point.position[axis];
-      square += apart * apart;
-    }
-    longest = std::max(longest, square);
-  }
-  return std::sqrt(longest);
-}
-
 }  // namespace
 
 std::vector<double> oddness(std::span<const model::Residual> points,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <set>
 
 #include "fit/oddness.hpp"
 
@@ -15,23 +16,31 @@ using Residuals = std::vector<Residual>;
 /// A clump of wrong annotations is found from its rim inwards, a layer in each round.
 constexpr int most_rounds = 6;
 
+/// A point is a stray if its neighbours reach this many times as far as is usual in its tile. At a
+/// full tile's corner, they reach twice as far.
+constexpr double stray_reach = 2.5;
+
+std::vector<Neighbours> neighbours_among(const Residuals& points,
+                                         const std::optional<Point>& spacing = {}) {
+  if (points.size() < fewest_screened) return {};
+  std::vector<Point> positions(points.size());
+  std::ranges::transform(points, positions.begin(), &Residual::position);
+  return nearest_neighbours(positions, spacing);
+}
+
+}  // namespace
+
 /// Points, parted into those that are kept and the others.
-struct Comparison {
+struct Screening::Comparison {
   Residuals kept;
   std::vector<Neighbours> neighbours;  ///< Of those that are kept, or empty if they are too few.
   std::vector<std::pair<Residual, double>> odd;  ///< Each with its oddness.
 
-  Comparison(Residuals points, bool rejects, const std::optional<Point>& spacing,
-             bool of_repolarisation)
-      : kept(std::move(points)) {
-    for (int round = 0; kept.size() >= fewest_screened; ++round) {
-      std::vector<Point> positions(kept.size());
-      std::ranges::transform(kept, positions.begin(), &Residual::position);
-      neighbours = nearest_neighbours(positions, spacing);
-      if (!rejects || round == most_rounds) return;
+  void reject_odd(const std::optional<Point>& spacing, bool of_repolarisation) {
+    for (int round = 0; round < most_rounds && !neighbours.empty(); ++round) {
       if (!reject(oddness(kept, neighbours, round == 0, of_repolarisation))) return;
+      neighbours = neighbours_among(kept, spacing);
     }
-    neighbours.clear();
   }
 
   /// Whether any point went.
@@ -62,8 +71,6 @@ struct Comparison {
   }
 };
 
-}  // namespace
-
 bool gathers(const model::Problem& problem, const model::Beat& beat) {
   if (!beat.recording) return beat.observation == model::Observation::electrodes;
   return beat.recording->points <= std::max<std::size_t>(16384 / problem.beats.size(), 2048);
@@ -73,18 +80,81 @@ std::size_t most_set_aside(const model::Problem& problem) { return 32768 / probl
 
 // A point that no front reached has no residual to compare. A held-out one that differs from its
 // neighbours may lie on a scar which the fit has missed, and its score must show that.
-void Screening::screen(Residuals points, bool rejects, const std::optional<Point>& spacing) {
-  std::erase_if(points, takes_no_part);
-  if (!spacing) model::join_pixels(points);
+void Screening::keep_comparable(Residuals& points) {
   for (const Residual& point : points) {
-    if (!point.reached) measure(point, std::nullopt);
+    if (!point.reached && !takes_no_part(point)) measure(point, std::nullopt);
   }
-  std::erase_if(points, [](const Residual& point) { return !point.reached; });
-  const Comparison fitted(std::move(points), rejects, spacing, of_repolarisation_);
-  for (const auto& [point, oddness] : fitted.odd) suspect(point, oddness);
-  for (std::size_t i = 0; i < fitted.kept.size(); ++i) measure(fitted.kept[i], fitted.around(i));
-  if (!fitted.neighbours.empty()) measure_sizes(fitted.kept);
+  std::erase_if(points, is_incomparable);
+}
+
+template <class IsOwn>
+void Screening::take(const Comparison& compared, IsOwn is_own) {
+  for (const auto& [point, oddness] : compared.odd) {
+    if (is_own(point.point)) suspect(point, oddness);
+  }
+  Residuals own;
+  for (std::size_t i = 0; i < compared.kept.size(); ++i) {
+    if (is_own(compared.kept[i].point))
+      measure(own.emplace_back(compared.kept[i]), compared.around(i));
+  }
+  if (!compared.neighbours.empty()) measure_sizes(own);
   keep_oddest();
+}
+
+void Screening::screen(Residuals points, bool rejects) {
+  std::erase_if(points, takes_no_part);
+  model::join_pixels(points);
+  keep_comparable(points);
+  Comparison compared{in_company(points, std::exchange(company_, {}))};
+  compared.neighbours = neighbours_among(compared.kept);
+  if (rejects) compared.reject_odd({}, of_repolarisation_);
+  take(compared, [&](std::uint64_t point) {
+    return std::ranges::binary_search(points, point, {}, &Residual::point);
+  });
+}
+
+void Screening::screen_tile(Residuals points, bool rejects, const std::optional<Point>& spacing) {
+  keep_comparable(points);
+  std::vector<Neighbours> neighbours = neighbours_among(points, spacing);
+  if (neighbours.empty()) return gather(std::move(points));
+  Values reaches(points.size());
+  for (std::size_t i = 0; i < points.size(); ++i)
+    reaches[i] = reach_of(points[i], points, neighbours[i]);
+  Values sorted = reaches;
+  const auto usual = sorted.begin() + std::ssize(sorted) / 2;
+  std::ranges::nth_element(sorted, usual);
+  sums_[tiled].add(static_cast<double>(points.size()));
+  sums_[tiled_reach].add(static_cast<double>(points.size()) * *usual);
+
+  std::set<std::uint64_t> strays;
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    if (reaches[i] > stray_reach * *usual) strays.insert(gathered_.emplace_back(points[i]).point);
+  }
+  Comparison compared{std::move(points), std::move(neighbours)};
+  if (rejects) compared.reject_odd(spacing, of_repolarisation_);
+  take(compared, [&](std::uint64_t point) { return !strays.contains(point); });
+}
+
+Vicinity Screening::lacking(double searched, const Grid& grid) const {
+  constexpr double widening = 3;
+  const double diagonal = std::sqrt(squared_gap(grid.position({}), grid.position(grid.shape)));
+  if (sums_[tiled].value() == 0 || searched >= diagonal) return {.radius = diagonal};
+  const double usual = sums_[tiled_reach].value() / sums_[tiled].value();
+  Vicinity vicinity{.radius =
+                        widening * std::max({searched, usual, std::ranges::min(grid.spacing)})};
+  Residuals strays = gathered_;
+  model::join_pixels(strays);
+  const Residuals all = in_company(strays, company_);
+  const std::vector<Neighbours> neighbours = neighbours_among(all);
+  for (std::size_t i = 0; i < strays.size(); ++i) {
+    if (neighbours.empty() || reach_of(all[i], all, neighbours[i]) >= searched)
+      vicinity.places.push_back(all[i].position);
+  }
+  return vicinity;
+}
+
+void Screening::add_company(std::span<const Residual> points) {
+  company_.insert(company_.end(), points.begin(), points.end());
 }
 
 void Screening::gather(Residuals points) {
@@ -153,6 +223,7 @@ void Screening::add(const Screening& other) {
   most_ = std::max(most_, other.most_);
   of_repolarisation_ = of_repolarisation_ || other.of_repolarisation_;
   gathered_.insert(gathered_.end(), other.gathered_.begin(), other.gathered_.end());
+  add_company(other.company_);
   oddest_.insert(oddest_.end(), other.oddest_.begin(), other.oddest_.end());
   keep_oddest();
   suspects_ += other.suspects_;

@@ -5,8 +5,8 @@
 // noise, in which a residual says nothing of its neighbours'.
 //
 // A beat's few points are gathered and screened together. Where it has many, they lie so close
-// that each block screens its own, unless it has too few. Points that are held out, or have no
-// weight, take no part.
+// that each tile of a block screens its own, but for its strays: see strays.hpp. Points that are
+// held out, or have no weight, take no part.
 #pragma once
 
 #include <array>
@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "fit/strays.hpp"
 #include "model/observables/sums.hpp"
 #include "model/problem.hpp"
 #include "model/residual.hpp"
@@ -37,6 +38,10 @@ std::size_t most_set_aside(const model::Problem& problem);
 
 inline bool takes_no_part(const model::Residual& point) {
   return point.weight == 0 || point.held_out;
+}
+
+inline bool is_incomparable(const model::Residual& point) {
+  return takes_no_part(point) || !point.reached;
 }
 
 /// What the residuals of a beat's traces or signals are like.
@@ -83,11 +88,18 @@ class Screening {
       : most_(most_set_aside), of_repolarisation_(of_repolarisation) {}
 
   /// Screens these points against each other. Unless it `rejects`, it only measures them.
-  /// `spacing` is as for nearest_neighbours().
-  void screen(std::vector<model::Residual> points, bool rejects,
-              const std::optional<Point>& spacing = {});
+  void screen(std::vector<model::Residual> points, bool rejects);
+  /// The same for one tile's of many, whose strays it gathers instead. `spacing` is as for
+  /// nearest_neighbours().
+  void screen_tile(std::vector<model::Residual> points, bool rejects,
+                   const std::optional<Point>& spacing);
   /// Keeps them for screen_gathered(), with each pixel's parts as one.
   void gather(std::vector<model::Residual> points);
+  /// Where more of the gathered points' neighbours may lie, if those within `searched` mm have
+  /// come. It has no places once all have theirs.
+  Vicinity lacking(double searched, const Grid& grid) const;
+  /// Points that are screened elsewhere, with which the gathered ones are compared.
+  void add_company(std::span<const model::Residual> points);
   void screen_gathered(bool rejects) { screen(std::exchange(gathered_, {}), rejects); }
   void add_waveform_value(const model::TraceValue& value, model::Output kind);
 
@@ -120,11 +132,20 @@ class Screening {
     size,
     size_square,
     count,
+    tiled,  ///< The points that were screened in their tiles, and the sum of their tiles' usual
+            ///< reach.
+    tiled_reach,
     of_traces,  ///< Four each: the values, their stretch, and the squares and products of pairs.
     of_signals = of_traces + 4,
     sums = of_signals + 4
   };
 
+  struct Comparison;
+  /// Measures and drops those that can't be compared.
+  void keep_comparable(std::vector<model::Residual>& points);
+  /// Takes its findings on the points that `is_own` names.
+  template <class IsOwn>
+  void take(const Comparison& compared, IsOwn is_own);
   void suspect(const model::Residual& point, double oddness);
   void measure(const model::Residual& point, std::optional<double> around);
   void measure_sizes(std::span<const model::Residual> points);
@@ -133,12 +154,13 @@ class Screening {
   std::size_t most_ = 0;
   bool of_repolarisation_ = false;
   std::vector<model::Residual> gathered_;
+  std::vector<model::Residual> company_;
   std::vector<Suspect> oddest_;
   std::uint64_t suspects_ = 0;
   std::array<ExactSum, sums> sums_;
 
  public:
-  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_, of_repolarisation_)
+  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_, of_repolarisation_, company_)
 };
 
 }  // namespace adhex::fit

@@ -73,6 +73,9 @@ class Block {
   // In block_screen.cpp.
   Routine run(const SetAside& op);
   Routine run(const Screen& op);
+  std::vector<model::Residual> screened_points(const Screen& op, model::Output kind,
+                                               const Box& box) const;
+  fit::Screening find_company(const Screen& op, model::Output kind) const;
   fit::Screening screen(const Screen& op, model::Output kind) const;
   void add_screening(const Screen& op, model::Output kind, std::vector<fit::Screening>& to) const;
   Routine note_site_leads();

@@ -13,11 +13,14 @@ namespace adhex::sweep {
 namespace {
 
 /// A block screens its points a tile at a time, which bounds the memory that this takes.
-Partition tiles_of(const Box& owned) {
+std::vector<Box> screening_tiles(const Box& owned) {
   constexpr int longest = 48;
   Partition tiles{{.shape = owned.shape()}};
   for (int axis = 0; axis < 3; ++axis) tiles.counts[axis] = (owned.extent(axis) - 1) / longest + 1;
-  return tiles;
+  std::vector<Box> boxes;
+  tiles.blocks().for_each(
+      [&](Index place) { boxes.push_back(tiles.box_at(place).shifted(owned.lo)); });
+  return boxes;
 }
 
 /// At the block's cell that is nearest to each point.
@@ -50,11 +53,6 @@ void take_off(double offset, std::vector<model::Residual>& points) {
     point.simulated -= offset;
     point.recorded -= offset;
   }
-}
-
-/// Those that no front reached can't be compared, but they bound what a block hands over.
-bool are_enough(const std::vector<model::Residual>& points) {
-  return points.size() >= fit::fewest_screened;
 }
 
 }  // namespace
@@ -92,8 +90,9 @@ Routine Block::note_site_leads() {
 void Block::add_screening(const Screen& op, model::Output kind,
                           std::vector<fit::Screening>& to) const {
   to.resize(context_.team.number);
-  const fit::Screening& first = to.emplace_back(screen(op, kind));
-  if (encode(screen(op, kind)) != encode(first)) model::throw_corrupted("screened points");
+  const auto once = [&] { return op.near ? find_company(op, kind) : screen(op, kind); };
+  const fit::Screening& first = to.emplace_back(once());
+  if (encode(once()) != encode(first)) model::throw_corrupted("screened points");
 }
 
 Routine Block::run(const Screen& op) {
@@ -101,7 +100,32 @@ Routine Block::run(const Screen& op) {
   add_screening(op, model::Output::times, totals_.screenings);
   if (beat.has_recorded_repolarisation())
     add_screening(op, model::Output::repolarisation, totals_.repolarisation_screenings);
-  if (fit::has_several_sites(beat)) co_await note_site_leads();
+  if (!op.near && fit::has_several_sites(beat)) co_await note_site_leads();
+}
+
+std::vector<model::Residual> Block::screened_points(const Screen& op, model::Output kind,
+                                                    const Box& box) const {
+  const model::TimeLoss& loss = outputs_->time_loss(kind);
+  auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), box);
+  std::erase_if(points, fit::takes_no_part);
+  kind == model::Output::times ? note_conductivity(*problem_, *cells_, registers_, points)
+                               : take_off(loss.offset_in(op.alignment), points);
+  return points;
+}
+
+fit::Screening Block::find_company(const Screen& op, model::Output kind) const {
+  const fit::Vicinity& vicinity = op.near.value()[kind];
+  fit::Screening screening;
+  for (const Box& tile : screening_tiles(cells_->owned())) {
+    const Box box = vicinity.within(tile, problem_->grid);
+    if (box.empty()) continue;
+    auto points = screened_points(op, kind, box);
+    model::join_pixels(points);
+    std::erase_if(points, fit::is_incomparable);
+    vicinity.keep_nearest(points);
+    screening.add_company(points);
+  }
+  return screening;
 }
 
 fit::Screening Block::screen(const Screen& op, model::Output kind) const {
@@ -113,23 +137,13 @@ fit::Screening Block::screen(const Screen& op, model::Output kind) const {
   if (!loss.reads_ghosts() && !(of_activation && beat.recording && beat.recording->pixelated))
     spacing = problem_->grid.spacing;
   const bool gathers = of_activation && fit::gathers(*problem_, beat);
-  const bool rejects = fit::sets_aside(beat);
-  std::vector<model::Residual> pool;  // Of the tiles that are not screened alone.
-  const Partition tiles = tiles_of(cells_->owned());
-  tiles.blocks().for_each([&](Index place) {
-    const Box tile = tiles.box_at(place).shifted(cells_->owned().lo);
-    auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), tile);
-    std::erase_if(points, fit::takes_no_part);
-    of_activation ? note_conductivity(*problem_, *cells_, registers_, points)
-                  : take_off(loss.offset_in(op.alignment), points);
+  for (const Box& tile : screening_tiles(cells_->owned())) {
+    auto points = screened_points(op, kind, tile);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
     if (!spacing) model::join_pixels(points);
-    if (!gathers && are_enough(points))
-      return screening.screen(std::move(points), rejects, spacing);
-    pool.insert(pool.end(), points.begin(), points.end());
-  });
-  !gathers&& are_enough(pool) ? screening.screen(std::move(pool), rejects)
-                              : screening.gather(std::move(pool));
+    gathers ? screening.gather(std::move(points))
+            : screening.screen_tile(std::move(points), fit::sets_aside(beat), spacing);
+  }
   if (!of_activation) return screening;
   for (const model::Output waves : {model::Output::traces, model::Output::signals}) {
     outputs_->for_each_value(waves, op.alignment, [&](const model::TraceValue& value) {

@@ -110,7 +110,9 @@ struct SetAside {
 /// Hands over the screening of the last Forward's residuals.
 struct Screen {
   model::Alignment alignment;
-  ADHEX_FIELDS(alignment)
+  /// If set, the screenings get only the company of strays: see fit/strays.hpp.
+  std::optional<model::ByOutput<fit::Vicinity>> near;
+  ADHEX_FIELDS(alignment, near)
 };
 
 /// Writes d loss / d readout into a register.

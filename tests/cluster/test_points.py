@@ -156,3 +156,18 @@ def test_a_clock_costs_a_gradient_no_digits(how: str, given: bool) -> None:
 
     plain = gradient(0)
     np.testing.assert_allclose(gradient(3.6e7), plain, rtol=0, atol=1e-12 * abs(plain).max())
+
+
+@pytest.mark.parametrize("blocks", [[1, 1, 1], [4, 4, 1], [3, 5, 1]])
+def test_a_wrong_pixel_is_found_wherever_tiles_and_blocks_end(blocks: list[int]) -> None:
+    """The map is too large to be screened as a whole, and a few of its pixels stick out."""
+    tables = {"grid": {"shape": [160, 160, 1], "spacing": SPACING, "blocks": blocks}}
+    tables |= {"time": {"duration": 160}}
+    times = np.random.default_rng(0).normal(activation(forward(**tables)), 0.1)
+    seen = np.indices(times.shape)[1] < 120
+    seen[30:33, 120:122] = seen[130:133, 120:122] = seen[70, 150] = True
+    wrong = [[31, 120, 0], [60, 60, 0], [70, 150, 0], [131, 121, 0]]
+    times[tuple(np.transpose(wrong))] += 15
+    job = fitted(scored(np.where(seen, times, np.nan), **tables))
+    job["fit"] |= PLAIN
+    assert read_result(run(job, "--threads=2"))["beats"][0]["set_aside"] == wrong
