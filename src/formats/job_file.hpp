@@ -208,6 +208,8 @@ struct EarlierSource {
   bool found = false;
   double amplitude = 0;
   double duration = 0;
+  bool pinned = false;          ///< Whether a found one must stay.
+  bool same_recording = false;  ///< Whether it was found in the recording that its beat now has.
 
   Point center() const { return {numbers[0], numbers[1], numbers[2]}; }
 };

@@ -242,3 +242,13 @@ def test_a_true_site_gets_its_delay_and_stays(speed: float, radius: float, delay
     first, second = sources(result)
     assert max(miss(first, places[0]), miss(second, places[1])) < 0.5
     assert second["start"] - first["start"] == pytest.approx(delay, abs=0.2)
+
+
+@pytest.mark.parametrize("added", [0, 1], ids=["same recording", "another"])
+def test_a_found_site_stays_once_it_is_pinned(added: float) -> None:
+    times = recorded(pace(SITE))
+    first = run(fit_to(times, {}, iterations=4))
+    job = fit_to(times + added, {}, iterations=4, pinned=True, continue_from=str(first["folder"]))
+    (before,), (after,) = sources(first), sources(run(job))
+    assert [after[key] for key in STIMULUS_KEYS] == [before[key] for key in STIMULUS_KEYS]
+    assert any("is pinned where that fit left it" in note for note in check(job)["notes"])

@@ -116,6 +116,17 @@ def test_a_site_does_not_leave_the_sheet_to_be_late():
     assert min(result.sources()[0]["center"]) >= 0
 
 
+@pytest.mark.parametrize("given", [False, True])
+def test_signals_that_begin_before_the_beat_delay_its_site_and_not_its_front(given):
+    site, time = STIMULUS | {"center": [2, 2, 0]}, {"steps": 600}
+    truth = adhex.run(sheet(stimulus=site | {"start": 6}).replace(time=time))
+    recorded = {"observed": truth.activation() - 40, "observed_signals": truth.signals()}
+    job = sheet("fit", stimulus=[site] if given else [], signal_weight=30, **recorded)
+    result = adhex.run(job.replace(time=time, fit=FIT))
+    assert result.sources()[0]["start"] == pytest.approx(6, abs=0.5)
+    np.testing.assert_allclose(result["sigma_l"], 0.3, rtol=0.1)
+
+
 def test_a_fit_goes_on_from_an_archive_to_the_same_bits(tmp_path):
     clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
     np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)

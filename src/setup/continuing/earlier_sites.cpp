@@ -199,7 +199,10 @@ class BeatTaker {
     if (!same_recording && !now_[beat].recording.empty()) require_none_found(own, beat);
     std::size_t next = job_.beats[beat].stimuli.size();
     for (const auto& [place, source] : sources_of(own)) {
-      if (source.found) job_.fit.continued_sources[{beat, next++}] = source;
+      if (!source.found) continue;
+      EarlierSource& taken = job_.fit.continued_sources[{beat, next++}] = source;
+      taken.pinned = pinned_;
+      taken.same_recording = same_recording;
     }
   }
 

@@ -10,6 +10,7 @@
 #include "setup/cutters/fitted_points.hpp"
 #include "setup/doubts/sketch.hpp"
 #include "setup/sites/entering_front.hpp"
+#include "setup/sites/fit_sources.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -192,6 +193,23 @@ class Placer {
         "{}: a function finds no sites. Run the fit, and give its result as fit.continue_from; or "
         "give stimuli, and fit.pinned = true",
         beat_.key);
+  }
+
+  /// Whether an earlier fit has found all that the beat wants, and they are pinned.
+  bool keeps_sites_found_earlier() const {
+    const std::size_t count =
+        std::max<std::size_t>(beat_.stimuli.size() + 1, beat_.sites.value_or(0));
+    const EarlierSource* last = earlier_source(count - 1);
+    return last != nullptr && last->pinned && last->same_recording;
+  }
+
+  void hold_pinned_sites() {
+    for (std::size_t i = 0; i < beat_.stimuli.size(); ++i) {
+      StimulusSpec& spec = beat_.stimuli[i];
+      const EarlierSource* earlier = earlier_source(i);
+      if (earlier != nullptr && earlier->pinned)
+        spec.held = is_same_site(*earlier, spec.stimulus, problem_.grid);
+    }
   }
 
   void add_found_sites(Notes& notes) {
@@ -411,8 +429,10 @@ void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> poin
   keep_telling(points);
   Placer placer(file, beat, points, shelf, problem);
   if (spec.finds_sites)
-    file.purpose == Purpose::misfit ? placer.add_sites_found_earlier()
-                                    : placer.add_found_sites(notes);
+    file.purpose == Purpose::misfit || placer.keeps_sites_found_earlier()
+        ? placer.add_sites_found_earlier()
+        : placer.add_found_sites(notes);
+  placer.hold_pinned_sites();
   placer.let_fronts_enter(notes);
 }
 

@@ -22,12 +22,21 @@ bool has_signals_and_no_times(const model::Beat& beat) {
   return beat.has_recorded_signals() && beat.of_times() == model::Observation::none;
 }
 
-/// The ms by which a beat must be late to add about 1/2 to its misfit. That of signals is relative,
-/// and they are smoothed while the sites move furthest.
-double telling_delay(const model::Beat& beat) {
+/// No offset shifts waveforms, so they show when the beat began.
+double weight_of_waveforms(const model::Beat& beat) {
+  return (beat.has_recorded_signals() ? beat.signals.value().weight : 0) +
+         (beat.of_traces() == model::Observation::traces ? beat.trace_weight : 0);
+}
+
+/// The ms by which waveforms must be late to add about 1/2 to their misfit. That is relative, and
+/// signals are smoothed while the sites move furthest.
+double telling_delay_of_waveforms(const model::Beat& beat) {
   constexpr double of_smooth_signals = 16;
-  if (!has_signals_and_no_times(beat)) return 1;
-  return of_smooth_signals / std::sqrt(beat.signals.value().weight);
+  return of_smooth_signals / std::sqrt(weight_of_waveforms(beat));
+}
+
+double telling_delay(const model::Beat& beat) {
+  return has_signals_and_no_times(beat) ? telling_delay_of_waveforms(beat) : 1;
 }
 
 class Ranges {
@@ -65,12 +74,15 @@ class Ranges {
             std::max(2 * source_.radius, diagonal_of(grid) / 8)};
   }
 
-  /// A lone stimulus's start says nothing that a fitted clock does not.
+  /// To times alone, a lone stimulus's start says nothing that a fitted clock does not.
   fit::SourceRange of_start() const {
     const double start = smooth_.start;
-    if (beat_.stimuli.size() == 1 && (beat_.fit_offset || !is_guessed())) return held_at(start);
+    const bool is_lone = beat_.stimuli.size() == 1;
+    if (is_lone && weight_of_waveforms(beat_) == 0 && (beat_.fit_offset || !is_guessed()))
+      return held_at(start);
+    const double delay = is_lone && beat_.fit_offset ? telling_delay_of_waveforms(beat_) : delay_;
     const double end = problem_.dt * problem_.steps;
-    return {start, {std::min(start, 0.0), std::max(start, end)}, delay_, span_ / 6};
+    return {start, {std::min(start, 0.0), std::max(start, end)}, delay, span_ / 6};
   }
 
   fit::SourceRange of_radius() const {
@@ -95,21 +107,6 @@ class Ranges {
   double span_;
   double delay_;  ///< ms. The stimuli share the recording, so each one's counts for less.
 };
-
-/// If not, this fit has found its site elsewhere than the earlier one did.
-bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, const Grid& grid) {
-  if (!earlier.found) return true;
-  const Point fitted = earlier.center();
-  // The farther outside a site lies, the less well its place is known.
-  const double outside = distance(source.center, grid.position(nearest_cell(grid, source.center)));
-  const double leeway = 2 * source.radius + outside;
-  // One that the search has moved out was found at the edge, and is found there again.
-  const bool at_its_edge =
-      !earlier.entrance &&
-      distance(source.center, grid.position(nearest_cell(grid, fitted))) <= leeway;
-  return at_its_edge || distance(source.center, fitted) <= leeway ||
-         distance(source.center, earlier.first_center) <= leeway;
-}
 
 /// The earlier fit's source that this one goes on from, if any.
 const EarlierSource* earlier_of(const JobFile& file, const SourcePlace& place,
@@ -191,6 +188,20 @@ void note_sites_left(const JobFile& file, const std::set<SourcePlace>& continued
 }
 
 }  // namespace
+
+bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, const Grid& grid) {
+  if (!earlier.found) return true;
+  const Point fitted = earlier.center();
+  // The farther outside a site lies, the less well its place is known.
+  const double outside = distance(source.center, grid.position(nearest_cell(grid, source.center)));
+  const double leeway = 2 * source.radius + outside;
+  // One that the search has moved out was found at the edge, and is found there again.
+  const bool at_its_edge =
+      !earlier.entrance &&
+      distance(source.center, grid.position(nearest_cell(grid, fitted))) <= leeway;
+  return at_its_edge || distance(source.center, fitted) <= leeway ||
+         distance(source.center, earlier.first_center) <= leeway;
+}
 
 std::string note_on_site_left(const BeatSpec& beat, const EarlierSource& earlier) {
   return fmt::format(

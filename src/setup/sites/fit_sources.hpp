@@ -14,4 +14,7 @@ std::string note_on_site_left(const BeatSpec& beat, const EarlierSource& earlier
 std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCutter>& beats,
                                      Job& job, Notes& notes);
 
+/// If not, this fit has found its site elsewhere than the earlier one did.
+bool is_same_site(const EarlierSource& earlier, const model::Stimulus& source, const Grid& grid);
+
 }  // namespace adhex::setup
