@@ -14,21 +14,18 @@ Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
   const ArchiveUse& use = around.job_table.kept().at(id).archive.value();
   const std::string key = is_earlier ? use.earlier_key : key_of(*job);
-  return {around.host,
-          couriers,
-          job,
-          use.location,
-          key,
-          around.open(use.location, key),
-          is_earlier ? Shelf::Takes::earlier_iterations : Shelf::Takes::all};
+  return {around.host, couriers,
+          job,         use.location,
+          key,         is_earlier ? Shelf::Takes::earlier_iterations : Shelf::Takes::all};
 }
 
 }  // namespace
 
-ArchivedJob::ArchivedJob(const Surroundings& around, Couriers& couriers, JobId id)
+ArchivedJob::ArchivedJob(const Surroundings& around, Dispatch& dispatch, JobId id)
     : around_(around),
       id_(id),
-      shelf_(shelf_of(around, couriers, id)),
+      couriers_(around.host, around.members, dispatch),
+      shelf_(shelf_of(around, couriers_, id)),
       pace_(around.host.now(), around.job_table.kept().at(id).archive.value().period) {
   LiveJob& live = around.job_table.live().at(id);
   is_restored_ = live.run.epoch > 0 || live.progress.has_value();
@@ -52,8 +49,8 @@ void ArchivedJob::take_up(Restorer::Restored restored) {
   live->run.restored = std::max(live->run.restored, restored.last_epoch);
   const bool has_earlier = !job_table.kept().at(id_).archive.value().earlier_key.empty();
   if (!restored.state && has_earlier && !earlier_shelf_) {
-    earlier_restorer_.emplace(earlier_shelf_.emplace(shelf_of(around_, shelf_.couriers, id_, true)),
-                              id_, std::bind_front(&ArchivedJob::take_up, this));
+    earlier_restorer_.emplace(earlier_shelf_.emplace(shelf_of(around_, couriers_, id_, true)), id_,
+                              std::bind_front(&ArchivedJob::take_up, this));
     return;
   }
   live->archiving.holds_job = false;
@@ -192,7 +189,6 @@ void ArchivedJob::start_writer() {
       [this](const Catalogue& found) {
         is_busy_ = false;
         writer_.emplace(shelf_, found, origin_);
-        has_inputs_ = found.has_inputs();
         look();
       },
       [this](const ArchiveError& error) {
@@ -218,9 +214,11 @@ void ArchivedJob::write(LiveJob& live, State state) {
     still_live->archiving.items.clear();
     pace_.end_write(around_.host.now(), written);
     error_.reset();
-    if (!written.error && !written.untidy) has_warned_ = false;
-    if (!written.error && written.untidy && !std::exchange(has_warned_, true))
-      warn("the archive keeps what it should free: " + written.untidy->reason);
+    const std::optional<std::string> flaw =
+        written.untidy ? "the archive keeps what it should free: " + written.untidy->reason
+                       : couriers_.trouble();
+    if (!written.error) has_warned_ = false;
+    if (!written.error && !std::exchange(has_flaw_, flaw.has_value()) && flaw) warn(*flaw);
     if (written.error) {
       note_failure(*written.error);
     } else if (rank.stage == Rank::Stage::inputs) {
@@ -232,7 +230,27 @@ void ArchivedJob::write(LiveJob& live, State state) {
     }
     look();
   };
-  writer_.value().write(std::move(state), live.run.seconds.value_or(0), done);
+  writer_.value().write(std::move(state), live.run.seconds.value_or(0),
+                        [this, done](const Writer::Written& written) { vouch_for(written, done); });
+}
+
+/// Once is enough: only a client makes the job's folder, so a node that loses its mount finds none.
+void ArchivedJob::vouch_for(const Writer::Written& written,
+                            const std::function<void(const Writer::Written&)>& done) {
+  if (written.error || has_witness_ || find_live() == nullptr ||
+      !around_.job_table.kept().at(id_).archive_news.has.empty() ||
+      !couriers_.needs_witness(shelf_.location))
+    return done(written);
+  const auto judged = [this, written, done](const std::optional<ArchiveError>& error) {
+    has_witness_ = !error;
+    Writer::Written vouched = written;
+    vouched.error = error;
+    done(vouched);
+  };
+  shelf_.archive->list([this, judged](std::vector<std::string> names, const auto& error) {
+    if (error) return judged(error);
+    witness_search_ = couriers_.seek_witness(shelf_.place(), std::move(names), judged);
+  });
 }
 
 void ArchivedJob::note_failure(const ArchiveError& error) {

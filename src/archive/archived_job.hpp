@@ -13,7 +13,7 @@ namespace adhex::archive {
 
 class ArchivedJob {
  public:
-  ArchivedJob(const Surroundings& around, Couriers& couriers, JobId id);
+  ArchivedJob(const Surroundings& around, Dispatch& dispatch, JobId id);
 
   /// Does what is due. Call it whenever the job has news, and several times a second.
   void look();
@@ -32,6 +32,9 @@ class ArchivedJob {
   std::optional<Progress> due_save(const placement::LiveJob& live) const;
   bool is_new(const Progress& save) const;
   void write(placement::LiveJob& live, State state);
+  /// Calls `done`, with an error unless a second machine has seen the folder.
+  void vouch_for(const Writer::Written& written,
+                 const std::function<void(const Writer::Written&)>& done);
   void note_failure(const ArchiveError& error);
   /// Whether the job's end should wait for another try.
   bool is_worth_trying() const;
@@ -39,6 +42,7 @@ class ArchivedJob {
 
   const Surroundings& around_;
   JobId id_;
+  Couriers couriers_;
   Shelf shelf_;
   Pace pace_;
   std::optional<Restorer> restorer_;
@@ -46,6 +50,8 @@ class ArchivedJob {
   std::optional<Restorer> earlier_restorer_;
   std::optional<Writer> writer_;
   std::optional<Stamp> origin_;
+  std::shared_ptr<void> witness_search_;
+  bool has_witness_ = false;
   bool is_restored_ = false;
   bool is_busy_ = false;  ///< With a write, or with the listing that a Writer starts from.
   bool has_inputs_ = false;
@@ -56,6 +62,7 @@ class ArchivedJob {
   std::string reached_text_;           ///< Empty if it has no save.
   std::optional<ArchiveError> error_;  ///< Of the last try.
   bool has_warned_ = false;            ///< Since the last write that went well.
+  bool has_flaw_ = false;              ///< That write gave cause for a warning all the same.
   int failures_in_ending_ = 0;
   int distrusts_ = 0;        ///< So far.
   std::set<Rank> unmarked_;  ///< Distrusted evaluations whose marks are not in the archive yet.

@@ -25,7 +25,7 @@ void Archiver::check(const User& user, const jobs::Tie& tie) {
 void Archiver::adopt(JobId id) {
   if (!around_.job_table.kept().at(id).archive) return;
   if (jobs_.empty()) tick_later();
-  jobs_.try_emplace(id, around_, couriers_, id);
+  jobs_.try_emplace(id, around_, dispatch_, id);
 }
 
 /// A failed check may have the job refused at once, and its archived steps must not outlast that.

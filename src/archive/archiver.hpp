@@ -24,15 +24,17 @@ class Archiver {
   /// Throws a bad-input Failure if the job has no archive.
   void park(JobId id);
   void receive(const NodeName& from, const control::ArchiveReply& reply) {
-    couriers_.receive(from, reply);
+    dispatch_.receive(from, reply);
   }
+  /// For the cluster's own archive.
   Couriers& couriers() { return couriers_; }
 
  private:
   void tick_later();
 
   Surroundings around_;
-  Couriers couriers_{around_.host, around_.members};
+  Dispatch dispatch_{around_.host, around_.members};
+  Couriers couriers_{around_.host, around_.members, dispatch_};
   std::map<JobId, ArchivedJob> jobs_;
   Lifetime lifetime_;
 };

@@ -54,10 +54,11 @@ std::uint32_t Catalogue::last_generation() const {
   return last;
 }
 
-bool Catalogue::has_rival(const WriterId& writer, const Rank& rank) const {
-  return std::ranges::any_of(entries_, [&](const Stamp& entry) {
-    return entry.writer != writer && trusted_rank(entry) >= rank;
-  });
+std::optional<Stamp> Catalogue::rival(const WriterId& writer, const Rank& rank) const {
+  for (const Stamp& entry : entries()) {
+    if (entry.writer != writer && trusted_rank(entry) >= rank) return entry;
+  }
+  return std::nullopt;
 }
 
 bool Catalogue::is_passed(const Stamp& base) const {

@@ -39,11 +39,10 @@ class Catalogue {
   Rank trusted_rank(const Stamp& entry) const;
 
   bool has(const std::string& name) const { return names_.contains(name); }
-  bool has_inputs() const { return inputs_.has_value(); }
   const std::optional<Stamp>& inputs() const { return inputs_; }
   std::uint32_t last_generation() const;
-  /// Whether another writer has an entry that is as far as `rank`.
-  bool has_rival(const WriterId& writer, const Rank& rank) const;
+  /// The furthest entry of another writer, if that is as far as `rank`.
+  std::optional<Stamp> rival(const WriterId& writer, const Rank& rank) const;
   /// Whether another writer has an entry beyond `base`, and so may remove that one's packs.
   bool is_passed(const Stamp& base) const;
 

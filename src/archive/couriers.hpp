@@ -1,51 +1,72 @@
-// The leader's side of errands: it sends each node its own, and asks until all have answered.
+// How a leader reaches one archive: through any node that answers. An errand that fails goes to
+// another node, so no one machine's mount, keys or notice can stop the archive.
+//
+// Nor is one machine's view of a folder taken for the archive's. Below the mount point of a file
+// system that is not mounted, a node may find a folder of the same name on its own disk:
+//
+// - One node, the lister, does what moves no pieces. Only it can say that an object is missing or
+//   damaged. It is the leader, until that fails where another node succeeds.
+// - A folder counts once a witness, a node of a second machine, has seen in it what the lister has.
+// - An errand may name a landmark, an object of that folder. A node that does not see it fails.
 #pragma once
 
-#include <map>
-#include <memory>
+#include <set>
 
-#include "archive/errands.hpp"
-#include "membership/member_table.hpp"
+#include "archive/dispatch.hpp"
 
 namespace adhex::archive {
 
 class Couriers {
  public:
-  Couriers(Host& host, const membership::MemberTable& members) : host_(host), members_(members) {}
+  Couriers(Host& host, const membership::MemberTable& members, Dispatch& dispatch)
+      : host_(host), members_(members), dispatch_(dispatch), lister_(host.name()) {}
 
-  /// Those that can be given errands. It may be empty.
+  /// Those that can be given errands, sorted. It may be empty.
   std::vector<NodeName> nodes() const;
 
+  /// By the node for which each errand was meant.
   using Results = std::map<NodeName, ErrandResult>;
-  /// Has the error that says most about the archive, if any errand failed.
+  /// Has the error that says most about the archive, if any errand failed for good.
   using Done = std::function<void(Results, std::optional<ArchiveError>)>;
-  /// Sends encoded Errands. `done` runs later, once every node has answered or fallen silent.
-  /// Destroying what this returns gives them up.
-  [[nodiscard]] std::shared_ptr<void> send_all(std::map<NodeName, Bytes> errands, Done done);
+  /// Sends each node its encoded Work. `done` runs later. Destroying what this returns gives the
+  /// errands up.
+  [[nodiscard]] std::shared_ptr<void> send_all(const Place& place, std::map<NodeName, Bytes> works,
+                                               Done done);
+  /// Likewise, for the lister.
+  [[nodiscard]] std::shared_ptr<void> send(const Place& place, const Request& request, Done done);
 
-  void receive(const NodeName& from, const control::ArchiveReply& reply);
+  /// Whether another machine could see another folder at this location.
+  bool needs_witness(const std::string& location) const;
+  /// `done` gets an error unless a witness sees one of `names`, which the lister has listed. A node
+  /// that sees another folder then becomes the lister. Destroying what this returns gives it up.
+  [[nodiscard]] std::shared_ptr<void> seek_witness(const Place& place,
+                                                   std::vector<std::string> names,
+                                                   Archive::Done done);
+
+  /// As in an Errand. With none, the folder is not known yet: only the lister reaches a key's first
+  /// folder, and errands for the folders below it wait a little, and then fail.
+  const std::optional<std::string>& landmark() const { return landmark_; }
+  void set_landmark(std::optional<std::string> name) { landmark_ = std::move(name); }
+
+  /// For the user, if a node keeps failing where others succeed.
+  std::optional<std::string> trouble() const;
 
  private:
-  struct Awaited {
-    Bytes errand;
-    int unanswered = 0;     ///< Polls. Time for which the leader was paused does not count.
-    Duration arrived_by{};  ///< When the last copy of the errand will have, even over a slow link.
+  class Round;
+  /// A node's errands that others have had to do, since it last did one.
+  struct Lapses {
+    int count = 0;
+    Duration last{};
+    std::string reason;
   };
-  struct Round {
-    std::map<NodeName, Awaited> awaited;
-    Results results;
-    Done done;
-  };
-  std::shared_ptr<Round> find(std::uint64_t id) const;
-  void send_errand(std::uint64_t id, const NodeName& node, Awaited& awaited);
-  void poll_later(std::uint64_t id, Duration delay);
-  void poll(std::uint64_t id);
-  void end_if_complete(std::uint64_t id, Round& round);
+  bool is_shunned(const NodeName& node) const;
 
   Host& host_;
   const membership::MemberTable& members_;
-  std::map<std::uint64_t, std::weak_ptr<Round>> rounds_;
-  Lifetime lifetime_;
+  Dispatch& dispatch_;
+  NodeName lister_;
+  std::optional<std::string> landmark_ = "";
+  std::map<NodeName, Lapses> lapses_;
 };
 
 }  // namespace adhex::archive

@@ -33,17 +33,52 @@ struct Unpack {
   ADHEX_FIELDS(pieces, only_checks)
 };
 
-struct Errand {
+// As the functions of an Archive.
+struct Put {
+  std::string name;
+  std::vector<Bytes> parts;
+  ADHEX_FIELDS(name, parts)
+};
+struct Get {
+  std::string name;
+  std::uint64_t first = 0;
+  std::uint64_t size = 0;
+  ADHEX_FIELDS(name, first, size)
+};
+struct List {
+  ADHEX_FIELDS()
+};
+struct Remove {
+  std::vector<std::string> names;
+  ADHEX_FIELDS(names)
+};
+using Request = std::variant<Put, Get, List, Remove>;
+
+using Work = std::variant<Pack, Unpack, Request>;
+
+/// The objects of one key in one archive.
+struct Place {
   std::string location;
   std::string key;
-  std::variant<Pack, Unpack> work;
-  ADHEX_FIELDS(location, key, work)
+  ADHEX_FIELDS(location, key)
+};
+
+struct Errand {
+  Place place;
+  /// Unless it is empty, the key's first folder must have this object before the work. Afterwards,
+  /// one with a later name and the same extension will do.
+  std::string landmark;
+  std::uint32_t earlier_tries = 0;  ///< By other nodes, which may still be writing.
+  Bytes work;                       ///< An encoded Work.
+  ADHEX_FIELDS(place, landmark, earlier_tries, work)
 };
 
 struct ErrandResult {
   std::optional<ArchiveError> error;
-  std::vector<Extent> packed;  ///< For each piece of a Pack.
-  ADHEX_FIELDS(error, packed)
+  std::vector<Extent> packed;      ///< For each piece of a Pack.
+  Bytes bytes;                     ///< Of a Get.
+  std::vector<std::string> names;  ///< Of a List.
+  ADHEX_FIELDS(error, packed, bytes, names)
 };
 
 }  // namespace adhex::archive

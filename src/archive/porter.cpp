@@ -5,6 +5,7 @@
 
 #include "archive/errands.hpp"
 #include "base/codec.hpp"
+#include "protocol/limits.hpp"
 #include "store/copy.hpp"
 #include "sweep/item.hpp"
 
@@ -182,6 +183,80 @@ class Unpacking {
   Lifetime lifetime_;
 };
 
+void perform(const Request& request, const Tools& tools) {
+  Archive& archive = *tools.archive;
+  const auto ended = [&tools](const std::optional<ArchiveError>& error) { tools.done({error}); };
+  const auto got = [&tools](Bytes bytes, const std::optional<ArchiveError>& error) {
+    tools.done({.error = error, .bytes = std::move(bytes)});
+  };
+  const auto listed = [&tools](std::vector<std::string> names, const auto& error) {
+    tools.done({.error = error, .names = std::move(names)});
+  };
+  std::visit(Overloaded{
+                 [&](const Put& put) { archive.put(put.name, put.parts, ended); },
+                 [&](const Get& get) {
+                   archive.get(get.name, {get.first, get.size}, got);
+                 },
+                 [&](const List& /*all*/) { archive.list(listed); },
+                 [&](const Remove& remove) { archive.remove(remove.names, ended); },
+             },
+             request);
+}
+
+/// Does an errand's work, between two looks for its landmark.
+class Trip {
+ public:
+  Trip(Tools tools, Errand errand, std::unique_ptr<Archive> first_folder)
+      : tools_(std::move(tools)),
+        done_(std::exchange(tools_.done, std::bind_front(&Trip::end, this))),
+        errand_(std::move(errand)),
+        first_folder_(std::move(first_folder)) {
+    at_landmark(false, [this] { work(); });
+  }
+
+ private:
+  void at_landmark(bool or_later, const Callback& go_on) {
+    if (errand_.landmark.empty()) return go_on();
+    first_folder_->list([=, this](const std::vector<std::string>& names, const auto& error) {
+      if (error) return done_({error});
+      const auto will_do = [&, &landmark = errand_.landmark](const std::string& name) {
+        if (!or_later) return name == landmark;
+        return name >= landmark && name.ends_with(landmark.substr(landmark.rfind('.')));
+      };
+      if (std::ranges::any_of(names, will_do)) return go_on();
+      done_({ArchiveError{
+          ArchiveError::Kind::elsewhere,
+          fmt::format("it does not see the latest files in {}/{}; is that folder mounted?",
+                      errand_.place.location, first_folder_of(errand_.place.key))}});
+    });
+  }
+
+  void work() {
+    std::visit(Overloaded{
+                   [&](Pack pack) {
+                     pack.packer += errand_.earlier_tries * limits::nodes;
+                     work_ = std::make_shared<Packing>(std::move(tools_), std::move(pack));
+                   },
+                   [&](Unpack unpack) {
+                     work_ = std::make_shared<Unpacking>(std::move(tools_), std::move(unpack));
+                   },
+                   [&](const Request& request) { perform(request, tools_); },
+               },
+               decode<Work>(errand_.work));
+  }
+
+  void end(const ErrandResult& result) {
+    if (result.error && !result.error->is_of_object()) return done_(result);
+    at_landmark(true, [this, result] { done_(result); });
+  }
+
+  Tools tools_;
+  std::function<void(const ErrandResult&)> done_;
+  Errand errand_;
+  std::unique_ptr<Archive> first_folder_;
+  std::shared_ptr<void> work_;
+};
+
 }  // namespace
 
 void Porter::receive(const NodeName& leader, const control::ArchiveOrder& order) {
@@ -198,23 +273,22 @@ void Porter::start(const NodeName& leader, const control::ArchiveOrder& order) {
   const auto done = [this, leader, id = order.id](const ErrandResult& result) {
     const Bytes& encoded = errands_.at(id).result = encode(result);
     send(host_, leader, control::ArchiveReply{id, true, encoded});
-    host_.after({}, lifetime_.bind([this, id] {
+    // What it has read may be large, and is read again if the answer is lost.
+    host_.after({}, lifetime_.bind([this, id, has_read = !result.bytes.empty()] {
+      if (has_read) errands_.erase(id);
       if (errands_.contains(id)) errands_.at(id).work.reset();
     }));
   };
-  Tools tools{host_, pieces_, open_(errand.location, errand.key), done};
+  const Place place = errand.place;
   Open& open = errands_[order.id];
-  if (auto* pack = std::get_if<Pack>(&errand.work)) {
-    open.work = std::make_shared<Packing>(std::move(tools), std::move(*pack));
-  } else {
-    open.work =
-        std::make_shared<Unpacking>(std::move(tools), std::get<Unpack>(std::move(errand.work)));
-  }
+  open.work =
+      std::make_shared<Trip>(Tools{host_, pieces_, open_(place.location, place.key), done},
+                             std::move(errand), open_(place.location, first_folder_of(place.key)));
   forget_unless_asked(order.id);
 }
 
 void Porter::forget_unless_asked(std::uint64_t id) {
-  host_.after(errand_silence, lifetime_.bind([this, id] {
+  host_.after(errand_silence, errands_.at(id).lifetime.bind([this, id] {
     if (host_.now() - errands_.at(id).asked < errand_silence) return forget_unless_asked(id);
     errands_.erase(id);
   }));

@@ -23,6 +23,7 @@ class Porter {
     std::shared_ptr<void> work;  ///< Destroying it ends the work.
     Bytes result;                ///< Empty until the work has ended.
     Duration asked{};
+    Lifetime lifetime;
   };
   void start(const NodeName& leader, const control::ArchiveOrder& order);
   void forget_unless_asked(std::uint64_t id);

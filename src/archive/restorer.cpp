@@ -83,7 +83,7 @@ void Restorer::unpack(const Bytes& object) {
   const std::vector<NodeName> nodes = shelf_.couriers.nodes();
   if (nodes.empty()) return handle({ArchiveError::Kind::cluster, "no node is up"});
   const auto make_plan = [object, nodes, chosen = candidate_, id = job_, job = shelf_.job,
-                          location = shelf_.location, key = shelf_.key,
+                          key = shelf_.key,
                           is_earlier = shelf_.takes == Shelf::Takes::earlier_iterations,
                           used = used_, nonce = shelf_.host.random() | 1]() -> Plan {
     const auto found = from_object(object, key, chosen.stamp);
@@ -98,7 +98,7 @@ void Restorer::unpack(const Bytes& object) {
       Plan plan{
           .state = rehoming.state(), .seconds = entry.seconds, .last_epoch = rehoming.last_epoch()};
       for (auto& [node, share] : deal_out(entry, old, rehoming, *job))
-        plan.errands[node] = encode(Errand{location, key, std::move(share)});
+        plan.errands[node] = encode(Work(std::move(share)));
       return plan;
     } catch (const std::exception& error) {
       return {ArchiveError{ArchiveError::Kind::damaged, error.what()}};
@@ -112,7 +112,7 @@ void Restorer::unpack(const Bytes& object) {
 void Restorer::send_out(Plan plan) {
   if (plan.error) return handle(*plan.error);
   restored_.last_epoch = std::max(restored_.last_epoch, plan.last_epoch);
-  errands_ = shelf_.couriers.send_all(std::move(plan.errands),
+  errands_ = shelf_.couriers.send_all(shelf_.place(), std::move(plan.errands),
                                       [this, state = std::move(plan.state), seconds = plan.seconds](
                                           const auto& /*results*/, const auto& error) {
                                         if (error) return handle(*error);

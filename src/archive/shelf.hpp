@@ -5,7 +5,7 @@
 #include <set>
 
 #include "archive/catalogue.hpp"
-#include "archive/couriers.hpp"
+#include "archive/relayed_archive.hpp"
 #include "store/copy.hpp"
 
 namespace adhex::archive {
@@ -16,7 +16,6 @@ struct Shelf {
   std::shared_ptr<const Job> job;  ///< Shared with the tasks that work on large entries.
   std::string location;
   std::string key;
-  std::unique_ptr<Archive> archive;
   /// What a job may go on from.
   enum class Takes : std::uint8_t {
     all,
@@ -26,10 +25,18 @@ struct Shelf {
   Takes takes = Takes::all;
   std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
   std::set<Stamp> spared;   ///< Their objects stay, whatever replaces them.
+  std::unique_ptr<Archive> archive = open_through(couriers, place());
+
+  Place place() const { return {location, key}; }
 
   using Listed = std::function<void(const Catalogue&)>;
   using Failed = std::function<void(const ArchiveError&)>;
   void list(Listed listed, Failed failed);
+  /// Has the nodes read the entry's pieces and compare them with their hashes. Unless it
+  /// `only_checks`, they store the sound ones under the names that the entry has. `done` runs
+  /// later. Destroying what this returns gives it up.
+  [[nodiscard]] std::shared_ptr<void> read_packs(std::shared_ptr<const Entry> entry,
+                                                 bool only_checks, Archive::Done done);
 
   /// Runs `work`, which passes over all pieces of so many items, and gives `done` what it returns.
   /// For a large job it keeps `work` off the event thread.

@@ -8,7 +8,6 @@ namespace adhex::archive {
 
 struct Surroundings {
   Host& host;
-  const OpenArchive& open;
   const membership::MemberTable& members;
   queues::JobTable& job_table;
   recovery::Epochs& epochs;

@@ -36,14 +36,37 @@ void Writer::write(State state, double job_seconds, std::function<void(const Wri
 
 void Writer::begin(const Catalogue& before) {
   const Rank& rank = attempt_.value().entry->stamp.rank;
-  if (rank.stage == Rank::Stage::inputs) return before.has_inputs() ? free_and_end(before) : pack();
-  if (before.has_rival(id_, rank)) {
-    // A result's entry has no base, so it can't be withdrawn.
-    if (rank.stage == Rank::Stage::result) kept_.clear();
-    return free_and_end(before);
-  }
-  if (rank.stage == Rank::Stage::progress) reuse_from_base(before);
-  pack();
+  const std::optional<Stamp> rival =
+      rank.stage == Rank::Stage::inputs ? before.inputs() : before.rival(id_, rank);
+  if (!rival) return pack(before);
+  if (rival == sound_rival_) return rely_on_rival(before);
+  read_back(*rival, [this, before, stamp = *rival](const std::optional<ArchiveError>& error) {
+    if (error && error->is_of_object()) shelf_.unsound.insert(stamp);
+    if (error) return pack(before);
+    sound_rival_ = stamp;
+    rely_on_rival(before);
+  });
+}
+
+void Writer::read_back(const Stamp& stamp, const Archive::Done& done) {
+  const auto read_packs = [this, done](std::variant<Entry, ArchiveError> read) {
+    if (const auto* error = std::get_if<ArchiveError>(&read)) return done(*error);
+    attempt_.value().errands = shelf_.read_packs(
+        std::make_shared<const Entry>(std::get<Entry>(std::move(read))), true, done);
+  };
+  shelf_.archive->get(stamp.entry_name(), {}, [=, this](const Bytes& object, const auto& error) {
+    if (error) return done(error);
+    store::process(
+        shelf_.host, object.size(),
+        [=, key = shelf_.key] { return from_object(object, key, stamp); },
+        lifetime_.bind(read_packs));
+  });
+}
+
+void Writer::rely_on_rival(const Catalogue& before) {
+  // A result's entry has no base, so it can't be withdrawn.
+  if (attempt_.value().entry->stamp.rank.stage == Rank::Stage::result) kept_.clear();
+  free_and_end(before);
 }
 
 void Writer::reuse_from_base(const Catalogue& before) {
@@ -65,8 +88,7 @@ void Writer::reuse_from_base(const Catalogue& before) {
 
 /// Adds the items that `entry` lacks. A piece is packed by the node that computed it, which has it
 /// on its disk, or else by any. `nodes` is sorted.
-Writer::Deal Writer::deal(Entry& entry, const Job& job, const std::string& location,
-                          const std::vector<NodeName>& nodes) {
+Writer::Deal Writer::deal(Entry& entry, const Job& job, const std::vector<NodeName>& nodes) {
   std::vector<ItemId> lacking = items_of(entry.state);
   std::erase_if(lacking, [&](const ItemId& id) { return entry.find(id) != nullptr; });
   Deal dealt;
@@ -86,20 +108,20 @@ Writer::Deal Writer::deal(Entry& entry, const Job& job, const std::string& locat
   }
   std::uint32_t packer = 0;
   for (auto& [node, pieces] : pieces_of_node) {
-    dealt.errands[node] =
-        encode(Errand{location, entry.key, Pack{entry.stamp, packer++, std::move(pieces)}});
+    dealt.errands[node] = encode(Work(Pack{entry.stamp, packer++, std::move(pieces)}));
   }
   return dealt;
 }
 
-void Writer::pack() {
+void Writer::pack(const Catalogue& before) {
+  if (attempt_.value().entry->stamp.rank.stage == Rank::Stage::progress) reuse_from_base(before);
   const std::vector<NodeName> nodes = shelf_.couriers.nodes();
   if (nodes.empty()) return end(ArchiveError{ArchiveError::Kind::cluster, "no node is up"});
   const std::shared_ptr<Entry> entry = attempt_.value().entry;
   const auto send_out = [this](Deal dealt) {
     auto errands = std::move(dealt.errands);
     attempt_.value().errands = shelf_.couriers.send_all(
-        std::move(errands),
+        shelf_.place(), std::move(errands),
         [this, dealt = std::move(dealt)](const Couriers::Results& results, const auto& error) {
           attempt_.value().written.error = error;
           if (error) return list_then(&Writer::free_and_end);
@@ -109,9 +131,7 @@ void Writer::pack() {
   };
   shelf_.for_pieces(
       items_of(entry->state).size(),
-      [entry, nodes, job = shelf_.job, location = shelf_.location] {
-        return deal(*entry, *job, location, nodes);
-      },
+      [entry, nodes, job = shelf_.job] { return deal(*entry, *job, nodes); },
       lifetime_.bind(send_out));
 }
 

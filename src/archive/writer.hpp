@@ -3,6 +3,9 @@
 //
 // Two entries are kept, and they share no pack, so one damaged object costs at most the last entry.
 // A new entry replaces the older one, and does not write again the items which that one has.
+//
+// Another writer's entry stands in for a write only once it has been read back, with all its
+// pieces.
 #pragma once
 
 #include "archive/shelf.hpp"
@@ -49,10 +52,11 @@ class Writer {
   };
 
   void begin(const Catalogue& before);
+  void read_back(const Stamp& stamp, const Archive::Done& done);
+  void rely_on_rival(const Catalogue& before);
   void reuse_from_base(const Catalogue& before);
-  static Deal deal(Entry& entry, const Job& job, const std::string& location,
-                   const std::vector<NodeName>& nodes);
-  void pack();
+  static Deal deal(Entry& entry, const Job& job, const std::vector<NodeName>& nodes);
+  void pack(const Catalogue& before);
   void take_extents(const Deal& dealt, const Couriers::Results& results);
   void put_entry();
   void list_then(void (Writer::*next)(const Catalogue&));
@@ -68,6 +72,7 @@ class Writer {
   std::vector<Kept> kept_;
   /// Those of the kept saves whose packs a later entry may use.
   std::map<Stamp, std::shared_ptr<const Entry>> bases_;
+  std::optional<Stamp> sound_rival_;  ///< The last entry that it has read back.
   std::optional<Unconfirmed> unconfirmed_;
   std::optional<Attempt> attempt_;
   Lifetime lifetime_;

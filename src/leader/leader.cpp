@@ -154,8 +154,7 @@ class Leader::Parts {
 
  private:
   archive::Surroundings archive_surroundings() {
-    return {host_,   context_.settings.open_archive, members_, job_table_,
-            epochs_, [this] { changed(); }};
+    return {host_, members_, job_table_, epochs_, [this] { changed(); }};
   }
 
   void open_archive() {

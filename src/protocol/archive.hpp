@@ -49,7 +49,8 @@ struct ArchiveStatus {
 
 struct ArchiveError {
   enum class Kind : std::uint8_t {
-    unusable,  ///< The archive itself fails, hangs or is absent.
+    unusable,   ///< The archive itself fails, hangs or is absent.
+    elsewhere,  ///< The folder lacks an object by which it is known, so it may be another.
     full,
     missing,  ///< It answers, and has no such object.
     damaged,  ///< An object is cut off, or does not have its hash.

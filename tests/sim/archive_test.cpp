@@ -239,6 +239,59 @@ TEST_F(Archives, NoDamagedObjectIsUsed) {
   }
 }
 
+/// Only the first leader has found the damage.
+TEST_F(Archives, ANewLeaderDoesNotCountOnADamagedResult) {
+  sit().finish();
+  const SimArchive::Objects sound = inspector.objects();
+  const Stamp result = inspector.catalogue().entries().front();
+  for (const std::string& name : {result.entry_name(), result.pack_name(0, 0)}) {
+    inspector.objects() = sound;
+    inspector.objects().at(name) = sound.at(name).slice(0, 9);
+    std::erase_if(inspector.objects(),
+                  [](const auto& one) { return one.first.starts_with("progress"); });
+    {
+      Sitting again = sit();
+      ASSERT_TRUE(
+          again.run_until([&] { return again.errand.status().standing.saved.has_value(); }));
+      again.cluster.kill(*again.cluster.leader());
+      EXPECT_EQ(again.finish(), undisturbed);
+    }
+    Sitting last = sit();
+    EXPECT_EQ(last.finish(), undisturbed);
+    EXPECT_EQ(last.news().taken_up, "the result") << name;
+  }
+}
+
+TEST_F(Archives, OtherNodesStandInForAnyThatLacksTheMount) {
+  for (std::size_t blind = 0; blind < 3; ++blind) {
+    inspector.objects().clear();
+    {
+      Sitting first = sit({.seconds = 100});
+      const NodeName& name = first.cluster.nodes()[blind].name();
+      archive.unmounted = {{name, nullptr}};
+      ASSERT_TRUE(first.run_until([&] { return inspector.furthest() >= after(3); })) << name;
+      EXPECT_EQ(first.park().state, JobState::cancelled);
+      EXPECT_THAT(first.news().warnings, Contains(HasSubstr(name + ": it sees no folder")));
+    }
+    Sitting next = sit();
+    EXPECT_EQ(next.finish(), undisturbed);
+    EXPECT_GE(recoveries_of(next).at(0).saved.evaluation, 3);
+  }
+}
+
+TEST_F(Archives, AFolderThatOnlyOneMachineSeesIsNotSaidToHaveTheJob) {
+  for (std::size_t seeing = 0; seeing < 3; ++seeing) {
+    inspector.objects().clear();
+    Sitting sitting = sit({.seconds = 600});
+    sitting.errand.allow_refusal();
+    for (const SimNode& node : sitting.cluster.nodes()) archive.unmounted[node.name()] = nullptr;
+    archive.unmounted.erase(sitting.cluster.nodes()[seeing].name());
+    sitting.run_until([&] { return sitting.errand.status().standing.position.evaluation > 1; });
+    EXPECT_EQ(sitting.park().state, JobState::refused);
+    EXPECT_EQ(sitting.news().has, "");
+  }
+}
+
 TEST_F(Archives, AnUpgradedFitTakesOnlyTheIterationAndLeavesTheEarlierFolderAlone) {
   {
     Sitting first = sit({.seconds = 600, .resources = {.save_every = 2}});

@@ -226,6 +226,74 @@ TEST_F(ClusterArchives, ARestoredFitWaitsForAnArchiveThatFails) {
   EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3);
 }
 
+TEST_F(ClusterArchives, ItCatchesUpWhileEveryNodeHasNotice) {
+  Fleet fleet(1, archive);
+  fleet.world.run_for(5s);
+  archive.is_read_only = true;
+  const Errand& fit = fleet.submit(JobKind::fit, "fit");
+  ASSERT_TRUE(fleet.world.run_until([&] { return fit.status().summary.id != 0; }, 1min));
+  for (SimNode& node : fleet.cluster.nodes()) node.node->take_notice([] {});
+  fleet.world.run_for(2s);
+  archive.is_read_only = false;
+  fleet.world.run_for(20s);
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 1U);
+}
+
+/// In the archive's place, it finds nothing, an empty folder, or a copy from before it led.
+TEST_F(ClusterArchives, ALeaderWithoutTheMountClaimsNothingAndStopsNothing) {
+  for (const std::string_view finds : {"nothing", "empty", "copy"}) {
+    for (const bool is_new_leader : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", finds, is_new_leader));
+      SimArchive shared;
+      SimArchive own_disk;
+      Fleet fleet(1, shared, 4);
+      fleet.world.run_for(10s);
+      if (finds == "copy") own_disk.folders = shared.folders;
+      if (is_new_leader) {
+        fleet.cluster.kill(*fleet.cluster.leader());
+        fleet.world.run_until([&] { return fleet.cluster.leader() != nullptr; }, 1min);
+      } else {
+        fleet.world.run_for(1min);
+      }
+      shared.unmounted[fleet.cluster.leader()->name()] = finds == "nothing" ? nullptr : &own_disk;
+      const Errand& fit = fleet.submit(JobKind::fit, "fit");
+      ASSERT_TRUE(fleet.world.run_until(
+          [&] { return fit.status().archive && !fit.status().archive->has.empty(); }, 1min));
+      EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 1U);
+    }
+  }
+}
+
+TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {
+  std::map<NodeName, SimArchive> own_disks;
+  Fleet fleet(1, archive);
+  fleet.world.run_for(10s);
+  for (const SimNode& node : fleet.cluster.nodes())
+    archive.unmounted[node.name()] = &own_disks[node.name()];
+  const Errand& fit = fleet.submit(JobKind::fit, "fit");
+  EXPECT_FALSE(fleet.world.run_until(
+      [&] { return fit.status().archive && !fit.status().archive->has.empty(); }, 2min));
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 1U);
+  EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("do all nodes share the folder?")));
+}
+
+TEST_F(ClusterArchives, JobsComeBackWhicheverNodeLacksTheMount) {
+  lose_a_fleet();
+  const auto sound = archive.folders;
+  for (std::size_t blind = 0; blind < 3; ++blind) {
+    SimArchive own_disk;
+    archive.folders = sound;
+    Fleet next(2, archive);
+    archive.unmounted = {{next.cluster.nodes()[blind].name(), &own_disk}};
+    next.restore();
+    Errand& fit = next.submit(JobKind::fit, "fit");
+    ASSERT_EQ(next.finish(fit), undisturbed(JobKind::fit)) << blind;
+    EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3) << blind;
+    EXPECT_EQ(next.finish(next.submit(JobKind::gradient, "gradient")),
+              undisturbed(JobKind::gradient));
+  }
+}
+
 TEST_F(ClusterArchives, WhatNoNodeHasIsReadFromIt) {
   Fleet fleet(1, archive, 4);
   begin_two_jobs(fleet);

@@ -14,12 +14,12 @@ constexpr Duration patience = std::chrono::seconds(20);
 class OpenedArchive final : public Archive {
  public:
   OpenedArchive(SimArchive& archive, World& world, Host& host, const std::string& key)
-      : archive_(archive), key_(key), objects_(archive.folders[key]), world_(world), host_(host) {}
+      : archive_(archive), key_(key), world_(world), host_(host) {}
 
   void put(const std::string& name, std::vector<Bytes> parts, Done done) override {
     std::string whole;
     for (const Bytes& part : parts) whole += part.view();
-    const auto effect = [&archive = archive_, &objects = objects_, name,
+    const auto effect = [&archive = seen(), &objects = seen().folders[key_], name,
                          whole](bool fails) -> Error {
       if (archive.is_read_only) return ArchiveError{Kind::unusable, "it is read-only"};
       if (archive.size() + whole.size() > archive.capacity)
@@ -34,7 +34,9 @@ class OpenedArchive final : public Archive {
 
   void get(const std::string& name, Range range, Got done) override {
     const auto found = std::make_shared<Bytes>();
-    const auto effect = [=, &objects = objects_](bool /*fails*/) -> Error {
+    const auto effect = [=, &archive = seen(),
+                         &objects = seen().folders[key_]](bool /*fails*/) -> Error {
+      if (!objects.contains(name) && archive.hides_absence) return ArchiveError{.reason = "denied"};
       if (!objects.contains(name)) return ArchiveError{Kind::missing, name + " is missing"};
       const Bytes& whole = objects.at(name);
       const std::size_t first = std::min(range.first, whole.size());
@@ -46,7 +48,7 @@ class OpenedArchive final : public Archive {
 
   void list(Listed done) override {
     const auto names = std::make_shared<std::vector<std::string>>();
-    const auto effect = [names, &archive = archive_, key = key_](bool /*fails*/) -> Error {
+    const auto effect = [names, &archive = seen(), key = key_](bool /*fails*/) -> Error {
       *names = archive.list(key);
       return std::nullopt;
     };
@@ -54,7 +56,8 @@ class OpenedArchive final : public Archive {
   }
 
   void remove(std::vector<std::string> names, Done done) override {
-    const auto effect = [&archive = archive_, &objects = objects_, names](bool fails) -> Error {
+    const auto effect = [&archive = seen(), &objects = seen().folders[key_],
+                         names](bool fails) -> Error {
       if (archive.is_read_only) return ArchiveError{Kind::unusable, "it is read-only"};
       for (std::size_t i = 0; i < names.size() >> (fails ? 1 : 0); ++i) {
         objects.erase(names[i]);
@@ -68,9 +71,17 @@ class OpenedArchive final : public Archive {
   }
 
  private:
+  SimArchive& seen() const {
+    const auto found = archive_.unmounted.find(host_.name());
+    return found == archive_.unmounted.end() || found->second == nullptr ? archive_
+                                                                         : *found->second;
+  }
+
   void run(const std::function<Error(bool fails)>& effect, Done done) {
     Random& random = world_.random;
     const auto answer = lifetime_.bind(std::move(done));
+    if (archive_.unmounted.contains(host_.name()) && &seen() == &archive_)
+      return host_.after({}, std::bind_front(answer, ArchiveError{.reason = "it sees no folder"}));
     if (archive_.hangs || random.chance(archive_.late)) {
       if (!archive_.hangs) world_.after(random.up_to(2 * patience), [effect] { effect(false); });
       return host_.after(patience, std::bind_front(answer, ArchiveError{.reason = "it hangs"}));
@@ -86,7 +97,6 @@ class OpenedArchive final : public Archive {
 
   SimArchive& archive_;
   std::string key_;
-  SimArchive::Objects& objects_;
   World& world_;
   Host& host_;
   Lifetime lifetime_;

@@ -21,6 +21,10 @@ struct SimArchive : ArchiveContents {
   std::uint64_t capacity = UINT64_MAX;
   /// While it is set, removals are answered, and take effect only when the test runs them.
   std::optional<std::vector<Callback>> held_removals;
+  /// What these nodes find at the archive's place instead: another folder, or with null none.
+  std::map<NodeName, SimArchive*> unmounted;
+  /// A missing object is answered as a forbidden one is.
+  bool hides_absence = false;
   /// Runs after each change of its objects.
   Callback changed = [] {};
 

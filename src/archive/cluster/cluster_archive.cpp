@@ -54,6 +54,7 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
     found_ = std::move(found);
     has_begun_ = false;
   }
+  if (!heads_.is_shared()) return write_first(head);
   if (has_begun_ && context_.host.now() < next_listing_) {
     sweeper_.free(removed);  // Even if the head finds no room.
     return heads_.write(head, std::bind_front(&ClusterArchive::end_round, this));
@@ -65,6 +66,15 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
       has_begun_ = true;
     }
     begin_round();
+  });
+}
+
+/// The jobs' folders are out of reach until a second machine has seen a head.
+void ClusterArchive::write_first(Head head) {
+  head.complete = {};
+  copier_.begin([](JobId /*id*/) { return false; });
+  heads_.write(head, [this](const std::optional<ArchiveError>& error) {
+    error || !heads_.is_shared() ? end_round(error) : begin_round();
   });
 }
 
@@ -104,7 +114,7 @@ std::vector<std::string> ClusterArchive::addresses() const {
   for (const auto& [name, node] : context_.members.nodes()) {
     if (name == context_.host.name()) {
       found.insert(found.begin(), node.record.offer.address);
-    } else if (node.state() == Member::State::up && found.size() < most_addresses) {
+    } else if (node.answers() && found.size() < most_addresses) {
       found.push_back(node.record.offer.address);
     }
   }
@@ -173,7 +183,8 @@ std::optional<std::string> ClusterArchive::trouble() const {
 }
 
 std::optional<std::string> ClusterArchive::obstacle() const {
-  if (context_.job_table.last_id() > 0 || heads_.is_established()) return std::nullopt;
+  if (context_.job_table.last_id() > 0 || (heads_.is_established() && has_begun_))
+    return std::nullopt;
   return "no job is taken yet, since " + trouble().value_or("the archive has not answered");
 }
 
@@ -207,6 +218,7 @@ void ClusterArchive::describe(ClusterStatus& status) {
     status.warnings.push_back("the archive keeps what it should free: " + error->reason);
   }
   if (const auto failure = recaller_.trouble(0)) status.warnings.push_back(*failure);
+  if (const auto failure = context_.couriers.trouble()) status.warnings.push_back(*failure);
   for (JobStatus& job : status.jobs) describe(job);
 }
 

@@ -34,6 +34,7 @@ class ClusterArchive {
   /// A round looks at the heads, writes one, and frees what was removed.
   void begin_round();
   void take_in(const Head& head, const std::vector<std::string>& removed);
+  void write_first(Head head);
   void stand_back();
   void list_then(Callback listed);
   void end_round(const std::optional<ArchiveError>& error);

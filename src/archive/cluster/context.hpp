@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/cluster/layout.hpp"
-#include "archive/couriers.hpp"
+#include "archive/relayed_archive.hpp"
 #include "archive/surroundings.hpp"
 #include "queues/result_reader.hpp"
 
@@ -16,6 +16,9 @@ struct ClusterContext : Surroundings {
   queues::ResultReader& results;
   Couriers& couriers;
 
+  std::unique_ptr<Archive> open(const std::string& at, const std::string& key) const {
+    return open_through(couriers, {at, key});
+  }
   std::string key_of(const std::string& folder) const {
     return jobs_key(publisher.life().id) + '/' + folder;
   }

@@ -4,31 +4,62 @@ namespace adhex::archive {
 
 Heads::Heads(const ClusterContext& context, std::uint64_t term)
     : job_table_(context.job_table),
+      couriers_(context.couriers),
+      location_(context.location),
       archive_(context.open(context.location, cluster_key)),
       last_{term + job_table_.forgotten().recorded().skipped_terms, 0,
-            context.publisher.life().id} {}
+            context.publisher.life().id} {
+  if (!is_bucket(location_)) couriers_.set_landmark(std::nullopt);
+}
 
+/// A term's first head needs a witness of its own, since earlier ones may be in a copy of the
+/// folder.
 void Heads::look(Archive::Done done) {
   archive_->list([this, done = std::move(done)](std::vector<std::string> names, const auto& error) {
-    owner_ = Owner::unknown;
-    if (error) return done(error);
-    listed_ = std::move(names);
-    const std::vector<HeadName> heads = heads_among(listed_);
-    const bool is_one_life =
-        std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);
-    const bool is_passed = !heads.empty() && heads.front().term > last_.term;
-    owner_ = !is_one_life ? Owner::other_life
-             : is_passed  ? Owner::later_records
-                          : Owner::this_leader;
-    if (owner_ != Owner::this_leader ||
-        (established_ && (heads.empty() || heads.front() < *established_))) {
-      established_.reset();
-      has_read_ = false;
+    const auto settle = [this, done](const std::optional<std::string>& landmark,
+                                     const std::optional<ArchiveError>& failure) {
+      if (!is_bucket(location_)) couriers_.set_landmark(failure ? std::nullopt : landmark);
+      owner_ = Owner::unknown;
+      failure ? done(failure) : take_listing(done);
+    };
+    // The archive may have been emptied, or another cluster may have replaced its heads.
+    if (error && error->kind == ArchiveError::Kind::elsewhere) {
+      couriers_.set_landmark(std::nullopt);
+      return look(done);
     }
-    if (owner_ == Owner::other_life) return done({});
-    if (!heads.empty() && heads.front().term == last_.term) established_ = heads.front();
-    has_read_ ? done({}) : read_first_sound(heads, done);
+    if (error) return settle({}, error);
+    listed_ = std::move(names);
+    if (!couriers_.needs_witness(location_)) return settle("", {});
+    const std::vector<HeadName> heads = heads_among(listed_);
+    if (heads.empty()) return settle(std::nullopt, {});
+    const std::optional<HeadName> known = HeadName::parse(couriers_.landmark().value_or(""));
+    if (known && known->term == heads.front().term) return settle(heads.front().text(), {});
+    witness_search_ = couriers_.seek_witness(
+        {location_, cluster_key}, {heads.front().text()},
+        [this, settle, latest = heads.front()](const std::optional<ArchiveError>& failure) {
+          if (failure) forget();
+          settle(latest.text(), failure);
+        });
   });
+}
+
+void Heads::forget() {
+  established_.reset();
+  has_read_ = false;
+}
+
+void Heads::take_listing(const Archive::Done& done) {
+  const std::vector<HeadName> heads = heads_among(listed_);
+  const bool is_one_life =
+      std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);
+  const bool is_passed = !heads.empty() && heads.front().term > last_.term;
+  owner_ = !is_one_life ? Owner::other_life : is_passed ? Owner::later_records : Owner::this_leader;
+  if (owner_ != Owner::this_leader ||
+      (established_ && (heads.empty() || heads.front() < *established_)))
+    forget();
+  if (owner_ == Owner::other_life) return done({});
+  if (!heads.empty() && heads.front().term == last_.term) established_ = heads.front();
+  has_read_ ? done({}) : read_first_sound(heads, done);
 }
 
 void Heads::read_first_sound(std::vector<HeadName> names, Archive::Done done) {

@@ -4,6 +4,8 @@
 // restores too. So a cluster that was made afresh, or one that a restored cluster has replaced,
 // changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back,
 // unless it has taken jobs of its own since. It then skips the archive's ids and keeps their jobs.
+//
+// The latest head is the landmark of all errands, once a second machine has seen its folder.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -19,6 +21,9 @@ class Heads {
   Owner owner() const { return has_later_jobs_ ? Owner::later_jobs : owner_; }
   /// Whether a listing has shown one of this leader's heads, and the archive to be its own.
   bool is_established() const { return established_.has_value(); }
+  /// Whether the last look has found a folder that other machines see too. One without a head
+  /// can't be told from a node's own.
+  bool is_shared() const { return couriers_.landmark().has_value(); }
   /// Gives a head once at the start, and again if the archive has been emptied or replaced. All
   /// that was known of the archive is void then. The head is blank if none is sound.
   std::optional<Head> take_found() { return std::exchange(found_, std::nullopt); }
@@ -28,13 +33,18 @@ class Heads {
   void write(const Head& head, Archive::Done done);
 
  private:
+  void forget();
+  void take_listing(const Archive::Done& done);
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);
   void judge(Head latest);
   bool has_gone_on_without(const Head& latest) const;
   void take_over(const Head& latest);
 
   queues::JobTable& job_table_;
+  Couriers& couriers_;
+  std::string location_;
   std::unique_ptr<Archive> archive_;
+  std::shared_ptr<void> witness_search_;
   HeadName last_;  ///< That it has tried to write.
   std::optional<HeadName> established_;
   Owner owner_ = Owner::unknown;

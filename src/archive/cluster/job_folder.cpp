@@ -2,40 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/codec.hpp"
-
 namespace adhex::archive {
-namespace {
-
-/// Each node gets a run of blocks, which mostly lie side by side in one pack.
-std::map<NodeName, Bytes> unpacking_errands(const Entry& entry, const Job& job,
-                                            const std::string& location,
-                                            const std::vector<NodeName>& nodes, bool only_checks) {
-  std::map<NodeName, Unpack> shares;
-  for (const PackedItem& item : entry.items) {
-    std::vector<PieceId> pieces = pieces_of(entry.state, item.id, job);
-    for (std::size_t block = 0; block < std::min(pieces.size(), item.pieces.size()); ++block) {
-      shares[nodes[block * nodes.size() / pieces.size()]].pieces.push_back(
-          {std::move(pieces[block]), item.stamp, item.pieces[block]});
-    }
-  }
-  std::map<NodeName, Bytes> errands;
-  for (auto& [node, share] : shares) {
-    share.only_checks = only_checks;
-    errands[node] = encode(Errand{location, entry.key, std::move(share)});
-  }
-  return errands;
-}
-
-}  // namespace
 
 JobFolder::JobFolder(const ClusterContext& context, const control::JobRecord& record,
                      std::shared_ptr<const Job> job)
     : record_(record),
       shelf_{context.host, context.couriers, std::move(job), context.location,
-             context.key_of(folder_of(record))} {
-  shelf_.archive = context.open(shelf_.location, shelf_.key);
-}
+             context.key_of(folder_of(record))} {}
 
 template <class F>
 auto JobFolder::in_a_later_event(F callback) {
@@ -95,28 +68,11 @@ void JobFolder::write(State state, double job_seconds, StoredRecords records, Do
 }
 
 void JobFolder::unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done) {
-  read_packs(entry, false, std::move(done));
+  errands_ = shelf_.read_packs(entry, false, in_a_later_event(std::move(done)));
 }
 
 void JobFolder::read_back(const std::shared_ptr<const Entry>& entry, Archive::Done done) {
-  read_packs(entry, true, std::move(done));
-}
-
-void JobFolder::read_packs(const std::shared_ptr<const Entry>& entry, bool only_checks,
-                           Archive::Done done) {
-  const Archive::Done ended = in_a_later_event(std::move(done));
-  const std::vector<NodeName> nodes = shelf_.couriers.nodes();
-  if (nodes.empty()) return ended(ArchiveError{ArchiveError::Kind::cluster, "no node is up"});
-  shelf_.for_pieces(
-      entry->items.size(),
-      [entry, nodes, only_checks, job = shelf_.job, location = shelf_.location] {
-        return unpacking_errands(*entry, *job, location, nodes, only_checks);
-      },
-      lifetime_.bind([this, ended](std::map<NodeName, Bytes> errands) {
-        errands_ = shelf_.couriers.send_all(
-            std::move(errands),
-            [ended](const auto& /*results*/, const auto& error) { ended(error); });
-      }));
+  errands_ = shelf_.read_packs(entry, true, in_a_later_event(std::move(done)));
 }
 
 }  // namespace adhex::archive

@@ -35,7 +35,6 @@ class JobFolder {
  private:
   void list(const Archive::Done& done);
   void read(const Stamp& stamp, const Catalogue& listed, const Archive::Done& done);
-  void read_packs(const std::shared_ptr<const Entry>& entry, bool only_checks, Archive::Done done);
   bool is_the_records_end(const Entry& entry) const;
   template <class F>
   auto in_a_later_event(F callback);

@@ -1,0 +1,97 @@
+#include "archive/witness.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+#include "control/timing.hpp"
+
+namespace adhex::archive {
+namespace {
+
+/// They are asked at once, so that one which hangs delays nothing.
+constexpr std::size_t most_asked = 8;
+constexpr std::size_t most_heard = 16;
+constexpr Duration wait_for_second_machine = 10s;
+constexpr Duration between_looks_for_machine = 50ms;
+
+}  // namespace
+
+WitnessSearch::WitnessSearch(Host& host, const membership::MemberTable& members, Dispatch& dispatch,
+                             Claim claim, Done done)
+    : host_(host),
+      members_(members),
+      dispatch_(dispatch),
+      claim_(std::move(claim)),
+      done_(std::move(done)) {
+  note_seen_by(claim_.node);
+  ask(wait_for_second_machine);
+}
+
+/// None, unless they would make two machines.
+std::vector<NodeName> WitnessSearch::candidates() const {
+  std::vector<NodeName> found;
+  std::set<std::string> machines = seen_on_;
+  for (const auto& [name, node] : members_.nodes()) {
+    if (!node.answers() || heard_.contains(name) || seen_on_.contains(node.record.offer.machine))
+      continue;
+    found.push_back(name);
+    machines.insert(node.record.offer.machine);
+  }
+  return machines.size() > 1 ? found : std::vector<NodeName>();
+}
+
+/// The leader inside `adhex run` is no member, and may be on any member's machine.
+void WitnessSearch::note_seen_by(const NodeName& node) {
+  if (const membership::MemberEntry* member = members_.find(node))
+    seen_on_.insert(member->record.offer.machine);
+}
+
+void WitnessSearch::ask(Duration patience) {
+  std::vector<NodeName> nodes = candidates();
+  for (; !nodes.empty() && asked_.size() < most_asked; nodes.pop_back()) {
+    nodes.back().swap(nodes[host_.random() % nodes.size()]);
+    const NodeName& node = nodes.back();
+    asked_[node] = dispatch_.send(node, {.place = claim_.place, .work = encode(Work(List()))},
+                                  std::bind_front(&WitnessSearch::hear, this, node));
+  }
+  if (!asked_.empty()) return;
+  if (patience <= Duration()) return end();
+  host_.after(between_looks_for_machine,
+              lifetime_.bind([this, patience] { ask(patience - between_looks_for_machine); }));
+}
+
+void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>& result) {
+  if (result && result->error) {
+    objection_ = fmt::format("{}: {}", node, result->error->reason);
+  } else if (result &&
+             std::ranges::find_first_of(result->names, claim_.names) != result->names.end()) {
+    note_seen_by(node);
+  } else if (result) {
+    objection_ = node + " sees other files there";
+    dissenters_.push_back(node);
+  }
+  asked_.erase(node);
+  heard_.insert(node);
+  if (seen_on_.size() > 1 || heard_.size() == most_heard) return end();
+  if (asked_.empty()) ask({});
+}
+
+void WitnessSearch::end() {
+  const bool has_witness = seen_on_.size() > 1;
+  asked_.clear();
+  Verdict verdict;
+  if (!has_witness && objection_.empty()) {
+    verdict.error = {ArchiveError::Kind::cluster,
+                     fmt::format("no machine answers that could confirm what {} sees in {}",
+                                 claim_.node, claim_.place.location)};
+  } else if (!has_witness) {
+    verdict.error = {
+        ArchiveError::Kind::unusable,
+        fmt::format("no other machine sees what {} sees in {}; do all nodes share the folder? {}",
+                    claim_.node, claim_.place.location, objection_)};
+    if (!dissenters_.empty()) verdict.dissenter = dissenters_[host_.random() % dissenters_.size()];
+  }
+  std::exchange(done_, {})(verdict);
+}
+
+}  // namespace adhex::archive

@@ -1,0 +1,48 @@
+// Finds out whether a second machine sees the folder that one node sees. If none does, it may be on
+// that node's own disk, and would go with the machine.
+#pragma once
+
+#include <set>
+
+#include "archive/dispatch.hpp"
+
+namespace adhex::archive {
+
+class WitnessSearch {
+ public:
+  /// `node` has listed `names`, and another folder would have none of them.
+  struct Claim {
+    NodeName node;
+    Place place;
+    std::vector<std::string> names;
+  };
+  struct Verdict {
+    std::optional<ArchiveError> error;  ///< Unless there is a witness.
+    std::optional<NodeName> dissenter;  ///< With an error, any node that sees another folder.
+  };
+  using Done = std::function<void(const Verdict&)>;
+  /// It starts at once. `done` runs later, and may destroy it.
+  WitnessSearch(Host& host, const membership::MemberTable& members, Dispatch& dispatch, Claim claim,
+                Done done);
+
+ private:
+  std::vector<NodeName> candidates() const;
+  void ask(Duration patience);
+  void hear(const NodeName& node, const std::optional<ErrandResult>& result);
+  void note_seen_by(const NodeName& node);
+  void end();
+
+  Host& host_;
+  const membership::MemberTable& members_;
+  Dispatch& dispatch_;
+  Claim claim_;
+  Done done_;
+  std::map<NodeName, std::shared_ptr<void>> asked_;
+  std::set<NodeName> heard_;
+  std::set<std::string> seen_on_;  ///< Machines.
+  std::vector<NodeName> dissenters_;
+  std::string objection_;  ///< The last node's that has answered.
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::archive
