@@ -100,14 +100,14 @@ std::string Link::explain(const Errand& errand, const std::vector<os::Miss>& mis
   if (temporary_ && errand.service == Service::jobs && missed.front().kind == Kind::absent) {
     fail("the temporary cluster has ended, with the program that started it or with close()");
   }
-  const auto other = std::ranges::find(missed, Kind::other_version, &os::Miss::kind);
-  if (other == missed.end()) return missed.front().text();
-  const std::size_t others = std::ranges::count(missed, Kind::other_version, &os::Miss::kind);
+  const auto refusal = std::ranges::find(missed, Kind::unwilling, &os::Miss::kind);
+  if (refusal == missed.end()) return missed.front().text();
+  const std::size_t refusals = std::ranges::count(missed, Kind::unwilling, &os::Miss::kind);
   // A silent one may only be far away.
   const bool all_heard = std::ranges::count(missed, Kind::silent, &os::Miss::kind) == 0 ||
                          errand.retry.elapsed() >= patience_.first_contact;
-  if (2 * others > missed.size() && all_heard) fail("{}", other->text());
-  return other->text();
+  if (2 * refusals > missed.size() && all_heard) fail("{}", refusal->text());
+  return refusal->text();
 }
 
 void Link::check_contact(const Retry& retry, const std::string& trouble) const {

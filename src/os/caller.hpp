@@ -21,9 +21,8 @@ class Caller {
   explicit Caller(const ClusterConfig& cluster, std::function<bool()> interrupted = {});
 
   /// The reply of the node at `address`. Throws its handler's Failure, Interrupted, or Unreachable
-  /// if the connection breaks, no byte moves for `timeout`, or the node is full, another
-  /// cluster's or of another version. `greeting` is the timeout until a
-  /// new connection's node has said hello, which takes it no work.
+  /// if the connection breaks, no byte moves for `timeout`, or the node turns the caller away.
+  /// `greeting` is the timeout until a new connection's node has said hello, which takes no work.
   Bytes call(const std::string& address, Service service, const Bytes& request, Duration timeout,
              std::optional<Duration> greeting = {});
 

@@ -13,11 +13,10 @@ struct Runner {
   RaceClock::time_point moved = RaceClock::now();
 };
 
-/// Nothing if the failure is a verdict on the user, which every node would give.
-std::optional<Miss::Kind> kind_of_miss(const Failure& failure) {
-  if (dynamic_cast<const OtherVersion*>(&failure) != nullptr) return Miss::Kind::other_version;
+/// A node's refusal is not the cluster's: it may have an old program, or an old file.
+Miss::Kind kind_of_miss(const Failure& failure) {
   if (failure.kind() == FailureKind::refused) return Miss::Kind::full;
-  if (!is_unreachable(failure)) return std::nullopt;
+  if (!is_unreachable(failure)) return Miss::Kind::unwilling;
   return is_refusal(failure) ? Miss::Kind::absent : Miss::Kind::silent;
 }
 
@@ -27,9 +26,7 @@ std::optional<Miss> advance(Runner& runner, Duration silence, bool& greeted) {
   try {
     greeted = connection.greet();
   } catch (const Failure& failure) {
-    const std::optional<Miss::Kind> kind = kind_of_miss(failure);
-    if (!kind) throw;
-    return Miss{connection.address(), *kind, failure.what()};
+    return Miss{connection.address(), kind_of_miss(failure), failure.what()};
   }
   if (greeted || RaceClock::now() - runner.moved <= silence) return std::nullopt;
   const char* what = connection.awaited().fd < 0 ? "no answer to the lookup" : "no answer";

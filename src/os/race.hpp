@@ -17,7 +17,7 @@ struct Miss {
     silent,
     absent,  ///< Nothing listens at its address.
     full,
-    other_version,
+    unwilling,  ///< It has another version, or does not accept the credentials.
   };
   std::string address;
   Kind kind = Kind::silent;
@@ -32,7 +32,7 @@ struct Race {
   std::function<std::unique_ptr<Connection>(const std::string& address)> dial;
   std::function<bool()> interrupted;
 
-  /// Null if all are missed. Throws Interrupted, or the Failure of a node that bans the user.
+  /// Null if all are missed. Throws Interrupted.
   std::unique_ptr<Connection> run(std::span<const std::string> addresses,
                                   std::vector<Miss>& missed) const;
 };

@@ -74,8 +74,8 @@ void Wire::take(const Message& message, const Deliver& deliver) {
   }
   if (greeted_) return deliver(message);
   if (message.bytes.view() != versions()) {
-    throw OtherVersion(fmt::format("the two ends run different versions of adhex: {:.80} and {}",
-                                   message.bytes.view(), versions()));
+    fail("the two ends run different versions of adhex: {:.80} and {}", message.bytes.view(),
+         versions());
   }
   greeted_ = true;
 }

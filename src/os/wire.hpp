@@ -20,12 +20,6 @@ inline constexpr int protocol_version = 6;
 
 inline constexpr std::size_t largest_message = limits::piece_bytes + limits::mebibyte;
 
-/// The two ends can't talk to each other.
-class OtherVersion : public Failure {
- public:
-  explicit OtherVersion(const std::string& message) : Failure(FailureKind::other, message) {}
-};
-
 /// Bad input if a request of this size is too large for its service.
 void check_request(Service service, std::size_t size);
 

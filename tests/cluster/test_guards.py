@@ -138,8 +138,9 @@ def context_of_an_old_node(shared_cluster: LastingCluster, tmp_path: Path) -> ss
     return context
 
 
+@pytest.mark.parametrize(("kind", "text"), [(HELLO, b"protocol 1"), (FAILURE, b"an unknown role")])
 def test_a_client_passes_over_a_node_of_another_version(
-    shared_cluster: LastingCluster, tmp_path: Path
+    kind: int, text: bytes, shared_cluster: LastingCluster, tmp_path: Path
 ) -> None:
     context = context_of_an_old_node(shared_cluster, tmp_path)
     with socket.create_server(("127.0.0.1", 0)) as old:
@@ -149,7 +150,7 @@ def test_a_client_passes_over_a_node_of_another_version(
         command = start("status", "--cluster", file)
         # On a loaded machine, the client may have gone on to the next node already.
         with suppress(OSError), context.wrap_socket(old.accept()[0], server_side=True) as stream:
-            stream.sendall(HEADER.pack(HELLO, 0, 10) + b"protocol 1")
+            stream.sendall(HEADER.pack(kind, kind == FAILURE, len(text)) + text)
             while stream.recv(100):
                 pass
         finish(command)
