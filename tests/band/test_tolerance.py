@@ -46,5 +46,7 @@ def test_trial_steps_freeze_in_a_long_run_unless_it_is_paced_again(tmp_path):
         np.save(tmp_path / "times.npy", 1.1 * Run(tmp_path, job | {"kind": "forward"}).times)
         job |= {"kind": "fit", "beat": [beat | {"observed": "times.npy"}]}
         fit = Run(tmp_path, job | {"fit": table | {"pinned": True}})
+        tight = Run(tmp_path, job | {"fit": table | {"pinned": True, "tolerance": 1e-12}})
+        assert error(fit.arrays["sigma_l"], tight.arrays["sigma_l"]) < 1e-4
         steps.append(fit.info["effort"]["cell_steps"])
     assert steps[0] < steps[1] / 10

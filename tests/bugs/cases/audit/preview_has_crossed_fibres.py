@@ -39,13 +39,16 @@ with cluster(3) as c, adhex.Cluster(c.dir / "cluster.toml") as ours:
     assert len(previews) > 2, "too few previews"
     for iteration, preview in sorted(previews.items())[:5]:
         ended = ours.run(adhex.Job(job).replace(fit={"iterations": iteration}))
-        assert [row["loss"] for row in ended.info["history"]] == [
-            row["loss"] for row in preview.info["history"]
-        ]
+        *steps, last = (row["loss"] for row in preview.info["history"])
+        *its_steps, its_last = (row["loss"] for row in ended.info["history"])
+        # A fit that ends computes its last row again, within `time.tolerance`.
+        assert its_steps == steps and abs(its_last - last) <= 1e-9 * last
         if (across := np.mean(np.abs(np.sum(preview["fibres"] * ended["fibres"], -1)) < 0.5)) > 0:
             wrong.append(
                 f"at iteration {iteration}, {across:.0%} of the preview's fibres lie across the "
                 f"ended fit's, and its sigma_l is "
                 f"{preview['sigma_l'].mean():.3f} for {ended['sigma_l'].mean():.3f}"
             )
+        elif not all(np.array_equal(preview[n], ended[n]) for n in job["fit"]["parameters"]):
+            wrong.append(f"at iteration {iteration}, the preview's fields are not the ended fit's")
 verdict(wrong and wrong[-1], f"{min(len(previews), 5)} previews have their iteration's fibres")

@@ -32,7 +32,7 @@ with cluster(4) as c:
     work, seconds, calm = clock() - began[last][0], now() - began[last][1], result(c, id)
     assert (
         work > 0.6
-        and last == calm["history"][-1]["evaluations"]
+        and last == calm["history"][-1]["evaluations"] + 1  # The final run comes before the trust.
         and calm["history"][-1]["coarse_evaluations"] >= 32
     ), calm["history"][-1]
 
