@@ -15,6 +15,9 @@ from ._future import Future
 class _Terminated(BaseException):
     """The signal in its argument has come."""
 
+    is_refused = False
+    """The archive lacks the job's last state, so the same call would only repeat work."""
+
 
 @contextmanager
 def ending_in_good_order() -> Iterator[None]:
@@ -41,6 +44,8 @@ def ending_in_good_order() -> Iterator[None]:
     except _Terminated as terminated:
         for note in getattr(terminated, "__notes__", []):
             logging.getLogger("adhex").warning("%s", note)
+        if terminated.is_refused:
+            raise SystemExit(3) from None
         handle_by(signal.SIG_DFL)
         signal.raise_signal(terminated.args[0])
         raise
@@ -59,4 +64,6 @@ def park(job: Future, source: _core.Submission, error: BaseException) -> bool:
             return True
         if ended["reason"]:
             error.add_note(ended["reason"])
+        if isinstance(error, _Terminated):
+            error.is_refused = ended["state"] == "refused"
     return False

@@ -2,10 +2,13 @@
 
 import logging
 import math
+import os
+import shutil
 import tempfile
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from ._errors import Error
@@ -13,6 +16,7 @@ from ._future import Future
 from ._result import Result
 
 _SECONDS_TO_END = 30.0
+_SECONDS_BETWEEN_TRIES = 10.0
 _log = logging.getLogger("adhex")
 
 
@@ -71,15 +75,43 @@ def _await_end(job: Future, seconds: float) -> None:
 
 
 def _to_folder(write: Callable[[Path], None], error: BaseException) -> bool:
-    folder = None
+    """Within an allocation, a copy in TMPDIR is kept only until the working folder takes one."""
+    is_in_allocation = bool(os.environ.get("SLURM_JOB_ID"))
+    first, second = (os.curdir, None) if is_in_allocation else (None, os.curdir)
     try:
-        folder = Path(tempfile.mkdtemp(prefix="adhex-result-"))
-        write(folder)
+        folder = _write_below(first, write)
     except (Error, OSError) as trouble:
-        error.add_note(f"adhex could not write the result to a folder: {trouble}")
-        if folder is not None:
-            with suppress(OSError):
-                folder.rmdir()
-        return False
+        try:
+            folder = _write_below(second, write)
+        except (Error, OSError):
+            error.add_note(f"adhex could not write the result to a folder: {trouble}")
+            return False
+        if is_in_allocation:
+            _log.warning(
+                "waiting: %s. Make room there before the allocation ends, and with it the copy "
+                "in %s",
+                trouble,
+                folder,
+            )
+            folder = _move_to_working_folder(folder)
     error.add_note(f"adhex wrote the result to {folder}")
     return True
+
+
+def _write_below(parent: str | None, write: Callable[[Path], object]) -> Path:
+    folder = Path(tempfile.mkdtemp(prefix="adhex-result-", dir=parent)).absolute()
+    try:
+        write(folder)
+    except (Error, OSError):
+        shutil.rmtree(folder, ignore_errors=True)
+        raise
+    return folder
+
+
+def _move_to_working_folder(stopgap: Path) -> Path:
+    while True:
+        time.sleep(_SECONDS_BETWEEN_TRIES)
+        with suppress(OSError):
+            folder = _write_below(os.curdir, partial(shutil.copytree, stopgap, dirs_exist_ok=True))
+            shutil.rmtree(stopgap, ignore_errors=True)
+            return folder

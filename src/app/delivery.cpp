@@ -4,6 +4,8 @@
 
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
+#include "archive/entry.hpp"
+#include "client/slurm.hpp"
 #include "os/caller.hpp"
 #include "os/process.hpp"
 #include "setup/doubts/outcome.hpp"
@@ -21,6 +23,20 @@ std::vector<fs::path> spare_places() {
     if (!parent.empty()) places.push_back(parent / name);
   }
   return places;
+}
+
+bool goes_with_allocation(const fs::path& place) {
+  std::error_code absent;
+  const fs::path scratch = fs::weakly_canonical(fs::temp_directory_path(absent), absent) / "";
+  return client::slurm::is_in_allocation() && !scratch.empty() &&
+         fs::weakly_canonical(place, absent).native().starts_with(scratch.native());
+}
+
+/// The folder's result.json, or else an empty object.
+Json description_in(const fs::path& folder) {
+  std::ifstream file(folder / "result.json");
+  const Json found = Json::parse(file, nullptr, false);
+  return found.is_object() ? found : Json::object();
 }
 
 /// Why `place` did not take the result, if it did not.
@@ -44,24 +60,38 @@ fs::path place_beside(const fs::path& folder, const std::string& suffix) {
   return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
 }
 
-std::optional<std::string> digest_in(const fs::path& folder) {
-  std::ifstream file(folder / "result.json");
-  const Json found = Json::parse(file, nullptr, false);
-  if (!found.is_object() || !found.value("digest", Json()).is_string()) return std::nullopt;
-  return found["digest"].get<std::string>();
+bool has_result(const fs::path& folder) { return description_in(folder)["digest"].is_string(); }
+
+bool has_result(const fs::path& folder, const formats::Result& result) {
+  Json found = description_in(folder);
+  return found["digest"] == result.outcome.digest.sum.hex() &&
+         found["job_hash"] == archive::key_of(result.job);
 }
 
 void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
   const client::Patience patience = terminal_patience();
+  fs::path stopgap;
+  const auto remove_stopgap = [&] {
+    std::error_code ignored;
+    if (!stopgap.empty()) fs::remove_all(stopgap, ignored);
+  };
   while (const auto trouble = try_place(folder, write)) {
     for (const fs::path& spare : spare_places()) {
-      if (!try_place(spare, write))
+      if (goes_with_allocation(spare)) {
+        if (stopgap.empty() && !try_place(spare, write)) stopgap = spare;
+      } else if (!try_place(spare, write)) {
+        remove_stopgap();
         fail("{}. The result is in {} instead", *trouble, spare.string());
+      }
     }
-    print_note(fmt::format(
-        "waiting: {}. Make room there or in TMPDIR; Ctrl-C twice gives the result up", *trouble));
+    const std::string advice =
+        stopgap.empty() ? "or in TMPDIR; Ctrl-C twice gives the result up"
+                        : fmt::format("before the allocation ends, and with it the copy in {}",
+                                      stopgap.string());
+    print_note(fmt::format("waiting: {}. Make room there {}", *trouble, advice));
     if (os::wait_until(patience.interrupted, std::chrono::seconds(10))) throw os::Interrupted();
   }
+  remove_stopgap();
 }
 
 void deliver_examined(const fs::path& folder,

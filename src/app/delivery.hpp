@@ -3,20 +3,24 @@
 
 #include <filesystem>
 #include <functional>
-#include <optional>
 #include <string>
+
+#include "formats/result_folder.hpp"
 
 namespace adhex::app {
 
 /// A new name, so that the user's folder stays free for a sound result.
 std::filesystem::path place_beside(const std::filesystem::path& folder, const std::string& suffix);
 
-/// Of the result that the folder has, if it has one.
-std::optional<std::string> digest_in(const std::filesystem::path& folder);
+/// Whether the folder has a finished result of any job.
+bool has_result(const std::filesystem::path& folder);
+/// Whether it has this one. Jobs that differ only in labels, places or times may share a digest.
+bool has_result(const std::filesystem::path& folder, const formats::Result& result);
 
 /// Calls `write` with `folder`. If that place fails, it tries new folders in the working folder and
 /// in TMPDIR, and throws a Failure that names the one that took the result. If all fail, it says so
-/// and tries again, until it is interrupted.
+/// and tries again, until it is interrupted. Within an allocation, a copy in TMPDIR does not count,
+/// and is kept only until another place takes the result.
 void deliver(const std::filesystem::path& folder,
              const std::function<void(const std::filesystem::path&)>& write);
 

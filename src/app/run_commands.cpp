@@ -62,7 +62,7 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
 
 /// Whether --out has a result, which the same command may have written.
 bool may_be_repeated(const RunOptions& options) {
-  return options.archive && digest_in(options.output.folder);
+  return options.archive && has_result(options.output.folder);
 }
 
 std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submission& submission) {
@@ -78,6 +78,7 @@ std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submis
   const client::OpenedArchive opened = client::open_archive(
       *options.archive, options.archive_seconds, submission, terminal_patience());
   if (!opened.has_result) options.output.check();
+  for (const std::string& note : opened.notes) print_note(note);
   if (!opened.has_state) print_note("the archive has nothing of this job yet, so it starts afresh");
   return opened.use;
 }

@@ -119,10 +119,9 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
 }
 
 std::optional<formats::Result> Session::result_in(const std::filesystem::path& folder) {
-  const std::optional<std::string> digest = digest_in(folder);
-  if (!digest) return std::nullopt;
+  if (!has_result(folder)) return std::nullopt;
   formats::Result found = result();
-  delivered_ = found.outcome.digest.sum.hex() == *digest;
+  delivered_ = has_result(folder, found);
   if (!delivered_) return std::nullopt;
   print_note(fmt::format("{} has this result already, and stays as it is", folder.string()));
   return found;

@@ -20,14 +20,16 @@ OpenedArchive open_archive(const std::filesystem::path& folder, double seconds,
   };
   std::vector<archive::Stamp> entries = list_entries();
   std::string earlier_key;
+  std::vector<std::string> notes;
   if (entries.empty() && submission.job().kind == JobKind::fit) {
-    earlier_key = take_up_earlier_fit(location, submission, patience);
+    earlier_key = take_up_earlier_fit(location, submission, patience, notes);
     entries = list_entries();
   }
   return {{location, std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)),
            earlier_key},
           !entries.empty() || !earlier_key.empty(),
-          !entries.empty() && entries.front().rank.stage == archive::Rank::Stage::result};
+          !entries.empty() && entries.front().rank.stage == archive::Rank::Stage::result,
+          std::move(notes)};
 }
 
 std::string open_cluster_archive(const std::string& given, const Patience& patience) {

@@ -15,6 +15,7 @@ struct OpenedArchive {
   // By its names alone:
   bool has_state = false;  ///< A save or the result.
   bool has_result = false;
+  std::vector<std::string> notes;  ///< For the user.
 };
 
 /// Makes the job's own folder in `folder`. Throws a bad-input Failure if that can't be made or

@@ -43,8 +43,8 @@ std::optional<Job> as_upgrade_of(Job stored, const Submission& submission) {
   return std::nullopt;
 }
 
-std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::string& key,
-                                    const Submission& submission) {
+/// All but its `job`.
+std::optional<StoredFit> read_folder(const os::ArchiveReader& reader, const std::string& key) {
   const archive::Catalogue found(reader.list(key), {});
   const std::vector<archive::Stamp> states = found.entries();
   const std::optional<archive::Stamp> stamp = found.inputs();
@@ -52,11 +52,28 @@ std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::
   auto read = archive::from_object(reader.get(key, stamp->entry_name()), key, *stamp);
   auto* inputs = std::get_if<archive::Entry>(&read);
   if (inputs == nullptr || !std::holds_alternative<Job>(inputs->state)) return std::nullopt;
-  std::optional<Job> job = as_upgrade_of(std::get<Job>(inputs->state), submission);
+  return StoredFit{std::move(*inputs), states.front().rank};
+}
+
+std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::string& key,
+                                    const Submission& submission, std::vector<std::string>& notes) {
+  std::optional<StoredFit> fit;
+  try {
+    fit = read_folder(reader, key);
+  } catch (const Failure& failure) {
+    if (failure.kind() != FailureKind::bad_input) throw;
+    reader.list({});  // It throws if the fault is not that folder's alone.
+    notes.push_back(fmt::format(
+        "another job's folder is passed over, though an earlier release may have begun this fit "
+        "there. For that folder, {}",
+        failure.what()));
+  }
+  if (!fit) return std::nullopt;
+  std::optional<Job> job = as_upgrade_of(std::get<Job>(fit->inputs.state), submission);
   if (!job) return std::nullopt;
-  StoredFit fit{std::move(*inputs), states.front().rank, std::move(*job)};
+  fit->job = std::move(*job);
   // Whoever runs a finished fit again wants this release's result.
-  if (fit.is_earlier() && fit.furthest.stage == archive::Rank::Stage::result) return std::nullopt;
+  if (fit->is_earlier() && fit->furthest.stage == archive::Rank::Stage::result) return std::nullopt;
   return fit;
 }
 
@@ -86,13 +103,13 @@ Submission::Fetch archived_inputs(const os::ArchiveReader& reader, const StoredF
 }  // namespace
 
 std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
-                                const Patience& patience) {
+                                const Patience& patience, std::vector<std::string>& notes) {
   const auto reader = os::ArchiveReader(location, patience.interrupted).without_others();
   const std::size_t key_length = Hash().hex().size();
   std::vector<StoredFit> fits;
   for (const std::string& key : reader.list({})) {
     if (key.size() != key_length) continue;
-    if (auto fit = stored_fit(reader, key, submission)) fits.push_back(std::move(*fit));
+    if (auto fit = stored_fit(reader, key, submission, notes)) fits.push_back(std::move(*fit));
   }
   if (fits.empty()) return {};
   // First the one that this release has gone on with already, and then the furthest.

@@ -35,9 +35,11 @@ std::string host_name() {
 
 }  // namespace
 
+bool is_in_allocation() { return number_in("SLURM_JOB_ID") != 0; }
+
 std::size_t count_machines() {
   const std::uint64_t count = number_in("SLURM_JOB_NUM_NODES");
-  if (number_in("SLURM_JOB_ID") == 0 || count == 0) {
+  if (!is_in_allocation() || count == 0) {
     bad_input(
         "this is no Slurm allocation, since SLURM_JOB_ID or SLURM_JOB_NUM_NODES is not set; run it "
         "in a script for sbatch, or under salloc");

@@ -14,6 +14,8 @@ namespace adhex::client::slurm {
 /// The hidden command that srun starts on each machine.
 inline const std::string task_command = "slurm-task";
 
+/// Whether this process is within an allocation, whose TMPDIR may be emptied as soon as it ends.
+bool is_in_allocation();
 /// Throws a bad-input Failure unless this process is within an allocation, and alone in its step.
 std::size_t count_machines();
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <random>
 #include <thread>
 
 #include "protocol/in_openssl.hpp"
@@ -70,6 +71,20 @@ std::size_t take_from_body(char* buffer, std::size_t /*one*/, std::size_t room, 
   return filled;
 }
 
+/// For how long a request that has got this response is worth repeating. An operation on an archive
+/// has 20 s in all. A server that can't be reached at all is more often a slip than a fault.
+std::chrono::seconds patience_with(const Curl::Response& response) {
+  constexpr std::array unreachable{CURLE_COULDNT_RESOLVE_HOST, CURLE_COULDNT_RESOLVE_PROXY,
+                                   CURLE_COULDNT_CONNECT,      CURLE_PEER_FAILED_VERIFICATION,
+                                   CURLE_SSL_CACERT_BADFILE,   CURLE_URL_MALFORMAT};
+  constexpr std::array<long, 8> passing{307, 408, 409, 429, 500, 502, 503, 504};
+  if (std::ranges::count(unreachable, response.code) > 0) return std::chrono::seconds(2);
+  const bool may_pass =
+      response.code != CURLE_OK || std::ranges::count(passing, response.status) > 0 ||
+      (response.status == 400 && response.body.find(">RequestTimeout<") != std::string::npos);
+  return std::chrono::seconds(may_pass ? 15 : 0);
+}
+
 }  // namespace
 
 S3Settings S3Settings::from_environment() {
@@ -118,7 +133,7 @@ std::unique_ptr<Curl> S3Client::take_handle() {
 }
 
 Curl::Response S3Client::send(const Request& request) {
-  constexpr int most_tries = 3;
+  using namespace std::chrono_literals;
   const std::string url = settings_.url_of(request.bucket);
   std::vector<std::string> headers = request.headers;
   headers.push_back("x-amz-content-sha256: " + sha256_of(request.body));
@@ -132,12 +147,14 @@ Curl::Response S3Client::send(const Request& request) {
   handle->set(CURLOPT_UPLOAD, request.method == "PUT" ? 1L : 0L);
   handle->set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   handle->set(CURLOPT_INFILESIZE_LARGE, size);
-  for (int tries = 1;; ++tries) {
+  const auto began = std::chrono::steady_clock::now();
+  for (auto pause = 100ms;; pause = std::min(2 * pause, 1000ms)) {
     std::deque<Bytes> unsent(request.body.begin(), request.body.end());
     handle->set(CURLOPT_READDATA, &unsent);
     Curl::Response response = handle->perform();
-    if ((response.code != CURLE_OK || response.status >= 500) && tries < most_tries) {
-      std::this_thread::sleep_for(tries * std::chrono::milliseconds(200));
+    if (std::chrono::steady_clock::now() - began < patience_with(response)) {
+      // Nodes that were throttled together must not return together.
+      std::this_thread::sleep_for(pause + pause * (std::random_device()() % 100) / 100);
       continue;
     }
     if (response.code != CURLE_OK)

@@ -36,7 +36,7 @@ class S3Client {
     std::vector<std::string> headers;
     std::vector<Bytes> body;
   };
-  /// Blocks. It tries a few times while the connection or the server fails, and throws a Failure if
+  /// Blocks. It backs off and tries again while an error may be passing, and throws a Failure if
   /// there is no response, or a key is lacking.
   Curl::Response send(const Request& request);
 

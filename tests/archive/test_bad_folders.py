@@ -158,3 +158,27 @@ def test_python_logs_the_warning(job, tmp_path):
         check=True,
     )
     assert "the archive can't be written" in done.stderr
+
+
+@pytest.mark.usefixtures("faulty")
+def test_python_exits_with_3_if_it_cannot_archive_at_its_end(fit, tmp_path, monkeypatch):
+    run = ArchivedRun(fit[0], tmp_path)
+    run.set_fault("read-only")
+    monkeypatch.setenv("PYTHONPATH", str(Path(pytest.importorskip("adhex").__file__).parents[1]))
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    code = """
+import os, signal, sys, adhex
+
+def wait_for_iterations(job, **_options):
+    while len(job.status()["history"]) < 3:
+        pass
+    adhex.Future._wait = wait
+    os.kill(os.getpid(), signal.SIGTERM)
+
+wait, adhex.Future._wait = adhex.Future._wait, wait_for_iterations
+adhex.run(sys.argv[1], archive=sys.argv[2], threads=1)
+"""
+    words = [sys.executable, "-c", code, run.job, run.archive]
+    process = subprocess.Popen(words, cwd=tmp_path, stderr=subprocess.PIPE, text=True)
+    assert "could not be archived" in finish(process, 3).stderr
+    assert len(read_result(next(tmp_path.glob("adhex-result-*")))["history"]) >= 3

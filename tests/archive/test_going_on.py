@@ -1,5 +1,6 @@
 """What `run --archive` takes up, and what it never does."""
 
+import json
 import re
 import shutil
 import signal
@@ -223,3 +224,29 @@ def test_python_goes_on_too(fit, tmp_path, number):
     assert "The same call goes on from there" in finish(process, -number).stderr
     assert subprocess.check_output(command, **package).split() == [undisturbed["digest"], "1"]
     assert "taken from the archive: the result" in run.finish()[1]
+
+
+def test_a_result_with_other_labels_is_not_taken_for_its_own(tmp_path):
+    def run(names, out, code=0):
+        keys = {
+            "kind": "forward",
+            "grid": {"shape": [40, 36, 1], "spacing": 0.25},
+            "time": {"dt": 0.04, "steps": 1000, "trace_interval": 1.0},
+            "tissue": {"sigma_l": 0.3, "sigma_t": 0.12},
+            "signals": {"positions": [[-20, 0, 5], [30, 9, 5]], "names": names},
+            "beat": [
+                {
+                    "stimulus": [
+                        {"center": [3, 3, 0], "radius": 1.5, "duration": 2, "amplitude": 0.5}
+                    ]
+                }
+            ],
+        }
+        job = tmp_path / "job.json"
+        job.write_text(json.dumps(keys))
+        adhex("run", job, "--out", tmp_path / out, "--archive", tmp_path / "archive", code=code)
+        return read_result(tmp_path / out)["digest"]
+
+    assert run(["LA", "RA"], "first") == run(["RA", "LA"], "second")
+    run(["RA", "LA"], "first", code=2)
+    run(["RA", "LA"], "second")

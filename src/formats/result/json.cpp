@@ -1,6 +1,7 @@
 // result.json. Keys are only ever added; a change of meaning raises `format`.
 #include <nlohmann/json.hpp>
 
+#include "archive/entry.hpp"
 #include "formats/job/record.hpp"
 #include "formats/result/movies.hpp"
 #include "formats/result/sources.hpp"
@@ -209,6 +210,7 @@ std::string result_json(const Result& result) {
       {"loss", outcome.loss},
       {"misfit", outcome.misfit},
       {"unactivated", unactivated},
+      {"job_hash", archive::key_of(result.job)},
       {"digest", result.preview ? Json() : Json(outcome.digest.sum.hex())},
       {"saved", outcome.saved},
       {"seconds", outcome.seconds},

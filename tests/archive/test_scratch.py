@@ -1,0 +1,47 @@
+"""Within an allocation, TMPDIR is no place to leave the only copy of a result."""
+
+import shutil
+import tempfile
+import time
+
+import adhex
+import pytest
+from harness import finish, read_result, start, write_job, write_long_fit
+
+
+@pytest.fixture
+def home(tmp_path, monkeypatch):
+    """The working folder of an allocation."""
+    (tmp_path / "home").mkdir()
+    monkeypatch.chdir(tmp_path / "home")
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    return tmp_path / "home"
+
+
+def test_the_command_waits_for_a_lasting_place(home, tmp_path):
+    out = tmp_path / "out"
+    process = start("run", write_long_fit(tmp_path / "job"), "--out", out, "--threads", 1)
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    out.write_text("in the way")
+    home.rmdir()
+    process.terminate()
+    assert any("before the allocation ends" in line for line in process.stderr)
+    assert read_result(next(tmp_path.glob("scratch/adhex-result-*")))["history"]
+    out.unlink()
+    finish(process, 1)
+    assert read_result(out)["history"]
+    assert not list(tmp_path.glob("scratch/adhex-result-*"))
+
+
+def test_python_waits_for_the_working_folder(home, tmp_path, monkeypatch):
+    def fail_to_fetch(_future, **_options):
+        shutil.rmtree(home)
+        monkeypatch.setattr(time, "sleep", lambda _seconds: monkeypatch.chdir(tmp_path))
+        raise MemoryError
+
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "scratch"))
+    monkeypatch.setattr(adhex.Future, "_fetch", fail_to_fetch)
+    with pytest.raises(MemoryError, match="wrote the result"):
+        adhex.run(write_job(tmp_path / "job"), threads=1)
+    assert not list(tmp_path.glob("scratch/adhex-result-*"))
+    assert read_result(next(tmp_path.glob("adhex-result-*")))["digest"]

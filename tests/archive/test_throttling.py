@@ -1,0 +1,86 @@
+"""A bucket's errors that pass, or that concern only one object, from a small server on loopback."""
+
+import threading
+from collections import Counter
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from harness import adhex, write_job
+from s3_server import S3Server
+
+
+class Bucket(BaseHTTPRequestHandler):
+    """Its server's `fault` gives a request's error, as a status and S3's code, or None."""
+
+    protocol_version = "HTTP/1.1"
+
+    def answer(self):
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        url = urlsplit(self.path)
+        name, objects = url.path.removeprefix("/lab/"), self.server.objects
+        if fault := self.server.fault(self.command, name):
+            return fault[0], f"<Error><Code>{fault[1]}</Code></Error>".encode()
+        if self.command == "PUT":
+            objects[name] = sent
+        if self.command == "DELETE":
+            objects.pop(name, None)
+        if self.command != "GET":
+            return 200, b""
+        if name:
+            return 200, objects[name]
+        prefix = parse_qs(url.query).get("prefix", [""])[0]
+        keys = [key for key in list(objects) if key.startswith(prefix)]
+        rows = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
+        return 200, f"<ListBucketResult>{rows}</ListBucketResult>".encode()
+
+    def do_GET(self):
+        status, body = self.answer()
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_PUT(self):
+        self.do_GET()
+
+    def do_DELETE(self):
+        self.do_GET()
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
+        server.objects, server.fault = {}, lambda _method, _name: None
+        url = f"http://127.0.0.1:{server.server_port}"
+        for name, value in S3Server(None, url, None).environment.items():
+            monkeypatch.setenv(name, value)
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def run(job, out):
+    return adhex("run", job, "--out", out, "--archive", "s3://lab", "--threads", 1).stderr
+
+
+@pytest.mark.parametrize("error", [(503, "SlowDown"), (429, "TooMany"), (400, "RequestTimeout")])
+def test_an_error_that_passes_is_waited_out(bucket, job, tmp_path, error):
+    seen = Counter()
+
+    def first_four_of_each_kind(method, name):
+        kind = method, bool(name)
+        seen[kind] += 1
+        return error if seen[kind] <= 4 else None
+
+    bucket.fault = first_four_of_each_kind
+    assert "warning" not in run(job, tmp_path / "first")
+    assert "taken from the archive: the result" in run(job, tmp_path / "again")
+
+
+@pytest.mark.parametrize("error", [(403, "InvalidObjectState"), (400, "KMS.DisabledException")])
+def test_a_new_fit_needs_nothing_of_another_job(bucket, job, tmp_path, error):
+    run(job, tmp_path / "old")
+    old = set(bucket.objects)
+    bucket.fault = lambda _method, name: error if name in old else None
+    assert error[1] in run(write_job(tmp_path / "fit", kind="fit", iterations=1), tmp_path / "new")
