@@ -52,6 +52,26 @@ struct Fleet {
     return backup;
   }
 
+  std::vector<Record> back_up() { return cluster.quorum().table.load(""); }
+  /// As `records restore` does with a backup. Unless it `is_known`, all disks were rolled back.
+  void set_back(std::vector<Record> backup, bool is_known = true) {
+    for (SimNode& node : cluster.nodes()) cluster.kill(node);
+    world.run_for(10s);
+    control::RecordTable& table = cluster.quorum().table;
+    std::vector<std::pair<std::string, Bytes>> replaced;
+    for (const Record& record : back_up()) {
+      replaced.emplace_back(record.key, record.value);
+      table.commit({.erases = {record.key}});
+    }
+    if (is_known) {
+      backup.push_back(
+          {setback_prefix + std::to_string(last_setback += 101), control::setback_over(replaced)});
+    }
+    table.commit({.puts = std::move(backup)});
+    cluster.quorum().committed = {};
+    for (SimNode& node : cluster.nodes()) cluster.start(node);
+  }
+
   Errand& submit(JobKind kind, const std::string& token) {
     const Workload& workload = workload_of(kind);
     errands
@@ -65,12 +85,15 @@ struct Fleet {
         << errand.status().waits_for << errand.status().standing.note;
     return errand.fingerprint();
   }
-  ClusterStatus status() {
-    std::optional<ClusterStatus> got;
-    client.ask(jobs::GetCluster{}, [&got](const ClusterStatus& reply) { got = reply; });
+  template <class Call>
+  typename Call::Reply ask(const Call& call) {
+    std::optional<typename Call::Reply> got;
+    client.ask(call, [&got](const typename Call::Reply& reply) { got = reply; });
     world.run_until([&] { return got.has_value(); }, 1h);
     return got.value();
   }
+  ClusterStatus status() { return ask(jobs::GetCluster{}); }
+  std::string has(JobId id) { return ask(jobs::Status{id}).archive.value().has; }
   void catch_up() {
     const auto is_behind = [this] { return status().archive.value().jobs_behind > 0; };
     for (int tries = 0; tries < 600 && is_behind(); ++tries) world.run_for(500ms);
@@ -93,6 +116,7 @@ struct Fleet {
   Audit audit{cluster};
   SimClient client{cluster, audit, {"ann"}};
   std::deque<Errand> errands;
+  int last_setback = 0;
 };
 
 const Fingerprint& undisturbed(JobKind kind) {
@@ -141,6 +165,12 @@ class ClusterArchives : public testing::Test {
     fleet.submit(JobKind::fit, "fit");
     ASSERT_TRUE(fleet.world.run_until([&] { return archived_evaluations(2) >= 3; }, 10min));
     EXPECT_EQ(fleet.audit.violation(), "");
+  }
+  /// As a restore would give it now.
+  control::JobRecord archived_record(JobId id) const {
+    const std::string key = control::keys::of(control::keys::job, id);
+    return control::from_record<control::JobRecord>(
+        {key, archive::read_backup(archive, in_turn).records.at(key)});
   }
   void lose_a_fleet() {
     Fleet first(1, archive, 4);
@@ -509,6 +539,92 @@ TEST_F(ClusterArchives, AHigherTermDoesNotTakeItFromARestoredClusterThatHasHadJo
   EXPECT_EQ(fleet.finish(fleet.submit(JobKind::forward, "new")), undisturbed(JobKind::forward));
   EXPECT_EQ(heads, before);
   EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+}
+
+TEST_F(ClusterArchives, AFitThatABackupRevivesComesBackUnfinished) {
+  for (const bool is_known : {true, false}) {
+    archive.folders.clear();
+    {
+      Fleet fleet(1, archive);
+      begin_two_jobs(fleet);
+      const std::vector<Record> running = fleet.back_up();
+      fleet.ask(jobs::ChangeJob{2, Action::cancel});
+      fleet.catch_up();
+      fleet.set_back(running, is_known);
+      ASSERT_TRUE(fleet.world.run_until([&] { return archived_evaluations(2) >= 4; }, 10min));
+    }
+    Fleet next(2, archive);
+    next.restore();
+    EXPECT_EQ(next.finish(next.submit(JobKind::fit, "fit")), undisturbed(JobKind::fit));
+    EXPECT_GE(next.errands.back().outcome().recoveries.back().saved.evaluation, 4);
+  }
+}
+
+TEST_F(ClusterArchives, ARestoreGivesThePresentEndAndNoOtherEndFreesAResult) {
+  for (const bool is_known : {true, false}) {
+    archive.folders.clear();
+    Fleet fleet(1, archive);
+    begin_two_jobs(fleet);
+    const std::vector<Record> running = fleet.back_up();
+    fleet.finish(fleet.errands[1]);
+    fleet.catch_up();
+    const std::vector<Record> done = fleet.back_up();
+    const auto result = objects(2, "result");
+    fleet.set_back(running);
+    fleet.ask(jobs::ChangeJob{2, Action::cancel});
+    fleet.catch_up();
+    fleet.world.run_for(10s);
+    EXPECT_EQ(archived_record(2).summary.state, JobState::cancelled);
+    EXPECT_THAT(objects(2, "result"), testing::IsSupersetOf(result));
+    fleet.set_back(done, is_known);
+    fleet.catch_up();
+    EXPECT_EQ(archived_record(2).summary.state, JobState::done);
+  }
+}
+
+TEST_F(ClusterArchives, AStoppedFitIsBehindUntilItWouldComeBackStopped) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  fleet.catch_up();
+  fleet.ask(jobs::ChangeJob{2, Action::stop});
+  fleet.catch_up();
+  EXPECT_EQ(archived_record(2).summary.state, JobState::queued);
+  EXPECT_TRUE(archived_record(2).stop);
+}
+
+TEST_F(ClusterArchives, TheInputsOfAJobThatHadEndedBringItBack) {
+  {
+    Fleet fleet(1, archive);
+    fleet.world.run_for(5s);
+    archive.is_read_only = true;
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    archive.is_read_only = false;
+    fleet.world.run_until([&] { return !objects(1, "result").empty(); }, 10min);
+    archive.is_read_only = true;
+    ASSERT_EQ(fleet.has(1), "the inputs");
+  }
+  archive.is_read_only = false;
+  Fleet next(2, archive);
+  ASSERT_EQ(next.restore().jobs, 1U);
+  EXPECT_EQ(next.finish(next.submit(JobKind::gradient, "gradient")),
+            undisturbed(JobKind::gradient));
+  EXPECT_EQ(next.errands.back().status().summary.id, 1U);
+}
+
+TEST_F(ClusterArchives, NoIterationIsShownWhosePacksAreDamaged) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  archive.capacity = 0;
+  fleet.world.run_for(1s);
+  for (const auto& [folder, name] : objects(2, "progress")) {
+    if (name.ends_with(".pack")) folder->at(name) = {};
+  }
+  fleet.cluster.kill(*fleet.cluster.leader());
+  archive.capacity = UINT64_MAX;
+  while (fleet.has(2).empty() || fleet.has(2) == "the inputs") fleet.world.run_for(10ms);
+  EXPECT_TRUE(std::ranges::any_of(objects(2, "progress"), [](const auto& one) {
+    return one.second.ends_with(".pack") && !one.first->at(one.second).empty();
+  }));
 }
 
 TEST_F(ClusterArchives, NothingThatIsDamagedIsUsed) {

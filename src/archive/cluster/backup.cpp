@@ -16,30 +16,45 @@ class FolderReader {
 
   /// Empty if nothing of the job is sound.
   StoredRecords records(JobId id, std::vector<std::string>& warnings) {
-    StoredRecords found = of_furthest(Rank::Stage::result, warnings);
-    if (!found.empty()) return found;
-    found = of_furthest(Rank::Stage::inputs, warnings);
-    if (found.empty()) return end_without_packs_;
-    const std::string key = keys::of(keys::job, id);
-    auto record = control::from_record<control::JobRecord>({key, found[key]});
-    record.summary.state = JobState::queued;
-    if (Catalogue(names_, unsound_).furthest(Rank::Stage::progress)) {
-      record.archive_news.has = "an iteration";
-      record.attended = false;  // Or it could be given up before its iteration is back.
+    const std::optional<Entry> end = furthest(Rank::Stage::result, warnings);
+    if (end && !has_inputs_after(end->stamp)) return end->records;
+    const std::optional<Entry> inputs = furthest(Rank::Stage::inputs, warnings);
+    if (end && !(inputs && outranks(*inputs, end->stamp, id))) return end->records;
+    if (!inputs || inputs->records.empty()) return end_without_packs_;
+    StoredRecords found = inputs->records;
+    if (found.contains(keys::of(keys::spec, id))) {
+      found[keys::of(keys::job, id)] =
+          control::to_record({}, queued(record_in(*inputs, id).value())).value;
     }
-    found[key] = control::to_record(key, record).value;
     return found;
   }
 
  private:
-  StoredRecords of_furthest(Rank::Stage stage, std::vector<std::string>& warnings) {
+  bool has_inputs_after(const Stamp& end) const {
+    const std::optional<Stamp> inputs = Catalogue(names_, unsound_).inputs();
+    return inputs && inputs->writer > end.writer;
+  }
+
+  control::JobRecord queued(control::JobRecord record) const {
+    record.attended &= !has_ended(record.summary.state);  // Its caller has long gone.
+    record.summary.state = JobState::queued;
+    record.summary.loss.reset();
+    record.outputs.clear();
+    if (Catalogue(names_, unsound_).furthest(Rank::Stage::progress)) {
+      record.archive_news.has = "an iteration";
+      record.attended = false;  // Or it could be given up before its iteration is back.
+    }
+    return record;
+  }
+
+  std::optional<Entry> furthest(Rank::Stage stage, std::vector<std::string>& warnings) {
     while (true) {
       const Catalogue listed(names_, unsound_);
       const std::optional<Stamp> stamp = listed.furthest(stage);
-      if (!stamp) return {};
+      if (!stamp) return std::nullopt;
       const Bytes object = archive_.get(key_, stamp->entry_name());
       auto read = whole_entry(object, key_, *stamp, listed);
-      if (auto* entry = std::get_if<Entry>(&read)) return std::move(entry->records);
+      if (auto* entry = std::get_if<Entry>(&read)) return std::move(*entry);
       const auto& error = std::get<ArchiveError>(read);
       if (!error.is_of_object()) bad_input("{}", error.reason);
       warnings.push_back(fmt::format("in {}, {}", key_, error.reason));
@@ -53,8 +68,7 @@ class FolderReader {
   std::string key_;
   std::vector<std::string> names_;
   std::set<Stamp> unsound_;
-  /// A job that ended before its inputs were archived has no other records. With these, its user
-  /// can still rerun it.
+  /// For a job whose inputs have no records. With these, its user can still rerun it.
   StoredRecords end_without_packs_;
 };
 

@@ -60,11 +60,7 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
     return heads_.write(head, std::bind_front(&ClusterArchive::end_round, this));
   }
   list_then([this] {
-    if (const std::optional<Head> found = std::exchange(found_, std::nullopt)) {
-      copier_.begin(
-          [&](JobId id) { return found->complete.contains(id) && sweeper_.has_folder(id); });
-      has_begun_ = true;
-    }
+    if (const std::optional<Head> found = std::exchange(found_, std::nullopt)) begin_from(*found);
     begin_round();
   });
 }
@@ -72,10 +68,27 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
 /// The jobs' folders are out of reach until a second machine has seen a head.
 void ClusterArchive::write_first(Head head) {
   head.complete = {};
+  head.ends = {};
   copier_.begin([](JobId /*id*/) { return false; });
   heads_.write(head, [this](const std::optional<ArchiveError>& error) {
     error || !heads_.is_shared() ? end_round(error) : begin_round();
   });
+}
+
+/// The head's word counts only for the very ends that these records have, and not across a setback:
+/// the records in between may have written to any folder, and no head.
+void ClusterArchive::begin_from(const Head& found) {
+  const queues::JobTable& jobs = context_.job_table;
+  const bool is_set_back = found.forgotten.ranges != jobs.forgotten().recorded().ranges;
+  EndSums ends;
+  for (const auto& [id, record] : jobs.kept()) {
+    if (found.complete.contains(id)) ends.add(record);
+  }
+  copier_.begin([&](JobId id) {
+    return !is_set_back && found.complete.contains(id) && ends.agree_on(id, found.ends) &&
+           sweeper_.has_folder(id);
+  });
+  has_begun_ = true;
 }
 
 /// The archive's owner may free anything in it, so it counts as having none of our jobs. Its
@@ -138,7 +151,9 @@ Head ClusterArchive::make_head() const {
   count_work(jobs.kept().size() * 200ns);
   for (const auto& [id, record] : jobs.kept()) {
     head.kept.append(id);
-    if (copier_.complete().contains(id)) head.complete.append(id);
+    if (!copier_.complete().contains(id)) continue;
+    head.complete.append(id);
+    head.ends.add(record);
   }
   return head;
 }

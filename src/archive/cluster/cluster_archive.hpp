@@ -35,6 +35,7 @@ class ClusterArchive {
   void begin_round();
   void take_in(const Head& head, const std::vector<std::string>& removed);
   void write_first(Head head);
+  void begin_from(const Head& found);
   void stand_back();
   void list_then(Callback listed);
   void end_round(const std::optional<ArchiveError>& error);

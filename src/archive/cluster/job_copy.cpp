@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/upgrade.hpp"
 #include "saves/save_tracker.hpp"
 
 namespace adhex::archive {
@@ -24,6 +25,18 @@ std::pair<std::string, Bytes> stored_as(const char* prefix, JobId id, const T& v
   return {std::move(record.key), std::move(record.value)};
 }
 
+/// Nothing unless the job is done, and another run would give the same bits.
+std::optional<control::SpecRecord> spec_to_run_again(const JobRecord& record, const Job& job) {
+  if (record.summary.state != JobState::done || record.stop || job.problem.upgraded ||
+      is_outdated(job))
+    return std::nullopt;
+  try {
+    return control::SpecRecord{job, placement::demand_of(job)};
+  } catch (const Failure&) {  // This node lacks its plug-in.
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 JobCopy::JobCopy(const ClusterContext& context, JobId id, bool is_complete)
@@ -32,7 +45,8 @@ JobCopy::JobCopy(const ClusterContext& context, JobId id, bool is_complete)
       known_since_(context.host.now()),
       pace_(known_since_, longest_between_iterations),
       has_inputs_(is_complete),
-      has_end_(is_complete) {}
+      has_end_(is_complete),
+      has_record_(is_complete) {}
 
 bool JobCopy::is_due() {
   const Duration now = context_.host.now();
@@ -41,26 +55,30 @@ bool JobCopy::is_due() {
   // A job that pauses gets other inputs later, and is of no use without its caller.
   if (live != nullptr && record.pause != Pause::none) return false;
   if (live != nullptr) pace_.hear(live->standing.effort);
-  const bool is_urgent = !has_inputs_ || (live == nullptr && !has_end_);
+  const bool is_urgent = !has_inputs_ || (live == nullptr ? !has_end_ : lacks_record(record));
   const bool has_iterated = live != nullptr && lacks_iteration(*live);
   if ((is_urgent || has_iterated) && !behind_since_) behind_since_ = now;
   if (is_busy_ || pace_.rests(now) || context_.job_table.unread().contains(id_)) return false;
   if (record.attended && now - known_since_ < wait_with_attended_job) return false;
-  return is_urgent || is_doubted_ || (has_iterated && pace_.iteration_is_due(now));
+  return is_urgent || is_doubted_ || (has_iterated && is_save_the_jobs_ && pace_.iteration_is_due(now));
 }
 
-/// A fit that was told to stop ends early, so what it saves from then on is not the job's.
+bool JobCopy::lacks_record(const JobRecord& record) const {
+  return !has_record_ || has_stop_ != record.stop;
+}
+
 bool JobCopy::lacks_iteration(const LiveJob& live) {
-  if (live.job.kind != JobKind::fit || !live.progress || context_.find_record(id_)->stop)
-    return false;
+  if (live.job.kind != JobKind::fit || !live.progress) return false;
   const std::pair save(live.progress->epoch, live.progress->save);
-  if (std::exchange(seen_save_, save) != save)
+  if (std::exchange(seen_save_, save) != save) {
     seen_iteration_ = rank_of(*live.progress, live.job).evaluation_start();
+    is_save_the_jobs_ = !context_.find_record(id_)->stop;
+  }
   return seen_iteration_ > iteration_;
 }
 
 std::string JobCopy::has() const {
-  if (!has_inputs_) return "";
+  if (!has_inputs_ || !has_record_) return "";
   if (has_end_) return "the result";
   return iteration_text_.empty() ? "the inputs" : iteration_text_;
 }
@@ -87,11 +105,12 @@ void JobCopy::go_on() {
   LiveJob* live = context_.find_live(id_);
   if (record == nullptr) return stop({});
   if (live == nullptr && !end_) return load_end(*record);
-  if (!folder_) return open_folder(*record, live);
+  if (!folder_ || folder_->record().stop != record->stop) return open_folder(*record, live);
   if (!to_read_back_.empty()) return read_back_next();
-  if (!has_inputs_ && !inputs_error_) return write_inputs(*record, live);
+  const bool lacks_inputs = !has_inputs_ || (live != nullptr && lacks_record(*record));
+  if (lacks_inputs && !inputs_error_) return write_inputs(*record, live);
   if (live == nullptr && !has_end_) return write_end(*record);
-  if (live != nullptr && lacks_iteration(*live)) return write_iteration(*live);
+  if (live != nullptr && lacks_iteration(*live) && is_save_the_jobs_) return write_iteration(*live);
   stop({});
 }
 
@@ -120,18 +139,28 @@ void JobCopy::open_folder(const JobRecord& record, const LiveJob* live) {
       folder_.reset();
       return stop({error});
     }
-    is_doubted_ = false;
-    has_inputs_ = folder_->inputs() || !needs_inputs;
-    has_end_ = folder_->end() != nullptr;
-    const Rank found = folder_->iteration().value_or(Stamp{{Rank::Stage::progress}}).rank;
-    if (std::exchange(iteration_, found) != found)
-      iteration_text_ = fmt::format("the start of evaluation {}", found.evaluations);
-    if (std::exchange(are_packs_doubted_, false)) {
-      to_read_back_ = {needs_inputs ? folder_->inputs() : nullptr, folder_->end()};
-      std::erase(to_read_back_, nullptr);
-    }
-    go_on();
+    // Or a deposed leader could take its successor's entries for stale ones, and outrank them.
+    context_.recorder.then(lifetime_.bind([this, needs_inputs] { take_stock(needs_inputs); }));
   });
+}
+
+void JobCopy::take_stock(bool needs_inputs) {
+  is_doubted_ = false;
+  has_inputs_ = folder_->inputs() || !needs_inputs;
+  has_end_ = folder_->restores_end();
+  has_record_ = has_end_ || folder_->restores_from_inputs();
+  has_stop_ = folder_->record().stop;
+  const bool reads_all = std::exchange(are_packs_doubted_, false);
+  if (reads_all) to_read_back_ = {needs_inputs ? folder_->inputs() : nullptr, folder_->end()};
+  const std::shared_ptr<const Entry> iteration = has_end_ ? nullptr : folder_->iteration();
+  const bool is_known = iteration && iteration->stamp.rank == iteration_;
+  if (!is_known) {
+    iteration_ = {Rank::Stage::progress};
+    iteration_text_.clear();
+  }
+  if (!end_ && (reads_all || !is_known)) to_read_back_.push_back(iteration);
+  std::erase(to_read_back_, nullptr);
+  go_on();
 }
 
 /// A damaged entry stays until another has replaced it, since its other pieces may be needed.
@@ -141,7 +170,12 @@ void JobCopy::read_back_next() {
   for (const PackedItem& item : entry->items) {
     for (const Extent& piece : item.pieces) read_bytes_ += piece.size;
   }
-  folder_->read_back(entry, [this, stamp = entry->stamp](const std::optional<ArchiveError>& error) {
+  folder_->read_back(entry, [this, entry](const std::optional<ArchiveError>& error) {
+    const Stamp& stamp = entry->stamp;
+    if (!error && stamp.rank.stage == Rank::Stage::progress) {
+      iteration_ = stamp.rank;
+      iteration_text_ = describe(entry->state, *folder_->shelf().job);
+    }
     if (!error) return go_on();
     spdlog::warn("job {} could not be read back from the archive: {}", id_, error->reason);
     if (error->is_of_object()) {
@@ -158,19 +192,21 @@ void JobCopy::read_back_next() {
 /// A job that is restored without its inputs is of little use, so they come first. But inputs that
 /// no node has must not keep the rest out of the archive for good.
 void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
-  StoredRecords records;
-  if (live != nullptr) {
-    records = {stored_as(keys::job, id_, record),
-               stored_as(keys::spec, id_, control::SpecRecord{live->job, live->demand})};
-  }
+  const std::optional<control::SpecRecord> spec = live != nullptr
+                                                      ? control::SpecRecord{live->job, live->demand}
+                                                      : spec_to_run_again(record, end_->job);
+  StoredRecords records{stored_as(keys::job, id_, record),
+                        spec ? stored_as(keys::spec, id_, *spec) : stored_as(keys::result, id_, *end_)};
   folder_->write(*folder_->shelf().job, 0, std::move(records),
                  [this](const Writer::Written& written) {
+                   if (has_met_another(written)) return go_on();
                    const bool may_be_lost =
                        written.error && written.error->kind == ArchiveError::Kind::cluster;
                    inputs_failures_ = may_be_lost ? inputs_failures_ + 1 : 0;
                    if (written.error && inputs_failures_ < tries_for_inputs) return stop(written);
                    inputs_error_ = written.error;
                    has_inputs_ = !written.error;
+                   has_record_ |= has_inputs_ && (!end_ || !folder_->has_any_end());
                    has_unread_packs_ |= has_inputs_;
                    go_on();
                  });
@@ -199,10 +235,19 @@ void JobCopy::write_end(const JobRecord& record) {
   if (record.has_result_record()) records.insert(stored_as(keys::result, id_, *end_));
   folder_->write(Outcome{.manifest = end_->outcome.manifest}, record.seconds, std::move(records),
                  [this](const Writer::Written& written) {
+                   if (has_met_another(written)) return go_on();
                    has_end_ = !written.error;
+                   has_record_ |= has_end_;
                    has_unread_packs_ |= has_end_;
                    stop(written);
                  });
+}
+
+/// A put that had timed out may have landed since the look, with any record.
+bool JobCopy::has_met_another(const Writer::Written& written) {
+  if (written.error || written.objects > 0) return false;
+  folder_.reset();
+  return true;
 }
 
 void JobCopy::stop(const Writer::Written& last) {

@@ -16,7 +16,7 @@ class JobCopy {
   void start();
   /// The next start takes nothing in the folder for granted.
   void doubt() { is_doubted_ = true; }
-  /// The next start also reads back the packs of the inputs and of the end, if it has any.
+  /// The next start also reads back the packs of the inputs, and of the end or the iteration.
   void doubt_packs();
   /// Whether, since the last call, it has written such packs or failed to read them back.
   bool take_has_unread_packs() { return std::exchange(has_unread_packs_, false); }
@@ -34,14 +34,17 @@ class JobCopy {
   std::optional<std::string> trouble() const;
 
  private:
+  bool lacks_record(const control::JobRecord& record) const;
   bool lacks_iteration(const placement::LiveJob& live);
   void go_on();
   void load_end(const control::JobRecord& record);
   void open_folder(const control::JobRecord& record, const placement::LiveJob* live);
+  void take_stock(bool needs_inputs);
   void read_back_next();
   void write_inputs(const control::JobRecord& record, const placement::LiveJob* live);
   void write_iteration(placement::LiveJob& live);
   void write_end(const control::JobRecord& record);
+  bool has_met_another(const Writer::Written& written);
   void stop(const Writer::Written& last);
 
   const ClusterContext& context_;
@@ -51,12 +54,16 @@ class JobCopy {
   // What the archive has.
   bool has_inputs_;
   bool has_end_;
+  bool has_record_;        ///< A restore would bring the job back, and with no other end.
+  bool has_stop_ = false;  ///< That record says so.
   Rank iteration_{Rank::Stage::progress};
   std::string iteration_text_;
   std::set<Stamp> damaged_;  ///< Entries that look sound, and whose packs are not.
   // The job's last save, and the start of its evaluation.
   std::pair<Epoch, std::uint32_t> seen_save_;
   Rank seen_iteration_;
+  /// A fit that was told to stop ends early, so what it saves from then on is not the job's.
+  bool is_save_the_jobs_ = false;
 
   std::optional<Duration> behind_since_;
   std::optional<ArchiveError> error_;  ///< Of the last try.

@@ -22,27 +22,30 @@ void JobFolder::look(Archive::Done done) { list(in_a_later_event(std::move(done)
 /// It lists again after each entry that it reads, since that may turn out to be unsound.
 void JobFolder::list(const Archive::Done& done) {
   const auto listed = [this, done](const Catalogue& found) {
-    if (const auto& inputs = found.inputs(); inputs && !inputs_) return read(*inputs, found, done);
+    if (const auto next = next_to_read(found)) return read(*next, found, done);
     const std::optional<Stamp> end = found.furthest(Rank::Stage::result);
-    if (end && !end_ && has_ended(record_.summary.state)) return read(*end, found, done);
-    iteration_ = found.furthest(Rank::Stage::progress);
-    writer_.emplace(shelf_, found, end ? end : iteration_);
+    writer_.emplace(shelf_, found, end ? end : found.furthest(Rank::Stage::progress));
     done({});
   };
   shelf_.list(listed, done);
 }
 
+std::optional<Stamp> JobFolder::next_to_read(const Catalogue& listed) const {
+  // The ends come first: an unfinished job's inputs must outrank them.
+  for (const auto stage : {Rank::Stage::result, Rank::Stage::inputs, Rank::Stage::progress}) {
+    const std::optional<Stamp> furthest = listed.furthest(stage);
+    if (furthest && !read_.contains(*furthest)) return furthest;
+  }
+  return std::nullopt;
+}
+
 void JobFolder::read(const Stamp& stamp, const Catalogue& listed, const Archive::Done& done) {
   const auto judge = [=, this](std::variant<Entry, ArchiveError> read) {
-    const bool is_end = stamp.rank.stage == Rank::Stage::result;
     const auto* error = std::get_if<ArchiveError>(&read);
     if (error != nullptr && !error->is_of_object()) return done(*error);
     if (error != nullptr) spdlog::warn("in the archive's {}, {}", shelf_.key, error->reason);
-    if (error != nullptr || (is_end && !is_the_records_end(std::get<Entry>(read)))) {
-      shelf_.unsound.insert(stamp);
-    } else {
-      (is_end ? end_ : inputs_) = std::make_shared<const Entry>(std::get<Entry>(std::move(read)));
-    }
+    read_.insert(stamp);
+    error != nullptr ? void(shelf_.unsound.insert(stamp)) : take(std::get<Entry>(std::move(read)));
     list(done);
   };
   shelf_.archive->get(stamp.entry_name(), {}, [=, this](const Bytes& object, const auto& error) {
@@ -54,12 +57,48 @@ void JobFolder::read(const Stamp& stamp, const Catalogue& listed, const Archive:
   });
 }
 
-/// No item's id is used twice, so equal ids mean equal pieces.
-bool JobFolder::is_the_records_end(const Entry& entry) const {
-  const std::string key = control::keys::of(control::keys::job, record_.summary.id);
-  if (!entry.records.contains(key)) return false;
-  const auto archived = control::from_record<control::JobRecord>({key, entry.records.at(key)});
-  return archived.summary.state == record_.summary.state && archived.outputs == record_.outputs;
+/// What must be written again is unsound for the writer, even if its pieces are of use.
+void JobFolder::take(Entry read) {
+  const auto entry = std::make_shared<const Entry>(std::move(read));
+  const Stamp& stamp = entry->stamp;
+  const bool is_live = !has_ended(record_.summary.state);
+  if (stamp.rank.stage == Rank::Stage::progress) {
+    iteration_ = entry;
+  } else if (stamp.rank.stage == Rank::Stage::inputs) {
+    // After a setback, a paused job may have got other cotangents.
+    const bool is_known = is_live || record_.has_result_record();
+    const bool fits = !is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs;
+    if (fits && !inputs_) inputs_ = entry;
+    if (!fits || (is_live && !restores_from_inputs())) shelf_.unsound.insert(stamp);
+  } else {
+    last_end_ = std::max(stamp, last_end_.value_or(stamp));
+    // No item's id is used twice, so equal ids mean equal pieces.
+    const auto archived = record_in(*entry, record_.summary.id);
+    const bool fits = archived && archived->summary.state == record_.summary.state &&
+                      archived->outputs == record_.outputs;
+    if (fits && (!end_ || stamp == last_end_)) end_ = entry;
+    if (!fits) shelf_.unsound.insert(stamp);
+    if (!fits && !entry->items.empty()) shelf_.spared.insert(stamp);
+  }
+  if (end_ && !restores_end()) {
+    for (const Stamp& one : read_) {
+      if (one.rank.stage == Rank::Stage::result) shelf_.unsound.insert(one);
+    }
+  }
+}
+
+bool JobFolder::restores_from_inputs() const {
+  const JobId id = record_.summary.id;
+  if (!inputs_ || (last_end_ && !outranks(*inputs_, *last_end_, id))) return false;
+  const std::optional<control::JobRecord> archived = record_in(*inputs_, id);
+  if (!archived || has_ended(record_.summary.state)) return archived.has_value();
+  return inputs_->records.contains(control::keys::of(control::keys::spec, id)) &&
+         archived->stop == record_.stop;
+}
+
+bool JobFolder::restores_end() const {
+  return end_ && end_->stamp == last_end_ &&
+         !(inputs_ && outranks(*inputs_, end_->stamp, record_.summary.id));
 }
 
 void JobFolder::write(State state, double job_seconds, StoredRecords records, Done done) {

@@ -1,6 +1,9 @@
 // One job's folder in a lasting cluster's archive. It has up to three kinds of entries: the inputs,
 // a fit's iterations, and the job's end. Pieces keep the names that they have on the cluster.
 //
+// Records that were set back may lead a job to several ends. A restore takes the last that was
+// written, unless the inputs outrank it. Each end that has arrays stays until the job is removed.
+//
 // It does one thing at a time. A callback may destroy it.
 #pragma once
 
@@ -15,14 +18,18 @@ class JobFolder {
   JobFolder(const ClusterContext& context, const control::JobRecord& record,
             std::shared_ptr<const Job> job);
 
-  /// Call it first. An entry counts only if it is sound, and all its packs are there. An end counts
-  /// only if it is the record's: records that were set back may have led to another.
+  /// Call it first. An entry counts only if it is sound, and all its packs are there. Inputs and an
+  /// end count only if they are the record's.
   void look(Archive::Done done);
   // What the look has found. Each may be null.
   const std::shared_ptr<const Entry>& inputs() const { return inputs_; }
   const std::shared_ptr<const Entry>& end() const { return end_; }
-  /// The furthest, by its name alone.
-  const std::optional<Stamp>& iteration() const { return iteration_; }
+  const std::shared_ptr<const Entry>& iteration() const { return iteration_; }
+  /// Whether a restore would take the record from the inputs, or from the end. If not, write them.
+  bool restores_from_inputs() const;
+  bool restores_end() const;
+  bool has_any_end() const { return last_end_.has_value(); }
+  const control::JobRecord& record() const { return record_; }
 
   using Done = std::function<void(const Writer::Written&)>;
   void write(State state, double job_seconds, StoredRecords records, Done done);
@@ -35,7 +42,8 @@ class JobFolder {
  private:
   void list(const Archive::Done& done);
   void read(const Stamp& stamp, const Catalogue& listed, const Archive::Done& done);
-  bool is_the_records_end(const Entry& entry) const;
+  std::optional<Stamp> next_to_read(const Catalogue& listed) const;
+  void take(Entry read);
   template <class F>
   auto in_a_later_event(F callback);
 
@@ -43,7 +51,9 @@ class JobFolder {
   Shelf shelf_;
   std::shared_ptr<const Entry> inputs_;
   std::shared_ptr<const Entry> end_;
-  std::optional<Stamp> iteration_;
+  std::shared_ptr<const Entry> iteration_;
+  std::optional<Stamp> last_end_;  ///< That is sound, whether or not it is the record's.
+  std::set<Stamp> read_;
   std::optional<Writer> writer_;
   std::shared_ptr<void> errands_;
   Lifetime lifetime_;

@@ -1,12 +1,17 @@
 #include "archive/cluster/layout.hpp"
 
+#include <bit>
 #include <charconv>
 #include <sstream>
 
-#include "archive/entry.hpp"
 #include "base/codec.hpp"
 
 namespace adhex::archive {
+namespace {
+
+constexpr JobId ids_in_a_sum = 64;
+
+}  // namespace
 
 std::string jobs_key(std::uint64_t life) { return fmt::format("{}/{:016x}", cluster_key, life); }
 
@@ -21,6 +26,18 @@ JobId job_in(const std::string& folder) {
   std::from_chars(folder.data(), folder.data() + folder.size(), id);
   const std::string start = fmt::format("{:012}-", id);
   return folder.starts_with(start) && folder.size() == start.size() + 16 ? id : 0;
+}
+
+std::optional<control::JobRecord> record_in(const Entry& entry, JobId id) {
+  const auto found = entry.records.find(control::keys::of(control::keys::job, id));
+  if (found == entry.records.end()) return std::nullopt;
+  return control::from_record<control::JobRecord>({found->first, found->second});
+}
+
+bool outranks(const Entry& inputs, const Stamp& end, JobId id) {
+  const std::optional<control::JobRecord> record = record_in(inputs, id);
+  return record && !has_ended(record->summary.state) &&
+         inputs.stamp.writer.generation > end.writer.generation;
 }
 
 std::string HeadName::text() const {
@@ -52,6 +69,20 @@ void JobIds::append(JobId id) {
 bool JobIds::contains(JobId id) const {
   const auto range = std::ranges::lower_bound(ranges, id, {}, &std::pair<JobId, JobId>::second);
   return range != ranges.end() && range->first < id;
+}
+
+void EndSums::add(const control::JobRecord& record) {
+  const JobSummary& job = record.summary;
+  std::uint64_t hash = checksum(record.token).low;
+  for (const std::uint64_t word : {job.id, static_cast<std::uint64_t>(job.state),
+                                   std::uint64_t{record.epoch}, std::bit_cast<std::uint64_t>(record.seconds)})
+    hash = mix(hash + word);
+  sums[job.id / ids_in_a_sum] += hash;
+}
+
+bool EndSums::agree_on(JobId id, const EndSums& other) const {
+  const JobId run = id / ids_in_a_sum;
+  return sums.contains(run) && other.sums.contains(run) && sums.at(run) == other.sums.at(run);
 }
 
 std::vector<Bytes> to_object(const Head& head) { return wrap(encode(head)); }

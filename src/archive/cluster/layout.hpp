@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "archive/entry.hpp"
 #include "control/stored.hpp"
 
 namespace adhex::archive {
@@ -18,6 +19,11 @@ std::string jobs_key(std::uint64_t life);
 std::string folder_of(const control::JobRecord& record);
 /// 0 for a name that adhex did not make.
 JobId job_in(const std::string& folder);
+
+/// Release 0.4.0 wrote none with the inputs of a job that had ended.
+std::optional<control::JobRecord> record_in(const Entry& entry, JobId id);
+/// Whether the job was unfinished again after this end, since the records had been set back.
+bool outranks(const Entry& inputs, const Stamp& end, JobId id);
 
 struct HeadName {
   std::uint64_t term = 0;  ///< Of the leader that wrote it.
@@ -42,6 +48,17 @@ struct JobIds {
   bool contains(JobId id) const;
 };
 
+/// Tells whether some jobs have the same ends in other records. To keep heads small, it has one sum
+/// for each run of ids.
+struct EndSums {
+  std::map<JobId, std::uint64_t> sums;
+  ADHEX_FIELDS(sums)
+
+  void add(const control::JobRecord& record);
+  /// It may be false for another job's sake.
+  bool agree_on(JobId id, const EndSums& other) const;
+};
+
 struct Head {
   ClusterLife life;
   JobId last_id = 0;
@@ -50,7 +67,8 @@ struct Head {
   control::ForgottenRecord forgotten;
   std::vector<std::string> addresses;  ///< Of some nodes that were up, by which it can be found.
   std::set<std::string> strangers;     ///< See Sweeper::strangers().
-  ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses, strangers)
+  EndSums ends;                        ///< Of the `complete` jobs.
+  ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses, strangers, ends)
 
   /// Whether its records have got past this id, and not by a setback.
   bool has_given(JobId id) const {

@@ -74,7 +74,8 @@ void Recall::unpack_lacking() {
   if (!std::exchange(lacks_computed_, false)) return end();
   if (folder.end()) return folder.unpack(folder.end(), go_on);
   const LiveJob* live = context_.find_live(id_);
-  if (live == nullptr || !folder.iteration() || folder.iteration() == wish_.tried) return end();
+  if (live == nullptr || !folder.iteration() || folder.iteration()->stamp == wish_.tried)
+    return end();
   Shelf& shelf = folder.shelf();
   shelf.takes =
       live->job.problem.upgraded ? Shelf::Takes::earlier_iterations : Shelf::Takes::iterations;
@@ -84,7 +85,7 @@ void Recall::unpack_lacking() {
 /// The fit's own last save is held if it is further, in case its holders return.
 void Recall::take_up(const Restorer::Restored& restored) {
   for (const std::string& warning : restored.warnings) spdlog::warn("job {}: {}", id_, warning);
-  if (!restored.error && !restored.state) wish_.tried = folder_.value().iteration();
+  if (!restored.error && !restored.state) wish_.tried = folder_.value().iteration()->stamp;
   end(restored.error);
   LiveJob* live = context_.find_live(id_);
   if (live == nullptr || restored.last_epoch == 0) return;
