@@ -152,6 +152,26 @@ std::optional<Copy> served_records(const os::ClusterConfig& cluster, const Folde
                              : std::nullopt;
 }
 
+/// Those that the node serves, or else its copy, unless something that it has not read may be
+/// later.
+std::optional<Copy> present_records(const os::ClusterConfig& cluster, const Folder& folder) {
+  if (std::optional<Copy> served = served_records(cluster, folder)) return served;
+  if (!folder.members().empty() || folder.read().damaged) return std::nullopt;
+  return read_copy(folder.own_file("copy"));
+}
+
+bool has_had_a_job(const Copy& copy) {
+  JobId last_id = 0;
+  control::ForgottenRecord forgotten;
+  for (const auto& [key, value] : copy.records) {
+    if (key.starts_with(control::keys::job)) return true;
+    if (key == control::keys::count) last_id = control::from_record<JobId>({key, value});
+    if (key == control::keys::forgotten)
+      forgotten = control::from_record<control::ForgottenRecord>({key, value});
+  }
+  return !forgotten.is_all_skipped(last_id);
+}
+
 Setback order_restore(const Folder& folder, Copy copy, bool assume_ours, bool holds_life) {
   const Descriptor lock = exclude_other_commands(folder);
   write_copy(folder.file("draft"), copy);
@@ -187,10 +207,9 @@ Setback restore(const fs::path& data, const fs::path& backup, bool assume_ours) 
 
 Setback restore(const os::ClusterConfig& cluster, const fs::path& data, Copy archived) {
   const Folder folder = folder_of_node(data);
-  const std::optional<Copy> present = served_records(cluster, folder);
-  const bool is_unused = present && std::ranges::none_of(present->records, [](const auto& record) {
-                           return record.first == control::keys::count;
-                         });
+  const bool is_ours = archived.roster.belongs_to(folder.read_line().known.cluster_life);
+  const std::optional<Copy> present = is_ours ? std::nullopt : present_records(cluster, folder);
+  const bool is_unused = present && !has_had_a_job(*present);
   archived.cluster = cluster.id;
   archived.roster.past.has_unsaved = true;  // So they never give way to records without a job.
   return order_restore(folder, std::move(archived), is_unused, is_unused);

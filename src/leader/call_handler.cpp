@@ -362,6 +362,8 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Status& call) {
 }
 
 CallHandler::Served CallHandler::serve(Open& open, const jobs::GetCluster& /*call*/) const {
+  if (context_.cluster_archive && context_.cluster_archive->awaits_first_look())
+    return jobs::Unavailable{"the leader is still reading the archive"};
   ClusterStatus status = context_.status_builder.cluster(open.user);
   if (context_.cluster_archive) context_.cluster_archive->describe(status);
   return status;
@@ -425,6 +427,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
   if (call.action == Action::remove) {
     if (!job_table.released(summary))
       bad_input("job {} is not released, so it can't be removed", call.id);
+    if (context_.cluster_archive) context_.cluster_archive->note_removal(record);
     job_table.remove(call.id);
     return summary;
   }

@@ -101,7 +101,7 @@ class Leader::Parts {
     for (const auto& [id, live] : job_table_.live()) {
       if (!job_table_.unread().contains(id)) archiver_.adopt(id);
     }
-    if (!context_.settings.archive.empty()) open_archive();
+    if (!context_.settings.archive.empty()) open_archive(records);
     lost_results_.look_at_all_soon();
     changed();
   }
@@ -157,11 +157,14 @@ class Leader::Parts {
     return {host_, members_, job_table_, epochs_, [this] { changed(); }};
   }
 
-  void open_archive() {
+  void open_archive(const std::vector<Record>& records) {
     archive::ClusterArchive& archive = cluster_archive_.emplace(
         archive::ClusterContext{archive_surroundings(), context_.settings.archive, recorder_,
                                 publisher_, context_.services, results_, archiver_.couriers()},
         detector_.stamp().term);
+    for (const Record& record : records) {
+      if (record.key.starts_with(keys::removal)) archive.load(record);
+    }
     lost_results_.recall_by([&archive](JobId id, const std::function<void(bool)>& done) {
       archive.recall(id, [done](const std::optional<ArchiveError>& error) { done(!error); });
     });
@@ -296,6 +299,8 @@ void Leader::read(std::vector<Record> records) {
         control::from_record<control::NodeRecord>(record);
       } else if (record.key == keys::life) {
         control::from_record<ClusterLife>(record);
+      } else if (record.key.starts_with(keys::removal)) {
+        control::from_record<Bytes>(record);
       } else {
         return job_table_.load(record);
       }

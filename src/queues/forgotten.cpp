@@ -71,6 +71,13 @@ void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms)
 
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }
 
+void Forgotten::name(const std::set<JobId>& ids) {
+  if (ids.empty()) return;
+  recorded_.naming.insert(ids.begin(), ids.end());
+  noticed_.insert(ids.begin(), ids.end());
+  recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
+}
+
 void Forgotten::remove(JobId id) {
   recorded_.removed.insert(id);
   recorded_.naming.erase(id);

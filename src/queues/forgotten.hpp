@@ -34,6 +34,8 @@ class Forgotten {
   const control::ForgottenRecord& recorded() const { return recorded_; }
   /// Whether a setback is known to have brought this job back after its inputs were given up.
   bool was_removed(JobId id) const { return recorded_.removed.contains(id); }
+  /// These jobs, which are not kept, are forgotten from now on.
+  void name(const std::set<JobId>& ids);
   void remove(JobId id);
   /// An incomplete job holds back no input any more.
   void give_up_inputs(JobId id);

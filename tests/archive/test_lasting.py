@@ -76,6 +76,29 @@ def test_jobs_outlive_every_machine_twice(place, fit, job, tmp_path):
         assert int(cluster.submit(job)) > int(again) + 1_000_000
 
 
+@pytest.mark.parametrize("accepts_loss", [True, False])
+def test_a_new_cluster_that_lost_its_keepers_can_still_restore(accepts_loss, job, tmp_path):
+    with with_archive(tmp_path / "c", tmp_path / "archive", nodes=1) as cluster:
+        made = cluster.submit(job)
+        digest = cluster.result(made, tmp_path / "before")["digest"]
+        catch_up(cluster)
+    with with_archive(tmp_path / "d", tmp_path / "archive") as cluster:
+        wait_until(lambda: len(cluster.json("status")["keepers"]) == 3)
+        cluster.cut_power()
+        for node in "n1", "n2":
+            shutil.rmtree(cluster.data(node))
+        for node in cluster.nodes:
+            cluster.restart(node)
+        wait_until(
+            lambda: "too much is lost" in cluster.run("status", "--timeout", 3, code=1).stderr
+        )
+        if accepts_loss:
+            cluster.run("records", "accept-loss", "--data", cluster.data("n0"))
+            wait_until(lambda: "no job is taken" in cluster.run("status").stdout)
+        cluster.run("records", "restore", "--archive", "--data", cluster.data("n0"))
+        assert cluster.result(made, tmp_path / "after")["digest"] == digest
+
+
 def test_restores_whose_clusters_wrote_nothing_give_out_other_ids(job, tmp_path):
     archive = tmp_path / "archive"
     with with_archive(tmp_path / "c", archive, nodes=1) as cluster:

@@ -95,9 +95,10 @@ struct Fleet {
   ClusterStatus status() { return ask(jobs::GetCluster{}); }
   std::string has(JobId id) { return ask(jobs::Status{id}).archive.value().has; }
   void catch_up() {
-    const auto is_behind = [this] { return status().archive.value().jobs_behind > 0; };
-    for (int tries = 0; tries < 600 && is_behind(); ++tries) world.run_for(500ms);
-    EXPECT_FALSE(is_behind()) << testing::PrintToString(status().warnings);
+    for (int tries = 0; status().archive.value().jobs_behind > 0; ++tries) {
+      ASSERT_LT(tries, 600) << testing::PrintToString(status().warnings);
+      world.run_for(500ms);
+    }
   }
   /// Every node restarts, without the files whose names have `word`.
   void lose_all_copies(std::string_view word) {
@@ -238,6 +239,13 @@ TEST_F(ClusterArchives, AnEmptySuccessorTakesNoJobAndChangesNothing) {
   EXPECT_THAT(next.status().warnings, Contains(HasSubstr("records restore --archive")));
   for (const auto& [key, folder] : archive.folders)
     EXPECT_EQ(folder, before.contains(key) ? before.at(key) : SimArchive::Objects());
+}
+
+TEST_F(ClusterArchives, AnEmptySuccessorsFirstStatusAsksForTheRestore) {
+  lose_a_fleet();
+  archive.delay = 500ms;
+  Fleet next(2, archive);
+  EXPECT_THAT(next.status().warnings, Contains(HasSubstr("records restore --archive")));
 }
 
 TEST_F(ClusterArchives, ARestoredFitWaitsForAnArchiveThatFails) {
@@ -579,6 +587,124 @@ TEST_F(ClusterArchives, ARestoreGivesThePresentEndAndNoOtherEndFreesAResult) {
     fleet.set_back(done, is_known);
     fleet.catch_up();
     EXPECT_EQ(archived_record(2).summary.state, JobState::done);
+  }
+}
+
+TEST_F(ClusterArchives, OnlyAJobsOwnRemovalFreesItsFolder) {
+  for (const bool is_removed_unseen : {false, true}) {
+    archive.folders.clear();
+    Fleet fleet(1, archive);
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    fleet.catch_up();
+    fleet.world.run_for(10s);
+    const auto before = objects(1);
+    // Old disks have given its id to another job, while they had no archive.
+    std::vector<Record> records = fleet.back_up();
+    const auto job =
+        std::ranges::find(records, control::keys::of(control::keys::job, 1), &Record::key);
+    auto other = control::from_record<control::JobRecord>(*job);
+    other.token = "other";
+    is_removed_unseen ? void(records.erase(job)) : void(*job = control::to_record(job->key, other));
+    fleet.set_back(records, false);
+    fleet.world.run_for(1min);
+    if (!is_removed_unseen) fleet.ask(jobs::ChangeJob{1, Action::remove});
+    for (int leaders = 0; leaders < 2; ++leaders) {
+      fleet.set_back(fleet.back_up(), false);
+      fleet.world.run_for(2min);
+    }
+    EXPECT_EQ(objects(1), before);
+    const archive::Head head = archive::latest_head(archive).value();
+    EXPECT_EQ(head.forgotten.contains(1), is_removed_unseen);
+    EXPECT_EQ(fleet.status().warnings.size(), is_removed_unseen ? 0U : 1U);
+  }
+}
+
+TEST_F(ClusterArchives, ALaterLeaderFreesWhatWasRemovedWhileItHung) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "first"));
+  fleet.finish(fleet.submit(JobKind::gradient, "second"));
+  fleet.catch_up();
+  archive.hangs = true;
+  for (const JobId id : {1, 2}) {
+    fleet.ask(jobs::ChangeJob{id, Action::remove});
+    fleet.set_back(fleet.back_up(), false);
+  }
+  archive.hangs = false;
+  fleet.world.run_for(2min);
+  EXPECT_THAT(objects(0), IsEmpty());
+  EXPECT_THAT(fleet.cluster.quorum().table.load(control::keys::removal), IsEmpty());
+}
+
+TEST_F(ClusterArchives, AnEntryThatLandsLateDoesNotCountOnPacksThatAreBeingRemoved) {
+  Fleet fleet(1, archive);
+  SimArchive::Objects late;
+  archive.changed = [&] {
+    for (const auto& [folder, name] : objects(1, "result")) {
+      if (!name.ends_with(".entry") || archive.held_removals) continue;
+      late.insert(folder->extract(name));
+      archive.held_removals.emplace();
+    }
+  };
+  fleet.submit(JobKind::gradient, "gradient");
+  ASSERT_TRUE(fleet.world.run_until([&] { return !late.empty(); }, 10min));
+  fleet.world.run_for(200ms);
+  objects(1, "result").front().first->merge(late);
+  fleet.catch_up();
+  archive.changed = [] {};
+  for (const Callback& removal : archive.held_removals.value()) removal();
+  EXPECT_EQ(archived_record(1).summary.state, JobState::done);
+}
+
+TEST_F(ClusterArchives, AResultThatLacksAPackDoesNotStandInForIterations) {
+  {
+    Fleet fleet(1, archive);
+    fleet.finish(fleet.submit(JobKind::fit, "fit"));
+    fleet.catch_up();
+  }
+  for (const auto& [folder, name] : objects(1)) {
+    if (name.starts_with("progress") || (name.starts_with("result") && name.ends_with(".pack")))
+      folder->erase(name);
+  }
+  Fleet next(2, archive);
+  next.restore();
+  EXPECT_TRUE(next.world.run_until([&] { return archived_evaluations(1) > 0; }, 10min));
+}
+
+/// Jobs are stopped and cancelled, and the records go back and forth between backups.
+TEST_F(ClusterArchives, OnceItHasCaughtUpARestoreGivesThePresentRecords) {
+  const auto [first, last] = archive_seeds();
+  for (std::uint64_t seed = first; seed <= last && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    archive.folders.clear();
+    Fleet fleet(mix(seed), archive);
+    fleet.submit(JobKind::fit, "fit");
+    fleet.submit(JobKind::fit, "other");
+    fleet.world.run_for(5s);
+    std::vector<std::vector<Record>> backups{fleet.back_up()};
+    for (int step = 0; step < 10; ++step) {
+      archive.failing = random.one_of(std::array{0.0, 0.05});
+      const auto id = static_cast<JobId>(random.between(1, 2));
+      if (random.chance(0.5)) {
+        fleet.ask(jobs::ChangeJob{id, random.chance(0.5) ? Action::stop : Action::cancel});
+      } else {
+        backups.push_back(fleet.back_up());
+        fleet.set_back(backups[random.below(backups.size())]);
+      }
+      fleet.world.run_for(random.up_to(random.chance(0.5) ? 2s : 20s));
+      if (random.chance(0.5)) continue;
+      archive.failing = 0;
+      fleet.catch_up();
+      for (const Record& record : fleet.cluster.quorum().table.load(control::keys::job)) {
+        const auto present = control::from_record<control::JobRecord>(record);
+        const control::JobRecord archived = archived_record(present.summary.id);
+        const JobState state = present.summary.state;
+        if (fleet.status().archive.value().jobs_behind > 0) break;  // It has just ended.
+        EXPECT_EQ(archived.summary.state, has_ended(state) ? state : JobState::queued);
+        EXPECT_EQ(archived.outputs, present.outputs);
+        EXPECT_TRUE(has_ended(state) || archived.stop == present.stop);
+      }
+    }
   }
 }
 

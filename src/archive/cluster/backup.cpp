@@ -20,11 +20,12 @@ class FolderReader {
     if (end && !has_inputs_after(end->stamp)) return end->records;
     const std::optional<Entry> inputs = furthest(Rank::Stage::inputs, warnings);
     if (end && !(inputs && outranks(*inputs, end->stamp, id))) return end->records;
-    if (!inputs || inputs->records.empty()) return end_without_packs_;
+    const std::optional<control::JobRecord> record = inputs ? record_in(*inputs, id) : std::nullopt;
+    if (!inputs || !record || (has_ended(record->summary.state) && !end_without_packs_.empty()))
+      return end_without_packs_;
     StoredRecords found = inputs->records;
     if (found.contains(keys::of(keys::spec, id))) {
-      found[keys::of(keys::job, id)] =
-          control::to_record({}, queued(record_in(*inputs, id).value())).value;
+      found[keys::of(keys::job, id)] = control::to_record({}, queued(*record)).value;
     }
     return found;
   }
@@ -59,7 +60,8 @@ class FolderReader {
       if (!error.is_of_object()) bad_input("{}", error.reason);
       warnings.push_back(fmt::format("in {}, {}", key_, error.reason));
       unsound_.insert(*stamp);
-      if (stage == Rank::Stage::result && error.kind == ArchiveError::Kind::missing)
+      if (stage == Rank::Stage::result && error.kind == ArchiveError::Kind::missing &&
+          end_without_packs_.empty())
         end_without_packs_ = std::get<Entry>(from_object(object, key_, *stamp)).records;
     }
   }
@@ -68,7 +70,7 @@ class FolderReader {
   std::string key_;
   std::vector<std::string> names_;
   std::set<Stamp> unsound_;
-  /// For a job whose inputs have no records. With these, its user can still rerun it.
+  /// For a job that ended before its inputs were archived. With these, its user can still rerun it.
   StoredRecords end_without_packs_;
 };
 

@@ -55,9 +55,15 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
     has_begun_ = false;
   }
   if (!heads_.is_shared()) return write_first(head);
+  // So that their warning ends soon after the operator has moved them.
+  if (!sweeper_.strangers().empty())
+    next_listing_ = std::min(next_listing_, context_.host.now() + most_between_heads);
   if (has_begun_ && context_.host.now() < next_listing_) {
     sweeper_.free(removed);  // Even if the head finds no room.
-    return heads_.write(head, std::bind_front(&ClusterArchive::end_round, this));
+    return heads_.write(head, [this, head](const std::optional<ArchiveError>& error) {
+      if (!error && heads_.is_established()) sweeper_.forget_removals_in(head);
+      end_round(error);
+    });
   }
   list_then([this] {
     if (const std::optional<Head> found = std::exchange(found_, std::nullopt)) begin_from(*found);
@@ -80,6 +86,7 @@ void ClusterArchive::write_first(Head head) {
 void ClusterArchive::begin_from(const Head& found) {
   const queues::JobTable& jobs = context_.job_table;
   const bool is_set_back = found.forgotten.ranges != jobs.forgotten().recorded().ranges;
+  sweeper_.begin_from(found);
   EndSums ends;
   for (const auto& [id, record] : jobs.kept()) {
     if (found.complete.contains(id)) ends.add(record);
@@ -198,9 +205,16 @@ std::optional<std::string> ClusterArchive::trouble() const {
 }
 
 std::optional<std::string> ClusterArchive::obstacle() const {
-  if (context_.job_table.last_id() > 0 || (heads_.is_established() && has_begun_))
-    return std::nullopt;
+  const queues::JobTable& jobs = context_.job_table;
+  const bool is_unused =
+      jobs.kept().empty() && jobs.forgotten().recorded().is_all_skipped(jobs.last_id());
+  if (!is_unused || (heads_.is_established() && has_begun_)) return std::nullopt;
   return "no job is taken yet, since " + trouble().value_or("the archive has not answered");
+}
+
+bool ClusterArchive::awaits_first_look() const {
+  return heads_.owner() == Heads::Owner::unknown && context_.host.now() < awaited_until_ &&
+         obstacle().has_value();
 }
 
 std::optional<std::string> ClusterArchive::obstacle_to_new_job() const {
@@ -231,6 +245,12 @@ void ClusterArchive::describe(ClusterStatus& status) {
     status.warnings.push_back("the archive can't be written, and jobs go on without it: " + *lag);
   } else if (const auto& error = sweeper_.error()) {
     status.warnings.push_back("the archive keeps what it should free: " + error->reason);
+  }
+  if (const auto& strangers = sweeper_.strangers(); !strangers.empty()) {
+    status.warnings.push_back(fmt::format(
+        "the archive has {} jobs whose ids were given again, such as {}. They are neither restored "
+        "nor freed; move their folders away, or delete them",
+        strangers.size(), context_.key_of(*strangers.begin())));
   }
   if (const auto failure = recaller_.trouble(0)) status.warnings.push_back(*failure);
   if (const auto failure = context_.couriers.trouble()) status.warnings.push_back(*failure);

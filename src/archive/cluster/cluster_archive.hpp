@@ -19,12 +19,17 @@ class ClusterArchive {
   /// Why the cluster may not speak of jobs yet, if that is so. One that has never had a job may be
   /// the empty successor of a lost cluster, and would give that one's ids to other jobs.
   std::optional<std::string> obstacle() const;
+  /// Whether such a cluster will know in a moment whose archive this is, which its status must say.
+  bool awaits_first_look() const;
   /// Why it may not give out an id, if that is so: the archive may have another job under it. A new
   /// leader waits only briefly for an archive that does not answer.
   std::optional<std::string> obstacle_to_new_job() const;
   /// Call it before a job gets its id. No leader can tell that all disks are old copies, so one
   /// that has not read the archive first skips the ids that it may have.
   void make_next_id_safe();
+  // See Sweeper.
+  void load(const Record& removal) { sweeper_.load(removal); }
+  void note_removal(const control::JobRecord& record) { sweeper_.note_removal(record); }
   void recall(JobId id, Archive::Done done) { recaller_.recall(id, std::move(done)); }
   void describe(ClusterStatus& status);
   void describe(JobStatus& status) const;

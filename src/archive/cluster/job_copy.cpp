@@ -60,7 +60,8 @@ bool JobCopy::is_due() {
   if ((is_urgent || has_iterated) && !behind_since_) behind_since_ = now;
   if (is_busy_ || pace_.rests(now) || context_.job_table.unread().contains(id_)) return false;
   if (record.attended && now - known_since_ < wait_with_attended_job) return false;
-  return is_urgent || is_doubted_ || (has_iterated && is_save_the_jobs_ && pace_.iteration_is_due(now));
+  return is_urgent || is_doubted_ ||
+         (has_iterated && is_save_the_jobs_ && pace_.iteration_is_due(now));
 }
 
 bool JobCopy::lacks_record(const JobRecord& record) const {
@@ -195,8 +196,9 @@ void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
   const std::optional<control::SpecRecord> spec = live != nullptr
                                                       ? control::SpecRecord{live->job, live->demand}
                                                       : spec_to_run_again(record, end_->job);
-  StoredRecords records{stored_as(keys::job, id_, record),
-                        spec ? stored_as(keys::spec, id_, *spec) : stored_as(keys::result, id_, *end_)};
+  StoredRecords records{
+      stored_as(keys::job, id_, record),
+      spec ? stored_as(keys::spec, id_, *spec) : stored_as(keys::result, id_, *end_)};
   folder_->write(*folder_->shelf().job, 0, std::move(records),
                  [this](const Writer::Written& written) {
                    if (has_met_another(written)) return go_on();
@@ -257,6 +259,7 @@ void JobCopy::stop(const Writer::Written& last) {
   if (error_) spdlog::warn("job {} could not be archived: {}", id_, error_->reason);
   if (!error_) behind_since_.reset();
   pace_.end_write(context_.host.now(), whole);
+  if (folder_) damaged_.merge(folder_->withdrawn());
   const LiveJob* live = context_.find_live(id_);
   if (live == nullptr || live->job.kind != JobKind::fit || !live->progress) folder_.reset();
   inputs_error_.reset();

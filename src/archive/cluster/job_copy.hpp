@@ -58,7 +58,7 @@ class JobCopy {
   bool has_stop_ = false;  ///< That record says so.
   Rank iteration_{Rank::Stage::progress};
   std::string iteration_text_;
-  std::set<Stamp> damaged_;  ///< Entries that look sound, and whose packs are not.
+  std::set<Stamp> damaged_;  ///< Entries that look sound, and whose packs are not, or may yet go.
   // The job's last save, and the start of its evaluation.
   std::pair<Epoch, std::uint32_t> seen_save_;
   Rank seen_iteration_;

@@ -106,6 +106,12 @@ void JobFolder::write(State state, double job_seconds, StoredRecords records, Do
                         std::move(records));
 }
 
+std::set<Stamp> JobFolder::withdrawn() const {
+  std::set<Stamp> stamps;
+  std::ranges::set_difference(shelf_.unsound, read_, std::inserter(stamps, stamps.end()));
+  return stamps;
+}
+
 void JobFolder::unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done) {
   errands_ = shelf_.read_packs(entry, false, in_a_later_event(std::move(done)));
 }

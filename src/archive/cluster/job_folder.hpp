@@ -33,6 +33,8 @@ class JobFolder {
 
   using Done = std::function<void(const Writer::Written&)>;
   void write(State state, double job_seconds, StoredRecords records, Done done);
+  /// The entries that its writes have given up. Their removal may take effect at any later time.
+  std::set<Stamp> withdrawn() const;
   /// Puts all sound pieces of the entry in the store.
   void unpack(const std::shared_ptr<const Entry>& entry, Archive::Done done);
   /// Has the nodes read the entry's pieces, and compare them with their hashes.

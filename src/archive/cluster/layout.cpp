@@ -74,8 +74,9 @@ bool JobIds::contains(JobId id) const {
 void EndSums::add(const control::JobRecord& record) {
   const JobSummary& job = record.summary;
   std::uint64_t hash = checksum(record.token).low;
-  for (const std::uint64_t word : {job.id, static_cast<std::uint64_t>(job.state),
-                                   std::uint64_t{record.epoch}, std::bit_cast<std::uint64_t>(record.seconds)})
+  for (const std::uint64_t word :
+       {job.id, static_cast<std::uint64_t>(job.state), std::uint64_t{record.epoch},
+        std::bit_cast<std::uint64_t>(record.seconds)})
     hash = mix(hash + word);
   sums[job.id / ids_in_a_sum] += hash;
 }

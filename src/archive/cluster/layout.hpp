@@ -70,6 +70,9 @@ struct Head {
   EndSums ends;                        ///< Of the `complete` jobs.
   ADHEX_FIELDS(life, last_id, kept, complete, forgotten, addresses, strangers, ends)
 
+  bool has_removed(JobId id) const {
+    return id <= last_id && !kept.contains(id) && !forgotten.contains(id);
+  }
   /// Whether its records have got past this id, and not by a setback.
   bool has_given(JobId id) const {
     return id <= last_id && (kept.contains(id) || forgotten.is_in_gap(id) ||

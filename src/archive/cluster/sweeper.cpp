@@ -4,9 +4,32 @@
 
 namespace adhex::archive {
 
+namespace keys = control::keys;
+
 Sweeper::Sweeper(const ClusterContext& context)
     : context_(context),
-      all_(context.open(context.location, jobs_key(context.publisher.life().id))) {}
+      all_(context.open(context.location, jobs_key(context.publisher.life().id))),
+      last_unlisted_(context.job_table.last_id()) {}
+
+void Sweeper::load(const Record& record) {
+  removals_[keys::id_in(record.key)] = control::from_record<Bytes>(record).view();
+}
+
+void Sweeper::note_removal(const control::JobRecord& record) {
+  const JobId id = record.summary.id;
+  if (id > last_unlisted_ && !has_folder(id)) return;
+  const std::string& folder = removals_[id] = folder_of(record);
+  context_.recorder.change(
+      {{control::to_record(keys::of(keys::removal, id), Bytes::copy(folder))}});
+}
+
+void Sweeper::forget_removals_in(const Head& head) {
+  std::erase_if(removals_, [&](const auto& removal) {
+    if (!head.has_removed(removal.first)) return false;
+    context_.recorder.change({{}, {keys::of(keys::removal, removal.first)}});
+    return true;
+  });
+}
 
 void Sweeper::list(Archive::Done done) {
   const auto listed = [this, before = folders_, done = std::move(done)](
@@ -14,17 +37,36 @@ void Sweeper::list(Archive::Done done) {
     if (error) return done(error);
     count_work(names.size() * 1us);
     for (const auto& folder : before) folders_.erase(folder);
-    strangers_.clear();
+    const std::set<std::string> strangers = std::exchange(strangers_, {});
+    last_unlisted_ = 0;
     for (const std::string& name : names) {
       const JobId id = job_in(name);
       if (id == 0) continue;
       const control::JobRecord* record = context_.find_record(id);
-      record == nullptr || folder_of(*record) == name ? add(name) : void(strangers_.insert(name));
+      const bool is_stranger =
+          record != nullptr ? folder_of(*record) != name : strangers.contains(name);
+      is_stranger ? void(strangers_.insert(name)) : add(name);
       if (record == nullptr) context_.job_table.forgotten().notice(id);
     }
     done({});
   };
   all_->list(listed);
+}
+
+void Sweeper::begin_from(const Head& found) {
+  for (const std::string& name : found.strangers) {
+    const JobId id = job_in(name);
+    if (context_.find_record(id) == nullptr && folders_.erase({id, name}) > 0)
+      strangers_.insert(name);
+  }
+  queues::Forgotten& forgotten = context_.job_table.forgotten();
+  std::set<JobId> unexplained;
+  for (const std::string& name : folders_of_removed()) {
+    const JobId id = job_in(name);
+    const bool is_named = removals_.contains(id) && removals_.at(id) == name;
+    if (!is_named && !found.has_removed(id) && !forgotten.was_removed(id)) unexplained.insert(id);
+  }
+  forgotten.name(unexplained);
 }
 
 bool Sweeper::has_folder(JobId id) const {

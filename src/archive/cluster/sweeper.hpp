@@ -1,4 +1,7 @@
 // Frees the folders of jobs that have been removed.
+//
+// That the records lack a job does not show that it was removed, since they may be an old copy. So
+// each removal is recorded with its folder's name, until a head says the same.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -9,14 +12,24 @@ class Sweeper {
  public:
   explicit Sweeper(const ClusterContext& context);
 
+  /// Takes a record of keys::removal.
+  void load(const Record& record);
+  /// Call it just before the job is removed.
+  void note_removal(const control::JobRecord& record);
+  /// Call it once the archive has this head.
+  void forget_removals_in(const Head& head);
+
   /// Learns which folders there are. A late write may have made one again, so repeat it now and
   /// then.
   void list(Archive::Done done);
+  /// Call it after the first listing beside this head, and before free(). A folder whose removal
+  /// nothing shows is then a forgotten job's.
+  void begin_from(const Head& found);
   void add(const std::string& folder) { folders_.emplace(job_in(folder), folder); }
   /// Strangers don't count.
   bool has_folder(JobId id) const;
-  /// The listed folders that have a kept job's id, and are another job's. Records that were rolled
-  /// back while the archive failed have given that id again.
+  /// The listed folders that have had a kept job's id, and are another job's. Records that were
+  /// rolled back, and had no archive, have given that id again. They are never freed.
   const std::set<std::string>& strangers() const { return strangers_; }
 
   /// A job that a setback of the records has forgotten is not among them, until it is removed too.
@@ -34,6 +47,8 @@ class Sweeper {
   std::unique_ptr<Archive> all_;
   std::set<std::pair<JobId, std::string>> folders_;
   std::set<std::string> strangers_;
+  std::map<JobId, std::string> removals_;
+  JobId last_unlisted_;  ///< Until the first listing, any job up to this one may have a folder.
   std::vector<std::string> doomed_;
   std::unique_ptr<Archive> freed_;
   std::optional<ArchiveError> error_;
