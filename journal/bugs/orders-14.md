@@ -1,9 +1,15 @@
-# orders-14: a disk from before a fresh start can hold up a restart after a `restore`
+# orders-14: an order that gave way made its disk count as damaged
 
-**Open.** Seed 20230 of `ForkFaults.WhatAnOrderDropsIsSetAside` found it. `status` names the fork, and the model serves once the operator has ended it.
+**Found** by seed 20230 of `ForkFaults.WhatAnOrderDropsIsSetAside`.
 
-**Seen.** A `restore` on n0 has just gained its second keeper when n0 gets a disk of the former cluster life. Two more orders follow, of which one fails and the other gives way. Nothing is then served for 1,000 s.
+**How it showed.** After a `restore`, n0 got a disk of the cluster's former life. Two more orders followed, and nothing was served for 1,000 s.
 
-**Cause.** Not found.
+**Cause.** n3 had just got a seat, but no copy yet. Its `accept-loss` gave way, and left it with a rival's copy. Any such copy counted as damage, so two of three disks were bad, and the restart said that too much was lost. The warning of a fork hid that.
 
-**Test.** `keepers/model_waits_for_a_former_disk`, which is expected to fail.
+**Fix.** An order lists every generation that its disk had held. If the present one is not among them, and it has no other save, it replaced nothing, and its disk counts as one that has got no copy yet (`replaced_nothing_of`).
+
+**Test.** `ForkFaults.AnOrderThatReplacedNoCopySpoilsNoDisk`, `RivalOrder.*`, and `keepers/model_waits_for_a_former_disk`.
+
+**Cost.** None.
+
+**Wrong guess.** That the former life mattered. Its disk counted as an empty one would have.

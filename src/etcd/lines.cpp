@@ -74,6 +74,34 @@ bool was_rolled_back(const Roster& line, const Roster& rival, const Reports& rep
   return has_leapt(rival, line) && !serves(line, reports) && 2 * gone >= line.voters();
 }
 
+/// A disk may hold a last write with no receipt, which may never have been confirmed. That is no
+/// save, if the records have since restarted from the best copy of those very voters.
+bool has_saves_beyond(const Roster& copy, const Roster& line) {
+  return std::ranges::any_of(copy.past.saves, [&](const auto& own) {
+    const LastSave theirs = last_save(line.past.saves, own.first);
+    const auto receipt = copy.past.receipts.find(own.first);
+    if (receipt != copy.past.receipts.end() && theirs.revision < receipt->second) return true;
+    return theirs.revision < own.second.revision && theirs.voters != own.second.voters;
+  });
+}
+
+bool has_order_unknown_to(const Roster& other, const Roster& line) {
+  return line.past.order != 0 && !has_mark(other, line.past.order);
+}
+
+/// An order lists such a write too. Only a generation that `rival` does not know of could have
+/// confirmed it since.
+bool lists_only_unconfirmed_writes(const Roster& line, const Roster& rival) {
+  const auto has_gone_past = [&](const auto& own) {
+    const auto theirs = rival.past.saves.find(own.first);
+    return theirs != rival.past.saves.end() &&
+           (theirs->second.revision >= own.second.revision ||
+            (own.first != rival.past.founder && theirs->second.voters != 0));
+  };
+  return has_order_unknown_to(rival, line) && rival.is_for_saving() &&
+         std::ranges::all_of(line.past.saves, has_gone_past) && !has_saves_beyond(line, rival);
+}
+
 /// Whether `line` loses nothing if `rival` replaces it. What older releases have saved is in a
 /// rival that has the marks of those saves, unless it took over an earlier generation of theirs.
 bool may_yield(const Roster& line, const Roster& rival) {
@@ -82,7 +110,9 @@ bool may_yield(const Roster& line, const Roster& rival) {
   const auto is_in_rival = [&](std::uint64_t mark) {
     return has_mark(rival, mark) || (mark == rival.cluster_life.id && !is_behind);
   };
-  return includes(rival.past.saves, line.past.saves) && !line.marks.empty() &&
+  const bool has_all_saves =
+      includes(rival.past.saves, line.past.saves) || lists_only_unconfirmed_writes(line, rival);
+  return has_all_saves && !line.marks.empty() &&
          std::ranges::all_of(line.past.saved_in, is_in_rival);
 }
 
@@ -105,7 +135,7 @@ bool is_given_up(const Roster& line, const Roster& rival, const Reports& reports
   if (cannot_restart && has_leapt(rival, line)) return true;
   const auto answers = [&](const Seat& seat) { return reports.contains(seat.node); };
   const auto is_known = [&](const auto& saved) { return rival.past.saves.contains(saved.first); };
-  const bool is_ordered = rival.past.order != 0 && !has_mark(line, rival.past.order) &&
+  const bool is_ordered = has_order_unknown_to(line, rival) &&
                           may_be_one_life(rival.cluster_life, line.cluster_life) &&
                           std::ranges::all_of(line.past.saves, is_known);
   return !is_held(line, rival, reports) &&
@@ -165,6 +195,13 @@ bool is_stray(const Report& report, const Roster& line, const Reports& reports) 
   return !may_yield(known, line) && !is_given_up(known, line, reports);
 }
 
+/// An order lists all that its disk had held. If it lacks the present generation of `line`, and
+/// has no other save, it has cost `line` no copy.
+bool replaced_nothing_of(const Roster& line, const Roster& copy) {
+  return has_order_unknown_to(line, copy) && line.is_for_saving() &&
+         !copy.past.saves.contains(line.past.founder) && may_yield(copy, line);
+}
+
 /// Whether the node has given up that copy, or may do so.
 bool is_left(const Roster& copy, const Roster& known) {
   return are_rivals(copy, known) && !is_ahead(copy, known);
@@ -182,17 +219,10 @@ Kin kin_of(const Roster& one, const Roster& other) {
   return includes(newer.past.saves, older.past.saves) ? kin : Kin::rival;
 }
 
-/// A disk may hold a last write with no receipt, which may never have been confirmed. That is no
-/// save, if the records have since restarted from the best copy of those very voters.
 bool is_ahead(const Roster& copy, const Roster& line) {
   if (!are_rivals(copy, line) || has_leapt(line, copy) || planted("forget-what-was-saved"))
     return false;
-  return std::ranges::any_of(copy.past.saves, [&](const auto& own) {
-    const LastSave theirs = last_save(line.past.saves, own.first);
-    const auto receipt = copy.past.receipts.find(own.first);
-    if (receipt != copy.past.receipts.end() && theirs.revision < receipt->second) return true;
-    return theirs.revision < own.second.revision && theirs.voters != own.second.voters;
-  });
+  return has_saves_beyond(copy, line);
 }
 
 bool is_later(const Roster& one, const Roster& other) {
@@ -248,8 +278,8 @@ Reports seen_from(const Roster& line, Reports reports) {
     }
     if (are_rivals(holding.entered, line)) holding.entered = {};
     if (holding.copy && are_rivals(*holding.copy, line)) {
+      holding.damaged |= !replaced_nothing_of(line, *holding.copy);
       holding.forget_copy();
-      holding.damaged = true;
     }
   }
   return reports;

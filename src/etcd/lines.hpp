@@ -47,7 +47,7 @@ bool follows(const Roster& known, const Line& line);
 /// One less than the fewest disks that hold a write.
 std::size_t bad_disks_survived(const Roster& roster);
 
-/// A rival's nodes become `apart`, and its copies count as damage.
+/// A rival's nodes become `apart`, and its copies count as damage if they may have replaced any.
 Reports seen_from(const Roster& line, Reports reports);
 
 std::vector<NodeName> followers_of(const Roster& line, const Reports& reports);

@@ -49,6 +49,15 @@ void check_loss(const Scene& scene) {
   }
 }
 
+std::vector<const Roster*> rosters_heard(const Override& order, const Reports& reports) {
+  std::vector<const Roster*> heard{&order.backup};
+  for (const auto& [node, report] : reports) {
+    heard.push_back(&report.holding.known);
+    if (report.holding.copy) heard.push_back(&*report.holding.copy);
+  }
+  return heard;
+}
+
 }  // namespace
 
 std::vector<NodeName> Scene::keepers() const {
@@ -57,11 +66,7 @@ std::vector<NodeName> Scene::keepers() const {
 }
 
 Saves Scene::saves(const Override& order) const {
-  std::vector<const Roster*> heard{&order.backup};
-  for (const auto& [node, report] : reports) {
-    heard.push_back(&report.holding.known);
-    if (report.holding.copy) heard.push_back(&*report.holding.copy);
-  }
+  const std::vector<const Roster*> heard = rosters_heard(order, reports);
   Saves all;
   for (const Roster* roster : heard) {
     for (const auto& [founder, last] : roster->past.saves) {
@@ -135,6 +140,10 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   past.order = self.life;
   past.ordered_at = order.given_at;
   past.saves = scene.saves(order);
+  for (const Roster* heard : rosters_heard(order, scene.reports)) {
+    for (const auto& [founder, revision] : heard->past.receipts)
+      past.receipts[founder] = std::max(past.receipts[founder], revision);
+  }
   past.has_unsaved |= order.backup.past.has_unsaved || (own.copy && own.copy->past.has_unsaved);
   for (const Roster* source : {&order.backup, &own.known}) {
     if (!source->seats.empty() && source->marks.empty())

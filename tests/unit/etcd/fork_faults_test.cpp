@@ -523,6 +523,16 @@ TEST(ForkFaults, NoOrderWaitsInVain) {
   EXPECT_EQ(Forks(626, Orders::restores).run(), "");
 }
 
+TEST(ForkFaults, AnOrderThatListsAnUnconfirmedWriteGivesWay) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_EQ(Forks(1228, Orders::restores, Twist::unnoted_orders).run(), "");
+}
+
+TEST(ForkFaults, AnOrderThatReplacedNoCopySpoilsNoDisk) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_EQ(Forks(20230, Orders::all).run(), "");
+}
+
 TEST(ForkFaults, FiveKeepersBearTwoBadDisks) {
   expect_all_seeds_to_hold(Orders::none, Twist::five_keepers);
 }
