@@ -12,4 +12,4 @@
 
 **Cost.** Up to 16 more offers for such a piece.
 
-**Left.** With more than 16 full disks, an offer may not reach those that hold the piece already, and then makes more than three copies. The tester saw up to 12 with this fix, and 5 without. Nothing was done about that.
+**Left.** With more than 16 full disks, a piece could get [too many copies](rooms-7.md).

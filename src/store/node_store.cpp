@@ -36,6 +36,7 @@ struct NodeStore::Parts {
         clients(host, store, leader) {
     local.watch_removals([this](const PieceId& id) {
       repair.forget(id);
+      replicator.forget(id);
       mender.forget(id);
     });
   }

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/planted.hpp"
@@ -43,6 +44,7 @@ struct Replicator::Attempt {
   std::size_t defects = 0;     ///< Refusals by members that were known to have one.
   std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
   std::vector<NodeName> full_of_pieces;
+  std::set<NodeName> further;  ///< These are asked however many disks were full.
   bool moved = false;
   bool elsewhere = false;
 
@@ -91,7 +93,7 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
     attempt->refusals.push_back(fmt::format("{}: it does not answer", member->name));
   }
   if (copies >= attempt->copies)
-    return std::exchange(attempt->done, {})({std::nullopt, attempt->confirmed, attempt->moved});
+    return finish(*attempt, {std::nullopt, attempt->confirmed, attempt->moved});
   if (attempt->confirmed.size() < attempt->machines.size()) return;
   if (copies < copies_needed(ring_.view()) && std::exchange(attempt->offer.spare, false)) {
     for (const NodeName& name : std::exchange(attempt->full_of_pieces, {}))
@@ -106,16 +108,34 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   ask_for_room(*attempt);
   const bool lacks_room =
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
-  std::exchange(attempt->done,
-                {})({shortage(copies, attempt->copies, ring_.zones(), attempt->refusals),
-                     attempt->confirmed, attempt->moved, lacks_room, attempt->silences > 0, false,
-                     copies + attempt->full_of_pieces.size() >= attempt->copies});
+  finish(*attempt, {shortage(copies, attempt->copies, ring_.zones(), attempt->refusals),
+                    attempt->confirmed, attempt->moved, lacks_room, attempt->silences > 0, false,
+                    copies + attempt->full_of_pieces.size() >= attempt->copies});
+}
+
+void Replicator::finish(Attempt& attempt, const Result& result) {
+  if (far_holders_.erase(attempt.offer.id) > 0 && !attempt.further.empty()) {
+    for (const Member& holder : result.holders) far_holders_[attempt.offer.id].insert(holder.name);
+  }
+  std::exchange(attempt.done, {})(result);
+}
+
+/// A stored piece may have copies behind any number of full disks. Asking them all would take too
+/// long, so each offer asks those that had it last time, and a few more by lot.
+void Replicator::look_further(Attempt& attempt) {
+  if (attempt.offer.enclosed || !attempt.further.empty()) return;
+  attempt.further = far_holders_[attempt.offer.id];
+  attempt.further.insert(host_.name());
+  const Ring::Order order(ring_, attempt.offer.id);
+  const std::size_t first = host_.random() % ring_.size();
+  for (std::size_t step = first; step < first + most_refusals; ++step)
+    attempt.further.insert(order[step % ring_.size()].name);
 }
 
 void Replicator::ask_for_room(const Attempt& attempt) {
   const bool has_enough = attempt.confirmed.size() >= copies_needed(ring_.view());
   if (has_enough || attempt.elsewhere || attempt.offer.worth != Worth::precious) return;
-  for (const NodeName& name : attempt.full_of_pieces) {
+  for (const NodeName& name : attempt.full_of_pieces | std::views::take(most_refusals)) {
     peers_.call(name, Ask{.life = ring_.view().life, .room_wanted = attempt.offer.size},
                 [](const auto& /*reply*/) {});
   }
@@ -157,7 +177,9 @@ const Member* Replicator::next_candidate(const Attempt& attempt,
     const bool is_silent = peers_.is_silent(member.name);
     const bool is_ready = !is_silent && !is_slow(member.name);
     if (is_ready && !repeats_zone) return &member;
-    if (member.defect == Defect::Kind::disk && attempt.defects >= most_refusals) continue;
+    if (member.defect == Defect::Kind::disk && attempt.defects >= most_refusals &&
+        !attempt.further.contains(member.name))
+      continue;
     const Member*& last_resort = is_ready ? in_used_zone : is_silent ? silent : slow;
     if (last_resort == nullptr) last_resort = &member;
   }
@@ -213,7 +235,8 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
       attempt->moved = attempt->moved || !reply->had;
     } else {
       if (!reply) ++attempt->silences;
-      if (member.defect == Defect::Kind::disk) ++attempt->defects;
+      if (member.defect == Defect::Kind::disk && ++attempt->defects == most_refusals)
+        look_further(*attempt);
       if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;
       if (reply && reply->full && !reply->taken) attempt->full_of_pieces.push_back(member.name);
       attempt->machines.erase(attempt->machines.find(member.machine));

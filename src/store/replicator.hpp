@@ -14,7 +14,7 @@ namespace adhex::store {
 inline std::size_t copies_needed(const View& view) { return view.single_machine ? 1 : 2; }
 
 /// A write tries every member, but only this many that are silent, and as many with defective
-/// disks.
+/// disks. See also look_further().
 inline constexpr std::size_t most_refusals = 16;
 
 class Replicator {
@@ -41,10 +41,14 @@ class Replicator {
   void replicate(Offer offer, std::size_t copies, Done done, First first = First::preferred);
   /// Has two machines confirm a piece that this node holds, and does not count its own copy.
   void replicate_elsewhere(Offer offer, Done done);
+  /// The piece is no longer held here.
+  void forget(const PieceId& id) { far_holders_.erase(id); }
 
  private:
   struct Attempt;
   void advance(const std::shared_ptr<Attempt>& attempt);
+  void finish(Attempt& attempt, const Result& result);
+  void look_further(Attempt& attempt);
   void ask_for_room(const Attempt& attempt);
   void recount(Attempt& attempt) const;
   /// `counted_on` are the machines that have confirmed, or are awaited.
@@ -58,6 +62,8 @@ class Replicator {
   Peers& peers_;
   const Ring& ring_;
   TransferTimer timer_;
+  /// Who last confirmed the pieces for which it had to look further.
+  std::map<PieceId, std::set<NodeName>> far_holders_;
   Lifetime lifetime_;
 };
 

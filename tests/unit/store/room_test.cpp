@@ -114,6 +114,29 @@ TEST(ThirdCopies, MakeWayForLastCopiesOnMoreFullDisksThanAWriteTries) {
   for (const PieceId& id : cluster.stored) EXPECT_GE(cluster.holders(id).size(), 2U);
 }
 
+// Each piece is on the three disks that it prefers least, which were the last to fill.
+TEST(ThirdCopies, AreFoundBehindMoreFullDisksThanAWriteTries) {
+  SmallDisks cluster("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN", 1);
+  const PieceId id = item_piece("n0");
+  const Names last = cluster.first(id, {37, 38, 39});
+  for (const auto& [name, store] : cluster.stores) {
+    if (!last.contains(name)) store->limit_to(0);
+  }
+  cluster.write(1, "n0");
+  cluster.world.run_for(10s);
+  ASSERT_EQ(cluster.holders(id), last);
+  for (Member& member : cluster.view.members) {
+    member.defect = Defect::Kind::disk;
+    ++member.incarnation;
+  }
+  cluster.stores.at("n0")->limit_to(30'000);
+  cluster.announce("n0", Member::State::up);
+  cluster.world.run_for(10min);
+  EXPECT_EQ(cluster.holders(id).size(), 3U);
+  for (const auto& [name, store] : cluster.stores)
+    EXPECT_EQ(store->shortfall().pieces + store->shortfall().without_room, 0U) << name;
+}
+
 TEST(ThirdCopies, StayWhileTwoDisksHaveRoom) {
   SmallDisks cluster("abc", 1);
   for (const char* name : {"n1", "n2"}) cluster.stores.at(name)->limit_to(UINT64_MAX);
