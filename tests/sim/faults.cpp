@@ -395,7 +395,19 @@ Callback Faults::drain(SimNode& node) {
   if (!is_replaceable(node)) return [] {};
   node.retiring = true;
   ++draining_;
-  retire_when_drained(node, false);
+  // The node's disk goes with it, and the audit excuses nothing that was on it.
+  const Callback retire = [this, &node] {
+    spdlog::info("{} is drained, and is thrown away", node.name());
+    cluster_.destroy(node);
+    --draining_;
+  };
+  const Callback drain_again = [=, this, &node] { when_drained(node.name(), false, retire); };
+  when_drained(node.name(), false, [=, this, &node] {
+    if (world_.random.chance(0.5)) return retire();
+    spdlog::info("{} is drained, and is resumed for a moment", node.name());
+    change_node(node.name(), jobs::ChangeNode::Action::resume,
+                [=, this] { world_.after(world_.random.up_to(300ms), drain_again); });
+  });
   return [this] { cluster_.start(cluster_.add_machine()); };
 }
 
@@ -424,20 +436,17 @@ Callback Faults::give_notice(SimNode& node) {
   return [this] { cluster_.start(cluster_.add_machine()); };
 }
 
-// The node's disk goes with it, and the audit excuses nothing that was on it.
-void Faults::retire_when_drained(SimNode& node, bool asked) {
-  operator_.ask(jobs::GetCluster{}, [=, this, &node](const ClusterStatus& status) {
-    const auto name = [](const NodeStatus& listed) { return listed.member.name; };
-    const auto listed = std::ranges::find(status.nodes, node.name(), name);
+void Faults::when_drained(const NodeName& name, bool asked, const Callback& drained) {
+  operator_.ask(jobs::GetCluster{}, [=, this](const ClusterStatus& status) {
+    const auto name_of = [](const NodeStatus& listed) { return listed.member.name; };
+    const auto listed = std::ranges::find(status.nodes, name, name_of);
     if (listed != status.nodes.end() && !asked) {
-      operator_.ask(jobs::ChangeNode{node.name(), jobs::ChangeNode::Action::drain},
-                    [this, &node](jobs::Done) { retire_when_drained(node, true); });
+      operator_.ask(jobs::ChangeNode{name, jobs::ChangeNode::Action::drain},
+                    [=, this](jobs::Done) { when_drained(name, true, drained); });
     } else if (listed != status.nodes.end() && listed->note.starts_with("drained")) {
-      spdlog::info("{} is drained, and is thrown away", node.name());
-      cluster_.destroy(node);
-      --draining_;
+      drained();
     } else {
-      world_.after(500ms, [=, this, &node] { retire_when_drained(node, asked); });
+      world_.after(500ms, [=, this] { when_drained(name, asked, drained); });
     }
   });
 }

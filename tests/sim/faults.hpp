@@ -75,7 +75,7 @@ class Faults {
   Callback drain(SimNode& node);
   Callback lose_zone(SimNode& node);
   Callback give_notice(SimNode& node);
-  void retire_when_drained(SimNode& node, bool asked);
+  void when_drained(const NodeName& name, bool asked, const Callback& drained);
 
   SimCluster& cluster_;
   World& world_;
