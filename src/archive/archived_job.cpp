@@ -10,6 +10,9 @@ using placement::LiveJob;
 
 namespace {
 
+/// For a mark, and for a job that is ending, which can't wait out a rest.
+constexpr Duration between_last_tries = 500ms;
+
 Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
   const ArchiveUse& use = around.job_table.kept().at(id).archive.value();
@@ -75,32 +78,43 @@ void ArchivedJob::look() {
   LiveJob* live = find_live();
   if (live == nullptr || !is_restored_) return;
   pace_.hear(live->standing.effort);
-  write_mark();
+  write_mark(*live);
+  if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live);
   if (!is_busy_) go_on(*live);
 }
 
 void ArchivedJob::distrust_steps(Epoch epoch) {
-  const LiveJob* live = find_live();
+  LiveJob* live = find_live();
   if (live == nullptr || !live->run.active || live->run.epoch != epoch) return;
   const Rank start = rank_of(live->progress.value_or(Progress()), live->job).evaluation_start();
   ++distrusts_;
-  unmarked_.insert(start);
+  // It is recorded with the end of the epoch.
+  live->run.unmarked.emplace(start.evaluations, start.coarse_runs);
+  inherited_ = std::min(inherited_, start);
   if (reached_ > start) {
     reached_ = start;
     reached_text_ = fmt::format("the start of evaluation {}", start.evaluations);
     around_.job_table.note_archived(id_, reached_text_, false);
   }
-  write_mark();
+  write_mark(*live);
 }
 
 /// It does not wait for a write that is under way, since the machines may be gone by its end.
-void ArchivedJob::write_mark() {
-  if (unmarked_.empty() || !writer_ || std::exchange(is_marking_, true)) return;
-  const Rank start = unmarked_.extract(unmarked_.begin()).value();
-  writer_->distrust(start, [this, start](const std::optional<ArchiveError>& error) {
+void ArchivedJob::write_mark(LiveJob& live) {
+  if (live.run.unmarked.empty() || !writer_ || is_marking_) return;
+  if (failing_since_ && around_.host.now() - failed_ < between_last_tries) return;
+  if (is_ending_ && !is_worth_trying()) return;
+  is_marking_ = true;
+  const auto evaluation = *live.run.unmarked.begin();
+  const Rank start{Rank::Stage::progress, evaluation.first, evaluation.second};
+  writer_->distrust(start, [this, evaluation,
+                            began = around_.host.now()](const std::optional<ArchiveError>& error) {
     is_marking_ = false;
-    if (!error) return;
-    unmarked_.insert(start);
+    if (!error) {
+      if (LiveJob* still_live = find_live()) still_live->run.unmarked.erase(evaluation);
+      return look();
+    }
+    note_failure(*error, began);
     warn(fmt::format(
         "a check has failed, and the archive's steps of that evaluation could not be marked as "
         "distrusted. Unless this run ends, remove {}/{} before the next: {}",
@@ -117,7 +131,10 @@ void ArchivedJob::go_on(LiveJob& live) {
     live.archiving.holds_result = false;
     return around_.epochs.show_if_copied(id_);
   }
-  if (writes && (is_ending_ || !pace_.rests(around_.host.now()))) {
+  const Duration now = around_.host.now();
+  if (is_ending_ && writes && failing_since_ && now - failed_ < between_last_tries) return;
+  if (!writer_ && !is_ending_ && !pace_.rests(now)) return start_writer();
+  if (writes && (is_ending_ || !pace_.rests(now))) {
     if (!writer_) return start_writer();
     if (live.outcome() && (has_inputs_ || error_)) return write(live, *live.outcome());
     // Inputs that fail must not keep a save from being tried: they may be what has no room.
@@ -129,6 +146,7 @@ void ArchivedJob::go_on(LiveJob& live) {
 }
 
 bool ArchivedJob::is_worth_trying() const {
+  if (failing_since_ && around_.host.now() - *failing_since_ < longest_passing_error) return true;
   const bool is_clusters_fault = error_ && error_->kind == ArchiveError::Kind::cluster;
   // A full archive may have been given room by the failure itself.
   const bool is_full = error_ && error_->kind == ArchiveError::Kind::full;
@@ -151,7 +169,7 @@ void ArchivedJob::park() {
 /// a fit's last iteration for its user.
 void ArchivedJob::go_on_parking(LiveJob& live) {
   if (live.run.active && live.move.is_ordered() && is_worth_trying()) return;
-  if (is_marking_) return;
+  if (is_marking_ || (writer_ && !live.run.unmarked.empty() && is_worth_trying())) return;
   const std::string has = reached_text_.empty() ? "nothing that it has computed" : reached_text_;
   if (!live.progress || !is_new(*live.progress)) {
     return around_.job_table.drop(id_, JobState::cancelled,
@@ -171,14 +189,19 @@ bool ArchivedJob::is_new(const Progress& save) const {
 
 std::optional<Progress> ArchivedJob::due_save(const LiveJob& live) const {
   const Duration now = around_.host.now();
-  const bool step_is_due = parks_ || pace_.step_is_due(now);
+  // With fewer than two machines no later save comes, and a temporary cluster is soon given up.
+  const bool is_last = !around_.members.single_machine() && around_.members.machines_up(2) < 2;
+  const bool step_is_due = parks_ || is_last || pace_.step_is_due(now);
   if (!live.progress || !(step_is_due || pace_.iteration_is_due(now))) return std::nullopt;
   const Rank rank = rank_of(*live.progress, live.job);
   if (!is_new(*live.progress)) return std::nullopt;
   // A step's checkpoints may be what a full archive has no room for.
   const bool has_new_iteration =
       live.job.kind == JobKind::fit && rank.evaluations > 0 && rank.evaluation_start() > reached_;
-  if (!rank.is_step() || (step_is_due && !(has_new_iteration && error_))) return live.progress;
+  // A mark that is still owed would cover this step too.
+  const bool awaits_mark = live.run.unmarked.contains({rank.evaluations, rank.coarse_runs});
+  if (!rank.is_step() || (step_is_due && !awaits_mark && !(has_new_iteration && error_)))
+    return live.progress;
   if (has_new_iteration) return saves::before_evaluation(*live.progress);
   return std::nullopt;
 }
@@ -189,12 +212,14 @@ void ArchivedJob::start_writer() {
       [this](const Catalogue& found) {
         is_busy_ = false;
         writer_.emplace(shelf_, found, origin_);
+        if (const auto furthest = found.furthest(Rank::Stage::progress); furthest && !restorer_)
+          inherited_ = found.trusted_rank(*furthest);
         look();
       },
-      [this](const ArchiveError& error) {
+      [this, began = around_.host.now()](const ArchiveError& error) {
         is_busy_ = false;
         pace_.end_write(around_.host.now(), {error});
-        note_failure(error);
+        note_failure(error, began);
         look();
       });
 }
@@ -207,7 +232,8 @@ void ArchivedJob::write(LiveJob& live, State state) {
     live.archiving.items = items_of(state);
     pace_.begin_write(around_.host.now());
   }
-  const auto done = [this, rank, text, distrusts = distrusts_](const Writer::Written& written) {
+  const auto done = [this, rank, text, distrusts = distrusts_,
+                     began = around_.host.now()](const Writer::Written& written) {
     is_busy_ = false;
     LiveJob* still_live = find_live();
     if (still_live == nullptr) return;
@@ -217,10 +243,14 @@ void ArchivedJob::write(LiveJob& live, State state) {
     const std::optional<std::string> flaw =
         written.untidy ? "the archive keeps what it should free: " + written.untidy->reason
                        : couriers_.trouble();
-    if (!written.error) has_warned_ = false;
+    if (!written.error) {
+      has_warned_ = false;
+      failing_since_.reset();
+      failures_in_ending_ = 0;
+    }
     if (!written.error && !std::exchange(has_flaw_, flaw.has_value()) && flaw) warn(*flaw);
     if (written.error) {
-      note_failure(*written.error);
+      note_failure(*written.error, began);
     } else if (rank.stage == Rank::Stage::inputs) {
       has_inputs_ = true;
     } else if (distrusts == distrusts_) {
@@ -253,9 +283,11 @@ void ArchivedJob::vouch_for(const Writer::Written& written,
   });
 }
 
-void ArchivedJob::note_failure(const ArchiveError& error) {
+void ArchivedJob::note_failure(const ArchiveError& error, Duration try_began) {
   spdlog::warn("job {} could not write to its archive: {}", id_, error.reason);
   error_ = error;
+  failing_since_ = failing_since_.value_or(try_began);
+  failed_ = around_.host.now();
   if (is_ending_) ++failures_in_ending_;
   if (pace_.is_news(error) && !std::exchange(has_warned_, true))
     warn("the archive can't be written, and the job goes on without it meanwhile: " + error.reason);

@@ -2,7 +2,7 @@
 // been read, has saves and the result written, and parks the job when it is told to end.
 //
 // The archive never votes: what is saved or released on the cluster does not depend on it. A result
-// only waits until one try to archive it has ended.
+// only waits for one try to archive it, and for as long as an error may be passing.
 #pragma once
 
 #include "archive/pace.hpp"
@@ -25,8 +25,12 @@ class ArchivedJob {
  private:
   placement::LiveJob* find_live() const { return around_.find_live(id_); }
   void take_up(Restorer::Restored restored);
+  /// Whether the archive has a state beyond all that the job has, as after a loss of many nodes.
+  bool is_behind(const placement::LiveJob& live) const;
+  void recall(placement::LiveJob& live);
+  void take_recalled(const Restorer::Restored& restored);
   void start_writer();
-  void write_mark();
+  void write_mark(placement::LiveJob& live);
   void go_on(placement::LiveJob& live);
   void go_on_parking(placement::LiveJob& live);
   std::optional<Progress> due_save(const placement::LiveJob& live) const;
@@ -35,7 +39,7 @@ class ArchivedJob {
   /// Calls `done`, with an error unless a second machine has seen the folder.
   void vouch_for(const Writer::Written& written,
                  const std::function<void(const Writer::Written&)>& done);
-  void note_failure(const ArchiveError& error);
+  void note_failure(const ArchiveError& error, Duration try_began);
   /// Whether the job's end should wait for another try.
   bool is_worth_trying() const;
   void warn(const std::string& warning) const;
@@ -48,6 +52,9 @@ class ArchivedJob {
   std::optional<Restorer> restorer_;
   std::optional<Shelf> earlier_shelf_;
   std::optional<Restorer> earlier_restorer_;
+  std::optional<Restorer> recaller_;
+  bool is_recalling_ = false;
+  std::map<Rank, int> recalls_;  ///< How often it has tried to bring back each state.
   std::optional<Writer> writer_;
   std::optional<Stamp> origin_;
   std::shared_ptr<void> witness_search_;
@@ -58,14 +65,16 @@ class ArchivedJob {
   bool has_result_ = false;
   bool is_ending_ = false;  ///< The job has a result, or is being parked.
   bool parks_ = false;
-  Rank reached_;                       ///< The archive is known to have come this far.
-  std::string reached_text_;           ///< Empty if it has no save.
+  Rank reached_;              ///< The archive is known to have come this far.
+  Rank inherited_;            ///< By its names, it had come this far under earlier leaders.
+  std::string reached_text_;  ///< Empty if it has no save.
   std::optional<ArchiveError> error_;  ///< Of the last try.
   bool has_warned_ = false;            ///< Since the last write that went well.
   bool has_flaw_ = false;              ///< That write gave cause for a warning all the same.
   int failures_in_ending_ = 0;
-  int distrusts_ = 0;        ///< So far.
-  std::set<Rank> unmarked_;  ///< Distrusted evaluations whose marks are not in the archive yet.
+  std::optional<Duration> failing_since_;
+  Duration failed_{};  ///< When the last try did.
+  int distrusts_ = 0;  ///< So far.
   bool is_marking_ = false;
 };
 

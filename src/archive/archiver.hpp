@@ -1,6 +1,7 @@
 // The leader's part of archiving, for all its jobs. docs/archive.md says what users see of it.
 //
-// Nothing of it is recorded. A new leader is a new writer, and begins with a listing.
+// Only the marks that a job owes are recorded. A new leader is a new writer, and begins with a
+// listing.
 #pragma once
 
 #include <map>

@@ -10,6 +10,9 @@ namespace adhex::archive {
 /// A lost node fails a write or two, and that is no news of the archive.
 inline constexpr int cluster_failures_borne = 4;
 
+/// An archive that has failed for less than this may only be throttling, or changing servers.
+inline constexpr Duration longest_passing_error = std::chrono::seconds(20);
+
 class Pace {
  public:
   Pace(Duration now, Duration period) : period_(period), began_(now) {}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/pace.hpp"
 #include "archive/rehome.hpp"
 #include "base/codec.hpp"
 #include "control/timing.hpp"
@@ -13,7 +14,7 @@ namespace {
 
 /// A node that is lost meanwhile is left out of the next try.
 constexpr int most_cluster_failures = 30;
-constexpr Duration pause_after_cluster_failure = 1s;
+constexpr Duration pause_after_failure = 1s;
 /// Another run may replace its entries faster than they can be read. This one then starts afresh.
 constexpr std::size_t most_rejected = 50;
 
@@ -52,15 +53,23 @@ Restorer::Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done, 
 }
 
 void Restorer::look() {
-  shelf_.list(std::bind_front(&Restorer::choose, this), std::bind_front(&Restorer::end, this));
+  try_began_ = shelf_.host.now();
+  shelf_.list(std::bind_front(&Restorer::choose, this), std::bind_front(&Restorer::try_again, this));
 }
 
 void Restorer::choose(const Catalogue& listed) {
+  // Some servers answer for a missing object as for a forbidden one.
+  for (const std::string& pack : std::exchange(packs_, {})) {
+    if (!listed.has(pack))
+      rejected_[candidate_] = {ArchiveError::Kind::missing, pack + " is missing"};
+  }
   std::set<Candidate> candidates;
   restored_.warnings.clear();
   for (const Stamp& stamp : listed.entries()) {
-    if (shelf_.takes == Shelf::Takes::all) candidates.insert({listed.trusted_rank(stamp), stamp});
-    if (shelf_.job->kind == JobKind::fit && stamp.rank.stage == Rank::Stage::progress)
+    const bool is_save = stamp.rank.stage == Rank::Stage::progress;
+    if (shelf_.takes == Shelf::Takes::all || (shelf_.takes == Shelf::Takes::saves && is_save))
+      candidates.insert({listed.trusted_rank(stamp), stamp});
+    if (shelf_.job->kind == JobKind::fit && is_save)
       candidates.insert({stamp.rank.evaluation_start(), stamp});
   }
   for (const auto& [candidate, error] : rejected_) {
@@ -71,6 +80,7 @@ void Restorer::choose(const Catalogue& listed) {
   // Without its evaluation, a step of any other job has nothing.
   if (shelf_.job->kind != JobKind::fit)
     std::erase_if(candidates, [](const Candidate& one) { return one.rank != one.stamp.rank; });
+  std::erase_if(candidates, [this](const Candidate& one) { return one.rank <= shelf_.beyond; });
   if (candidates.empty() || rejected_.size() >= most_rejected) return end();
   candidate_ = *candidates.rbegin();
   shelf_.archive->get(candidate_.stamp.entry_name(), {},
@@ -97,8 +107,11 @@ void Restorer::unpack(const Bytes& object) {
       const Rehoming rehoming(old, id, nodes, nonce, used);
       Plan plan{
           .state = rehoming.state(), .seconds = entry.seconds, .last_epoch = rehoming.last_epoch()};
-      for (auto& [node, share] : deal_out(entry, old, rehoming, *job))
+      for (auto& [node, share] : deal_out(entry, old, rehoming, *job)) {
+        for (const Unpack::Piece& piece : share.pieces)
+          plan.packs.insert(piece.stamp.pack_name(piece.extent.packer, piece.extent.part));
         plan.errands[node] = encode(Work(std::move(share)));
+      }
       return plan;
     } catch (const std::exception& error) {
       return {ArchiveError{ArchiveError::Kind::damaged, error.what()}};
@@ -112,6 +125,7 @@ void Restorer::unpack(const Bytes& object) {
 void Restorer::send_out(Plan plan) {
   if (plan.error) return handle(*plan.error);
   restored_.last_epoch = std::max(restored_.last_epoch, plan.last_epoch);
+  packs_ = std::move(plan.packs);
   errands_ = shelf_.couriers.send_all(shelf_.place(), std::move(plan.errands),
                                       [this, state = std::move(plan.state), seconds = plan.seconds](
                                           const auto& /*results*/, const auto& error) {
@@ -125,14 +139,19 @@ void Restorer::send_out(Plan plan) {
 }
 
 void Restorer::handle(const ArchiveError& error) {
+  if (!error.is_of_object()) return try_again(error);
+  rejected_[candidate_] = error;
+  look();
+}
+
+void Restorer::try_again(const ArchiveError& error) {
   using Kind = ArchiveError::Kind;
-  if (error.is_of_object()) {
-    rejected_[candidate_] = error;
-    return look();
-  }
-  if (error.kind != Kind::cluster || ++cluster_failures_ == most_cluster_failures)
+  if (error.kind != Kind::cluster && !failing_since_) failing_since_ = try_began_;
+  if (error.kind == Kind::cluster
+          ? ++cluster_failures_ == most_cluster_failures
+          : shelf_.host.now() - failing_since_.value() >= longest_passing_error)
     return end(error);
-  shelf_.host.after(pause_after_cluster_failure, lifetime_.bind([this] { look(); }));
+  shelf_.host.after(pause_after_failure, lifetime_.bind([this] { look(); }));
 }
 
 void Restorer::end(const std::optional<ArchiveError>& error) {

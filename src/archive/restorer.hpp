@@ -1,5 +1,5 @@
-// Brings the furthest sound state in a job's archive onto the cluster's disks, before the job
-// starts. From then on the job needs nothing of the archive, and recovers as any other does.
+// Brings the furthest sound state in a job's archive onto the cluster's disks.
+// From then on the job needs nothing of the archive, and recovers as any other does.
 #pragma once
 
 #include "archive/shelf.hpp"
@@ -37,6 +37,7 @@ class Restorer {
     double seconds = 0;
     Epoch last_epoch = 0;
     std::map<NodeName, Bytes> errands;
+    std::set<std::string> packs;
   };
 
   void look();
@@ -44,6 +45,7 @@ class Restorer {
   void unpack(const Bytes& object);
   void send_out(Plan plan);
   void handle(const ArchiveError& error);
+  void try_again(const ArchiveError& error);
   void end(const std::optional<ArchiveError>& error = {});
 
   Shelf& shelf_;
@@ -53,6 +55,9 @@ class Restorer {
   Restored restored_;
   Candidate candidate_;
   std::map<Candidate, ArchiveError> rejected_;
+  std::set<std::string> packs_;  ///< That the candidate needs, once they have been asked for.
+  Duration try_began_{};
+  std::optional<Duration> failing_since_;
   int cluster_failures_ = 0;
   std::shared_ptr<void> errands_;
   Lifetime lifetime_;

@@ -19,10 +19,12 @@ struct Shelf {
   /// What a job may go on from.
   enum class Takes : std::uint8_t {
     all,
+    saves,
     iterations,
     earlier_iterations,  ///< They may be of an earlier release, so a fit's trust begins again.
   };
   Takes takes = Takes::all;
+  Rank beyond;              ///< It goes on only from a state that is further.
   std::set<Stamp> unsound;  ///< The entries that this leader could not take up.
   std::set<Stamp> spared;   ///< Their objects stay, whatever replaces them.
   std::unique_ptr<Archive> archive = open_through(couriers, place());

@@ -130,9 +130,12 @@ struct RunRecord {
   std::vector<NodeName> crashed_on;  ///< In its own code, since it last got further.
   FailedChecks failed_checks;
   Epoch restored = 0;  ///< The pieces that it took from its archive name the epochs up to this one.
+  /// The evaluations in which a check has failed, until the job's own archive has a mark that says
+  /// so. Each is given as the first two numbers of an archive::Rank.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> unmarked;
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
                skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on,
-               failed_checks, restored)
+               failed_checks, restored, unmarked)
 
   Epoch last_used() const { return std::max({epoch, skipped, restored}); }
   /// Whether it has not run since the records were set back.

@@ -146,8 +146,8 @@ class RealArchive final : public Archive {
   void put(const std::string& name, std::vector<Bytes> parts, Done done) override {
     std::uint64_t size = 0;
     for (const Bytes& part : parts) size += part.size();
-    const auto work = [place = place_, name, parts = std::move(parts)](const Callback&) {
-      place.store->put(place.key, name, parts);
+    const auto work = [place = place_, name, parts = std::move(parts)](const Callback& advanced) {
+      place.store->put(place.key, name, parts, advanced);
     };
     operations_->run(place_, size, work, lifetime_.bind(std::move(done)));
   }
@@ -156,7 +156,9 @@ class RealArchive final : public Archive {
     const auto found = std::make_shared<Bytes>();
     operations_->run(
         place_, range.size == Range().size ? 0 : range.size,
-        [=, place = place_](const Callback&) { *found = place.store->get(place.key, name, range); },
+        [=, place = place_](const Callback& advanced) {
+          *found = place.store->get(place.key, name, range, advanced);
+        },
         lifetime_.bind([found, done = std::move(done)](const std::optional<ArchiveError>& error) {
           done(error ? Bytes() : *found, error);
         }));
@@ -237,7 +239,9 @@ std::vector<std::string> ArchiveReader::prepare(const std::string& key) const {
 }
 
 void ArchiveReader::mark(const std::string& key, const std::string& name) const {
-  wait_for([=](ObjectStore& store, const Callback&) { store.put(key, name, {}); }, false);
+  wait_for(
+      [=](ObjectStore& store, const Callback& advanced) { store.put(key, name, {}, advanced); },
+      false);
 }
 
 std::vector<std::string> ArchiveReader::list(const std::string& key) const {
@@ -248,7 +252,8 @@ std::vector<std::string> ArchiveReader::list(const std::string& key) const {
 
 Bytes ArchiveReader::get(const std::string& key, const std::string& name,
                          Archive::Range range) const {
-  return wait_for([=](ObjectStore& store, const Callback&) { return store.get(key, name, range); },
+  return wait_for([=](ObjectStore& store,
+                      const Callback& advanced) { return store.get(key, name, range, advanced); },
                   true, range.size == Archive::Range().size ? 0 : range.size);
 }
 

@@ -10,7 +10,8 @@
 
 namespace adhex::os {
 
-/// An operation has failed once it has taken this long, and a second more for each 256 KiB.
+/// An operation has failed once it has got no further for this long, and a second more for each 256
+/// KiB.
 inline constexpr Duration archive_patience = std::chrono::seconds(20);
 
 class RealHost;

@@ -33,17 +33,20 @@ class BucketStore final : public ObjectStore {
   void prepare(const std::string& /*key*/) override {}
   bool is_prepared(const std::string& /*key*/) override { return true; }
 
-  void put(const std::string& key, const std::string& name,
-           const std::vector<Bytes>& parts) override {
+  void put(const std::string& key, const std::string& name, const std::vector<Bytes>& parts,
+           const Callback& advanced) override {
     S3Client::Request request = request_for("PUT", key, name);
     request.body = parts;
+    request.advanced = advanced;
     body_of(client_.send(request), "write", request);
   }
 
-  Bytes get(const std::string& key, const std::string& name, Archive::Range range) override {
+  Bytes get(const std::string& key, const std::string& name, Archive::Range range,
+            const Callback& advanced) override {
     constexpr long part_of_object = 206;
     constexpr long beyond_object = 416;
     S3Client::Request request = request_for("GET", key, name);
+    request.advanced = advanced;
     if (range.size != Archive::Range().size) {
       request.headers = {fmt::format("Range: bytes={}-{}", range.first,
                                      range.first + std::max<std::uint64_t>(range.size, 1) - 1)};

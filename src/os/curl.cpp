@@ -58,4 +58,12 @@ Curl::Response Curl::perform(const std::function<bool()>& is_pointless) {
   return response;
 }
 
+curl_off_t Curl::moved_bytes() const {
+  curl_off_t sent = 0;
+  curl_off_t received = 0;
+  curl_easy_getinfo(handle_.get(), CURLINFO_SIZE_UPLOAD_T, &sent);
+  curl_easy_getinfo(handle_.get(), CURLINFO_SIZE_DOWNLOAD_T, &received);
+  return sent + received;
+}
+
 }  // namespace adhex::os

@@ -30,6 +30,8 @@ class Curl {
   };
   /// Blocks. It gives up once `is_pointless` says so, which it asks ten times a second.
   Response perform(const std::function<bool()>& is_pointless = {});
+  /// Of both bodies, so far.
+  curl_off_t moved_bytes() const;
 
  private:
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,

@@ -21,13 +21,14 @@ class FolderStore final : public ObjectStore {
     return ::access((root_ / first_folder_of(key)).c_str(), F_OK) == 0;
   }
 
-  void put(const std::string& key, const std::string& name,
-           const std::vector<Bytes>& parts) override {
+  void put(const std::string& key, const std::string& name, const std::vector<Bytes>& parts,
+           const Callback& /*advanced*/) override {
     if (comes_and_goes(key)) prepare(key);
     write_shared_file(root_ / key / name, parts);
   }
 
-  Bytes get(const std::string& key, const std::string& name, Archive::Range range) override {
+  Bytes get(const std::string& key, const std::string& name, Archive::Range range,
+            const Callback& /*advanced*/) override {
     return read_file(root_ / key / name, range.first, range.size);
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <random>
@@ -147,11 +148,19 @@ Curl::Response S3Client::send(const Request& request) {
   handle->set(CURLOPT_UPLOAD, request.method == "PUT" ? 1L : 0L);
   handle->set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   handle->set(CURLOPT_INFILESIZE_LARGE, size);
+  curl_off_t furthest = 0;
+  const auto watch = [&] {
+    if (const curl_off_t moved = handle->moved_bytes(); moved > furthest) {
+      furthest = moved;
+      request.advanced();
+    }
+    return false;
+  };
   const auto began = std::chrono::steady_clock::now();
   for (auto pause = 100ms;; pause = std::min(2 * pause, 1000ms)) {
     std::deque<Bytes> unsent(request.body.begin(), request.body.end());
     handle->set(CURLOPT_READDATA, &unsent);
-    Curl::Response response = handle->perform();
+    Curl::Response response = handle->perform(watch);
     if (std::chrono::steady_clock::now() - began < patience_with(response)) {
       // Nodes that were throttled together must not return together.
       std::this_thread::sleep_for(pause + pause * (std::random_device()() % 100) / 100);

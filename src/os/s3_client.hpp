@@ -35,6 +35,7 @@ class S3Client {
     std::map<std::string, std::string> query;
     std::vector<std::string> headers;
     std::vector<Bytes> body;
+    std::function<void()> advanced = [] {};  ///< It runs whenever the transfer has got further.
   };
   /// Blocks. It backs off and tries again while an error may be passing, and throws a Failure if
   /// there is no response, or a key is lacking.

@@ -1,6 +1,7 @@
 """A bucket's errors that pass, or that concern only one object, from a small server on loopback."""
 
 import threading
+import time
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
@@ -39,7 +40,11 @@ class Bucket(BaseHTTPRequestHandler):
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(body)
+        slow = self.server.slow_bytes if "result-" in self.path and ".entry" in self.path else 0
+        for first in range(0, slow, 20):
+            self.wfile.write(body[first : first + 20])
+            time.sleep(1)
+        self.wfile.write(body[slow:])
 
     def do_PUT(self):
         self.do_GET()
@@ -52,6 +57,7 @@ class Bucket(BaseHTTPRequestHandler):
 def bucket(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
         server.objects, server.fault = {}, lambda _method, _name: None
+        server.slow_bytes = 0
         url = f"http://127.0.0.1:{server.server_port}"
         for name, value in S3Server(None, url, None).environment.items():
             monkeypatch.setenv(name, value)
@@ -84,3 +90,9 @@ def test_a_new_fit_needs_nothing_of_another_job(bucket, job, tmp_path, error):
     old = set(bucket.objects)
     bucket.fault = lambda _method, name: error if name in old else None
     assert error[1] in run(write_job(tmp_path / "fit", kind="fit", iterations=1), tmp_path / "new")
+
+
+def test_a_transfer_that_advances_has_no_time_limit(bucket, job, tmp_path):
+    run(job, tmp_path / "first")
+    bucket.slow_bytes = 480
+    assert "taken from the archive: the result" in run(job, tmp_path / "again")

@@ -292,6 +292,42 @@ TEST_F(Archives, AFolderThatOnlyOneMachineSeesIsNotSaidToHaveTheJob) {
   }
 }
 
+TEST_F(Archives, AMissingPackIsKnownByTheListing) {
+  run_to(after(3));
+  const archive::Entry last = inspector.entry(inspector.catalogue().entries().front());
+  const std::string pack = *last.pack_names().rbegin();
+  inspector.objects().erase(pack);
+  archive.hides_absence = true;
+  Sitting next = sit();
+  EXPECT_EQ(next.finish(), undisturbed);
+  EXPECT_THAT(next.news().warnings, Contains(HasSubstr(pack)));
+  EXPECT_THAT(next.news().taken_up, HasSubstr("iteration"));
+}
+
+TEST_F(Archives, AnErrorThatPassesCostsNoStateAtEitherEnd) {
+  const auto fail_briefly = [&](Sitting& sitting) {
+    archive.failing = 1;
+    sitting.world.after(15s, [&] { archive.failing = 0; });
+  };
+  {
+    Sitting first = sit();
+    ASSERT_TRUE(first.run_until([&] { return inspector.furthest() >= after(1); }));
+    fail_briefly(first);
+    ASSERT_TRUE(first.run_until([&] { return !first.news().warnings.empty(); }));
+    EXPECT_EQ(first.park().state, JobState::cancelled);
+  }
+  Sitting next = sit({.seconds = 3});
+  fail_briefly(next);
+  ASSERT_TRUE(next.run_until([&] { return !next.news().taken_up.empty(); }));
+  archive.changed = [&] {
+    if (!inspector.objects().rbegin()->first.starts_with("result")) return;
+    fail_briefly(next);
+    next.world.after({}, [&] { archive.changed = [] {}; });
+  };
+  EXPECT_EQ(next.finish(), undisturbed);
+  EXPECT_EQ(next.news().has, "the result");
+}
+
 TEST_F(Archives, AnUpgradedFitTakesOnlyTheIterationAndLeavesTheEarlierFolderAlone) {
   {
     Sitting first = sit({.seconds = 600, .resources = {.save_every = 2}});
@@ -374,6 +410,54 @@ TEST_F(ArchivedGradient, ItIsParkedInItsReversePass) {
     EXPECT_EQ(next.finish(), undisturbed);
     EXPECT_EQ(next.errand.outcome().recoveries.at(0).saved.phase, Phase::reverse);
   }
+}
+
+TEST_F(ArchivedGradient, ItTakesFromItsArchiveWhatAllNodesHaveLost) {
+  Sitting sitting = sit({.seconds = 400, .resources = {.save_every = 2}});
+  ASSERT_TRUE(sitting.run_until(
+      [&] { return std::cmp_greater(inspector.furthest().steps, workload.job.problem.steps); }));
+  for (SimNode& node : sitting.cluster.nodes()) {
+    sitting.cluster.cut_power(node);
+    std::erase_if(node.host.disk().files, [&](const auto& file) {
+      if (file.first.find("input") != std::string::npos) return false;
+      sitting.audit.excuse(file.first, node.machine);
+      return true;
+    });
+  }
+  for (SimNode& node : sitting.cluster.nodes()) sitting.cluster.start(node);
+  EXPECT_EQ(sitting.finish(), undisturbed);
+  EXPECT_THAT(sitting.news().taken_up, HasSubstr("reverse step"));
+}
+
+TEST_F(ArchivedGradient, ItsSavedStepIsArchivedOnceOneMachineIsLeft) {
+  Sitting sitting =
+      sit({.machines = 2, .seconds = 4000, .period = 1h, .resources = {.save_every = 2}});
+  ASSERT_TRUE(sitting.run_until(
+      [&] { return sitting.errand.status().standing.saved.value_or(Position()).step > 0; }));
+  ASSERT_EQ(inspector.furthest(), Rank());
+  sitting.cluster.kill(sitting.cluster.nodes().back());
+  sitting.run_for(15s);
+  EXPECT_TRUE(inspector.furthest().is_step());
+}
+
+TEST_F(ArchivedGradient, ANewLeaderWritesTheMarkThatAFailedCheckOwes) {
+  Sitting sitting = sit({.machines = 4, .seconds = 400, .resources = {.save_every = 2}});
+  ASSERT_TRUE(sitting.run_until(
+      [&] { return std::cmp_greater(inspector.furthest().steps, workload.job.problem.steps); }));
+  archive.is_read_only = true;
+  const Stamp suspect = inspector.catalogue().entries().front();
+  bool has_failed = false;
+  sitting.observer = [&, audited = sitting.observer](const sweep::ComputedRound& round) {
+    audited(round);
+    if (!std::exchange(has_failed, true)) throw halo::Unsound("the sums differ");
+  };
+  ASSERT_TRUE(sitting.run_until([&] {
+    return testing::Value(sitting.news().warnings, Contains(HasSubstr("a check has failed")));
+  }));
+  sitting.cluster.kill(*sitting.cluster.leader());
+  archive.is_read_only = false;
+  sitting.run_for(15s);
+  EXPECT_EQ(inspector.catalogue().trusted_rank(suspect), after(0));
 }
 
 /// A regular save that falls within a segment would name a checkpoint that does not exist yet.

@@ -208,15 +208,16 @@ void Audit::check_save(JobId id, const Progress& progress) {
   spdlog::debug("job {} saved {}.{}: evaluation {}, beat {}, phase {}, step {}", id, progress.epoch,
                 progress.save, at.evaluation, at.beat, static_cast<int>(at.phase), at.step);
   const bool returns = is_a_return(id, progress);
-  // The cluster's archive gives back only a fit's iteration, and the running epoch must end.
-  const bool is_recalled = cluster_.shape().uses_archive && history.job.kind == JobKind::fit &&
-                           is_same(at, {at.evaluation}) && progress.epoch > history.run.epoch &&
+  // The cluster's archive gives back only a fit's iteration, and a job's own any save. The running
+  // epoch must end.
+  const bool may_be_archived =
+      history.record.archive || (cluster_.shape().uses_archive &&
+                                 history.job.kind == JobKind::fit && is_same(at, {at.evaluation}));
+  const bool is_recalled = may_be_archived && progress.epoch > history.run.epoch &&
                            !progress.recoveries.empty() &&
                            progress.recoveries.back().cause.ends_with("its archive");
   if (is_recalled) history.left_epoch = history.run.epoch;
-  const bool is_from_archive =
-      is_recalled || (history.record.archive && history.run.epoch == 0 && history.saves.empty());
-  expect(returns || is_from_archive || (progress.epoch == history.run.epoch && history.run.active),
+  expect(returns || is_recalled || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");
   // After a failed check, a save may stay shown without its passes.

@@ -1,0 +1,73 @@
+// A job that has lost its state on the nodes looks in its archive before it starts again.
+#include <spdlog/spdlog.h>
+
+#include "archive/archived_job.hpp"
+
+namespace adhex::archive {
+
+using placement::LiveJob;
+
+namespace {
+
+/// Each holds the job up, so nodes that keep losing one state must not draw it there for ever.
+constexpr int most_recalls_of_a_state = 3;
+
+Rank saved_rank(const LiveJob& live) {
+  return live.progress ? rank_of(*live.progress, live.job) : Rank{Rank::Stage::progress};
+}
+
+}  // namespace
+
+/// A running job may be far beyond its save, if it has given that up for room.
+bool ArchivedJob::is_behind(const LiveJob& live) const {
+  const Rank archived = std::max(reached_, inherited_);
+  if (live.outcome() || archived.stage != Rank::Stage::progress) return false;
+  const Position& at = live.standing.position;
+  if (live.run.active && live.standing.lack == Lack::none &&
+      std::pair<int, int>(archived.evaluations, archived.beat) <= std::pair(at.evaluation, at.beat))
+    return false;
+  return saved_rank(live) < archived;
+}
+
+void ArchivedJob::recall(LiveJob& live) {
+  int& tries = recalls_[std::max(reached_, inherited_)];
+  if (tries == most_recalls_of_a_state) return;
+  ++tries;
+  is_recalling_ = live.archiving.holds_job = true;
+  shelf_.takes = live.run.unmarked.empty() ? Shelf::Takes::saves : Shelf::Takes::iterations;
+  shelf_.beyond = saved_rank(live);
+  const auto done = [this, distrusts = distrusts_](Restorer::Restored restored) {
+    if (distrusts != distrusts_) restored.state.reset();
+    take_recalled(restored);
+  };
+  recaller_.emplace(shelf_, id_, done, live.run.last_used());
+}
+
+/// The pieces that it has stored have taken the next epochs' numbers, so the present one must end.
+void ArchivedJob::take_recalled(const Restorer::Restored& restored) {
+  is_recalling_ = false;
+  LiveJob* live = find_live();
+  if (live == nullptr) return;
+  for (const std::string& warning : restored.warnings) warn(warning);
+  if (restored.error)
+    warn("the job has lost its state, and its archive can't be read: " + restored.error->reason);
+  if (!restored.error && !restored.state) {
+    reached_ = inherited_ = {};
+    around_.job_table.note_archived(id_, reached_text_ = "", false);
+  }
+  if (restored.last_epoch > 0) {
+    if (live->run.active) around_.epochs.interrupt(*live, "its archive has come further", {});
+    live->run.restored = restored.last_epoch;
+  }
+  if (restored.state && rank_of(*restored.state, live->job) > saved_rank(*live)) {
+    reached_ = inherited_ = rank_of(*restored.state, live->job);
+    reached_text_ = describe(*restored.state, live->job);
+    spdlog::info("job {} takes {} from its archive", id_, reached_text_);
+    around_.job_table.note_archived(id_, reached_text_, true);
+    if (!around_.job_table.save(*live, restored.save_for(*live, around_.host.now()), false)) return;
+  }
+  live->archiving.holds_job = parks_;
+  around_.changed();
+}
+
+}  // namespace adhex::archive
