@@ -16,7 +16,7 @@ constexpr std::string_view pointer_mark = "\xc1";
 /// The keys of these end with an id, so no name can make one look like a part's.
 bool can_be_cut(std::string_view key) {
   constexpr std::array large{keys::progress, keys::reserve, keys::result, keys::run,
-                             keys::save,     keys::spec,    keys::body};
+                             keys::save,     keys::shown,   keys::spec,   keys::body};
   return std::ranges::any_of(large, [&](const char* prefix) { return key.starts_with(prefix); });
 }
 

@@ -14,6 +14,7 @@
 //   state/run/ID        RunRecord   until the job ends
 //   state/save/N/ID     Bytes       the Nth difference from that Progress; see saves.hpp
 //   state/setback/N     ForgottenRecord with `naming` and `removed`; see protocol/records.hpp
+//   state/shown/ID      Progress    the save that is shown, while later ones lack copies
 //   state/spec/ID       SpecRecord  until the job ends
 //   state/token/ID      Token       for some minutes after the job was removed
 //   result/ID           ResultRecord
@@ -192,6 +193,7 @@ inline constexpr const char* removal = "state/removal/";
 inline constexpr const char* reserve = "state/reserve/";
 inline constexpr const char* run = "state/run/";
 inline constexpr const char* save = "state/save/";
+inline constexpr const char* shown = "state/shown/";
 inline constexpr const char* spec = "state/spec/";
 inline constexpr const char* token = "state/token/";
 inline constexpr const char* result = "result/";

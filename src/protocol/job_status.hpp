@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -81,7 +82,9 @@ struct Capacity {
   std::uint64_t volume = 0;     ///< Equal for nodes that share one disk's room, or else 0.
   /// What removing all its pieces would add to `room`. Other files keep the rest of `disk`.
   std::optional<std::uint64_t> removable;
-  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume, removable)
+  std::map<JobId, std::uint64_t> checkpoints;  ///< What each job's have taken from `free_disk`.
+  ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume, removable,
+               checkpoints)
 };
 
 struct NodeStatus {
