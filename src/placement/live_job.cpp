@@ -8,6 +8,7 @@
 #include "base/planted.hpp"
 #include "placement/planner.hpp"
 #include "protocol/work_meter.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::placement {
 
@@ -89,13 +90,8 @@ bool LiveJob::avoids(const NodeName& node) const {
 }
 
 std::vector<ItemId> LiveJob::saved_items() const {
-  std::vector<ItemId> items = progress ? progress->manifest.items : std::vector<ItemId>();
-  if (held) items.insert(items.end(), held->manifest.items.begin(), held->manifest.items.end());
-  for (const std::optional<Progress>* save : {&progress, &held}) {
-    if (!save->has_value()) continue;
-    for (const SavedBeats& beats : (*save)->left_over)
-      items.insert(items.end(), beats.manifest.items.begin(), beats.manifest.items.end());
-  }
+  std::vector<ItemId> items = progress ? saves::needs_of(*progress) : std::vector<ItemId>();
+  if (held) std::ranges::move(saves::needs_of(*held), std::back_inserter(items));
   if (!run.shown && archiving.items.empty()) return items;
   std::set<ItemId> named(items.begin(), items.end());
   const auto is_new = [&](const ItemId& item) { return named.insert(item).second; };
@@ -107,6 +103,12 @@ std::vector<ItemId> LiveJob::saved_items() const {
 const Progress* LiveJob::furthest_save() const {
   if (held) return &*held;
   return progress ? &*progress : nullptr;
+}
+
+const Progress* LiveJob::shown_save_beyond(const Position& position) const {
+  const bool is_beyond = shown_save && saves::comes_before(position, shown_save->position);
+  return is_beyond && run.shown && run.shown->items == saves::needs_of(*shown_save) ? &*shown_save
+                                                                                    : nullptr;
 }
 
 std::optional<Position> LiveJob::saved_position() const {

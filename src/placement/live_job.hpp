@@ -115,6 +115,9 @@ class LiveJob {
   control::RecordedSaves saves;
   /// A later save than `progress`, of which a piece was missing. Nothing of it is freed.
   std::optional<Progress> held;
+  /// The whole of the save that `run.shown` names. It is recorded only if that lasts.
+  std::optional<Progress> shown_save;
+  bool is_shown_save_recorded = false;
 
   std::uint64_t job_fingerprint = 0;  ///< See base/fingerprint.hpp.
   Duration aged{};                    ///< The moment at which the times in `run` hold.
@@ -143,6 +146,8 @@ class LiveJob {
   std::vector<ItemId> saved_items() const;
   /// That is recorded. It may be null.
   const Progress* furthest_save() const;
+  /// The save that is shown in place of the furthest, if it is further on than `position`.
+  const Progress* shown_save_beyond(const Position& position) const;
   /// The last that was known to be on two machines.
   std::optional<Position> saved_position() const;
   /// A fit's last saved iteration, if it has one.

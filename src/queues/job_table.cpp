@@ -11,7 +11,7 @@
 #include "protocol/limits.hpp"
 #include "protocol/upgrade.hpp"
 #include "protocol/work_meter.hpp"
-#include "saves/checkpoint_plan.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::queues {
 
@@ -44,11 +44,7 @@ control::ShownSave shown_beside(const LiveJob& live, const Progress& next) {
   const std::optional<Position> shown = live.saved_position();
   if (!shown || saves::comes_before(next.position, *shown)) return {};
   if (live.run.shown) return *live.run.shown;
-  const Progress& last = *live.furthest_save();
-  std::vector<ItemId> items = last.manifest.items;
-  for (const SavedBeats& beats : last.left_over)
-    items.insert(items.end(), beats.manifest.items.begin(), beats.manifest.items.end());
-  return {shown, std::move(items)};
+  return {shown, saves::needs_of(*live.furthest_save())};
 }
 
 /// An outcome that is too large gives up its timeline, then the middle of its story, and keeps its
@@ -86,12 +82,16 @@ void JobTable::load(const Record& record) {
   if (is(keys::forgotten)) forgotten_.load(record);
   if (is(setback_prefix)) load_setback(record);
   const bool of_live_job =
-      is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::reserve);
+      is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::reserve) || is(keys::shown);
   if (of_live_job && !live_.contains(id))
     fail("the record '{}' is of no unfinished job", record.key);
   if (is(keys::progress)) live_.at(id).progress = live_.at(id).saves.load_whole(record);
   if (is(keys::save)) live_.at(id).progress = live_.at(id).saves.load_difference(record);
   if (is(keys::reserve)) live_.at(id).held = from_record<Progress>(record);
+  if (is(keys::shown)) {
+    live_.at(id).shown_save = from_record<Progress>(record);
+    live_.at(id).is_shown_save_recorded = true;
+  }
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
   if (is(keys::run) && live_.at(id).run.epoch > 0) started_.insert(id);
   if (is(keys::token)) spend(from_record<Token>(record), id);
@@ -286,8 +286,13 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   const control::ShownSave shown = shown_beside(live, progress);
   if (live.progress && saves::comes_before(progress.position, live.progress->position))
     recorder_.end_transaction();
+  if (!live.run.shown && !copied && shown.position) {
+    release_shown(live, change);
+    live.shown_save = *live.furthest_save();
+  }
   hold_or_release(live, progress, change);
   if (!live.held) live.run.shown = copied ? std::nullopt : std::optional(shown);
+  if (!live.run.shown || !live.run.shown->position) release_shown(live, change);
   live.progress = progress;
   live.saved_at = host_.now();
   live.run.interruptions.clear();
@@ -303,7 +308,9 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
 void JobTable::show_last_save(LiveJob& live) {
   live.run.shown.reset();
   live.troubles.lacks_copies = false;
-  recorder_.change({{run_record(live)}});
+  Change change{{run_record(live)}};
+  release_shown(live, change);
+  recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
 }
 
@@ -398,6 +405,7 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   Change change{{to_record(keys::of(keys::job, id), record)},
                 {keys::of(keys::spec, id), keys::of(keys::run, id)}};
   release_held(live_.at(id), change);
+  release_shown(live_.at(id), change);
   live_.extract(id).mapped().saves.erase(id, change);
   if (result) change.puts.push_back(std::move(*result));
   recorder_.change(std::move(change));

@@ -66,8 +66,10 @@ class JobTable {
   /// Returns false if the save is too large to record, in which case the job has been refused.
   /// Unless it is known to be `copied` to two machines, the one before it stays the one shown.
   bool save(placement::LiveJob& live, const Progress& progress, bool copied);
-  /// Makes the held save the one to go on from. No epoch may be active.
-  void return_to_held(placement::LiveJob& live);
+  /// Makes the held save, or the shown one, the one to go on from. No epoch may be active.
+  void return_to(placement::LiveJob& live, Progress save);
+  /// Unless it has been. Most are replaced within milliseconds, so call it only now and then.
+  void record_shown_save(placement::LiveJob& live);
   /// Begins the recorded count of seconds, unless it has begun.
   void wait_for_holders(placement::LiveJob& live);
   /// Takes what a run has found in place of the guess. It is not recorded.
@@ -138,6 +140,7 @@ class JobTable {
   void hold_or_release(placement::LiveJob& live, const Progress& next, control::Change& change);
   static void give_up_pass(placement::LiveJob& live, control::Change& change);
   static void release_held(placement::LiveJob& live, control::Change& change);
+  static void release_shown(placement::LiveJob& live, control::Change& change);
 
   // In job_table_upgrade.cpp.
   void drop_evaluation(placement::LiveJob& live);

@@ -27,6 +27,7 @@ void JobTable::give_up_pass(LiveJob& live, control::Change& change) {
   std::optional<control::ShownSave>& shown = live.run.shown;
   if (live.held) shown.emplace();
   release_held(live, change);
+  release_shown(live, change);
   if (shown && shown->position) {
     shown->position = {shown->position->evaluation, shown->position->beat};
     std::erase_if(shown->items,
@@ -43,13 +44,24 @@ void JobTable::release_held(LiveJob& live, control::Change& change) {
   live.held.reset();
 }
 
-void JobTable::return_to_held(LiveJob& live) {
+void JobTable::release_shown(LiveJob& live, control::Change& change) {
+  if (std::exchange(live.is_shown_save_recorded, false))
+    change.erases.push_back(control::keys::of(control::keys::shown, live.id));
+  live.shown_save.reset();
+}
+
+void JobTable::record_shown_save(LiveJob& live) {
+  if (!live.shown_save || std::exchange(live.is_shown_save_recorded, true)) return;
+  recorder_.change(
+      {{control::to_record(control::keys::of(control::keys::shown, live.id), *live.shown_save)}});
+}
+
+void JobTable::return_to(LiveJob& live, Progress save) {
   ADHEX_CHECK(!live.run.active);
-  Progress save = live.held.value();
   save.recoveries = std::move(live.progress.value().recoveries);
   live.run.waited_for_holders.reset();
   control::Change change{{run_record(live)}};
-  release_held(live, change);
+  if (!saves::comes_before(save.position, live.held.value().position)) release_held(live, change);
   live.saves.record(control::to_record(control::keys::of(control::keys::progress, live.id), save),
                     change);
   live.standing.position = save.position;

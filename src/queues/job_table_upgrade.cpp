@@ -50,6 +50,7 @@ void JobTable::drop_evaluation(placement::LiveJob& live) {
   if (live.run.shown) live.run.shown.emplace();
   control::Change change{{run_record(live)}};
   release_held(live, change);
+  release_shown(live, change);
   live.saves.record(control::to_record(keys::of(keys::progress, live.id), *live.progress), change);
   recorder_.change(std::move(change));
 }

@@ -47,7 +47,22 @@ void open_tree(Host& host, const Placement& placement) {
 /// A record that only makes room may have the number of the last.
 bool follows(const Progress& next, const Progress& last) {
   if (next.epoch != last.epoch || next.save > last.save) return true;
-  return next.save == last.save && saves::needs_of(next).size() < saves::needs_of(last).size();
+  return next.save == last.save && !next.holds_last &&
+         saves::needs_of(next).size() < saves::needs_of(last).size();
+}
+
+/// A driver that misses a piece knows only its own save to cut down. The one that is shown may be
+/// whole, and further on than what is left.
+std::optional<Progress> shown_in_place_of(const Progress& fallback, const LiveJob& live) {
+  const Progress* shown = fallback.holds_last ? live.shown_save_beyond(fallback.position) : nullptr;
+  if (shown == nullptr || !saves::comes_before(shown->position, live.progress.value().position))
+    return std::nullopt;
+  Progress save = *shown;
+  save.epoch = fallback.epoch;
+  save.save = fallback.save;
+  save.recoveries = fallback.recoveries;
+  save.holds_last = true;
+  return save;
 }
 
 }  // namespace
@@ -130,9 +145,9 @@ void Epochs::move_now(LiveJob& live, const std::string& cause, Placement destina
   interrupt(live, cause, {});
 }
 
-void Epochs::return_to_held(LiveJob& live) {
+void Epochs::return_to(LiveJob& live, const Progress& save) {
   if (live.run.active) interrupt(live, "the pieces of its furthest save are back", {});
-  job_table_.return_to_held(live);
+  job_table_.return_to(live, save);
 }
 
 /// Repair can't bring that back, but the job's blocks may still have it in memory.
@@ -179,6 +194,7 @@ void Epochs::tick() {
       leave(live, live.run.placement.nodes.front(), "and the leader lose their long messages");
     }
     if (has_lost_an_item(live)) send_order(live);
+    job_table_.record_shown_save(live);
     const Duration silent = host_.now() - live.contact.heard;
     if (!live.run.active || silent < detector_.silence() / 3) continue;
     detector_.suspect_driver(live.run.placement.nodes.front(), silent);
@@ -323,10 +339,12 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
       if (!live.held) live.run.crashed_on.clear();
     }
     if (has_passed(live.run.failed_checks, progress.position)) bar_suspects(live);
+    const std::optional<Progress> shown = shown_in_place_of(progress, live);
+    const Progress& save = shown ? *shown : progress;
     // It is recorded all the same, or the job would never advance under steady faults.
-    const bool copied = second_copies_.are_known(live, items_of(progress));
+    const bool copied = second_copies_.are_known(live, items_of(save));
     if (members_.single_machine()) live.run.shown.emplace();
-    if (!job_table_.save(live, progress, copied)) return;
+    if (!job_table_.save(live, save, copied)) return;
   } else {
     detector_.suspect(from, {});  // It may be unable to hear the answer.
   }

@@ -32,8 +32,8 @@ class Epochs {
   /// Gives a paused driver the cotangents that its job has now. Any other gets them when it pauses,
   /// or with its assignment.
   void resume(const placement::LiveJob& live);
-  /// Has the job go on from its held save, whose pieces are all back.
-  void return_to_held(placement::LiveJob& live);
+  /// Has the job go on from a save that it had gone back behind, and whose pieces are all back.
+  void return_to(placement::LiveJob& live, const Progress& save);
   /// Ends every epoch that has blocks on the node.
   void lose(const NodeName& node, const std::string& cause, Duration ago);
   /// Ends every epoch that has blocks on both of its nodes.

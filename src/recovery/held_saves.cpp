@@ -18,44 +18,51 @@ HeldSaves::HeldSaves(Host& host, control::LocalServices& services, queues::JobTa
 
 void HeldSaves::tick() {
   std::erase_if(searches_, [this](const auto& of) {
-    return !of.second.looking && !job_table_.live().contains(of.first);
+    return !of.second.looking && !job_table_.live().contains(of.first.first);
   });
   for (const auto& [id, live] : job_table_.live()) {
-    if (!live.held || searches_[id].looking) continue;
-    Search& search = searches_[id];
-    if (holder(id) == nullptr) search = {{live.held->epoch, live.held->save}};
-    if (search.returns >= most_returns) continue;
-    search.looking = true;
-    look(id, items_of(*live.held).size());
+    if (!live.held) continue;
+    for (const Key& key : {Key(id, Which::held), Key(id, Which::shown)}) {
+      const Progress* save = save_of(key);
+      if (save == nullptr || searches_[key].looking) continue;
+      Search& search = searches_[key];
+      if (search.save != std::pair(save->epoch, save->save)) search = {{save->epoch, save->save}};
+      if (search.returns >= most_returns) continue;
+      search.looking = true;
+      look(key, items_of(*save).size());
+    }
   }
 }
 
-placement::LiveJob* HeldSaves::holder(JobId id) {
-  const auto live = job_table_.live().find(id);
-  if (live == job_table_.live().end()) return nullptr;
-  const std::optional<Progress>& held = live->second.held;
-  return held && searches_.at(id).save == std::pair(held->epoch, held->save) ? &live->second
-                                                                             : nullptr;
+const Progress* HeldSaves::save_of(const Key& key) const {
+  const auto found = job_table_.live().find(key.first);
+  if (found == job_table_.live().end()) return nullptr;
+  const placement::LiveJob& live = found->second;
+  if (!live.held) return nullptr;
+  return key.second == Which::held ? &*live.held
+                                   : live.shown_save_beyond(live.progress.value().position);
 }
 
-void HeldSaves::look(JobId id, std::size_t left) {
-  Search& search = searches_.at(id);
-  placement::LiveJob* live = holder(id);
-  search.looking = live != nullptr && left > 0;
-  if (live == nullptr) return;
+void HeldSaves::look(const Key& key, std::size_t left) {
+  Search& search = searches_.at(key);
+  const Progress* save = save_of(key);
+  const bool is_wanted = save != nullptr && search.save == std::pair(save->epoch, save->save);
+  search.looking = is_wanted && left > 0;
+  if (!is_wanted) return;
+  placement::LiveJob& live = job_table_.live().at(key.first);
   if (left == 0) {
     ++search.returns;
-    return epochs_.return_to_held(*live);
+    return epochs_.return_to(live, *save);
   }
-  const auto found = [this, id, left, &search](store::Fetched::Status status) {
+  const auto found = [this, key, left, &search](store::Fetched::Status status) {
     search.looking = status == store::Fetched::Status::found;
     if (!search.looking) return;
     ++search.next;
-    host_.after({}, lifetime_.bind([this, id, left] { look(id, left - 1); }));
+    host_.after({}, lifetime_.bind([this, key, left] { look(key, left - 1); }));
   };
-  const auto items = items_of(live->held.value());
+  const auto items = items_of(*save);
   const auto [manifest, item] = items[search.next % items.size()];
-  services_.find_lost(pieces_of(*manifest, *item, live->job), lifetime_.bind(found));
+  services_.find_lost(pieces_of(*manifest, *item, live.job), lifetime_.bind(found));
 }
 
 }  // namespace adhex::recovery

@@ -1,5 +1,6 @@
-// Looks for the pieces of the saves that jobs have gone back behind. A job whose pieces have all
-// returned goes on from there, in a new epoch. It never mixes the items of two saves.
+// Looks for the pieces of the saves that jobs have gone back behind: the furthest, and the one that
+// is shown. A job whose pieces have all returned goes on from there, in a new epoch. It never mixes
+// the items of two saves.
 #pragma once
 
 #include <map>
@@ -15,6 +16,8 @@ class HeldSaves {
             Epochs& epochs);
 
  private:
+  enum class Which : std::uint8_t { held, shown };
+  using Key = std::pair<JobId, Which>;
   struct Search {
     std::pair<Epoch, std::uint32_t> save;
     std::size_t next = 0;  ///< A look begins with the item that the last one missed.
@@ -23,15 +26,15 @@ class HeldSaves {
   };
   void tick();
   /// Goes on until `left` more items have been found, or one has not.
-  void look(JobId id, std::size_t left);
-  /// Null unless the job still holds the save that is looked for.
-  placement::LiveJob* holder(JobId id);
+  void look(const Key& key, std::size_t left);
+  /// Null unless the job has gone back behind it.
+  const Progress* save_of(const Key& key) const;
 
   Host& host_;
   control::LocalServices& services_;
   queues::JobTable& job_table_;
   Epochs& epochs_;
-  std::map<JobId, Search> searches_;
+  std::map<Key, Search> searches_;
   Lifetime lifetime_;
 };
 

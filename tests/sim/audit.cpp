@@ -138,6 +138,8 @@ void Audit::committed(const Transaction& transaction) {
     const Progress& held = jobs_[id].held.emplace(from_record<Progress>(put));
     jobs_[id].saves.emplace_back(held, jobs_[id].job);
   });
+  for_each(keys::shown,
+           [&](JobId id, auto& put) { jobs_[id].shown_save = from_record<Progress>(put); });
   for_each(keys::progress,
            [&](JobId id, auto& put) { check_save(id, recorded_[id].load_whole(put)); });
   for_each(keys::save,
@@ -250,11 +252,12 @@ bool Audit::is_a_return(JobId id, const Progress& progress) {
   const auto is_it = [&](const std::optional<Progress>& save) {
     return save && save->epoch == progress.epoch && save->save == progress.save;
   };
-  if (!is_it(history.held) && !is_it(history.last_save)) return false;
+  const bool is_earlier =
+      is_it(history.held) || (is_it(history.shown_save) && !is_it(history.last_save));
+  if (!is_earlier && !is_it(history.last_save)) return false;
   // A driver that makes room may use the last number again, and tells how the job stands by then.
-  if (!is_it(history.held) && history.last_save->state.view() != progress.state.view())
-    return false;
-  if (is_it(history.held)) work_.fall_back(id, history.run.epoch);
+  if (!is_earlier && history.last_save->state.view() != progress.state.view()) return false;
+  if (is_earlier) work_.fall_back(id, history.run.epoch);
   history.last_save = progress;
   history.left_epoch = history.run.epoch;
   return true;

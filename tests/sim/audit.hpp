@@ -77,6 +77,7 @@ class Audit {
     int most_coarse_evaluations = 0;  ///< That any save had finished.
     std::optional<Progress> last_save;
     std::optional<Progress> held;
+    std::optional<Progress> shown_save;  ///< The last that was recorded whole.
     Manifest result;
     bool removed = false;
   };

@@ -58,6 +58,10 @@ class SecondCopies : public testing::Test {
 
   /// Until now only two disks have had room, of nodes that neither compute nor keep the records.
   void run_to_reverse_with_two_disks() {
+    start_with_two_disks();
+    ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+  }
+  void start_with_two_disks() {
     start_job();
     const NodeName computes = audit.placements().front().front();
     for (SimNode& node : cluster.nodes()) {
@@ -69,7 +73,6 @@ class SecondCopies : public testing::Test {
     for (SimNode& node : cluster.nodes()) {
       if (std::ranges::count(holders, &node) == 0) node.host.disk().capacity = 0;
     }
-    ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
   }
   void lose_both_holders() {
     for (SimNode* node : holders) {
@@ -161,6 +164,56 @@ TEST_F(SecondCopies, AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult) {
   EXPECT_EQ(status().epoch, 1U);
   for (SimNode& node : cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
   finish_job();
+}
+
+/// The shown step's two holders are off, two other machines take later saves and are lost, and
+/// every node that is left restarts.
+class LaterSavesAreLost : public SecondCopies {
+ protected:
+  void SetUp() override {
+    start_with_two_disks();
+    ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+    for (SimNode* node : holders) switch_off(*node);
+    const std::array others{&cluster.add_machine(), &cluster.add_machine()};
+    for (SimNode* node : others) cluster.start(*node);
+    const std::size_t saves = audit.saves();
+    ASSERT_TRUE(run_until([&] { return audit.saves() > saves + 1; }));
+    step = shown();
+    for (SimNode* node : others) switch_off(*node);
+    for (SimNode& node : cluster.nodes()) {
+      if (!node.node) continue;
+      cluster.kill(node);
+      cluster.start(node);
+    }
+  }
+
+  void switch_off(SimNode& node) {
+    for (const auto& file : node.host.disk().files) audit.excuse(file.first, node.machine);
+    cluster.kill(node);
+  }
+
+  /// Gives the steps from which its recoveries went on.
+  std::vector<std::pair<Phase, int>> finish_with_the_holders() {
+    for (SimNode* node : holders) cluster.start(*node);
+    finish_job();
+    std::vector<std::pair<Phase, int>> steps;
+    for (const Recovery& recovery : errand->outcome().recoveries)
+      steps.emplace_back(recovery.saved.phase, recovery.saved.step);
+    return steps;
+  }
+
+  std::pair<Phase, int> step;
+};
+
+TEST_F(LaterSavesAreLost, TheJobGoesOnFromTheShownOne) {
+  const auto steps = finish_with_the_holders();
+  EXPECT_THAT(steps, Contains(step));
+  EXPECT_THAT(steps, testing::Each(testing::Key(Phase::reverse)));
+}
+
+TEST_F(LaterSavesAreLost, ItReturnsThereIfTheHoldersComeLate) {
+  ASSERT_TRUE(run_until([&] { return audit.fallbacks() == 2; }));
+  EXPECT_EQ(finish_with_the_holders().back(), step);
 }
 
 class FourMachines : public SecondCopies {
