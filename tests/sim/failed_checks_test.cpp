@@ -119,6 +119,25 @@ TEST_F(FailedChecks, ThePassBeginsAgainElsewhereAndTheResultSaysSo) {
   EXPECT_EQ(recovery.saved.step, 0);
 }
 
+TEST_F(FailedChecks, AFlipInMemoryCostsOnlyTheWorkSinceTheLastSave) {
+  is_in_memory = true;
+  fail_on("n5");
+  const Errand& errand = finish(start());
+  EXPECT_TRUE(errand.fingerprint() == calm);
+  EXPECT_EQ(errand.outcome().recoveries.at(0).saved.phase, Phase::reverse);
+  EXPECT_THAT(barred(), ElementsAre("n5"));
+}
+
+TEST_F(FailedChecks, AfterASecondOneThePassBeginsAgain) {
+  is_in_memory = true;
+  check = [](const NodeName&, const ComputedRound& round) {
+    return round.epoch <= 2 ? "a flip" : "";
+  };
+  EXPECT_TRUE(finish(start()).fingerprint() == calm);
+  EXPECT_GT(first_ticks[2][2], 0);
+  EXPECT_EQ(first_ticks[2][3], 0);
+}
+
 TEST_F(FailedChecks, AMachineIsBarredOnceTheWorkHasPassedElsewhereAndUntilItIsResumed) {
   fail_on("n5", 1);
   Errand& errand = start();
