@@ -91,8 +91,10 @@ sweep::Names Evaluator::carried(bool reverse) const {
     names.push_back(model::gradient_name(name));
     if (keeps_remainders()) names.push_back(sweep::remainder_name(names.back()));
   }
-  for (int beat = 0; reverse && std::cmp_less(beat, finished); ++beat)
+  for (int beat = 0; reverse && std::cmp_less(beat, finished); ++beat) {
     std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
+    if (assignment_.job.kind == JobKind::verify) names.push_back(pull_name(beat));
+  }
   return names;
 }
 

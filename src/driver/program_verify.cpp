@@ -1,6 +1,7 @@
 // `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
 // against the tangent run, a Taylor test, and a job that sleeps against a dense run. L is the map
-// from a change of the parameters to the change of the readouts. It is saved between its runs.
+// from a change of the parameters to the change of the readouts. It is saved between its runs, and
+// within those that are evaluations.
 #include <algorithm>
 #include <cmath>
 
@@ -116,7 +117,7 @@ sweep::Names Program::kept_in_verify() {
                          sweep::direction_name);
   if (has_sources(problem_)) names.emplace_back(model::sources_name);
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-    if (next == Next::tangent && observed) names.push_back(pull_name(beat));
+    if (next == Next::tangent && observed) names.push_back(kept_pull_name(beat));
     if (next == Next::transpose) names.push_back(change_name(beat));
   }
   return names;
@@ -124,7 +125,7 @@ sweep::Names Program::kept_in_verify() {
 
 /// Nothing is lost without it, so it waits for no disk.
 Routine Program::commit_verification() {
-  if (assignment_.job.resources.save_every == 0 || !saves_.kept()) co_return;
+  if (assignment_.job.resources.save_every == 0 || !saves_.kept()) co_return saves_.skip_keep();
   Ops ops{saves_.keep(kept_in_verify(), point())};
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
@@ -132,6 +133,8 @@ Routine Program::commit_verification() {
 
 /// The tangent run and its transpose have the parameters of the run before them.
 Routine Program::recall_verification() {
+  const Next next = verification().next;
+  if (next == (problem_.sleeps ? Next::dense_run : Next::run)) co_return;
   Ops ops{sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false},
           sweep::Recall{kept_in_verify()}};
   sweep::Totals totals;
@@ -147,6 +150,10 @@ Routine Program::verify_run(bool observed) {
   co_await direct_sources(observed);
   Ops ops{sweep::Direct{}};
   if (observed) append_dots_with_direction(ops);
+  for (int beat = 0; observed && beat < std::ssize(problem_.beats); ++beat) {
+    ops.emplace_back(sweep::Copy{pull_name(beat), kept_pull_name(beat)});
+    ops.emplace_back(fit::Drop{{pull_name(beat)}});
+  }
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   verification().slopes = values_of(totals.sums);
@@ -232,7 +239,7 @@ Routine Program::verify_tangent(bool observed) {
     ops.emplace_back(sweep::Tangent{beat, change_name(beat),
                                     verification().beats[beat].outcome.ran_densely,
                                     width_of_beat(verification(), beat)});
-    if (observed) ops.emplace_back(sweep::Dot{pull_name(beat), change_name(beat)});
+    if (observed) ops.emplace_back(sweep::Dot{kept_pull_name(beat), change_name(beat)});
   }
   ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
@@ -250,7 +257,6 @@ Routine Program::verify_transpose() {
     ops.emplace_back(sweep::Forward{.beat = beat,
                                     .shape = plan_.whole().shape,
                                     .reversed = true,
-                                    .first_save = 1,
                                     .dense = verification().beats[beat].outcome.ran_densely,
                                     .width = width_of_beat(verification(), beat)});
     ops.emplace_back(sweep::Reverse{change_name(beat)});

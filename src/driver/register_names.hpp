@@ -17,8 +17,9 @@ sweep::Names variables_and_states(const model::Problem& problem);
 sweep::Names gradients_of_beat(const model::Problem& problem, int beat);
 
 /// The register with d loss / d readout.
-inline std::string pull_name(int beat) { return "pull_" + std::to_string(beat); }
-/// Those of `verify`: a tangent run's readouts, and an output of the dense run.
+inline std::string pull_name(int beat) { return sweep::Item{sweep::Item::Kind::pull, beat}.name(); }
+/// Those of `verify`: its own run's pull, a tangent run's readouts, and an output of the dense run.
+inline std::string kept_pull_name(int beat) { return "kept." + pull_name(beat); }
 inline std::string change_name(int beat) { return "change_" + std::to_string(beat); }
 inline std::string dense_name(const std::string& output) { return "dense_" + output; }
 

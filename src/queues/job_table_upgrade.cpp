@@ -47,6 +47,8 @@ void JobTable::note_setback(JobId id) {
 /// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
 void JobTable::drop_evaluation(placement::LiveJob& live) {
   live.progress = saves::before_trust(saves::before_evaluation(*live.progress));
+  if (live.job.kind == JobKind::verify)  // It would compare runs of two releases.
+    live.progress = Progress{live.progress->epoch, live.progress->save};
   if (live.run.shown) live.run.shown.emplace();
   control::Change change{{run_record(live)}};
   release_held(live, change);

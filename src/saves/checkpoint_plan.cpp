@@ -91,7 +91,7 @@ std::vector<int> checkpoints_in(const Manifest& manifest) {
 CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     : problem_(assignment.job.problem),
       teams_(assignment.placement.teams(problem_.blocks.size())),
-      can_save_(assignment.job.kind != JobKind::verify && assignment.job.resources.save_every != 0),
+      can_save_(assignment.job.resources.save_every != 0),
       saves_(can_save_ && !assignment.single_machine) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
   Room room = room_of(assignment, saves_);

@@ -149,6 +149,7 @@ Manifest SaveTracker::manifest_of(const Items& items) const {
 
 sweep::Keep SaveTracker::keep(const sweep::Names& registers, std::optional<Progress> point) {
   sweep::Keep op{next_++};
+  has_skipped_keep_ = false;
   kept_.merge(shown_);
   Items kept;
   for (const std::string& name : registers) {
@@ -325,7 +326,7 @@ std::optional<Progress> SaveTracker::next_record() {
                             ? complete_.end()
                             : std::ranges::lower_bound(complete_, shown_.begin()->second.save);
   const std::uint32_t latest = of_ticks == complete_.begin() ? 0 : *std::prev(of_ticks);
-  if (beat_ && !beat_->is_given_up && latest > std::max(beat_->first_save, last_number())) {
+  if (beat_ && !has_given_up_beat() && latest > std::max(beat_->first_save, last_number())) {
     const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;
     progress.save = latest;

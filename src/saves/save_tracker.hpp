@@ -31,6 +31,8 @@ class SaveTracker {
   /// result, and memory is about to forget them. So the old ones are written again too, which only
   /// reads back the copies that are sound.
   sweep::Keep keep(const sweep::Names& registers, std::optional<Progress> point);
+  /// What is kept no longer fits the job's state, so no step is recorded until the next keep().
+  void skip_keep() { has_skipped_keep_ = true; }
   /// Whether the last keep() is on two machines, and recorded if it was to be.
   bool kept() const;
   /// Of the kept registers.
@@ -90,7 +92,7 @@ class SaveTracker {
   std::optional<Progress> drop_checkpoints(bool for_frames);
   std::optional<Progress> give_up_step(bool for_frames);
   /// If so, none of the open beat's further saves can be recorded.
-  bool has_given_up_beat() const { return beat_ && beat_->is_given_up; }
+  bool has_given_up_beat() const { return beat_ && (beat_->is_given_up || has_skipped_keep_); }
 
   /// The last record, or the job's start, under a new number. The epoch must end with it.
   Progress last_again();
@@ -149,6 +151,7 @@ class SaveTracker {
 
   Items kept_;
   Items shown_;
+  bool has_skipped_keep_ = false;
   bool doubts_kept_ = false;
   bool doubts_carried_ = false;
   std::uint32_t rewrite_ = 0;  ///< The last keep() that wrote its earlier items again.

@@ -23,6 +23,7 @@ constexpr std::array forms{Form{"state.", Suffix::number, Item::Lifetime::checkp
                            Form{"repolarisation_", Suffix::number, Item::Lifetime::evaluation},
                            Form{"final_", Suffix::name_and_number, Item::Lifetime::evaluation},
                            Form{"voltage_", Suffix::two_numbers, Item::Lifetime::evaluation},
+                           Form{"pull_", Suffix::number, Item::Lifetime::evaluation},
                            Form{"grad_", Suffix::name, Item::Lifetime::beat},
                            Form{"remainder.", Suffix::name, Item::Lifetime::beat},
                            Form{"coarse.", Suffix::name, Item::Lifetime::kept},

@@ -22,6 +22,7 @@ struct Item {
     repolarisation,
     final_state,
     frame,  ///< It is an output like these, but never rests in a register.
+    pull,   ///< d loss / d readout. Only `verify` needs it after its beat.
     gradient,
     remainder,  ///< What rounding to doubles took from a gradient. Beats that cancel need it.
     coarse,     ///< One of a fit's coarse grid.

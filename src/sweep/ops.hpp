@@ -76,7 +76,7 @@ struct Forward {
   schedule::Resumption from;
   schedule::Shape shape;
   bool reversed = false;  ///< Whether a Reverse follows. If not, only the shape's segments count.
-  /// The save at tick t (see saves.hpp) is number first_save + t.
+  /// The save at tick t (see saves.hpp) is number first_save + t. With 0, nothing is saved.
   std::uint32_t first_save = 0;
   Names carried;        ///< Earlier beats' registers that no save has yet.
   int saved_by = 0;     ///< The team whose beat it is.

@@ -334,6 +334,7 @@ void Passes::advance(std::vector<Sample>* samples) {
 }
 
 Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
+  op_.from = {};  // The last pass may have gone on from a save.
   ghosts_.set_beat(op.beat);
   guard_.set_reverse(false);
   band_.start(op.beat, op.dense, op.width);

@@ -87,7 +87,8 @@ void Saver::begin_beat(const Forward& op) {
 }
 
 bool Saver::is_due(int round) const {
-  return !op_.coarse && context_.save_plan.wants(round, op_.first_save + context_.tick);
+  return !op_.coarse && op_.first_save != 0 &&
+         context_.save_plan.wants(round, op_.first_save + context_.tick);
 }
 
 Routine Saver::flush() {

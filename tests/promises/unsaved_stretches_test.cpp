@@ -206,6 +206,40 @@ TEST(UnsavedStretches, VerifyGoesOnAfterEachRun) {
   }
 }
 
+TEST(UnsavedStretches, VerifyGoesOnWithinItsRuns) {
+  for (const bool sleeps : {false, true}) {
+    Scene scene = small(JobKind::verify, 2, 120);
+    scene.sleeps = sleeps;
+    scene.resources.save_every = 50;
+    if (sleeps) scene.grid.shape = {16, 16, 8};
+    Rig rig(cut(scene), 3);
+    slow_down(rig, 3, 100);
+    lose_a_node_after_each_save(rig);
+    expect_same(rig, outcome_of(scene));
+    EXPECT_TRUE(std::ranges::any_of(rig.outcome.value().recoveries, [](const Recovery& recovery) {
+      return recovery.saved.beat == 1 && recovery.saved.phase == Phase::reverse;
+    }));
+  }
+}
+
+TEST(UnsavedStretches, VerifySavesNoStepBesideWhatAnEarlierRunHadKept) {
+  Scene scene = small(JobKind::verify, 1, 120);
+  scene.resources.save_every = 50;
+  Rig rig(cut(scene), 3);
+  slow_down(rig, 3, 1000);
+  rig.turns_away = [&](const PieceId& id) {
+    return id.item.name == "kept.pull_0" && rig.standing().position.evaluation < 1;
+  };
+  rig.run([&] {
+    return rig.progress && rig.progress->position.evaluation > 0 && rig.progress->position.step > 0;
+  });
+  ASSERT_FALSE(rig.outcome);
+  EXPECT_EQ(rig.progress.value().manifest.find("kept.pull_0"), nullptr);
+  rig.assign();
+  rig.run();
+  expect_same(rig, outcome_of(scene));
+}
+
 TEST(UnsavedStretches, VerifyStartsAgainIfItsSaveIsLost) {
   const Scene scene = small(JobKind::verify, 1, 120);
   Rig rig(cut(scene), 3);

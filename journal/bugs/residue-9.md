@@ -1,0 +1,18 @@
+# residue-9: `verify` ignored `save_every`, and a crash repeated its run
+
+**Found** by a model working as a tester, from a known suspicion.
+
+**How it showed.** Nothing was saved at reverse step 896 of 4,000, and a crash went back to step 0.
+
+**Cause.** `CheckpointPlan` switched saves off for `verify`, whose beats leave more behind than a gradient's do.
+
+**Fix.** Its dense run, its own run and its Taylor runs save like any evaluation. Each finished beat's pull is carried with the other outputs.
+`verify` skips a save between two runs while the one before it is still being written. No step is recorded until the next, since it would be paired with the wrong registers.
+
+After an upgrade, a `verify` now starts again, as the manual says. It used to keep its finished runs.
+
+**Test.** `UnsavedStretches.VerifyGoesOnWithinItsRuns` and `VerifySavesNoStepBesideWhatAnEarlierRunHadKept`, and `residue/verify_crash_repeats_its_run`.
+
+**Cost.** On a cluster, `verify` now takes a gradient's room on the disks, and its time to save.
+
+**Left.** The tangent run and its transpose are not evaluations, and a crash in one still repeats that run. A save has no place for a tangent.
