@@ -44,6 +44,7 @@ class Node::Parts final : public control::LocalServices {
       offer.equations[equation->info().name] = equation->info().version;
     }
     offer.capacity.free_disk = store_.room();
+    offer.capacity.checkpoints = store_.checkpoints();
     offer.capacity.disk = store_.most_room();
     offer.capacity.room = store_.room_for_results();
     offer.capacity.yieldable = store_.yieldable();

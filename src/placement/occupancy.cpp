@@ -38,7 +38,7 @@ std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
 /// An even part of the free disk, or more for a job that is larger than the node's others. Saves
 /// grow about as the memory that a job needs.
 std::uint64_t disk_for(const control::Weight& weight, const Occupancy::Use& use) {
-  const std::uint64_t free = use.capacity().free_disk;
+  const std::uint64_t free = use.capacity().free_disk + use.freed_disk;
   const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
   return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
@@ -104,6 +104,10 @@ Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
 Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& live_jobs,
                      const NodeName& leader)
     : Occupancy(members, leader) {
+  for (auto& [name, use] : uses_) {
+    for (const auto& [id, bytes] : use.capacity().checkpoints)
+      use.freed_disk += live_jobs.contains(id) ? 0 : bytes;
+  }
   count_walk(live_jobs);
   for (const auto& [id, live] : live_jobs) {
     if (holds_nodes(live)) {

@@ -71,6 +71,7 @@ class Occupancy {
     std::uint64_t needed = 0;
     double lasting_speed = 1;  ///< These two are for a new job, which will outlast a short spell.
     double lasting_measured = 1;
+    std::uint64_t freed_disk = 0;  ///< By jobs that have ended since the node told of its room.
 
     const Capacity& capacity() const { return node->record.offer.capacity; }
     /// The part of the time that a job gets, of what it would alone.

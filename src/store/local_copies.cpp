@@ -91,6 +91,7 @@ void LocalCopies::enter(const ClusterLife& life) {
   for (const auto& [id, entry] : entries_) unsorted_.push_back({file_of(id, entry), entry.size});
   entries_.clear();
   bytes_ = bytes_with_third_ = 0;
+  checkpoints_.clear();
   if (std::exchange(listed_, false)) sort_out();
 }
 
@@ -152,9 +153,19 @@ void LocalCopies::add(const FileName& name, std::uint64_t size) {
   if (!is_ours(name)) return of_other_lives_.push_back({name, size});
   note_third(name.id, false);
   Entry& entry = entries_[name.id];
-  bytes_ += size - entry.size;
+  uncount(name.id, entry);
+  bytes_ += size;
+  if (name.worth == Worth::recomputable) checkpoints_[name.id.item.job] += size;
   entry = {name.worth, size, ++serials_, host_.now(), host_.now()};
   entry.life = name.life;
+}
+
+void LocalCopies::uncount(const PieceId& id, const Entry& entry) {
+  bytes_ -= entry.size;
+  if (entry.worth != Worth::recomputable) return;
+  std::uint64_t& of_job = checkpoints_[id.item.job];
+  of_job -= entry.size;
+  if (of_job == 0) checkpoints_.erase(id.item.job);
 }
 
 void LocalCopies::remove(const PieceId& id) {
@@ -162,7 +173,7 @@ void LocalCopies::remove(const PieceId& id) {
   note_third(id, false);
   const auto removed = entries_.extract(id);
   if (!removed) return;
-  bytes_ -= removed.mapped().size;
+  uncount(removed.key(), removed.mapped());
   if (!newer_.contains(id)) host_.disk().remove(file_of(removed.key(), removed.mapped()).text());
   if (removed_) removed_(removed.key());
 }

@@ -73,6 +73,8 @@ class LocalCopies {
   std::uint64_t most_room() const;
   /// The room if it held no piece, beside the other files that are on its disk now.
   std::uint64_t room_without_pieces(Worth worth) const;
+  /// The bytes of each job's recomputable pieces.
+  const std::map<JobId, std::uint64_t>& checkpoints() const { return checkpoints_; }
   void note_third(const PieceId& id, bool has_third);
   /// Its share of the room that third copies take: any one of the three may go.
   std::uint64_t yieldable() const { return bytes_with_third_ / 3; }
@@ -112,6 +114,8 @@ class LocalCopies {
   void warn_of_other_lives() const;
   bool is_ours(const FileName& name) const;
   void add(const FileName& name, std::uint64_t size);
+  /// Takes its bytes out of the sums.
+  void uncount(const PieceId& id, const Entry& entry);
   void read(const PieceId& id, bool afresh, Loaded done);
   void start_reads();
   void check(const Reading& reading, const Disk::Contents& file);
@@ -136,6 +140,7 @@ class LocalCopies {
   std::uint64_t serials_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t bytes_with_third_ = 0;
+  std::map<JobId, std::uint64_t> checkpoints_;
   std::uint64_t most_bytes_ = UINT64_MAX;
   std::set<PieceId> newer_;  ///< Files of a newer format, which stay as they are.
   std::set<PieceId> writing_;

@@ -261,6 +261,10 @@ std::uint64_t NodeStore::room() const { return parts_->local.room(Worth::recompu
 
 std::uint64_t NodeStore::room_for_results() const { return parts_->local.room(Worth::precious); }
 
+std::map<JobId, std::uint64_t> NodeStore::checkpoints() const {
+  return parts_->local.checkpoints();
+}
+
 std::uint64_t NodeStore::yieldable() const { return parts_->local.yieldable(); }
 
 std::uint64_t NodeStore::removable() const {

@@ -102,6 +102,8 @@ class NodeStore final : public Pieces {
   std::uint64_t removable() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.
   std::uint64_t damaged() const;
+  /// See Capacity.
+  std::map<JobId, std::uint64_t> checkpoints() const;
 
  private:
   struct Parts;

@@ -97,6 +97,19 @@ TEST_F(Calls, OnlyAGradientOfACotangentPauses) {
   EXPECT_NE(ask(alice, jobs::Submit{"t", "", long_job, {}, {.resumes = running}}).id, running);
 }
 
+TEST_F(Calls, AJobThatFollowsACancelledOneGetsTheRoomOfItsCheckpoints) {
+  const JobId first = submit(alice, long_job);
+  const std::uint64_t all = start_of(first).assignment.shares.front().disk;
+  for (int node = 0; node < 4; ++node) {
+    services(name(node)).free_disk = all / 2;
+    services(name(node)).checkpoints = {{first, all / 2}};
+  }
+  world.run_for(30s);
+  ASSERT_EQ(ask(admin, jobs::GetCluster{}).nodes.back().capacity.free_disk, all / 2);
+  ask(alice, jobs::ChangeJob{first, Action::cancel});
+  EXPECT_EQ(start_of(submit(alice, long_job)).assignment.shares.front().disk, all);
+}
+
 class Cotangents : public Calls {
  protected:
   Job seeded_with(std::uint64_t content) const {

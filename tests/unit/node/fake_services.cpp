@@ -42,6 +42,7 @@ FakeServices::~FakeServices() {
 
 void FakeServices::describe(control::Offer& offer) const {
   offer.capacity.free_disk = free_disk;
+  offer.capacity.checkpoints = checkpoints;
   offer.capacity.disk = disk;
   offer.capacity.room = room;
   offer.capacity.yieldable = yieldable;

@@ -82,6 +82,7 @@ class FakeServices final : public control::LocalServices {
 
   driver::Leadership* leadership = nullptr;
   std::uint64_t free_disk = std::uint64_t{1} << 40;
+  std::map<JobId, std::uint64_t> checkpoints;
   std::uint64_t disk = 0;
   std::uint64_t room = 0;
   std::uint64_t yieldable = 0;
