@@ -213,9 +213,7 @@ class Leader::Parts {
       if (!job_table_.kept().contains(item.job)) job_table_.forgotten().notice(item.job);
     }
     if (job_table_.forgotten().may_name_inputs()) garbage.inputs.clear();
-    std::erase_if(garbage.items, [&](const ItemId& item) {
-      return !queues::is_garbage(job_table_.notice(item.job), item);
-    });
+    garbage.items = job_table_.garbage_among(std::move(garbage.items));
     std::erase_if(garbage.inputs,
                   [&](const Hash& input) { return !named_inputs_.is_unnamed(input); });
     review.answered = true;

@@ -92,6 +92,7 @@ bool LiveJob::avoids(const NodeName& node) const {
 std::vector<ItemId> LiveJob::saved_items() const {
   std::vector<ItemId> items = progress ? saves::needs_of(*progress) : std::vector<ItemId>();
   if (held) std::ranges::move(saves::needs_of(*held), std::back_inserter(items));
+  count_work(std::chrono::nanoseconds(100 * items.size()));
   if (!run.shown && archiving.items.empty()) return items;
   std::set<ItemId> named(items.begin(), items.end());
   const auto is_new = [&](const ItemId& item) { return named.insert(item).second; };

@@ -490,10 +490,16 @@ control::JobNotice JobTable::notice(JobId id) const {
   return {id, last + 1, last, all, record->second.outputs, 0, spared, true};
 }
 
-bool is_garbage(const control::JobNotice& notice, const ItemId& item) {
-  return std::pair(item.epoch, item.save) <= std::pair(notice.epoch, notice.save) &&
-         std::ranges::find(notice.keep, item) == notice.keep.end() &&
-         !item.is_spared(notice.spared);
+/// A movie's notice names thousands of items, so each job's is made and sorted once.
+std::vector<ItemId> JobTable::garbage_among(std::vector<ItemId> items) const {
+  std::map<JobId, control::JobNotice> notices;
+  std::erase_if(items, [&](const ItemId& item) {
+    if (!notices.contains(item.job)) std::ranges::sort((notices[item.job] = notice(item.job)).keep);
+    const control::JobNotice& of_job = notices.at(item.job);
+    return std::pair(item.epoch, item.save) > std::pair(of_job.epoch, of_job.save) ||
+           std::ranges::binary_search(of_job.keep, item) || item.is_spared(of_job.spared);
+  });
+  return items;
 }
 
 }  // namespace adhex::queues

@@ -120,6 +120,8 @@ class JobTable {
 
   /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
   control::JobNotice notice(JobId id) const;
+  /// Those of `items` that their jobs' notices call garbage.
+  std::vector<ItemId> garbage_among(std::vector<ItemId> items) const;
 
   /// Returns false if a bit has flipped in its copy of the job. The leader then resigns, and
   /// records nothing more. The next one reads the job from the records.
@@ -168,7 +170,5 @@ class JobTable {
   FreshBytes fresh_bytes_{host_};
   std::size_t gone_ = 0;
 };
-
-bool is_garbage(const control::JobNotice& notice, const ItemId& item);
 
 }  // namespace adhex::queues

@@ -402,11 +402,9 @@ void Epochs::finish_if_copied(LiveJob& live) {
 
 /// If it does, the epoch ends, and the next computes that again.
 bool Epochs::names_garbage(LiveJob& live, const Manifest& manifest) {
-  const control::JobNotice notice = job_table_.notice(live.id);
-  const auto freed = std::ranges::find_if(
-      manifest.items, [&](const ItemId& item) { return queues::is_garbage(notice, item); });
-  if (freed == manifest.items.end() || planted("missing-epoch-check")) return false;
-  interrupt(live, fmt::format("its driver named {}, which had been freed", freed->name), {});
+  const std::vector<ItemId> freed = job_table_.garbage_among(manifest.items);
+  if (freed.empty() || planted("missing-epoch-check")) return false;
+  interrupt(live, fmt::format("its driver named {}, which had been freed", freed[0].name), {});
   return true;
 }
 

@@ -302,7 +302,8 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
 
 bool SaveTracker::is_recorded(const ItemId& id) const {
   const auto names_it = [&](const Manifest& manifest) {
-    return std::ranges::count(manifest.items, id) > 0;
+    const ItemId* named = manifest.find(id.name);
+    return named != nullptr && *named == id;
   };
   return last_ && (names_it(last_->manifest) ||
                    std::ranges::any_of(last_->left_over, names_it, &SavedBeats::manifest));

@@ -58,17 +58,17 @@ void Collector::collect(const Holdings& garbage) {
 void Collector::keep_only(JobId job, Epoch epoch, std::uint32_t save,
                           const std::vector<ItemId>& keep, Epoch spared) {
   const std::string after_every_name = "~";
-  remove_items({.job = job}, {job, epoch, save, after_every_name}, keep, spared);
+  remove_items({.job = job}, {job, epoch, save, after_every_name}, {keep.begin(), keep.end()},
+               spared);
 }
 
-void Collector::remove_items(const ItemId& first, const ItemId& last,
-                             const std::vector<ItemId>& keep, Epoch spared) {
+void Collector::remove_items(const ItemId& first, const ItemId& last, const std::set<ItemId>& keep,
+                             Epoch spared) {
   const LocalCopies::Entries& entries = local_.entries();
   auto next = entries.lower_bound({.item = first});
   while (next != entries.end() && !next->first.is_input() && next->first.item <= last) {
     const PieceId id = (next++)->first;
-    if (std::ranges::find(keep, id.item) == keep.end() && !id.item.is_spared(spared))
-      local_.remove(id);
+    if (!keep.contains(id.item) && !id.item.is_spared(spared)) local_.remove(id);
   }
 }
 

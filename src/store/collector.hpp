@@ -22,7 +22,7 @@ class Collector {
  private:
   bool is_idle(const LocalCopies::Entry& input) const;
   /// Removes the pieces of the items from `first` to `last`, but for `keep` and what is `spared`.
-  void remove_items(const ItemId& first, const ItemId& last, const std::vector<ItemId>& keep,
+  void remove_items(const ItemId& first, const ItemId& last, const std::set<ItemId>& keep,
                     Epoch spared);
 
   Host& host_;

@@ -104,6 +104,21 @@ TEST_F(Endings, AStoredJobThatWouldCrashNodesIsRefusedAndNeverAssigned) {
   EXPECT_EQ(preview().history.size(), 8U);
 }
 
+TEST_F(Endings, AReviewOfALongMoviesFramesHoldsUpNoLeader) {
+  Progress save = save_of(0);
+  std::vector<ItemId>& items = save.manifest.items;
+  for (int frame = 0; frame < 8000; ++frame)
+    items.push_back({id, save.epoch, 4, fmt::format("voltage_0_{}", frame)});
+  record(save);
+  const ItemId freed{id, save.epoch, 3, "samples"};
+  FakeServices& node = services("n3");
+  node.held.items.assign(items.end() - 1000, items.end());
+  node.held.items.push_back(freed);
+  world.run_for(2s);
+  EXPECT_THAT(node.collected.items, ElementsAre(freed));
+  EXPECT_LT(world.longest_turn(), 100ms);
+}
+
 TEST_F(Endings, ARefusedFitKeepsItsLastFieldsAndNoCheckpoint) {
   const Progress save = save_of(7);
   record(save);
