@@ -54,7 +54,8 @@ Restorer::Restorer(Shelf& shelf, JobId job, std::function<void(Restored)> done, 
 
 void Restorer::look() {
   try_began_ = shelf_.host.now();
-  shelf_.list(std::bind_front(&Restorer::choose, this), std::bind_front(&Restorer::try_again, this));
+  shelf_.list(std::bind_front(&Restorer::choose, this),
+              std::bind_front(&Restorer::try_again, this));
 }
 
 void Restorer::choose(const Catalogue& listed) {
