@@ -740,14 +740,16 @@ TEST_F(ClusterArchives, TheInputsOfAJobThatHadEndedBringItBack) {
 TEST_F(ClusterArchives, NoIterationIsShownWhosePacksAreDamaged) {
   Fleet fleet(1, archive);
   begin_two_jobs(fleet);
-  archive.capacity = 0;
+  archive.is_read_only = true;
   fleet.world.run_for(1s);
   for (const auto& [folder, name] : objects(2, "progress")) {
     if (name.ends_with(".pack")) folder->at(name) = {};
   }
   fleet.cluster.kill(*fleet.cluster.leader());
-  archive.capacity = UINT64_MAX;
-  while (fleet.has(2).empty() || fleet.has(2) == "the inputs") fleet.world.run_for(10ms);
+  fleet.world.run_for(20s);
+  EXPECT_EQ(fleet.has(2), "the inputs");
+  archive.is_read_only = false;
+  fleet.catch_up();
   EXPECT_TRUE(std::ranges::any_of(objects(2, "progress"), [](const auto& one) {
     return one.second.ends_with(".pack") && !one.first->at(one.second).empty();
   }));
