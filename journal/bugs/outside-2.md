@@ -6,12 +6,11 @@
 
 **Cause.** The command and Python both took `TMPDIR` for a lasting place.
 
-**Fix.** Within an allocation, a copy below `TMPDIR` is only a stopgap. `deliver` names it, keeps trying `--out` and the working folder, and removes it once one of them has the result. Python's `_to_folder` tries the working folder first there, and waits likewise.
+**Fix.** Within an allocation, a copy below `TMPDIR` is only a stopgap. `deliver` names it, keeps trying `--out` and the working folder, and removes it once one of them has the result. Python's `to_folder` tries the working folder first there, and waits likewise.
+`Result.save` still raises, since its caller may choose another place. But if that error ends the program, as in the manual's `fit.py`, the result is first kept in the same way.
 
 **Considered.** Writing no stopgap. But some sites keep `/tmp`, and a user who reads the log can fetch it.
 
 **Test.** `tests/archive/test_scratch.py`, and `outside/a_full_quota_loses_the_result_with_the_scratch`.
 
 **Cost.** The allocation stays, idle, until there is room or its time is up.
-
-**Left.** `Result.save` still raises on a full disk, since its caller has the result and may choose another place. The manual's `fit.py` does not catch that.

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 from . import _core
 from ._arrays import Input
-from ._errors import BadInputError
+from ._errors import BadInputError, Error
 from ._job import Job, StrPath, map_values
+from ._spare_folder import keep_if_fatal
 
 Array = NDArray[np.float64]
 _log = logging.getLogger("adhex")
@@ -54,7 +55,11 @@ class Result:
             if self.info["keys"]:
                 _write_json(draft / "job.json", self._keys_with(self._save_inputs(draft, target)))
 
-        _core.write_folder(target, fill)
+        try:
+            _core.write_folder(target, fill)
+        except (Error, OSError) as error:
+            keep_if_fatal(self.save, error)
+            raise
 
     def write_timeline(self, file: StrPath) -> None:
         """Writes where each node's time went to a new file, which Perfetto opens."""

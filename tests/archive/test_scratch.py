@@ -1,8 +1,11 @@
 """Within an allocation, TMPDIR is no place to leave the only copy of a result."""
 
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
+from pathlib import Path
 
 import adhex
 import pytest
@@ -45,3 +48,19 @@ def test_python_waits_for_the_working_folder(home, tmp_path, monkeypatch):
         adhex.run(write_job(tmp_path / "job"), threads=1)
     assert not list(tmp_path.glob("scratch/adhex-result-*"))
     assert read_result(next(tmp_path.glob("adhex-result-*")))["digest"]
+
+
+@pytest.mark.parametrize(("handler", "folders"), [("raise", 1), ("pass", 0)])
+def test_a_failed_save_that_ends_the_program_loses_no_result(
+    home, job, monkeypatch, handler, folders
+):
+    monkeypatch.setenv("PYTHONPATH", str(Path(adhex.__file__).parents[1]))
+    code = f"""
+import adhex
+try:
+    adhex.run("{job}", threads=1).save("{job}/result")
+except adhex.Error:
+    {handler}
+"""
+    assert subprocess.call([sys.executable, "-c", code]) == folders
+    assert len(list(home.glob("adhex-result-*/result.json"))) == folders
