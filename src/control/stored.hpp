@@ -152,7 +152,9 @@ struct ForgottenRecord {
   /// Like `ranges`, but skipped without a setback, since the archive might have jobs under them.
   std::set<std::pair<JobId, JobId>> gaps;
   std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
-  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms)
+  /// Jobs whose results a restore has knowingly taken back, and up to which epoch.
+  std::map<JobId, Epoch> revived;
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived)
 
   /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;
