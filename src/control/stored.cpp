@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <limits>
 #include <tuple>
 
 #include "base/codec.hpp"
@@ -139,12 +140,18 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
   for (const auto& [key, value] : replaced) {
     if (key.starts_with(keys::spec) || key.starts_with(keys::result))
       setback.naming.insert(keys::id_in(key));
+    if (key.starts_with(keys::result))
+      setback.revived[keys::id_in(key)] = std::numeric_limits<Epoch>::max();
     if (key == keys::forgotten) forgotten = from_record<ForgottenRecord>({key, value});
-    if (key.starts_with(setback_prefix) && !value.empty())  // No leader has seen it.
-      setback.naming.merge(from_record<ForgottenRecord>({key, value}).naming);
+    if (key.starts_with(setback_prefix) && !value.empty()) {
+      auto unseen = from_record<ForgottenRecord>({key, value});  // By any leader.
+      setback.naming.merge(unseen.naming);
+      setback.revived.merge(unseen.revived);
+    }
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.naming.merge(forgotten.naming);
+  setback.revived.merge(forgotten.revived);
   for (const auto& [key, value] : restored) {
     if (!key.starts_with(keys::spec)) continue;
     const JobId id = keys::id_in(key);

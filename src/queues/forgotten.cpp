@@ -43,6 +43,10 @@ Record Forgotten::add(const Record& setback, JobId known,
   if (!setback.value.empty()) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
+    for (const auto& [id, epoch] : replaced.revived) {
+      if (!kept.contains(id) || kept.at(id).summary.state != JobState::done)
+        recorded_.revived[id] = std::min(epoch, recorded_.skipped);
+    }
     for (const JobId id : replaced.naming) {
       if (kept.contains(id) && !is_incomplete(kept.at(id))) continue;
       // A removal in these records knew nothing of what the job has done in the others.
@@ -71,6 +75,11 @@ void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms)
 
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }
 
+bool Forgotten::has_taken_back(const control::JobRecord& ended) const {
+  const auto found = recorded_.revived.find(ended.summary.id);
+  return found != recorded_.revived.end() && ended.epoch <= found->second;
+}
+
 void Forgotten::name(const std::set<JobId>& ids) {
   if (ids.empty()) return;
   recorded_.naming.insert(ids.begin(), ids.end());
@@ -80,6 +89,7 @@ void Forgotten::name(const std::set<JobId>& ids) {
 
 void Forgotten::remove(JobId id) {
   recorded_.removed.insert(id);
+  recorded_.revived.erase(id);
   recorded_.naming.erase(id);
   noticed_.erase(id);
   recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});

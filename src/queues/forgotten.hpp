@@ -34,6 +34,8 @@ class Forgotten {
   const control::ForgottenRecord& recorded() const { return recorded_; }
   /// Whether a setback is known to have brought this job back after its inputs were given up.
   bool was_removed(JobId id) const { return recorded_.removed.contains(id); }
+  /// Whether a restore has replaced records that had this result, or a later one of its job.
+  bool has_taken_back(const control::JobRecord& ended) const;
   /// These jobs, which are not kept, are forgotten from now on.
   void name(const std::set<JobId>& ids);
   void remove(JobId id);

@@ -47,18 +47,23 @@ void LostResults::look_at_all_soon() {
 }
 
 void LostResults::look_after(JobId last) {
-  const auto is_done = [](const auto& kept) { return kept.second.summary.state == JobState::done; };
+  const auto has_arrays = [this](const auto& kept) {
+    return kept.second.summary.state == JobState::done ||
+           (recall_ && kept.second.has_result_record());
+  };
   const auto next =
-      std::find_if(job_table_.kept().upper_bound(last), job_table_.kept().end(), is_done);
+      std::find_if(job_table_.kept().upper_bound(last), job_table_.kept().end(), has_arrays);
   if (next == job_table_.kept().end()) {
     std::erase_if(gone_, [&](JobId id) { return !job_table_.kept().contains(id); });
     looking_ = false;
     if (look_again_) look_at_all_soon();
     return;
   }
-  look(next->first, [this, id = next->first] {
+  const Callback go_on = lifetime_.bind([this, id = next->first] {
     host_.after(rest_between_jobs, lifetime_.bind([this, id] { look_after(id); }));
   });
+  if (next->second.summary.state == JobState::done) return look(next->first, go_on);
+  recall_(next->first, [go_on](bool /*is_all*/) { go_on(); });
 }
 
 void LostResults::look_at(JobId id, Callback done) {

@@ -15,8 +15,9 @@ class LostResults {
   LostResults(Host& host, ResultReader& results, control::LocalServices& services,
               const JobTable& job_table);
 
-  /// For a cluster with an archive. It is called for a result of which a piece is not found. Its
-  /// `done` is told whether all has been brought back that ever can be.
+  /// For a cluster with an archive. It is called for a result of which a piece is not found, and
+  /// for any other ended job that keeps arrays. Its `done` is told whether all has been brought
+  /// back that ever can be.
   using Recall = std::function<void(JobId, std::function<void(bool)> done)>;
   void recall_by(Recall recall) { recall_ = std::move(recall); }
 

@@ -708,6 +708,38 @@ TEST_F(ClusterArchives, OnceItHasCaughtUpARestoreGivesThePresentRecords) {
   }
 }
 
+TEST_F(ClusterArchives, OnlyARestoreThatKnewOfAResultTakesItBack) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  const std::vector<Record> running = fleet.back_up();
+  fleet.finish(fleet.errands[1]);
+  fleet.catch_up();
+  const std::vector<Record> done = fleet.back_up();
+  for (const bool is_a_restore : {false, true}) {
+    fleet.set_back(running, is_a_restore);
+    fleet.catch_up();
+    EXPECT_EQ(fleet.has(2), "an earlier result");
+    EXPECT_EQ(archived_record(2).summary.state, JobState::done);
+  }
+  fleet.set_back(done);
+  fleet.set_back(running);
+  fleet.catch_up();
+  EXPECT_EQ(archived_record(2).summary.state, JobState::queued);
+}
+
+TEST_F(ClusterArchives, TheArraysOfAJobThatIsNotDoneComeBackUnasked) {
+  Fleet fleet(1, archive);
+  fleet.submit(JobKind::fit, "fit");
+  fleet.world.run_for(5s);
+  fleet.set_back(fleet.back_up());  // So that it keeps its inputs.
+  fleet.ask(jobs::ChangeJob{1, Action::cancel});
+  fleet.catch_up();
+  fleet.lose_all_copies("");
+  fleet.world.run_for(1min);
+  EXPECT_THAT(fleet.cluster.nodes().front().host.disk().files,
+              Contains(testing::Key(HasSubstr("input"))));
+}
+
 TEST_F(ClusterArchives, AStoppedFitIsBehindUntilItWouldComeBackStopped) {
   Fleet fleet(1, archive);
   begin_two_jobs(fleet);

@@ -65,7 +65,7 @@ bool JobCopy::is_due() {
 }
 
 bool JobCopy::lacks_record(const JobRecord& record) const {
-  return !has_record_ || has_stop_ != record.stop;
+  return !has_standing_result_ && (!has_record_ || has_stop_ != record.stop);
 }
 
 bool JobCopy::lacks_iteration(const LiveJob& live) {
@@ -79,6 +79,7 @@ bool JobCopy::lacks_iteration(const LiveJob& live) {
 }
 
 std::string JobCopy::has() const {
+  if (has_standing_result_) return "an earlier result";
   if (!has_inputs_ || !has_record_) return "";
   if (has_end_) return "the result";
   return iteration_text_.empty() ? "the inputs" : iteration_text_;
@@ -150,6 +151,7 @@ void JobCopy::take_stock(bool needs_inputs) {
   has_inputs_ = folder_->inputs() || !needs_inputs;
   has_end_ = folder_->restores_end();
   has_record_ = has_end_ || folder_->restores_from_inputs();
+  has_standing_result_ = folder_->standing_result() != nullptr;
   has_stop_ = folder_->record().stop;
   const bool reads_all = std::exchange(are_packs_doubted_, false);
   if (reads_all) to_read_back_ = {needs_inputs ? folder_->inputs() : nullptr, folder_->end()};
@@ -199,6 +201,7 @@ void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
   StoredRecords records{
       stored_as(keys::job, id_, record),
       spec ? stored_as(keys::spec, id_, *spec) : stored_as(keys::result, id_, *end_)};
+  if (const Entry* result = folder_->standing_result()) records = result->records;
   folder_->write(*folder_->shelf().job, 0, std::move(records),
                  [this](const Writer::Written& written) {
                    if (has_met_another(written)) return go_on();

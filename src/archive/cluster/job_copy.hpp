@@ -56,6 +56,7 @@ class JobCopy {
   bool has_end_;
   bool has_record_;        ///< A restore would bring the job back, and with no other end.
   bool has_stop_ = false;  ///< That record says so.
+  bool has_standing_result_ = false;  ///< See JobFolder.
   Rank iteration_{Rank::Stage::progress};
   std::string iteration_text_;
   std::set<Stamp> damaged_;  ///< Entries that look sound, and whose packs are not, or may yet go.

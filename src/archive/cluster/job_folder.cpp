@@ -6,7 +6,8 @@ namespace adhex::archive {
 
 JobFolder::JobFolder(const ClusterContext& context, const control::JobRecord& record,
                      std::shared_ptr<const Job> job)
-    : record_(record),
+    : forgotten_(context.job_table.forgotten()),
+      record_(record),
       shelf_{context.host, context.couriers, std::move(job), context.location,
              context.key_of(folder_of(record))} {}
 
@@ -69,13 +70,17 @@ void JobFolder::take(Entry read) {
     const bool is_known = is_live || record_.has_result_record();
     const bool fits = !is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs;
     if (fits && !inputs_) inputs_ = entry;
-    if (!fits || (is_live && !restores_from_inputs())) shelf_.unsound.insert(stamp);
+    if (!fits || (is_live && !restores_from_inputs() && standing_result() == nullptr))
+      shelf_.unsound.insert(stamp);
   } else {
     last_end_ = std::max(stamp, last_end_.value_or(stamp));
     // No item's id is used twice, so equal ids mean equal pieces.
     const auto archived = record_in(*entry, record_.summary.id);
     const bool fits = archived && archived->summary.state == record_.summary.state &&
                       archived->outputs == record_.outputs;
+    if (is_live && stamp == last_end_ && archived && archived->summary.state == JobState::done &&
+        !forgotten_.has_taken_back(*archived))
+      unknown_result_ = entry;
     if (fits && (!end_ || stamp == last_end_)) end_ = entry;
     if (!fits) shelf_.unsound.insert(stamp);
     if (!fits && !entry->items.empty()) shelf_.spared.insert(stamp);
@@ -94,6 +99,12 @@ bool JobFolder::restores_from_inputs() const {
   if (!archived || has_ended(record_.summary.state)) return archived.has_value();
   return inputs_->records.contains(control::keys::of(control::keys::spec, id)) &&
          archived->stop == record_.stop;
+}
+
+const Entry* JobFolder::standing_result() const {
+  const bool is_outranked =
+      unknown_result_ && inputs_ && outranks(*inputs_, unknown_result_->stamp, record_.summary.id);
+  return is_outranked ? nullptr : unknown_result_.get();
 }
 
 bool JobFolder::restores_end() const {

@@ -28,6 +28,9 @@ class JobFolder {
   /// Whether a restore would take the record from the inputs, or from the end. If not, write them.
   bool restores_from_inputs() const;
   bool restores_end() const;
+  /// The result that a restore would give for an unfinished job, or null. It stands unless the
+  /// operator has taken it back, since these records may be an old copy.
+  const Entry* standing_result() const;
   bool has_any_end() const { return last_end_.has_value(); }
   const control::JobRecord& record() const { return record_; }
 
@@ -49,12 +52,14 @@ class JobFolder {
   template <class F>
   auto in_a_later_event(F callback);
 
+  const queues::Forgotten& forgotten_;
   control::JobRecord record_;
   Shelf shelf_;
   std::shared_ptr<const Entry> inputs_;
   std::shared_ptr<const Entry> end_;
   std::shared_ptr<const Entry> iteration_;
   std::optional<Stamp> last_end_;  ///< That is sound, whether or not it is the record's.
+  std::shared_ptr<const Entry> unknown_result_;  ///< That end, if it is done and not taken back.
   std::set<Stamp> read_;
   std::optional<Writer> writer_;
   std::shared_ptr<void> errands_;
