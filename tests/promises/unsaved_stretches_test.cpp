@@ -132,11 +132,13 @@ TEST(UnsavedStretches, AnIslandBesideOtherBlocksStopsNoSaveOfLaterBeats) {
 TEST(UnsavedStretches, AnIslandStopsNoSaveOfADenseRerunThatIsFarSlower) {
   Scene scene = with_an_island();
   scene.sleeps = true;
+  scene.grid.shape = {64, 8, 6};  // Or the two parts' tiles would touch.
+  scene.tissue = [](Index cell) { return cell[0] < 20 || cell[0] >= 62; };
   const PlantBug plant("premise-fails");
   const Outcome calm = outcome_of(scene);
   ASSERT_EQ(calm.dense_reruns, 1U);
   Rig rig(cut(scene), 4);
-  rig.assign({0, 1, 2, 3});
+  rig.assign({0, 1, 3});
   sweep::round_observer() = [&](const sweep::ComputedRound& round) {
     if (round.beat.dense) slow_down(rig, 3, 100 / calm.seconds);
   };
@@ -350,6 +352,7 @@ TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
     turn_away_until_freed("voltage_1_0001", item);
     run_to_save(Phase::forward, 200);
     rig->run([&] { return !rig->progress->manifest.find(item) || rig->world.now() > 10min; });
+    EXPECT_EQ(rig->progress.value().manifest.find(item), nullptr);
     rig->turns_away = [](const PieceId&) { return false; };
     rig->assign();
     TearDown();

@@ -162,10 +162,10 @@ TEST_F(Cotangents, AreStillWaitedForWhileAnotherJobRecovers) {
   const NodeName driver = start_of(1).assignment.placement.nodes.front();
   services(driver).leadership->show(1, 1, {}, [](const Inputs& /*cotangents*/) {});
   const JobId other = submit(bob, long_job);
-  start_of(other);
-  world.run_for(5s);
-  stage.unsound = {other};
-  EXPECT_EQ(wait(other).summary.state, JobState::refused);
+  for (Epoch epoch = 1; epoch <= 6; ++epoch) {  // Each begins a little later than the last.
+    const NodeName node = start_of(other, epoch).assignment.placement.nodes.front();
+    services(node).leadership->report(other, epoch, {"a link was cut"});
+  }
   EXPECT_FALSE(status(1).abandoned);
 }
 
