@@ -11,7 +11,7 @@
 
 After an upgrade, a `verify` now starts again, as the manual says. It used to keep its finished runs.
 
-**Test.** `UnsavedStretches.VerifyGoesOnWithinItsRuns` and `VerifySavesNoStepBesideWhatAnEarlierRunHadKept`, and `residue/verify_crash_repeats_its_run`.
+**Test.** `UnsavedStretches.VerifyGoesOnWithinItsRuns` and `VerifySavesNoStepBesideWhatAnEarlierRunHadKept`, `Endings.AnUpgradeKeepsNoRunOfAVerification`, and `residue/verify_crash_repeats_its_run`.
 
 **Cost.** On a cluster, `verify` now takes a gradient's room on the disks, and its time to save.
 

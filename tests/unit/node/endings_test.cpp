@@ -104,6 +104,18 @@ TEST_F(Endings, AStoredJobThatWouldCrashNodesIsRefusedAndNeverAssigned) {
   EXPECT_EQ(preview().history.size(), 8U);
 }
 
+TEST_F(Endings, AnUpgradeKeepsNoRunOfAVerification) {
+  record(save_of(0));
+  for (int node = 0; node < 4; ++node) kill(name(node));
+  const Record stored = records.table.load(control::keys::spec).at(0);
+  auto spec = control::from_record<control::SpecRecord>(stored);
+  spec.job.kind = JobKind::verify;
+  --spec.job.numerics;
+  records.table.commit({.puts = {control::to_record(stored.key, spec)}});
+  for (int node = 0; node < 4; ++node) restart(name(node));
+  EXPECT_THAT(start_of(id, 2).assignment.progress.value().manifest.items, ElementsAre());
+}
+
 TEST_F(Endings, AReviewOfALongMoviesFramesHoldsUpNoLeader) {
   Progress save = save_of(0);
   std::vector<ItemId>& items = save.manifest.items;
