@@ -6,7 +6,7 @@
 
 **Cause.** An unfinished job's folder was not searched for ends. The writer took the old end for a rival that had come further, and a restore preferred any end.
 
-**Fix.** `JobFolder` reads the ends, and works out which record a restore would give. If that is not the present one, the job is behind. An unfinished job then writes its inputs again, and such an entry outranks all earlier ends (`outranks`, which the restore uses too). The leader confirms its term after the look, or a deposed one could outrank its successor's result.
+**Fix.** `JobFolder` reads the ends, and works out which record a restore would give. If that is not the present one, the job is behind. An unfinished job then writes its inputs again, and such an entry outranks all earlier ends (`outranks`, which the restore uses too). For results that went too far: see [shelves-1](shelves-1.md). The leader confirms its term after the look, or a deposed one could outrank its successor's result.
 
 **Rejected, on paper.** Deleting the old end: it may be a result that undoing the restore needs. A mark that withdraws it: an undo would have to remove the mark, and a removal can land late.
 

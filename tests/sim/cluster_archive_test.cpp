@@ -740,6 +740,23 @@ TEST_F(ClusterArchives, TheArraysOfAJobThatIsNotDoneComeBackUnasked) {
               Contains(testing::Key(HasSubstr("input"))));
 }
 
+TEST_F(ClusterArchives, ANewJobGoesAheadOfThoseThatAreOnlyCompared) {
+  Fleet fleet(1, archive);
+  for (int job = 0; job < 40; ++job)
+    fleet.finish(fleet.submit(JobKind::forward, std::to_string(job)));
+  fleet.catch_up();
+  fleet.world.run_for(10s);
+  archive.delay = 500ms;
+  fleet.set_back(fleet.back_up());
+  const Errand& errand = fleet.submit(JobKind::forward, "new");
+  const auto is_being_written = [&] {
+    const JobId id = errand.status().summary.id;
+    return id != 0 && !objects(id).empty();
+  };
+  ASSERT_TRUE(fleet.world.run_until(is_being_written, 10min));
+  EXPECT_GT(fleet.status().archive.value().jobs_behind, 10U);
+}
+
 TEST_F(ClusterArchives, AStoppedFitIsBehindUntilItWouldComeBackStopped) {
   Fleet fleet(1, archive);
   begin_two_jobs(fleet);

@@ -91,10 +91,11 @@ void ClusterArchive::begin_from(const Head& found) {
   for (const auto& [id, record] : jobs.kept()) {
     if (found.complete.contains(id)) ends.add(record);
   }
-  copier_.begin([&](JobId id) {
+  const auto is_complete = [&](JobId id) {
     return !is_set_back && found.complete.contains(id) && ends.agree_on(id, found.ends) &&
            sweeper_.has_folder(id);
-  });
+  };
+  copier_.begin(is_complete, found.complete);
   has_begun_ = true;
 }
 

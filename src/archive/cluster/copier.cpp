@@ -16,7 +16,8 @@ constexpr Duration rest_for_each_megabyte = 250ms;
 
 }  // namespace
 
-void Copier::begin(const std::function<bool(JobId)>& is_complete) {
+void Copier::begin(const std::function<bool(JobId)>& is_complete, JobIds probably_complete) {
+  probably_complete_ = std::move(probably_complete);
   complete_.clear();
   for (const auto& [id, record] : context_.job_table.kept()) {
     count_work(200ns);
@@ -52,6 +53,9 @@ void Copier::look(bool may_write) {
     next = is_over ? copies_.erase(next) : std::next(next);
   }
   std::ranges::rotate(due, std::ranges::upper_bound(due, last_started_));
+  std::ranges::stable_partition(due, [&](JobId id) {
+    return !probably_complete_.contains(id) || !has_ended(kept.at(id).summary.state);
+  });
   for (const JobId id : due) {
     if (!may_write || busy++ >= most_copies_at_once) break;
     opened_(folder_of(kept.at(id)));

@@ -13,7 +13,8 @@ class Copier {
       : context_(context), opened_(std::move(opened)) {}
 
   /// Forgets all that it knew of the archive. `is_complete` is asked of each job that has ended.
-  void begin(const std::function<bool(JobId)>& is_complete);
+  /// Jobs that are only `probably_complete` are compared when no other has to be written.
+  void begin(const std::function<bool(JobId)>& is_complete, JobIds probably_complete = {});
   /// Notes which jobs are behind, and starts on some if it `may_write`.
   void look(bool may_write);
 
@@ -34,6 +35,7 @@ class Copier {
   std::function<void(const std::string&)> opened_;
   std::map<JobId, JobCopy> copies_;  ///< Of the jobs that are not complete, or are doubted.
   std::set<JobId> complete_;
+  JobIds probably_complete_;
   JobId last_seen_ = 0;
   JobId last_started_ = 0;
   JobId last_doubted_ = 0;
