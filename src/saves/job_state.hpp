@@ -61,6 +61,15 @@ struct EvaluationState {
   ADHEX_FIELDS(prepared, beats, receipt, batch_beats, dense, dense_reruns)
 };
 
+using SiteNumber = std::pair<int, int>;  ///< A beat, and one of its stimuli.
+
+/// The given stimuli of the beats that begin on a slow patch. See driver/program_weak_sites.cpp.
+struct SiteTrial {
+  std::vector<SiteNumber> sites;
+  Values factors;  ///< Each fitted conductivity's mean, over that of its guess.
+  ADHEX_FIELDS(sites, factors)
+};
+
 /// A fit whose search has ended, while it finds its trust and its error bars.
 struct Ending {
   std::vector<fit::Iteration> history;
@@ -76,8 +85,10 @@ struct Ending {
   std::optional<double> loss;          ///< Of the fitted fields, if it is not the last iteration's.
   /// Once only the frames are left to write: the names of all other outputs.
   std::vector<std::string> outputs;
+  std::optional<SiteTrial> site_trial;  ///< While that is the evaluation in hand.
+  bool has_weak_site = false;           ///< If so, nothing has any trust.
   ADHEX_FIELDS(history, verdict, beats, unused, ended_early, radius, probes, has_trust, textures,
-               members, loss, outputs)
+               members, loss, outputs, site_trial, has_weak_site)
 };
 
 /// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.
