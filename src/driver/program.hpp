@@ -156,6 +156,12 @@ class Program {
   void add_trust_only_in(const std::string& name, Ops& ops) const;
   void add_trust_only_if_activated(Ops& ops) const;
 
+  // In program_weak_sites.cpp.
+  std::map<saves::SiteNumber, sweep::MarkSite> given_sites() const;
+  /// May leave the Ending with a trial, which try_sites() runs.
+  Routine suspect_sites();
+  Routine try_sites(bool restored);
+
   // In program_rims.cpp.
   Routine check_rims();
 

@@ -130,6 +130,7 @@ Routine Program::begin_ending() {
   evidence.weak_site =
       weak_site(std::exchange(state_.lost_site, std::nullopt), iterations_done(), beats_);
   saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
+  ending.has_weak_site = evidence.weak_site && evidence.weak_site->fires;
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();
   for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)
     ending.beats[beat].outcome.at_guess = state_.at_guess[beat];
@@ -217,6 +218,8 @@ Routine Program::film_fitted(bool restored) {
 }
 
 Routine Program::end_fit(bool restored) {
+  if (!restored && !ending().has_weak_site) co_await suspect_sites();
+  if (ending().site_trial) co_await try_sites(std::exchange(restored, false));
   sweep::Names outputs = ending().outputs;
   const bool was_filming = !outputs.empty();
   if (!was_filming) {

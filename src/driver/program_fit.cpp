@@ -16,7 +16,8 @@ int Program::iterations_done() const {
 
 bool Program::starts_with_gradient() const {
   const fit::Settings& settings = assignment_.job.fit;
-  if (state_.ending && state_.optimiser.empty()) return !ending().has_trust && !probes().coarse;
+  if (state_.ending && state_.optimiser.empty())
+    return !ending().has_trust && !ending().site_trial && !probes().coarse;
   if (state_.optimiser.empty()) return !settings.coarse && !settings.planted;
   const Then then = fit::make_optimiser(started_settings(), state_.optimiser)->ask().then;
   return settings.coarse ? then == Then::evaluate : then != Then::finish;

@@ -375,7 +375,7 @@ Routine Program::find_trust(bool restored) {
   add_trust_only_if_activated(ops);
   const std::vector<fit::Iteration>& history = ending().history;
   const std::string moved = history.empty() ? "" : moved_sites(problem_, history.back().sources);
-  if (!moved.empty()) {
+  if (!moved.empty() || ending().has_weak_site) {
     ops.emplace_back(fit::Combine{kept_name});
     add_trust_only_in(kept_name, ops);
   }

@@ -140,13 +140,6 @@ std::string noisier_than_given(const BeatOutcome& beat, const fit::Findings& fou
   return found.correlation && other.empty() ? too_large(found, noise) : "";
 }
 
-std::string cure_of_site(const WeakSite& site) {
-  return fmt::format("Stimulus {} of beat {} is too weak, and {}: make it stronger or wider.",
-                     site.stimulus, site.beat,
-                     site.fires ? "barely starts a front, so the tissue around it may be too slow"
-                                : "starts no front in the fitted tissue");
-}
-
 /// For residuals that the fields have left unexplained. The model is blamed, with `of_model`, only
 /// if the search was free to explain them.
 std::string cure_of_misfit(const Evidence& evidence, std::string_view of_model) {
@@ -307,6 +300,14 @@ std::string verdict(const Evidence& evidence) {
   // A false slow patch around such a site may well explain the recording.
   const std::string cure = cure_of_site(*evidence.weak_site);
   return found.find(cure) == std::string::npos ? with_fault(std::move(text), cure) : text;
+}
+
+std::string cure_of_site(const WeakSite& site) {
+  return fmt::format("Stimulus {} of beat {} is too weak, and {}: make it stronger or wider.",
+                     site.stimulus, site.beat,
+                     site.fires ? "barely starts a front, so the tissue around the sites may be "
+                                  "too slow, and nothing has any trust"
+                                : "starts no front in the fitted tissue");
 }
 
 bool misses_the_recordings(const Evidence& evidence) {

@@ -31,12 +31,14 @@ Stiffness stiffness_of(const fit::Settings& settings, std::span<const fit::Itera
 /// What to do about tissue that came out slow along its edge.
 std::string cure_of_rim(Stiffness stiffness);
 
-/// One of a beat's several given stimuli, which failed or nearly so in a late step of the search.
+/// A given stimulus that failed, or nearly so, in a late step of the search or in a trial after it.
 struct WeakSite {
   int beat = 0;
   int stimulus = 0;
   bool fires = false;  ///< In the fitted tissue, which was then held back for its sake.
 };
+
+std::string cure_of_site(const WeakSite& site);
 
 struct Evidence {
   std::string reason;  ///< Why the search ended.

@@ -142,6 +142,18 @@ int nearness_fills(const Cells& cells) {
   return static_cast<int>(std::ceil(steps / cells.depth()));
 }
 
+Values nearness_to_outline(const model::Stimulus& site, const Cells& cells) {
+  const Grid& grid = cells.grid();
+  const Outline outline = outline_of(site);
+  const double extent = Shells(grid).extent();
+  Values near(cells.owned_count());
+  cells.for_each(outline.cells_within(extent, grid, cells.owned()), [&](Index cell, auto) {
+    near[cells.owned_index(cell)] =
+        std::clamp(1 - outline.distance_to(grid.position(cell)) / extent, 0.0, 1.0);
+  });
+  return near;
+}
+
 void note_leads(const model::Problem& problem, int beat, std::size_t number, const Cells& cells,
                 const Values& times, const Values& nearness, Values& leads) {
   const Grid& grid = problem.grid;
@@ -156,9 +168,8 @@ void note_leads(const model::Problem& problem, int beat, std::size_t number, con
       own[*shell] = std::max(own[*shell], lead_of(problem, times[cells.owned_index(cell)]));
   };
   if (site.shape == model::Stimulus::Shape::region) {
-    const Values near = cells.unpad(nearness);
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-      if (near[i] > 0) note(cell, (1 - near[i]) * shells.extent());
+      if (nearness[i] > 0) note(cell, (1 - nearness[i]) * shells.extent());
     });
     return;
   }

@@ -28,10 +28,12 @@ inline bool has_several_sites(const model::Beat& beat) {
 /// followed each of nearness_fills() fills of the ghosts.
 void spread_nearness(const Cells& cells, Values& nearness);
 int nearness_fills(const Cells& cells);
+/// The same for a sphere or a box, as an owned vector.
+Values nearness_to_outline(const model::Stimulus& site, const Cells& cells);
 
 /// Writes how early one block's cells in the shells of one of several sites were activated. `leads`
 /// has a place for each shell of each beat, and the greatest of any block counts. `times` is an
-/// owned vector, and only a region needs its `nearness`.
+/// owned vector, as is `nearness`, which only a region needs.
 void note_leads(const model::Problem& problem, int beat, std::size_t number, const Cells& cells,
                 const Values& times, const Values& nearness, Values& leads);
 

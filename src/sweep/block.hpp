@@ -78,7 +78,10 @@ class Block {
   fit::Screening find_company(const Screen& op, model::Output kind) const;
   fit::Screening screen(const Screen& op, model::Output kind) const;
   void add_screening(const Screen& op, model::Output kind, std::vector<fit::Screening>& to) const;
+  /// An owned vector. See fit/site_fronts.hpp.
+  Routine find_nearness(const model::Stimulus& site, Values& near);
   Routine note_site_leads();
+  Routine run(const MarkSite& op);
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);

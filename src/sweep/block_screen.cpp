@@ -67,20 +67,34 @@ Routine Block::run(const SetAside& op) {
   co_return;
 }
 
+Routine Block::find_nearness(const model::Stimulus& site, Values& near) {
+  if (site.shape != model::Stimulus::Shape::region) {
+    near = fit::nearness_to_outline(site, *cells_);
+    co_return;
+  }
+  near = cells_->pad(get(site.region));
+  for (double& value : near) value = value != 0 ? 1 : 0;
+  for (int left = fit::nearness_fills(*cells_); left > 0; --left) {
+    co_await ghosts_->fill(site.region, near);
+    fit::spread_nearness(*cells_, near);
+  }
+  near = cells_->unpad(near);
+}
+
+Routine Block::run(const MarkSite& op) {
+  ghosts_->set_beat(op.beat);
+  Values near;
+  co_await find_nearness(op.site, near);
+  registers_[op.into] = std::move(near);
+}
+
 Routine Block::note_site_leads() {
   const int beat = passes_->beat();
   const std::vector<model::Stimulus>& sites = problem_->beats[beat].stimuli;
   for (std::size_t number = 0; number < sites.size(); ++number) {
     const model::Stimulus& site = sites[number];
     Values near;
-    if (site.shape == model::Stimulus::Shape::region) {
-      near = cells_->pad(get(site.region));
-      for (double& value : near) value = value != 0 ? 1 : 0;
-      for (int left = fit::nearness_fills(*cells_); left > 0; --left) {
-        co_await ghosts_->fill(site.region, near);
-        fit::spread_nearness(*cells_, near);
-      }
-    }
+    if (site.shape == model::Stimulus::Shape::region) co_await find_nearness(site, near);
     fit::note_leads(*problem_, beat, number, *cells_, get(model::activation_name(beat)), near,
                     totals_.maxima);
   }

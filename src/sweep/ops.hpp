@@ -264,6 +264,14 @@ struct CountReceivers {
   ADHEX_FIELDS(beat, into)
 };
 
+/// Writes each cell's nearness to one of a beat's stimuli, as in fit/site_fronts.hpp.
+struct MarkSite {
+  int beat = 0;
+  model::Stimulus site;
+  std::string into;
+  ADHEX_FIELDS(beat, site, into)
+};
+
 /// Writes in each cell the value of the one that lies so many cells on along an axis, or 0 if the
 /// tissue ends before that.
 struct Look {
@@ -375,7 +383,7 @@ using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Rev
                         SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
                         Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
                         CountReceivers, Look, Gauge, MeasureShared, SortArrivals, TakeTotals,
-                        FindPaths, CarryWeights, GaugePaths, SealFrames>;
+                        FindPaths, CarryWeights, GaugePaths, SealFrames, MarkSite>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

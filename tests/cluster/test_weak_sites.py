@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pytest
 from harness import read_result
-from sheet import Keys, activation, pace, run, scored, sheet
+from sheet import Keys, activation, pace, run, save, scored, sheet
 
 TABLES: Keys = {
     "grid": {"shape": (44, 40, 1), "spacing": 0.5, "blocks": (2, 2, 1)},
@@ -61,3 +61,45 @@ def test_a_site_that_the_recording_does_not_show_is_overtaken() -> None:
     out = run(fit_job([FIRST], [FIRST, pace((16, 14, 0), start=10, **STRONG)], 0.8), "--threads=1")
     assert read_result(out)["verdict"].startswith("Converged")
     assert error(out) < 0.1
+
+
+def patches(amplitude: float) -> list[Keys]:
+    x, y, _ = 0.5 * np.indices(TABLES["grid"]["shape"])
+    region = (np.hypot(x - 4, y - 4) <= 3) | (np.hypot(x - 16, y - 12) <= 0.8)
+    return [{"region": save(region), "duration": 2, "amplitude": amplitude}]
+
+
+def pinned_spheres(amplitude: float) -> list[Keys]:
+    return [
+        FIRST | {"pinned": True},
+        pace((16, 12, 0), radius=0.8, amplitude=amplitude, pinned=True),
+    ]
+
+
+@pytest.mark.parametrize("stimuli", [patches, pinned_spheres])
+def test_tissue_that_was_lowered_for_a_weak_stimulus_is_named_and_has_no_trust(
+    stimuli: Any,
+) -> None:
+    def fit(amplitude: float) -> Path:
+        job = fit_job(stimuli(2), stimuli(amplitude), 0.3)
+        times = activation(paced(SIGMA, *stimuli(2)))
+        job["beat"][0]["observed"] = save(np.random.default_rng(0).normal(times, 0.5))
+        return run(job, "--threads=1")
+
+    out = fit(0.5)
+    assert f"Stimulus {len(stimuli(2)) - 1} of beat 0 is too weak" in read_result(out)["verdict"]
+    assert not np.load(out / "trust.npy").any()
+    assert read_result(fit(2))["verdict"].startswith("Converged")
+
+
+def test_a_sound_stimulus_on_a_true_scar_passes() -> None:
+    x, y, _ = 0.5 * np.indices(TABLES["grid"]["shape"])
+    scar = np.hypot(x - 10, y - 10) < 5
+    site = pace((10, 10, 0), pinned=True, **STRONG)
+    times = activation(paced(save(np.where(scar, 0.4, SIGMA)), site))
+    job = fit_job([site], [site], 0.8)
+    job["beat"][0]["observed"] = save(np.random.default_rng(0).normal(times, 0.3))
+    out = run(job, "--threads=1")
+    assert np.load(out / "sigma_l.npy")[20, 20, 0] < 0.6
+    assert read_result(out)["verdict"].startswith("Converged")
+    assert np.median(np.load(out / "trust.npy")) > 0.9

@@ -9,6 +9,7 @@
 #include "fit/starts.hpp"
 #include "promises/rig.hpp"
 #include "promises/sources_seen.hpp"
+#include "saves/job_state.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -99,6 +100,28 @@ TEST(Sources, TheirFitSurvivesACrashAfterEverySave) {
   EXPECT_EQ(sources.by_iteration, calm_sources.by_iteration);
   EXPECT_EQ(encode(crashed.history).view(), encode(calm.history).view());
   EXPECT_EQ(crashed.digest, calm.digest);
+}
+
+TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
+  CutJob job = cut({.grid = {{16, 12, 8}, {0.25, 0.27, 0.23}},
+                    .blocks = {2, 2, 1},
+                    .steps = 131,
+                    .kind = JobKind::fit,
+                    .beats = 2,
+                    .resources = {.save_every = 70}});
+  job.job.fit.iterations = 5;
+  job.job.fit.members = 2;
+  Rig calm(job, 1);
+  calm.run();
+  int in_trial = 0;
+  const Outcome crashed = disturbed(job, [&](const Progress& saved) {
+    const auto ending = saves::decode_state(saved.state).ending;
+    if (ending && ending->site_trial) ++in_trial;
+  });
+  EXPECT_GT(in_trial, 1);
+  EXPECT_EQ(crashed.digest, calm.outcome.value().digest);
+  EXPECT_EQ(crashed.verdict, calm.outcome->verdict);
+  EXPECT_EQ(encode(crashed.receipt).view(), encode(calm.outcome->receipt).view());
 }
 
 /// Both beats with sources have a second start. There, the recording of the beats in `better` is
