@@ -117,10 +117,10 @@ void Screening::screen_tile(Residuals points, bool rejects, const std::optional<
   keep_comparable(points);
   std::vector<Neighbours> neighbours = neighbours_among(points, spacing);
   if (neighbours.empty()) return gather(std::move(points));
-  Values reaches(points.size());
+  std::vector<double> reaches(points.size());
   for (std::size_t i = 0; i < points.size(); ++i)
     reaches[i] = reach_of(points[i], points, neighbours[i]);
-  Values sorted = reaches;
+  std::vector<double> sorted = reaches;
   const auto usual = sorted.begin() + std::ssize(sorted) / 2;
   std::ranges::nth_element(sorted, usual);
   sums_[tiled].add(static_cast<double>(points.size()));

@@ -1,4 +1,4 @@
-"""In a fit, neither a dead cell beside a recorded point nor an unreached point pulls on the rest."""
+"""In a fit, neither a dead cell beside a recorded point nor an unreached one pulls on the rest."""
 
 from pathlib import Path
 from typing import Any
