@@ -138,6 +138,11 @@ Routine Program::begin_ending() {
   if (!history.empty()) co_await count_turned(turned);
   Ops ops{fit::SumPlaces{}};
   end_search(ops);
+  // Nothing reads the search's last levels again.
+  for (const fit::Unknown& unknown : settings.unknowns) {
+    for (const std::string& component : unknown.components())
+      ops.emplace_back(fit::Drop{{fit::level_name(component)}});
+  }
   for (const std::string& name : fitted_registers())
     ops.emplace_back(sweep::Copy{name, sweep::fitted_name(name)});
   Values sums;
