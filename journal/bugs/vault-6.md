@@ -18,4 +18,4 @@ The witness had to be on another machine than the leader. The leader inside `adh
 
 **Cost.** Two listings of a folder of about four names for each errand in a lasting cluster's folder; none in a bucket. A cluster of several machines neither writes nor reads a folder that only one of them sees.
 
-**Left.** Two machines that share the same wrong folder vouch for each other.
+**Left.** See [shelves-3](shelves-3.md), which this fix caused.

@@ -8,9 +8,10 @@
 namespace adhex::archive {
 namespace {
 
-/// They are asked at once, so that one which hangs delays nothing.
+/// They are asked at once, so that one which hangs delays little.
 constexpr std::size_t most_asked = 8;
 constexpr std::size_t most_heard = 16;
+constexpr Duration wait_for_dissent = 500ms;
 constexpr Duration wait_for_second_machine = 10s;
 constexpr Duration between_looks_for_machine = 50ms;
 
@@ -23,16 +24,17 @@ WitnessSearch::WitnessSearch(Host& host, const membership::MemberTable& members,
       dispatch_(dispatch),
       claim_(std::move(claim)),
       done_(std::move(done)) {
-  note_seen_by(claim_.node);
+  note(claimed_, claim_.node, claim_.names);
   ask(wait_for_second_machine);
 }
 
 /// None, unless they would make two machines.
 std::vector<NodeName> WitnessSearch::candidates() const {
   std::vector<NodeName> found;
-  std::set<std::string> machines = seen_on_;
+  std::set<std::string> machines = claimed_.machines;
   for (const auto& [name, node] : members_.nodes()) {
-    if (!node.answers() || heard_.contains(name) || seen_on_.contains(node.record.offer.machine))
+    if (!node.answers() || heard_.contains(name) ||
+        claimed_.machines.contains(node.record.offer.machine))
       continue;
     found.push_back(name);
     machines.insert(node.record.offer.machine);
@@ -41,9 +43,15 @@ std::vector<NodeName> WitnessSearch::candidates() const {
 }
 
 /// The leader inside `adhex run` is no member, and may be on any member's machine.
-void WitnessSearch::note_seen_by(const NodeName& node) {
+void WitnessSearch::note(Sight& sight, const NodeName& node,
+                         const std::vector<std::string>& names) const {
+  const auto is_folder = [](const std::string& name) {
+    return name.find('.') == std::string::npos;
+  };
+  sight.has_jobs |= std::ranges::any_of(names, is_folder);
+  sight.node = node;
   if (const membership::MemberEntry* member = members_.find(node))
-    seen_on_.insert(member->record.offer.machine);
+    sight.machines.insert(member->record.offer.machine);
 }
 
 void WitnessSearch::ask(Duration patience) {
@@ -65,19 +73,23 @@ void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>
     objection_ = fmt::format("{}: {}", node, result->error->reason);
   } else if (result &&
              std::ranges::find_first_of(result->names, claim_.names) != result->names.end()) {
-    note_seen_by(node);
+    note(claimed_, node, result->names);
+    if (claimed_.machines.size() > 1)
+      host_.after(wait_for_dissent, lifetime_.bind([this] { end(); }));
   } else if (result) {
     objection_ = node + " sees other files there";
     dissenters_.push_back(node);
+    if (!result->names.empty()) note(others_[std::ranges::min(result->names)], node, result->names);
   }
   asked_.erase(node);
   heard_.insert(node);
-  if (seen_on_.size() > 1 || heard_.size() == most_heard) return end();
-  if (asked_.empty()) ask({});
+  if (!asked_.empty()) return;
+  claimed_.machines.size() > 1 || heard_.size() >= most_heard ? end() : ask({});
 }
 
 void WitnessSearch::end() {
-  const bool has_witness = seen_on_.size() > 1;
+  if (!done_) return;
+  const bool has_witness = claimed_.machines.size() > 1;
   asked_.clear();
   Verdict verdict;
   if (!has_witness && objection_.empty()) {
@@ -90,6 +102,15 @@ void WitnessSearch::end() {
         fmt::format("no other machine sees what {} sees in {}; do all nodes share the folder? {}",
                     claim_.node, claim_.place.location, objection_)};
     if (!dissenters_.empty()) verdict.dissenter = dissenters_[host_.random() % dissenters_.size()];
+  }
+  const auto rival = std::ranges::max_element(
+      others_, {}, [](const auto& other) { return other.second.weight(); });
+  if (rival != others_.end() && rival->second.weight() >= claimed_.weight() && has_witness) {
+    verdict = {
+        ArchiveError{.reason = fmt::format(
+                         "{} and {} see different files in {}; do all nodes share the folder?",
+                         claim_.node, rival->second.node, claim_.place.location)},
+        rival->second.node};
   }
   std::exchange(done_, {})(verdict);
 }

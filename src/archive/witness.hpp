@@ -1,5 +1,7 @@
 // Finds out whether a second machine sees the folder that one node sees. If none does, it may be on
 // that node's own disk, and would go with the machine.
+//
+// Several machines may share a wrong folder too. So it must also outweigh any other that is seen.
 #pragma once
 
 #include <set>
@@ -26,10 +28,18 @@ class WitnessSearch {
                 Done done);
 
  private:
+  /// A folder that some nodes see.
+  struct Sight {
+    bool has_jobs = false;
+    std::set<std::string> machines;
+    NodeName node;  ///< One of them.
+
+    std::pair<bool, std::size_t> weight() const { return {has_jobs, machines.size()}; }
+  };
   std::vector<NodeName> candidates() const;
   void ask(Duration patience);
   void hear(const NodeName& node, const std::optional<ErrandResult>& result);
-  void note_seen_by(const NodeName& node);
+  void note(Sight& sight, const NodeName& node, const std::vector<std::string>& names) const;
   void end();
 
   Host& host_;
@@ -39,7 +49,8 @@ class WitnessSearch {
   Done done_;
   std::map<NodeName, std::shared_ptr<void>> asked_;
   std::set<NodeName> heard_;
-  std::set<std::string> seen_on_;  ///< Machines.
+  Sight claimed_;
+  std::map<std::string, Sight> others_;  ///< By their first names. Empty ones are left out.
   std::vector<NodeName> dissenters_;
   std::string objection_;  ///< The last node's that has answered.
   Lifetime lifetime_;

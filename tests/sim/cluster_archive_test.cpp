@@ -302,6 +302,24 @@ TEST_F(ClusterArchives, ALeaderWithoutTheMountClaimsNothingAndStopsNothing) {
   }
 }
 
+TEST_F(ClusterArchives, NodesThatShareAWrongFolderDoNotOutvoteTheArchive) {
+  for (const std::size_t blind : {2, 3}) {
+    SimArchive shared;
+    SimArchive wrong;
+    Fleet fleet(1, shared, 5);
+    fleet.finish(fleet.submit(JobKind::forward, "first"));
+    fleet.catch_up();
+    shared.unmounted[fleet.cluster.leader()->name()] = &wrong;
+    for (const SimNode& node : fleet.cluster.nodes()) {
+      if (shared.unmounted.size() < blind) shared.unmounted[node.name()] = &wrong;
+    }
+    fleet.lose_all_copies("no file's name");
+    fleet.finish(fleet.submit(JobKind::gradient, "second"));
+    fleet.catch_up();
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 2U) << blind;
+  }
+}
+
 TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {
   std::map<NodeName, SimArchive> own_disks;
   Fleet fleet(1, archive);
