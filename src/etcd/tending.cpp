@@ -116,12 +116,13 @@ std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, cons
 std::vector<NodeName> last_witnesses(const Roster& roster, const View& view) {
   const std::string_view main = main_zone(roster, view);
   std::vector<NodeName> nodes;
+  std::vector<NodeName> lagging;
   for (const Member& member : view.members) {
     if (member.zone == main || !member.holds_copies()) continue;
     if (!member.defect) return {};
-    if (member.defect != Defect::Kind::records) nodes.push_back(member.name);
+    (member.defect == Defect::Kind::records ? lagging : nodes).push_back(member.name);
   }
-  return nodes;
+  return nodes.empty() ? lagging : nodes;
 }
 
 /// Whether the seats would be spread more evenly over the zones if `node` took one over.
@@ -157,7 +158,11 @@ bool should_lose(const Seat& seat, const Situation& now, const View& view) {
   if (!lost && !lags) return false;
   if (lost && (roster.seats.size() > 3 || is_leaving(view, seat.node))) return true;
   const std::vector<NodeName> others = candidates(roster, view);
-  return !others.empty() && is_sound(view, others.front());
+  const std::vector<NodeName> witnesses = last_witnesses(roster, view);
+  return std::ranges::any_of(others, [&](const NodeName& node) {
+    return is_sound(view, node) ||
+           (is_only_witness(seat.node, roster, view) && std::ranges::count(witnesses, node) > 0);
+  });
 }
 
 /// No voter goes meanwhile, since the learner may have its vote already.
@@ -283,6 +288,12 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
   const auto seats = staying(roster, view).size() <=> wanted(roster, view, origin);
   if (std::is_neq(seats) || !has_several_zones(view.members)) return std::is_lt(seats);
   return !best_candidates(roster, view, origin).empty();
+}
+
+bool is_only_witness(const NodeName& keeper, const Roster& roster, const View& view) {
+  const std::string_view main = main_zone(roster, view);
+  return zone_of(view, keeper) != main &&
+         seats_in(main, roster, view) + 1 == std::ssize(roster.seats);
 }
 
 bool has_leaver(const Roster& roster, const View& view) {

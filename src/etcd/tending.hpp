@@ -60,6 +60,8 @@ std::vector<NodeName> best_candidates(const Roster& roster, const View& view, co
 /// from a zone that has too many.
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
 
+/// Whether all other seats are in one other zone, so that nothing is saved without this keeper.
+bool is_only_witness(const NodeName& keeper, const Roster& roster, const View& view);
 bool has_leaver(const Roster& roster, const View& view);
 bool all_voters_serve(const Roster& roster, const Reports& reports);
 

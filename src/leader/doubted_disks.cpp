@@ -39,7 +39,7 @@ std::vector<std::string> disk_doubts(const membership::MemberTable& members) {
   for (const NodeName& name : doubted(members)) {
     const std::optional<JobId> job = members.find(name)->job_without_copy;
     warnings.push_back(
-        name + " restarted before its pieces had second copies, " +
+        name + " has had the only copies of pieces, " +
         (job ? fmt::format("and a piece of job {} is not found. Start it with the disk that it "
                            "had, or else remove that job",
                            *job)

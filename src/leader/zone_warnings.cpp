@@ -12,6 +12,7 @@ namespace {
 struct Zone {
   std::string_view first_node;
   bool is_up = false;
+  bool has_full_disk = false;
   std::set<std::string_view> machines_with_room;
   std::size_t votes = 0;  ///< Of its keepers that work.
 
@@ -36,12 +37,21 @@ std::vector<std::string> warnings_of(const ZonesByName& zones, std::size_t seats
   if (count_zones(zones, &Zone::is_up) == 1)
     return {"only one zone is up, so what is saved now would be lost with it"};
   const auto with_room = count_zones(zones, &Zone::has_room);
-  if (with_room == 1)
-    return {"only one zone has room on its disks, so nothing more is saved until another has"};
-
   std::size_t votes = 0;
   for (const auto& [name, zone] : zones) votes += zone.votes;
   std::vector<std::string> warnings;
+  const auto has_all_votes = [&](const Zone& zone) { return zone.votes == votes; };
+  if (votes > 1 && count_zones(zones, has_all_votes) > 0 && count_zones(zones, &Zone::is_up) > 1) {
+    warnings.emplace_back(
+        "only one zone has a working keeper, so jobs and requests about them wait until another "
+        "has. If that lasts, mend or drain the other zones' nodes");
+  }
+  if (with_room == 1) {
+    warnings.emplace_back(
+        "only one zone has room on its disks, so nothing more is saved until another has");
+    return warnings;
+  }
+  const bool some_are_full = count_zones(zones, &Zone::has_full_disk) > 0;
   for (const auto& [name, zone] : zones) {
     if (name.empty() && zone.is_up) {
       warnings.push_back(fmt::format(
@@ -53,15 +63,10 @@ std::vector<std::string> warnings_of(const ZonesByName& zones, std::size_t seats
           "spread out by themselves while three zones are up",
           name, zone.votes, votes));
     }
-    if (votes > 1 && zone.votes == votes && with_room > 0) {
-      warnings.emplace_back(
-          "only one zone has a working keeper, so jobs wait until another has. If that lasts, mend "
-          "or drain the other zones' nodes");
-    }
     if (zones.size() > 2 && with_room < 3 && zone.is_up && !could_save_without(name, zones)) {
       warnings.push_back(fmt::format(
-          "too few disks outside zone '{}' have room, so nothing could be saved after its loss",
-          name));
+          "too few machines outside zone '{}' {}, so nothing could be saved after its loss", name,
+          some_are_full ? "have room" : "are up"));
     }
   }
   return warnings;
@@ -77,6 +82,7 @@ std::vector<std::string> zone_warnings(std::vector<Member> members, const Record
   for (const Member& member : members) {
     Zone& zone = zones.try_emplace(of_machines.of(member.machine), Zone{member.name}).first->second;
     zone.is_up |= member.holds_copies();
+    zone.has_full_disk |= member.holds_copies() && member.defect == Defect::Kind::disk;
     if (member.holds_copies() && member.defect != Defect::Kind::disk)
       zone.machines_with_room.insert(member.machine);
     if (member.state != Member::State::down && !records.failing.contains(member.name))

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/limits.hpp"
+#include "protocol/shrinking.hpp"
 
 namespace adhex::membership {
 
@@ -247,6 +248,16 @@ void MemberTable::judge_disk(const NodeName& name, std::optional<JobId> job_with
   write(name, node.record);
 }
 
+/// If one machine is left, it has the only copies again.
+void MemberTable::doubt_last_machine() {
+  if (single_machine_ || fewest_machines({.members = members()}, settings_.single_machine) > 1)
+    return;
+  for (auto& [name, node] : nodes_) {
+    if (!node.record.left && !std::exchange(node.record.disk_in_doubt, true))
+      write(name, node.record);
+  }
+}
+
 /// A machine may have another name after a restart, so the records of other nodes prove nothing.
 bool MemberTable::is_on_second_machine(const Offer& offer) const {
   if (settings_.computes) return offer.machine != settings_.machine;
@@ -323,6 +334,7 @@ void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   } else {
     events_.lost(change.node, change.node + " left", {});
     node.record.left = true;
+    doubt_last_machine();
   }
   ++node.record.changes;
   store(change.node, node);

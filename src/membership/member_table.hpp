@@ -104,6 +104,7 @@ class MemberTable {
   void write(const NodeName& name, control::NodeRecord& record);
   void publish(const NodeName& name, const MemberEntry& node);
   void store(const NodeName& name, MemberEntry& node);
+  void doubt_last_machine();
   bool is_on_second_machine(const control::Offer& offer) const;
   void set_several_machines();
   std::optional<JobId> bar_on(const std::string& machine) const;

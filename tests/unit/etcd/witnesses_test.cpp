@@ -50,6 +50,29 @@ TEST(Witness, GetsASeatInSpiteOfADefectIfNoOtherCan) {
   }
 }
 
+TEST(Witness, WhoseEtcdHangsStartsAnotherSoon) {
+  LoneWitness cluster;
+  cluster.pass_to_calm(30s);
+  cluster.set_lucky(true);
+  const Life life = cluster.roster().seats.back().life;
+  ASSERT_EQ(cluster.roster().seats.back().node, "n3");
+  cluster.cut_off_etcd_of("n3");
+  cluster.world.run_for(20s);
+  EXPECT_FALSE(cluster.roster().has(life));
+  cluster.world.network.mute = {};
+  EXPECT_TRUE(cluster.saves_within(10s));
+}
+
+TEST(Witness, ThatDiesIsReplacedEvenByANodeWithADefect) {
+  LoneWitness cluster;
+  cluster.nodes[1].zone = "b";
+  cluster.nodes[3].defect = Defect::Kind::disk;
+  ASSERT_TRUE(cluster.begin());
+  cluster.set_lucky(true);
+  ModelCluster::kill(cluster.nodes[1]);
+  EXPECT_TRUE(cluster.saves_within(20s));
+}
+
 TEST(Witness, IsInTheZoneOfItsMachine) {
   ModelCluster cluster(story_seed(), 5, 3);
   cluster.nodes[1].machine = "n0";  // The first node's zone counts.

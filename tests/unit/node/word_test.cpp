@@ -95,5 +95,21 @@ TEST_F(FirstMachinesWord, OfSecondCopiesIsRepeatedUntilItIsRecorded) {
   EXPECT_TRUE(ask(alice, jobs::Submit{"key", "", job_taking(1, {1, 1, 1})}).saved);
 }
 
+TEST_F(FirstMachinesWord, IsNotEnoughOnceItHasBeenAloneAgain) {
+  add("n1");
+  wait(submit(alice, job_taking(1, {1, 1, 1})));
+  kill("n1");
+  world.run_for(10s);
+  stage.pieces = store::Fetched::Status::lost;
+  ask(admin, jobs::ChangeNode{"n1", Action::forget});
+  add("n2");
+  world.run_for(10s);
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings,
+              testing::Contains(testing::HasSubstr("a piece of job 1 is not found")));
+  stage.pieces = store::Fetched::Status::found;
+  world.run_for(5s);
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace adhex::node

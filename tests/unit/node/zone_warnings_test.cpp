@@ -44,6 +44,8 @@ TEST(ZoneWarnings, SayWhyJobsWaitForAWitness) {
   Racks racks("aba", 3);
   racks.records.failing = {"1"};
   EXPECT_THAT(racks.warnings(), Contains(HasSubstr("only one zone has a working keeper")));
+  racks.members[1].defect = Defect::Kind::disk;
+  EXPECT_THAT(racks.warnings(), Contains(HasSubstr("only one zone has a working keeper")));
 }
 
 TEST(ZoneWarnings, AskWhetherTheOthersCouldSave) {
@@ -54,7 +56,7 @@ TEST(ZoneWarnings, AskWhetherTheOthersCouldSave) {
   racks.members[2].disk_fails = true;  // Its zone is not up, so two machines of one will do.
   EXPECT_THAT(racks.warnings(), IsEmpty());
   racks.members[4].state = Member::State::down;
-  EXPECT_THAT(racks.warnings(), ElementsAre(HasSubstr("outside zone 'a' have room")));
+  EXPECT_THAT(racks.warnings(), ElementsAre(HasSubstr("outside zone 'a' are up")));
 
   Racks four("abcd", 3);
   four.members[2].defect = Defect::Kind::disk;

@@ -1,0 +1,13 @@
+# seats-3 and seats-5: jobs waited minutes for a witness that could have been had
+
+**Found** by a model that tested the fix of [witness-1](witness-1.md), which caused both.
+
+**How it showed.** The second zone's only etcd was paused, and jobs waited 131 s. Or its keeper died, and they waited for over a minute beside a node with a full disk that had room for etcd.
+
+**Cause.** The keepers' patience dates from when nothing waited for a witness. A lagging member had 120 s, its node was then passed over for 45 s, and a dead keeper's seat went only to a sound node.
+
+**Fix.** The only witness gives up a member that has lagged for 10 s. Its seat may go to a node with a defect, and as a last resort to one that has lagged.
+
+**Test.** `Witness.WhoseEtcdHangsStartsAnotherSoon` and `ThatDiesIsReplacedEvenByANodeWithADefect`; `seats/paused_etcd_stops_two_zones` and `dead_keeper_keeps_the_last_witness_out`.
+
+**Cost.** While such a learner can't follow, a draining keeper may wait two minutes for its successor.
