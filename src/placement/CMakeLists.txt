@@ -1,1 +1,1 @@
-adhex_layer(placement adhex_membership)
+adhex_layer(placement adhex_membership adhex_saves)
