@@ -118,7 +118,8 @@ def test_stimuli_that_are_too_weak_for_the_true_tissue_are_named() -> None:
         return read_result(run(job | {"beat": [beat], "fit": table}, "--threads=1"))
 
     weak = fit_with(radius=1.1, amplitude=0.4)
-    assert "make the stimuli stronger" in weak["verdict"]
+    assert "Stimulus 2 of beat 0 is too weak" in weak["verdict"]
+    assert "make it stronger" in weak["verdict"]
     assert fit_with(radius=2, amplitude=0.8)["beats"][0]["rms"] < 0.5 * weak["beats"][0]["rms"]
 
 
