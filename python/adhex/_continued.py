@@ -66,6 +66,16 @@ class FittedBeats:
             if "offset" not in beat and self._recordings[number]["offset"] != 0
         }
 
+    def asked_for_in(self, job: Job) -> Job:
+        """The job with `sites` wherever some were found. An initial state ends that default."""
+        beats = zip(as_list(job.keys["beat"]), self._sources, strict=True)
+        return job.replace(
+            beat=[
+                {"sites": "find"} | beat if any(one["found"] for one in sources) else beat
+                for beat, sources in beats
+            ]
+        )
+
     def put_into(self, job: Job) -> Job:
         """The job with those in place of its own."""
         beats = [dict(beat) for beat in as_list(job.keys["beat"])]

@@ -14,7 +14,7 @@ from ._arrays import Described, taken
 from ._cluster import Cluster
 from ._continued import FIBRE, FittedBeats, continues, with_fitted_fields
 from ._errors import BadInputError
-from ._job import Job, JobLike, as_job, as_list, prepare, turned_images
+from ._job import GRID_KEYS, Job, JobLike, as_job, as_list, prepare, turned_images
 from ._own_cluster import OWN_CLUSTER
 from ._result import Array, Result
 from ._velocities import with_conductivities
@@ -104,7 +104,8 @@ class Function:
         if not isinstance(given, Described):
             raise BadInputError(f"{name} must be an array")
         components = len(FIBRE) if name == "fibres" else 1
-        unit, grid = self._job.unit_of(name), self._size
+        key = f"beat.initial.{self._states[name]}" if name in self._states else name
+        unit, grid = self._job.unit_of(key), self._size
         try:
             return given.read().field(unit, components, grid["spacing"], grid["origin"])
         except BadInputError as error:
@@ -213,7 +214,7 @@ def _settled(job: Job, size: Mapping[str, Any]) -> Job:
         kind="forward",
         fit=None,
         differentiate=None,
-        grid={key: size[key] for key in ("shape", "spacing", "origin")},
+        grid={key: size[key] for key in GRID_KEYS},
         time={"dt": size["dt"], "steps": size["steps"], "duration": None},
         inputs={"hashes": size["hashes"]},
     )

@@ -1,25 +1,28 @@
 """A job file's keys as Python values, with arrays in place of file names where the user likes."""
 
+import contextlib
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence, Set
 from os import PathLike, fspath
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, Literal
 
 import numpy as np
 
 from . import _core
-from ._arrays import Described, Input, taken
+from ._arrays import Described, Earlier, Input, taken
 from ._errors import BadInputError
 
 StrPath = str | PathLike[str]
+GRID_KEYS = ("shape", "spacing", "origin")
 _LONGEST_LIST = 3
 _IMAGE_FILE = re.compile(r"\.(nii|nii\.gz|h5|hdf5|nc)(:|$)", re.IGNORECASE)
 _FIELD_KEY = re.compile(
     r"(tissue|model)\.\w+|grid\.mask|fit\.regions|beat.*\.(observed|weights|cotangent|region)"
     r"|beat.*\.(observed_repolarisation|observed_apd|repolarisation_cotangent)"
-    r"|beat.*\.(initial|final_cotangent)\.\w+"
+    r"|beat.*\.(initial|final_cotangent)\.\w+|signals\.lead_fields.*"
 )
 _UNITS = {
     "mm": (
@@ -70,11 +73,14 @@ class Job:
     from_fit: frozenset[str] = frozenset()
     # The images whose files were there when it was made. Old pickles have none.
     found_images: frozenset[str] = frozenset()
+    # Likewise, by key, the grids of the results that it starts from.
+    earlier_grids: Mapping[str, Any] = MappingProxyType({})
 
     def __init__(self, keys: Mapping[str, Any], folder: StrPath = ".") -> None:
         self.keys: dict[str, Any] = map_values(keys, _own_value)
         self.folder = Path(folder).absolute()
         self.found_images = _found_images(self)
+        self.earlier_grids = _earlier_grids(self)
 
     @classmethod
     def load(cls, path: StrPath) -> "Job":
@@ -86,7 +92,7 @@ class Job:
 
         Tables are merged, anything else is replaced, and None removes a key.
         An image that is replaced still places the grid and the plain arrays, unless a new image
-        takes the place of `grid.mask`.
+        takes the place of `grid.mask`. So does an earlier result.
         """
         merged = _merge(self.keys, changes)
         job = Job(merged, self.folder)
@@ -95,6 +101,9 @@ class Job:
         for key, image in before.items():
             if not _is_same(now.get(key), image) and _may_be_sound(image, self):
                 _keep_image(gone, key, image)
+        for key, grid in {**self.earlier_grids, **_earlier_grids(self)}.items():
+            if job.earlier_grids.get(key) != grid:
+                gone.setdefault(key, _blank_image(**grid))
         if "grid.mask" in now and not _is_same(now["grid.mask"], before.get("grid.mask")):
             # Others may still turn the plain arrays that stay.
             stays = any(
@@ -119,12 +128,16 @@ class Job:
         """Validates the job, and gives its size and needs as `adhex check --json` does."""
         return dict(json.loads(prepare(self)[0].describe()))
 
-    def unit_of(self, name: str) -> str:
-        """The unit of a key's plain numbers, by the last part of its name."""
+    def unit_of(self, key: str) -> str:
+        """The unit of a key's plain numbers."""
+        model = self.keys.get("model") or {}
+        table, _, last = key.rpartition(".")
+        name = last.partition("[")[0]
+        if table.endswith(".initial"):
+            return _core.state_unit(model.get("name"), name)
         if name.endswith("_reach"):
             return "mm"
-        units = {key: unit for unit, keys in _UNITS.items() for key in keys}
-        model = self.keys.get("model") or {}
+        units = {one: unit for unit, names in _UNITS.items() for one in names}
         return (units | _core.parameter_units(model.get("name"))).get(name, "1")
 
 
@@ -246,6 +259,33 @@ def _lies_alike(image: Any, other: Any) -> bool:
     return _is_same(image, other)
 
 
+def _earlier_grids(job: Job) -> dict[str, Any]:
+    """By key, those of the results that the job starts from, unless it states its own."""
+    grids: dict[str, Any] = {}
+
+    def look(value: Any, key: str) -> None:
+        if not key.endswith("_from") or key.startswith("inputs."):
+            return
+        # The engine says what is wrong with one that is no result.
+        with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
+            if isinstance(value, Earlier):
+                info = value.info
+            else:
+                info = json.loads((job.folder / value / "result.json").read_bytes())
+            grids[key] = {name: info["job"][name] for name in GRID_KEYS}
+
+    own = job.keys.get("grid")
+    if not isinstance(own, Mapping) or not own.keys() >= set(GRID_KEYS):
+        map_values(job.keys, look)
+    return grids
+
+
+def _blank_image(shape: list[int], spacing: list[float], origin: list[float]) -> Described:
+    """It places a grid, and takes no memory."""
+    place = {"spacing_mm": (spacing, False, ""), "origin_mm": (origin, False, "")}
+    return Described(np.broadcast_to(0.0, shape), attributes=place)
+
+
 def _found_images(job: Job) -> frozenset[str]:
     names = [image for image in _images(job.keys).values() if isinstance(image, str)]
     return frozenset(name for name in names if _is_there(job.folder / name))
@@ -313,9 +353,8 @@ def _plain_numbers(given: Described, job: Job, key: str) -> Any:
     given.require_unchanged()
     values = given.values
     if given.unit or given.attributes or given.axes:
-        name = key.rpartition(".")[2].partition("[")[0]
         array = given.read()
-        converted = array.values(job.unit_of(name) if array.has_unit() else "")
+        converted = array.values(job.unit_of(key) if array.has_unit() else "")
         values = values if np.array_equal(converted, values) else converted
     if not np.isfinite(values).all():
         raise BadInputError(f"{values} is not finite")

@@ -33,7 +33,9 @@ class Objective(Function):
         super().__init__(job, parameters, cluster)
         self._loss = {} if self._fit is None else _misfit_keys(self._fit)
         if self._fit is not None:
-            (self._fitted_beats or FittedBeats(job, self._continuation)).require_known()
+            fitted = self._fitted_beats or FittedBeats(job, self._continuation)
+            fitted.require_known()
+            self._job = fitted.asked_for_in(self._job)
         elif self._fitted_beats:
             self._job = self._fitted_beats.put_into(self._job)
         if self._fit is not None and self._fit.get("smoothness") is None:

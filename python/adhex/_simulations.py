@@ -25,6 +25,7 @@ from ._side_by_side import MOST_AT_ONCE, side_by_side
 
 Beat = dict[str, Any]
 Tickets = NDArray[np.int32]
+NOTHING_KEPT = -1  # The ticket of a pass by forward(). That of a pass that never ran is 0.
 _FIELD_AXES = 4
 _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),

@@ -14,6 +14,7 @@ from ._errors import BadInputError
 from ._function import CONDUCTIVITIES
 from ._job import JobLike
 from ._simulations import (
+    NOTHING_KEPT,
     ActivationMaps,
     ApdMaps,
     FinalStates,
@@ -53,7 +54,8 @@ class _Simulate(torch.autograd.Function):  # type: ignore[misc]
     def forward(simulation: Simulation, fields: torch.Tensor, wanted: bool) -> Any:
         """With the tickets for a backward pass, if one may be `wanted`."""
         if not wanted:
-            unused = torch.zeros(fields.shape[:-4], dtype=torch.int32)
+            # A trace, or an outer transform, may run a backward pass all the same.
+            unused = torch.full(fields.shape[:-4], NOTHING_KEPT, dtype=torch.int32)
             return fields.new_tensor(simulation.forward(_to_numpy(fields))), unused
         values, tickets = simulation.begin(_to_numpy(fields))
         return fields.new_tensor(values), torch.tensor(tickets)

@@ -183,6 +183,14 @@ std::map<std::string, std::string> parameter_units(const std::optional<std::stri
   return units;
 }
 
+/// Of a state's initial value.
+std::string state_unit(const std::optional<std::string>& model, const std::string& state) {
+  const auto* equation = model::find_equation(model.value_or("mitchell-schaeffer"));
+  const bool in_millivolts = equation != nullptr && equation->info().is_in_millivolts() &&
+                             equation->info().states.front().name == state;
+  return in_millivolts ? "mV" : "1";
+}
+
 /// Of a contiguous array. NumPy's tobytes() is slow on large ones, with one thread and small pages.
 py::bytes copy_to_bytes(const py::buffer& array) {
   constexpr std::size_t part = std::size_t{2} << 20;
@@ -233,6 +241,7 @@ void bind_inputs(py::module_& module) {
   module.def("read_points", read_points);
   module.def("read_keys", read_keys);
   module.def("parameter_units", parameter_units);
+  module.def("state_unit", state_unit);
 }
 
 }  // namespace adhex::python

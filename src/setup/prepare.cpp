@@ -166,7 +166,7 @@ class Preparation {
   void recall_blocks(const Vet& vet) {
     model::Problem& problem = job_.problem;
     const std::string key = fmt::format("blocks {} {} {}", fmt::join(problem.block_counts, ","),
-                                        problem.round_steps, problem.sleeps);
+                                        problem.round_steps, problem.sleeps || problem.kept_awake);
     std::tie(masks_, problem.blocks) = Memo::recall(file_.arrays.memo.get(), key, [&] {
       std::vector<Bytes> masks = find_blocks(problem, mask_, threads_, [&] {
         if (vet) vet(job_);

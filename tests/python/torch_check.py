@@ -7,6 +7,8 @@ from unittest import TestCase
 import adhex
 import adhex.torch
 import torch
+from adhex._simulations import FinalStates
+from adhex.torch import _Simulate
 from tiny import SIGMA_L, tiny_job, traced_job
 
 with adhex.Cluster(nodes=2, threads=1) as cluster:
@@ -75,3 +77,13 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
         at = torch.tensor(0.9, dtype=torch.float64, requires_grad=True)
         assert torch.autograd.grad(function(at), at)[0] != 0
         assert torch.autograd.gradcheck(function, at)
+
+    # An outer transform, or a trace, differentiates a pass that seemed to need no gradient.
+    at_rest = FinalStates(tiny_job(), ["initial_v"], cluster)
+    rest = torch.zeros((1, *at_rest.grid_shape), dtype=torch.float64, requires_grad=True)
+    foreseen, unforeseen = (
+        torch.autograd.grad(_Simulate.apply(at_rest, rest, wanted)[0].sum(), rest)[0]
+        for wanted in (True, False)
+    )
+    assert foreseen.any()
+    assert torch.equal(foreseen, unforeseen)

@@ -16,8 +16,10 @@ namespace {
 Support support_of(const FieldSpec& spec, const Use& use) {
   if (spec.key == "grid.mask") return Support::tissue;
   if (use.kind == Use::times) return Support::recorded;
-  if (use.kind == Use::factors) return Support::weighted;
-  return use.kind == Use::mask ? Support::anywhere : Support::all_tissue;
+  if (spec.key.ends_with(".weights")) return Support::weighted;
+  // Where a stimulus, a state, a cotangent or a lead field is 0 says nothing of tissue or times.
+  const bool of_tissue = !spec.key.starts_with("beat") && !spec.key.starts_with("signals");
+  return of_tissue ? Support::all_tissue : Support::anywhere;
 }
 
 /// It may have the grid's shape, or that of a turned image.

@@ -69,14 +69,15 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
 }
 
 /// A job that is no fit can only take the sites which the fit that it continues has found.
-void read_sites(const Entry& sites, JobKind kind, bool continues, BeatSpec& beat) {
-  const bool can_find = kind == JobKind::fit ? beat.observed || beat.electrodes : continues;
+void read_sites(const Entry& sites, const JobFile& job, bool continues, BeatSpec& beat) {
+  const bool can_find = job.kind == JobKind::fit ? beat.observed || beat.electrodes : continues;
   if (sites && sites.is_text() && sites.text() != "find") sites.reject("a number or \"find\"");
   if (sites && !sites.is_text()) {
     const auto given = static_cast<int>(beat.stimuli.size());
     beat.sites = sites.whole(std::max(given, 1), static_cast<int>(limits::sources));
   }
-  if (!beat.states.initial.empty()) {
+  // A function of a fit's misfit puts its argument beside the sites that the fit has found.
+  if (!beat.states.initial.empty() && (!sites || job.purpose != Purpose::misfit)) {
     if (sites) bad_input("{}: a beat with an initial state finds no site", sites.key());
     return;
   }
@@ -188,7 +189,7 @@ BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced
   read_beat_signals(table, job, beat);
   if (beat.timed) read_further_outputs(table, job, beat);
   if (beat.timed) read_times(table, beat);
-  if (beat.timed) read_sites(table["sites"], job.kind, continues, beat);
+  if (beat.timed) read_sites(table["sites"], job, continues, beat);
   if (beat.stimuli.empty() && !beat.finds_sites && beat.states.initial.empty())
     bad_input("{} has no [[beat.stimulus]]", table.key());
   require_recording(table, job.kind, beat);

@@ -27,10 +27,24 @@ Names read_kept(const Entry& list, const JobFile& job) {
   return kept;
 }
 
-/// Not of the whole result.json, whose dates and times differ when its job is run again. Settled
-/// fits have stored it, so its form for them stays.
-Hash hash_of_taken(const EarlierResult& earlier,
-                   const std::map<SourcePlace, EarlierSource>& sources, const JobFile& job) {
+/// Not of the whole result.json, whose dates and times differ when its job is run again.
+Hash hash_of_findings(const EarlierResult& earlier,
+                      const std::map<SourcePlace, EarlierSource>& sources) {
+  const Grid& grid = earlier.grid().value();
+  Json found = {grid.spacing, grid.origin};
+  for (const auto& [place, source] : sources)
+    found.push_back(
+        {place, source.first_center, source.numbers, source.amplitude, source.duration});
+  for (const Json& beat : earlier.at("/beats")) {
+    for (const char* key : {"offset", "gain", "signal_gain"})
+      found.push_back(beat.contains(key) ? beat[key] : Json());
+  }
+  return checksum(found.dump());
+}
+
+/// What jobs that were settled up to 0.4.0 have stored instead. It also depends on the job.
+Hash older_hash(const EarlierResult& earlier, const std::map<SourcePlace, EarlierSource>& sources,
+                const JobFile& job) {
   const FitSpec& fit = job.fit;
   const bool had_no_sources = !earlier.at("/beats/0").is_null() && sources.empty();
   const Grid& grid = earlier.grid().value();
@@ -72,7 +86,11 @@ void continue_from(const Section& table, JobFile& job) {
   if (job.purpose == Purpose::step) return;
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);
   if (earlier.has_json()) {
-    job.arrays.excerpts[earlier.json_name()] = hash_of_taken(earlier, sources, job);
+    const Hash hash = job.arrays.excerpts[earlier.json_name()] = hash_of_findings(earlier, sources);
+    const auto stated = job.arrays.hashes.find(earlier.json_name());
+    if (stated != job.arrays.hashes.end() &&
+        stated->second == older_hash(earlier, sources, job).hex())
+      stated->second = hash.hex();
     const Json& step = earlier.at("/job/dt");
     if (!job.fits() && step.is_number())
       job.time.of_fit = {step.get<double>(), earlier.grid().value().spacing};

@@ -115,7 +115,11 @@ void keep_velocities(const EarlierResult& earlier, JobFile& job) {
 
 void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) {
   Names names = fields_in(earlier, kept, job);
+  const std::string first = names.front();
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(kept, name) > 0; });
+  // A job that keeps all its own fields still lies where the fit, and so the fit's sites, did.
+  if (names.empty() && earlier.find(first, job.arrays) && !job.grid.origin)
+    job.grid.replaced.push_back(placed_field(earlier, first, job));
   for (const std::string& name : names) {
     const bool is_fibre = name == fit::fibres_name;
     const fit::Unknown* unknown = unknown_for(job, is_fibre ? fibre_names[0] : name);

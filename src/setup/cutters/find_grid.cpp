@@ -15,6 +15,8 @@
 namespace adhex::setup {
 namespace {
 
+const char* const continued_key = "fit.continue_from";
+
 /// An array that could say where the grid is.
 struct Witness {
   std::string name;
@@ -37,6 +39,7 @@ auto place_of_key(const std::string& key) {
   for (const auto& [conductivity, velocity] : velocity_names) {
     if (name == velocity) name = conductivity;
   }
+  if (key == continued_key) return std::tuple(5, 0, 0, name);
   if (!key.starts_with("beat")) {
     const int group = key == "grid.mask" ? 0 : name == "fibres" ? 2 : key == "fit.regions" ? 3 : 1;
     return std::tuple(group, 0, 0, name);
@@ -63,7 +66,7 @@ std::deque<FieldSpec> replaced_images(const JobFile& file, ArrayShelf& shelf) {
           describe(spec));
     }
     try {
-      if (shelf.get(spec)->affine) images.push_back(spec);
+      if (shelf.get(spec)->affine && !spec.key.starts_with("signals")) images.push_back(spec);
     } catch (const Failure& failure) {
       // One that no job has run with has placed nothing, and was replaced to mend the job.
       const bool settled = file.arrays.hashes.contains(*spec.array());
@@ -83,7 +86,7 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
     const ArrayPtr array = shelf.get(spec);
     const auto shape = array ? Volume::own_shape(*array, components) : std::nullopt;
     if (!shape || array->electrodes) return;
-    const bool earlier = file.fit.replaced.contains(*spec.array());
+    const bool earlier = spec.key == continued_key || file.fit.replaced.contains(*spec.array());
     Witness& witness = found.emplace_back(Witness{describe(spec), array, *shape, earlier});
     if (array->affine)
       blaming(witness.name, [&] { witness.frame.emplace(*array->affine, *shape); });
@@ -91,7 +94,7 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   std::deque<FieldSpec> replaced = replaced_images(file, shelf);
   const auto hear_replaced = [&](const auto& is_due) {
     for (; !replaced.empty() && is_due(replaced.front().key); replaced.pop_front()) {
-      add(replaced.front(), replaced.front().key.ends_with("fibres") ? 3 : 1);
+      add(replaced.front(), use_of(replaced.front(), file).components());
     }
   };
   const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {
@@ -120,7 +123,7 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   }
   hear_replaced([](const auto& /*key*/) { return true; });
   for (const auto& [name, guess] : file.fit.replaced) {
-    add({"fit.continue_from", name}, file.fibres && *file.fibres->array() == name ? 3 : 1);
+    add({continued_key, name}, file.fibres && *file.fibres->array() == name ? 3 : 1);
   }
   return found;
 }
@@ -181,6 +184,10 @@ Grid find_grid(const JobFile& file, ArrayShelf& shelf) {
   check_shape(grid.shape);
   if (!spec.origin) grid.origin = origin_from(heard, grid);
   shelf.settle(grid);
+  // A lead field may cover a whole torso, so it places no grid. But it orients plain arrays.
+  if (file.signals) {
+    for (const FieldSpec& field : file.signals->lead_fields) shelf.get(field);
+  }
   return grid;
 }
 
