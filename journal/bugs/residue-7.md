@@ -1,16 +1,17 @@
-# residue-7: one flipped bit in reverse discarded every saved step
+# residue-7: one flipped bit in reverse discards every saved step
 
 **Found** by a model working as a tester, from a known suspicion.
 
 **How it showed.** Reverse step 1,024 of 4,000 was saved when a bit of a conductivity flipped. The job went back to step 0 and redid 10,432 steps. A kill there redid 48.
 
-**Cause.** Every failed check gave up the beat's saves.
+**Cause.** Every failed check gives up the beat's saves.
 
-**Fix.** A block checks its memory before it hands over its part of a save, and a save counts only once every block has. So if a check of memory fails, the last save has passed that very check, and the job goes on from there.
-A recomputed state that differs, or a ledger that does not balance, may come from a fault before the save. Those still start the beat again, and so does any second failure in the same work.
+**Still open.** `residue/one_flip_in_reverse_costs_the_whole_run` shows it. The result is late, but right.
 
-**Test.** `FailedChecks.AFlipInMemoryCostsOnlyTheWorkSinceTheLastSave` and `AfterASecondOneThePassBeginsAgain`; `Flips.*`, which now resume from such saves; and `residue/one_flip_in_reverse_costs_the_whole_run`.
+**A failed attempt.** After a first failed check of memory, the job went on from its last save. The guess was that a block runs every such check before it hands over its part of a save.
+It does not, and the job returned wrong gradients and frames: [steps-1](steps-1.md). So the change was undone.
 
-**Cost.** A new check of memory must run before any save that rests on its array: see `halo::Corrupted`.
-
-**Left.** A job's archive still distrusts the evaluation's steps after any failed check.
+**What a sound fix needs.**
+- Each save checks everything that a pass reads, including the block's tables of cells and the boxes in `Cells`.
+- Trust is granted check by check, and not by the exception's type. The parity of the padded vectors can fail at a pass's end from any earlier misplaced write, so it says nothing of when the flip came.
+- A test flips bits all over a block's memory, lets a save be recorded before the flip is found, and compares the result's bits.

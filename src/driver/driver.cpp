@@ -73,8 +73,7 @@ void Driver::guarded(Action&& action) {
     const FlushSubnormals flush;
     action();
   } catch (const halo::Corrupted& error) {
-    end_epoch(
-        {.cause = error.what(), .unsound = true, .failed_on = host_.name(), .corrupted = true});
+    end_epoch({.cause = error.what(), .unsound = true, .failed_on = host_.name()});
   } catch (const halo::Unsound& error) {
     end_epoch({.cause = error.what(), .unsound = true});
   } catch (const Failure& failure) {
@@ -87,10 +86,7 @@ void Driver::guarded(Action&& action) {
 
 bool Driver::check_job() {
   if (fingerprint(assignment_.job) == job_fingerprint_) return true;
-  end_epoch({.cause = changed_job_message,
-             .unsound = true,
-             .failed_on = host_.name(),
-             .corrupted = true});
+  end_epoch({.cause = changed_job_message, .unsound = true, .failed_on = host_.name()});
   return false;
 }
 
@@ -419,8 +415,7 @@ void Driver::handle(const Fault& fault) {
                       .out_of_memory = fault.out_of_memory,
                       .failed_on = fault.failed_on,
                       .hung = fault.hung,
-                      .may_be_inherited = is_resumed && !fault.corrupted,
-                      .corrupted = fault.corrupted});
+                      .may_be_inherited = is_resumed && !fault.corrupted});
   }
   if (fault.kind == Fault::Kind::outgrown) return plan_for_large_checkpoints(fault.message);
   if (fault.kind != Fault::Kind::unreadable) return wait_for_piece(fault);

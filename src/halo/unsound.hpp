@@ -11,7 +11,6 @@ struct Unsound : std::runtime_error {
 };
 
 /// A block's memory no longer holds what the block stored there. No other machine can cause that.
-/// The job then trusts its last save, so such a check must come before any save that rests on it.
 struct Corrupted : Unsound {
   using Unsound::Unsound;
 };

@@ -94,10 +94,8 @@ struct Trouble {
   Position last_beat;
   /// The beat had gone on from a save, in which the fault may have come from another machine.
   bool may_be_inherited = false;
-  /// The check found a change in the memory of `failed_on`. Every save has passed all such checks.
-  bool corrupted = false;
   ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung, last_beat,
-               may_be_inherited, corrupted)
+               may_be_inherited)
 
   /// Whether something was found to have been computed, stored or sent wrongly.
   bool is_failed_check() const { return unsound && !out_of_memory && !hung; }

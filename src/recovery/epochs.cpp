@@ -468,7 +468,8 @@ bool Epochs::is_refused_for(LiveJob& live, const Trouble& trouble) {
   return ++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound;
 }
 
-/// The job leaves the machine on which the check failed, if it fits on the others.
+/// Whatever the pass has saved may hold the same fault, so it starts again from its first step. The
+/// job leaves the machine on which the check failed, if it fits on the others.
 void Epochs::repeat_pass(LiveJob& live, const Trouble& trouble) {
   control::RunRecord& run = live.run;
   if (!trouble.failed_on || !avoid(live, *trouble.failed_on)) ++run.unsound;
@@ -481,11 +482,9 @@ void Epochs::repeat_pass(LiveJob& live, const Trouble& trouble) {
                     "it fails there in the same way, the fault is in its model or in adhex",
                     times, where, trouble.cause));
   }
-  const bool keeps_pass = trusts_saves(run.failed_checks, trouble);
   interrupt(live,
-            fmt::format("a check failed{}{}: {}", where,
-                        keeps_pass ? "" : ", so the pass began again", trouble.cause),
-            {}, keeps_pass);
+            fmt::format("a check failed{}, so the pass began again: {}", where, trouble.cause), {},
+            false);
 }
 
 /// The job has now done the work that failed, and without the suspects. Other jobs leave them at

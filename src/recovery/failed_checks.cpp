@@ -35,10 +35,6 @@ bool note_failure(control::FailedChecks& failed, const Trouble& trouble) {
          failed.causes.size() >= most_failures;
 }
 
-bool trusts_saves(const control::FailedChecks& failed, const Trouble& trouble) {
-  return trouble.corrupted && failed.causes.size() == 1;
-}
-
 void forget_suspects_in(const Placement& placement, const membership::MemberTable& members,
                         control::FailedChecks& failed) {
   std::erase_if(failed.suspects, [&](const NodeName& suspect) {

@@ -17,10 +17,6 @@ namespace adhex::recovery {
 /// Adds the failure to `failed`. Returns true if the work has failed too often to be tried again.
 bool note_failure(control::FailedChecks& failed, const Trouble& trouble);
 
-/// Whether the job may go on from its last save, after `trouble` has been noted. Only if that save
-/// has passed the very check that has now failed, and the same work has not failed before.
-bool trusts_saves(const control::FailedChecks& failed, const Trouble& trouble);
-
 /// Work that passes on a suspect's own machine proves nothing against it, so the suspects whose
 /// machines are in `placement` are forgotten.
 void forget_suspects_in(const Placement& placement, const membership::MemberTable& members,

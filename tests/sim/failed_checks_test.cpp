@@ -119,23 +119,14 @@ TEST_F(FailedChecks, ThePassBeginsAgainElsewhereAndTheResultSaysSo) {
   EXPECT_EQ(recovery.saved.step, 0);
 }
 
-TEST_F(FailedChecks, AFlipInMemoryCostsOnlyTheWorkSinceTheLastSave) {
+/// The flip may be older than the last save, which not every check of memory comes before.
+TEST_F(FailedChecks, NoSaveOfTheBeatIsTrustedAfterAFlipInMemory) {
   is_in_memory = true;
   fail_on("n5");
   const Errand& errand = finish(start());
   EXPECT_TRUE(errand.fingerprint() == calm);
-  EXPECT_EQ(errand.outcome().recoveries.at(0).saved.phase, Phase::reverse);
-  EXPECT_THAT(barred(), ElementsAre("n5"));
-}
-
-TEST_F(FailedChecks, AfterASecondOneThePassBeginsAgain) {
-  is_in_memory = true;
-  check = [](const NodeName&, const ComputedRound& round) {
-    return round.epoch <= 2 ? "a flip" : "";
-  };
-  EXPECT_TRUE(finish(start()).fingerprint() == calm);
-  EXPECT_GT(first_ticks[2][2], 0);
-  EXPECT_EQ(first_ticks[2][3], 0);
+  EXPECT_NE(errand.outcome().recoveries.at(0).saved.phase, Phase::reverse);
+  EXPECT_EQ(errand.outcome().recoveries.at(0).saved.step, 0);
 }
 
 TEST_F(FailedChecks, AMachineIsBarredOnceTheWorkHasPassedElsewhereAndUntilItIsResumed) {
