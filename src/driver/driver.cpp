@@ -200,7 +200,7 @@ void Driver::advance() {
 
 /// A job that waits for room may have taken it itself, with saves that only a later record frees.
 /// Its saved step goes last. Others may free some room meanwhile, so it first waits as it would
-/// for a missing piece.
+/// for a missing piece. Frames never take the step, since the rest of their beat would go unsaved.
 void Driver::make_room() {
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   const bool films = dispatch != nullptr && has_pass((*dispatch)->stage, &sweep::Forward::films);
@@ -211,9 +211,12 @@ void Driver::make_room() {
   const Duration waited = host_.now() - *crowded_since_;
   if (waited < wait_for_room) return;
   std::optional<Progress> progress = work_->saves.drop_checkpoints(films);
-  if (!progress && (has_waited_for_room_ || seconds(waited) >= seconds_worth_waiting())) {
+  if (!progress && !films && (has_waited_for_room_ || seconds(waited) >= seconds_worth_waiting())) {
     has_waited_for_room_ = true;
-    progress = work_->saves.give_up_step(films);
+    progress = work_->saves.give_up_step();
+    // The blocks' schedule rests on the checkpoints that this frees.
+    if (progress && work_->saves.is_in_resumed_beat())
+      return end_with(std::move(*progress), "its maps needed the room of its saved step");
   }
   if (progress) record(std::move(*progress), [] {});
 }
@@ -409,7 +412,7 @@ void Driver::handle(const Fault& fault) {
   if (fault.kind == Fault::Kind::refused) refuse("{}", fault.message);
   if (fault.kind == Fault::Kind::unsound) {
     if (waits_for_cause(fault)) return;
-    const bool is_resumed = work_ && work_->saves.first_save() && work_->saves.rest() != nullptr;
+    const bool is_resumed = work_ && work_->saves.is_in_resumed_beat();
     return end_epoch({.cause = fault.message,
                       .unsound = true,
                       .out_of_memory = fault.out_of_memory,

@@ -390,12 +390,14 @@ bool SaveTracker::frees_any(const Progress& next) const {
   return next.save > last_number() || (last_ && needs_of(next).size() < needs_of(*last_).size());
 }
 
-/// An open beat's later saves may use what its unrecorded ones have written, so that stays.
+/// An open beat's later saves may use what its unrecorded ones have written, so that stays. So do
+/// its inherited checkpoints, which no block has in memory.
 std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
   const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
   if (!waiting) return std::nullopt;
   const Progress last = last_.value_or(Progress());
-  Progress next = renumbered(without_checkpoints(last), beat_ ? last_number() : *waiting - 1);
+  Progress next =
+      renumbered(without_checkpoints(last, inherited_), beat_ ? last_number() : *waiting - 1);
   if (!frees_any(next)) return std::nullopt;
   for (const ItemId& id : last.manifest.items) {
     if (beat_ && next.manifest.find(id.name) == nullptr) beat_->dropped.insert(id);
@@ -404,8 +406,8 @@ std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
 }
 
 /// The beat goes first, and then the beats before it.
-std::optional<Progress> SaveTracker::give_up_step(bool for_frames) {
-  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
+std::optional<Progress> SaveTracker::give_up_step() {
+  const std::optional<std::uint32_t> waiting = first_waiting(false);
   if (!waiting) return std::nullopt;
   for (const auto go_back : {before_beat, before_evaluation}) {
     Progress next = renumbered(go_back(last_.value_or(Progress())), *waiting - 1);
@@ -417,11 +419,13 @@ std::optional<Progress> SaveTracker::give_up_step(bool for_frames) {
 }
 
 /// A forward step's own state stays.
-Progress SaveTracker::without_checkpoints(Progress progress) const {
+Progress SaveTracker::without_checkpoints(Progress progress, const Items& spared) const {
   const std::string start = sweep::state_item(plan_.tick_of(progress.position));
   std::vector<std::string> names;
   for (const ItemId& id : progress.manifest.items) {
-    if (life_of(id.name) > Life::checkpoint || id.name == start) names.push_back(id.name);
+    const bool is_spared = spared.contains(id.name) && spared.at(id.name) == id;
+    if (life_of(id.name) > Life::checkpoint || id.name == start || is_spared)
+      names.push_back(id.name);
   }
   Manifest rest = progress.manifest.only(names);
   rest.first_beats = std::move(progress.manifest.first_beats);

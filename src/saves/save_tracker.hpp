@@ -55,6 +55,7 @@ class SaveTracker {
 
   /// If the beat that is open, or is next, goes on from a saved step: what is left of it.
   const CheckpointPlan::Rest* rest() const { return rest_; }
+  bool is_in_resumed_beat() const { return beat_ && rest_ != nullptr; }
   /// The same of a later beat of the evaluation.
   const CheckpointPlan::Rest* rest_of(int beat) const;
   const CheckpointPlan::Schedule& schedule() const {
@@ -90,7 +91,7 @@ class SaveTracker {
   // record that frees something, if there is one. It may have the number of the last.
   /// The saved step stays, but a recovery would have to compute its checkpoints again.
   std::optional<Progress> drop_checkpoints(bool for_frames);
-  std::optional<Progress> give_up_step(bool for_frames);
+  std::optional<Progress> give_up_step();
   /// If so, none of the open beat's further saves can be recorded.
   bool has_given_up_beat() const { return beat_ && (beat_->is_given_up || has_skipped_keep_); }
 
@@ -133,7 +134,7 @@ class SaveTracker {
   std::optional<std::uint32_t> first_waiting(bool of_frames) const;
   Progress renumbered(Progress progress, std::uint32_t save) const;
   bool frees_any(const Progress& next) const;
-  Progress without_checkpoints(Progress progress) const;
+  Progress without_checkpoints(Progress progress, const Items& spared = {}) const;
   Items items_at_start() const;
   Items items_at(int tick);
 

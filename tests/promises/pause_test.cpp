@@ -63,6 +63,28 @@ TEST(Pause, TheCotangentsMayComeWhileTheFirstOnesAreStillToBeLoaded) {
   EXPECT_TRUE(rig.outcome);
 }
 
+TEST(Pause, AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore) {
+  const Scene scene{.blocks = {3, 1, 1}, .resources = {.save_every = 20}};
+  Rig alone(seeded(scene), 3);
+  alone.run();
+  Rig rig(unseeded(scene), 3);
+  rig.pause = Pause::wanted;
+  rig.run([&] { return rig.shown.has_value(); });
+  ASSERT_GT(rig.progress.value().position.step, 20);
+  rig.shown.reset();
+  const Duration filled = rig.world.now();
+  rig.turns_away = [&](const PieceId&) { return rig.world.now() < filled + 40s; };
+  rig.assign();
+  rig.run([&] { return rig.shown.has_value(); });
+  rig.job = alone.job;
+  rig.pause = Pause::over;
+  rig.resume(cotangents_of(rig.job));
+  rig.run();
+  EXPECT_EQ(rig.outcome.value().digest, alone.outcome.value().digest);
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_EQ(rig.troubles[0].cause, "its maps needed the room of its saved step");
+}
+
 class Pausing : public ::testing::TestWithParam<int> {
  protected:
   Pausing() {

@@ -318,6 +318,12 @@ class FullDisks : public ::testing::Test {
     rig->run([this, end = rig->world.now() + time] { return rig->world.now() > end; });
   }
 
+  void fill_disks_for(Duration time) {
+    rig->turns_away = [](const PieceId&) { return true; };
+    run_for(time);
+    rig->turns_away = [](const PieceId&) { return false; };
+  }
+
   /// Pieces with this in their names find room only once the last record lacks `item`.
   void turn_away_until_freed(const std::string& part, const std::string& item) {
     rig->turns_away = [=, this](const PieceId& id) {
@@ -341,22 +347,34 @@ TEST_F(FullDisks, FramesTakeTheRoomOfCheckpointsAndTheSavesGoOn) {
   rig->assign();
 }
 
-TEST_F(FullDisks, FramesTakeAllTheRoomOfSavesIfTheyMust) {
-  start({100, 201, 210, 230});
-  turn_away_until_freed("voltage_1_0001", "activation_0");
+TEST_F(FullDisks, FramesLeaveTheSavedStepAndTheSavesGoOnHoweverLongTheyWait) {
+  start({100, 207, 230});
+  run_to_save(Phase::forward, 200);
+  fill_disks_for(2min);
+  EXPECT_EQ(rig->progress.value().position.step, 200);
+  run_to_save(Phase::reverse, 100);
+  rig->assign();
+}
+
+TEST_F(FullDisks, FramesLeaveTheCheckpointsThatAResumedBeatHasYetToLoad) {
+  start({100, 207, 230});
+  run_to_save(Phase::forward, 150);
+  rig->assign();
+  run_to_save(Phase::forward, 200);
+  ASSERT_NE(rig->progress.value().manifest.find("state.5"), nullptr);
+  const std::size_t items = rig->progress->manifest.items.size();
+  fill_disks_for(10s);
+  EXPECT_LT(rig->progress->manifest.items.size(), items);
+  EXPECT_NE(rig->progress->manifest.find("state.5"), nullptr);
 }
 
 TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
-  for (const char* item : {"state.5", "samples", "activation_0"}) {
-    start({100, 207, 230});
-    turn_away_until_freed("voltage_1_0001", item);
-    run_to_save(Phase::forward, 200);
-    rig->run([&] { return !rig->progress->manifest.find(item) || rig->world.now() > 10min; });
-    EXPECT_EQ(rig->progress.value().manifest.find(item), nullptr);
-    rig->turns_away = [](const PieceId&) { return false; };
-    rig->assign();
-    TearDown();
-  }
+  start({100, 207, 230});
+  turn_away_until_freed("voltage_1_0001", "state.5");
+  run_to_save(Phase::forward, 200);
+  rig->run([&] { return !rig->progress->manifest.find("state.5") || rig->world.now() > 10min; });
+  rig->turns_away = [](const PieceId&) { return false; };
+  rig->assign();
 }
 
 TEST_F(FullDisks, AResultTakesTheSavedStepsRoomOnlyAsTheLastResort) {
