@@ -6,7 +6,7 @@
 
 **Cause.** A new fit reads every other job's inputs' entry, in search of its own start under an earlier release. Any error there was fatal.
 
-**Fix.** A folder that can't be read is passed over, if the archive itself can still be listed. The command prints a note that names it.
+**Fix.** A folder that is refused for good (see [errands-2](errands-2.md)) is passed over, if the archive itself can still be listed. The command prints a note that names it.
 
 **Test.** `test_a_new_fit_needs_nothing_of_another_job`, and `outside/an_old_jobs_cold_object_refuses_every_new_fit`.
 

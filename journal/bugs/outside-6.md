@@ -13,3 +13,5 @@
 **Test.** `test_an_error_that_passes_is_waited_out`, `Archives.AnErrorThatPassesCostsNoStateAtEitherEnd`, and `outside/one_second_of_slow_down_loses_a_gradient`.
 
 **Cost.** A job whose archive has just begun to fail for good ends up to 20 s later, or about 45 s with a bucket that keeps throttling.
+
+**Since.** [errands-1](errands-1.md) moved the long wait from each request to its callers.

@@ -60,8 +60,7 @@ std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::
   std::optional<StoredFit> fit;
   try {
     fit = read_folder(reader, key);
-  } catch (const Failure& failure) {
-    if (failure.kind() != FailureKind::bad_input) throw;
+  } catch (const os::ArchiveReader::Refusal& failure) {
     reader.list({});  // It throws if the fault is not that folder's alone.
     notes.push_back(fmt::format(
         "another job's folder is passed over, though an earlier release may have begun this fit "

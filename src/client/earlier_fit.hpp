@@ -13,7 +13,7 @@ namespace adhex::client {
 
 /// If the archive has such a fit of the same file and arrays, makes that the submission's job.
 /// Gives the key of the earlier release's folder, or an empty one if there is none.
-/// A folder that can't be read is passed over, with one of the `notes`.
+/// A folder that is refused for good is passed over, with one of the `notes`.
 std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
                                 const Patience& patience, std::vector<std::string>& notes);
 

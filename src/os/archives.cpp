@@ -208,8 +208,18 @@ template <class Work>
 auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes) const {
   using Found = std::invoke_result_t<Work, ObjectStore&, Callback>;
   const auto has_advanced = std::make_shared<std::atomic<bool>>();
-  std::packaged_task<Found()> task(
-      [=, store = store_] { return work(*store, [&] { *has_advanced = true; }); });
+  std::packaged_task<Found()> task([=, store = store_] {
+    // The last try must end before the wait below does, so that its error is told.
+    const auto last_try = std::chrono::steady_clock::now() + archive_patience * 3 / 4;
+    while (true) {
+      try {
+        return work(*store, [&] { *has_advanced = true; });
+      } catch (const FileFailure& failure) {
+        if (failure.code() != EAGAIN || std::chrono::steady_clock::now() > last_try) throw;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    }
+  });
   std::future<Found> found = task.get_future();
   std::thread(std::move(task)).detach();
   constexpr auto glance = std::chrono::milliseconds(50);
@@ -226,7 +236,10 @@ auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes)
     const int code = of_file == nullptr ? 0 : of_file->code();
     if (may_be_absent && (code == ENOENT || code == ENOTDIR || (code == EACCES && skips_others_)))
       return Found();
-    bad_input("the archive {} can't be used: {}", location_, failure.what());
+    const std::string why =
+        fmt::format("the archive {} can't be used: {}", location_, failure.what());
+    if (code == EPERM) throw Refusal(why);
+    bad_input("{}", why);
   }
 }
 

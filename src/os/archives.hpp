@@ -23,6 +23,11 @@ OpenArchive real_archives(RealHost& host, Duration patience = archive_patience);
 /// fails or hangs, and Interrupted once `interrupted` says so.
 class ArchiveReader final : public ArchiveContents {
  public:
+  /// A failure that will not pass by itself, as for an object in cold storage.
+  struct Refusal : Failure {
+    explicit Refusal(const std::string& message) : Failure(FailureKind::bad_input, message) {}
+  };
+
   explicit ArchiveReader(
       std::string location, std::function<bool()> interrupted = [] { return false; })
       : location_(std::move(location)), interrupted_(std::move(interrupted)) {}

@@ -110,9 +110,11 @@ class BucketStore final : public ObjectStore {
     const std::string code = xml.get("Error.Code", "");
     const bool is_full = response.status == insufficient_storage || code.ends_with("QuotaExceeded");
     throw FileFailure(
-        code == "NoSuchKey" ? ENOENT
-        : is_full           ? ENOSPC
-                            : EIO,
+        code == "NoSuchKey"          ? ENOENT
+        : is_full                    ? ENOSPC
+        : may_pass(response)         ? EAGAIN
+        : response.status / 100 == 4 ? EPERM
+                                     : EIO,
         fmt::format("cannot {} s3://{}/{}: HTTP {} {:.80}. {:.300}", action, about.bucket,
                     about.object, response.status, code, xml.get("Error.Message", "")));
   }

@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "os/files.hpp"
 #include "protocol/in_openssl.hpp"
 
 namespace adhex::os {
@@ -72,21 +73,18 @@ std::size_t take_from_body(char* buffer, std::size_t /*one*/, std::size_t room, 
   return filled;
 }
 
-/// For how long a request that has got this response is worth repeating. An operation on an archive
-/// has 20 s in all. A server that can't be reached at all is more often a slip than a fault.
-std::chrono::seconds patience_with(const Curl::Response& response) {
+}  // namespace
+
+/// A server that can't be reached at all is more often a slip than a fault.
+bool may_pass(const Curl::Response& response) {
   constexpr std::array unreachable{CURLE_COULDNT_RESOLVE_HOST, CURLE_COULDNT_RESOLVE_PROXY,
                                    CURLE_COULDNT_CONNECT,      CURLE_PEER_FAILED_VERIFICATION,
                                    CURLE_SSL_CACERT_BADFILE,   CURLE_URL_MALFORMAT};
   constexpr std::array<long, 8> passing{307, 408, 409, 429, 500, 502, 503, 504};
-  if (std::ranges::count(unreachable, response.code) > 0) return std::chrono::seconds(2);
-  const bool may_pass =
-      response.code != CURLE_OK || std::ranges::count(passing, response.status) > 0 ||
-      (response.status == 400 && response.body.find(">RequestTimeout<") != std::string::npos);
-  return std::chrono::seconds(may_pass ? 15 : 0);
+  if (response.code != CURLE_OK) return std::ranges::count(unreachable, response.code) == 0;
+  return std::ranges::count(passing, response.status) > 0 ||
+         (response.status == 400 && response.body.find(">RequestTimeout<") != std::string::npos);
 }
-
-}  // namespace
 
 S3Settings S3Settings::from_environment() {
   return {variable({"AWS_ACCESS_KEY_ID"}),
@@ -156,18 +154,21 @@ Curl::Response S3Client::send(const Request& request) {
     }
     return false;
   };
-  const auto began = std::chrono::steady_clock::now();
+  int tries_left = 5;
   for (auto pause = 100ms;; pause = std::min(2 * pause, 1000ms)) {
     std::deque<Bytes> unsent(request.body.begin(), request.body.end());
     handle->set(CURLOPT_READDATA, &unsent);
     Curl::Response response = handle->perform(watch);
-    if (std::chrono::steady_clock::now() - began < patience_with(response)) {
+    if ((response.code != CURLE_OK || may_pass(response)) && --tries_left > 0) {
       // Nodes that were throttled together must not return together.
       std::this_thread::sleep_for(pause + pause * (std::random_device()() % 100) / 100);
       continue;
     }
-    if (response.code != CURLE_OK)
-      fail("cannot reach {}: {}", without_password(url), curl_easy_strerror(response.code));
+    if (response.code != CURLE_OK) {
+      throw FileFailure(may_pass(response) ? EAGAIN : EIO,
+                        fmt::format("cannot reach {}: {}", without_password(url),
+                                    curl_easy_strerror(response.code)));
+    }
     const std::scoped_lock lock(mutex_);
     spare_.push_back(std::move(handle));
     return response;

@@ -23,6 +23,9 @@ struct S3Settings {
   std::string url_of(const std::string& bucket) const;
 };
 
+/// Whether the response is an error that may pass by itself.
+bool may_pass(const Curl::Response& response);
+
 /// Any number of threads may call at once.
 class S3Client {
  public:
@@ -37,8 +40,8 @@ class S3Client {
     std::vector<Bytes> body;
     std::function<void()> advanced = [] {};  ///< It runs whenever the transfer has got further.
   };
-  /// Blocks. It backs off and tries again while an error may be passing, and throws a Failure if
-  /// there is no response, or a key is lacking.
+  /// Blocks. It tries only a few times, since callers repeat too, and the waits would multiply.
+  /// It throws a Failure if there is no response, or a key is lacking.
   Curl::Response send(const Request& request);
 
  private:

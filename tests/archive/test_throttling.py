@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from harness import adhex, write_job
+from harness import adhex, finish, read_result, start, write_job, write_long_fit
 from s3_server import S3Server
 
 
@@ -96,3 +96,36 @@ def test_a_transfer_that_advances_has_no_time_limit(bucket, job, tmp_path):
     run(job, tmp_path / "first")
     bucket.slow_bytes = 480
     assert "taken from the archive: the result" in run(job, tmp_path / "again")
+
+
+def test_no_fit_starts_afresh_for_an_error_that_may_pass(bucket, job, tmp_path):
+    run(job, tmp_path / "old")
+    old = set(bucket.objects)
+    bucket.fault = lambda _method, name: (503, "SlowDown") if name in old else None
+    fit = write_job(tmp_path / "fit", kind="fit", iterations=1)
+    adhex("run", fit, "--out", tmp_path / "new", "--archive", "s3://lab", code=2)
+    assert set(bucket.objects) == old
+
+
+def test_a_request_that_goes_silent_is_repeated(bucket, job, tmp_path):
+    silences = [19]
+    bucket.fault = lambda _method, _name: time.sleep(silences.pop()) if silences else None
+    assert "warning" not in run(job, tmp_path / "out")
+
+
+def test_a_node_repeats_a_write_only_briefly(bucket, tmp_path):
+    """A job that is told to end waits for two writes, each of which goes to two nodes."""
+    puts = Counter()
+
+    def refuse_writes(method, name):
+        puts[name] += method == "PUT"
+        return (503, "ServiceUnavailable") if method == "PUT" else None
+
+    bucket.fault = refuse_writes
+    fit = write_long_fit(tmp_path / "fit")
+    process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--threads", 1)
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    process.terminate()
+    finish(process, 3)
+    assert read_result(tmp_path / "out-preview")["history"]
+    assert max(puts.values()) == 5
