@@ -58,7 +58,7 @@ class Result:
         try:
             _core.write_folder(target, fill)
         except (Error, OSError) as error:
-            keep_if_fatal(self.save, error)
+            keep_if_fatal(self.save, error, target)
             raise
 
     def write_timeline(self, file: StrPath) -> None:

@@ -16,21 +16,21 @@ from ._errors import Error
 
 _SECONDS_BETWEEN_TRIES = 10.0
 _log = logging.getLogger("adhex")
-_last_failed_save: dict[BaseException, Callable[[Path], None]] = {}
+_last_failed_save: dict[BaseException, Callable[[], bool]] = {}
 
 
-def keep_if_fatal(write: Callable[[Path], None], error: BaseException) -> None:
+def keep_if_fatal(write: Callable[[Path], None], error: BaseException, asked: Path) -> None:
     """If `error` ends a program within an allocation, the result is first written elsewhere."""
     _last_failed_save.clear()
     if _is_in_allocation():
-        _last_failed_save[error] = write
+        _last_failed_save[error] = partial(to_folder, write, error, asked)
 
 
 @atexit.register
 def _keep_unsaved_result() -> None:
     error = getattr(sys, "last_value", None)
     if isinstance(error, Error | OSError) and error in _last_failed_save:
-        to_folder(_last_failed_save.pop(error), error)
+        _last_failed_save.pop(error)()
         _log.warning("%s", error.__notes__[-1])
 
 
@@ -38,8 +38,10 @@ def _is_in_allocation() -> bool:
     return bool(os.environ.get("SLURM_JOB_ID"))
 
 
-def to_folder(write: Callable[[Path], None], error: BaseException) -> bool:
-    """Within an allocation, a copy in TMPDIR is kept only until the working folder takes one."""
+def to_folder(
+    write: Callable[[Path], None], error: BaseException, asked: Path | None = None
+) -> bool:
+    """Within an allocation, TMPDIR has it only until `asked` or the working folder takes it."""
     is_in_allocation = _is_in_allocation()
     first, second = (os.curdir, None) if is_in_allocation else (None, os.curdir)
     try:
@@ -57,7 +59,7 @@ def to_folder(write: Callable[[Path], None], error: BaseException) -> bool:
                 trouble,
                 folder,
             )
-            folder = _move_to_working_folder(folder)
+            folder = _move_out(folder, write, asked)
     error.add_note(f"adhex wrote the result to {folder}")
     return True
 
@@ -72,10 +74,15 @@ def _write_below(parent: str | None, write: Callable[[Path], object]) -> Path:
     return folder
 
 
-def _move_to_working_folder(stopgap: Path) -> Path:
+def _move_out(stopgap: Path, write: Callable[[Path], None], asked: Path | None) -> Path:
     while True:
         time.sleep(_SECONDS_BETWEEN_TRIES)
+        if asked is not None:
+            with suppress(Error, OSError):
+                write(folder := asked)
+                break
         with suppress(OSError):
             folder = _write_below(os.curdir, partial(shutil.copytree, stopgap, dirs_exist_ok=True))
-            shutil.rmtree(stopgap, ignore_errors=True)
-            return folder
+            break
+    shutil.rmtree(stopgap, ignore_errors=True)
+    return folder

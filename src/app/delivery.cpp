@@ -68,7 +68,8 @@ bool has_result(const fs::path& folder, const formats::Result& result) {
          found["job_hash"] == archive::key_of(result.job);
 }
 
-void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
+void deliver(const fs::path& folder, const std::function<void(const fs::path&)>& write,
+             bool is_archived) {
   const client::Patience patience = terminal_patience();
   fs::path stopgap;
   const auto remove_stopgap = [&] {
@@ -77,7 +78,7 @@ void deliver(const fs::path& folder, const std::function<void(const fs::path&)>&
   };
   while (const auto trouble = try_place(folder, write)) {
     for (const fs::path& spare : spare_places()) {
-      if (goes_with_allocation(spare)) {
+      if (!is_archived && goes_with_allocation(spare)) {
         if (stopgap.empty() && !try_place(spare, write)) stopgap = spare;
       } else if (!try_place(spare, write)) {
         remove_stopgap();
@@ -95,13 +96,15 @@ void deliver(const fs::path& folder, const std::function<void(const fs::path&)>&
 }
 
 void deliver_examined(const fs::path& folder,
-                      const std::function<void(const fs::path&, bool)>& write) {
+                      const std::function<void(const fs::path&, bool)>& write, bool is_archived) {
   try {
-    deliver(folder, [&](const fs::path& place) { write(place, false); });
+    deliver(
+        folder, [&](const fs::path& place) { write(place, false); }, is_archived);
   } catch (const setup::Doubted& doubt) {
     const fs::path aside = place_beside(folder, "-doubted");
     try {
-      deliver(aside, [&](const fs::path& place) { write(place, true); });
+      deliver(
+          aside, [&](const fs::path& place) { write(place, true); }, is_archived);
     } catch (const os::Interrupted&) {
       throw;
     } catch (const Failure& trouble) {

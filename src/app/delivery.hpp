@@ -20,13 +20,15 @@ bool has_result(const std::filesystem::path& folder, const formats::Result& resu
 /// Calls `write` with `folder`. If that place fails, it tries new folders in the working folder and
 /// in TMPDIR, and throws a Failure that names the one that took the result. If all fail, it says so
 /// and tries again, until it is interrupted. Within an allocation, a copy in TMPDIR does not count,
-/// and is kept only until another place takes the result.
+/// and is kept only until another place takes the result, unless that `is_archived`.
 void deliver(const std::filesystem::path& folder,
-             const std::function<void(const std::filesystem::path&)>& write);
+             const std::function<void(const std::filesystem::path&)>& write,
+             bool is_archived = false);
 
 /// As deliver(), for a `write` that throws setup::Doubted unless its second argument is true. A
 /// doubted result goes beside `folder`, and a bad-input Failure gives the doubt and that place.
 void deliver_examined(const std::filesystem::path& folder,
-                      const std::function<void(const std::filesystem::path&, bool)>& write);
+                      const std::function<void(const std::filesystem::path&, bool)>& write,
+                      bool is_archived = false);
 
 }  // namespace adhex::app

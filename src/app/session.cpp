@@ -113,7 +113,9 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
     }
   };
   delivered_ = false;
-  local_ ? deliver_examined(folder, write) : write(folder, false);
+  const auto news = local_ && has_archive_ ? client_.status(job_).archive : std::nullopt;
+  local_ ? deliver_examined(folder, write, news && news->has == "the result")
+         : write(folder, false);
   delivered_ = true;
   return written;
 }

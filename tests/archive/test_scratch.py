@@ -64,3 +64,29 @@ except adhex.Error:
 """
     assert subprocess.call([sys.executable, "-c", code]) == folders
     assert len(list(home.glob("adhex-result-*/result.json"))) == folders
+
+
+def test_a_failed_save_is_tried_again_while_no_other_place_lasts(home, job, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(adhex.__file__).parents[1]))
+    out = tmp_path / "out"
+    out.write_text("in the way")
+    code = (
+        f"import adhex, os; r = adhex.run('{job}', threads=1); os.rmdir('{home}'); r.save('{out}')"
+    )
+    process = subprocess.Popen([sys.executable, "-c", code], stderr=subprocess.PIPE, text=True)
+    try:
+        assert any("Make room" in line for line in process.stderr)
+        out.unlink()
+        finish(process, 1)
+    finally:
+        process.kill()
+    assert read_result(out)["digest"]
+
+
+def test_the_command_does_not_wait_if_the_archive_has_the_result(home, tmp_path):
+    out, fit = tmp_path / "out", write_job(tmp_path / "fit", kind="fit", iterations=30)
+    process = start("run", fit, "--out", out, "--archive", tmp_path / "archive", "--threads", 1)
+    assert any("starts afresh" in line for line in process.stderr)
+    out.write_text("in the way")
+    home.rmdir()
+    assert "The result is in" in finish(process, 1).stderr
