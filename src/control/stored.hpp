@@ -154,7 +154,8 @@ struct ForgottenRecord {
   std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
   /// Jobs whose results a restore has knowingly taken back, and up to which epoch.
   std::map<JobId, Epoch> revived;
-  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived)
+  std::uint64_t shared_term = 0;  ///< Of the last archived head known to be in the shared folder.
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, shared_term)
 
   /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;

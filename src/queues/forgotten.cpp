@@ -73,6 +73,11 @@ void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms)
   recorded_.skipped_terms += terms;
 }
 
+void Forgotten::note_shared_term(std::uint64_t term) {
+  if (std::exchange(recorded_.shared_term, term) != term)
+    recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
+}
+
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }
 
 bool Forgotten::has_taken_back(const control::JobRecord& ended) const {
