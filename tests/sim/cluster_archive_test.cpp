@@ -94,11 +94,18 @@ struct Fleet {
   }
   ClusterStatus status() { return ask(jobs::GetCluster{}); }
   std::string has(JobId id) { return ask(jobs::Status{id}).archive.value().has; }
+  /// It must then stay so, unless a job can still get further.
   void catch_up() {
-    for (int tries = 0; status().archive.value().jobs_behind > 0; ++tries) {
-      ASSERT_LT(tries, 600) << testing::PrintToString(status().warnings);
+    ClusterStatus seen = status();
+    for (int tries = 0; seen.archive.value().jobs_behind > 0; ++tries) {
+      ASSERT_LT(tries, 600) << testing::PrintToString(seen.warnings);
       world.run_for(500ms);
+      seen = status();
     }
+    const auto is_over = [](const auto& job) { return has_ended(job.summary.state); };
+    if (!std::ranges::all_of(seen.jobs, is_over)) return;
+    seen = status();
+    EXPECT_EQ(seen.archive.value().jobs_behind, 0U) << testing::PrintToString(seen.warnings);
   }
   /// Every node restarts, without the files whose names have `word`.
   void lose_all_copies(std::string_view word) {
@@ -331,6 +338,25 @@ TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {
       [&] { return fit.status().archive && !fit.status().archive->has.empty(); }, 2min));
   EXPECT_EQ(fleet.status().archive.value().jobs_behind, 1U);
   EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("do all nodes share the folder?")));
+}
+
+TEST_F(ClusterArchives, TheLastMachineUsesOnlyAFolderThatOthersHadSeen) {
+  for (const bool is_mounted : {true, false}) {
+    SimArchive shared;
+    SimArchive own_disk;
+    Fleet fleet(1, shared, 2);
+    fleet.world.run_for(10s);
+    shared.is_read_only = true;
+    fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+    for (SimNode& node : fleet.cluster.nodes()) fleet.cluster.kill(node);
+    SimNode& last = fleet.cluster.nodes().front();
+    shared.is_read_only = false;
+    if (!is_mounted) shared.unmounted[last.name()] = &own_disk;
+    fleet.cluster.start(last);
+    fleet.world.run_for(2min);
+    EXPECT_EQ(fleet.has(1), is_mounted ? "the result" : "");
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, is_mounted ? 1U : 0U);
+  }
 }
 
 TEST_F(ClusterArchives, JobsComeBackWhicheverNodeLacksTheMount) {
@@ -783,6 +809,21 @@ TEST_F(ClusterArchives, AStoppedFitIsBehindUntilItWouldComeBackStopped) {
   fleet.catch_up();
   EXPECT_EQ(archived_record(2).summary.state, JobState::queued);
   EXPECT_TRUE(archived_record(2).stop);
+}
+
+TEST_F(ClusterArchives, AStoppedFitWhoseEndIsDamagedDoesNotRunAgain) {
+  Fleet fleet(1, archive);
+  begin_two_jobs(fleet);
+  fleet.ask(jobs::ChangeJob{2, Action::stop});
+  fleet.finish(fleet.errands[1]);
+  fleet.catch_up();
+  ASSERT_EQ(fleet.has(2), "the result");
+  const control::JobRecord ended = archived_record(2);
+  for (const auto& [folder, name] : objects(2, "result")) {
+    if (name.ends_with(".entry")) folder->at(name) = {};
+  }
+  EXPECT_EQ(archived_record(2).summary.state, JobState::done);
+  EXPECT_EQ(archived_record(2).outputs, ended.outputs);
 }
 
 TEST_F(ClusterArchives, TheInputsOfAJobThatHadEndedBringItBack) {

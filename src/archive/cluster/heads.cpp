@@ -36,10 +36,21 @@ void Heads::look(Archive::Done done) {
     if (known && known->term == heads.front().term) return settle(heads.front().text(), {});
     witness_search_ = couriers_.seek_witness(
         {location_, cluster_key}, {heads.front().text()},
-        [this, settle, latest = heads.front()](const std::optional<ArchiveError>& failure) {
+        [this, settle, latest = heads.front()](std::optional<ArchiveError> failure) {
+          const bool is_alone = failure && failure->kind == ArchiveError::Kind::cluster;
+          if (is_alone && was_shared()) failure.reset();
           if (failure) forget();
+          if (!failure && latest.life == last_.life)
+            job_table_.forgotten().note_shared_term(latest.term);
           settle(latest.text(), failure);
         });
+  });
+}
+
+/// A later term's head proves nothing, since a leader writes its first to any folder that it finds.
+bool Heads::was_shared() const {
+  return std::ranges::any_of(heads_among(listed_), [this](const HeadName& head) {
+    return head.life == last_.life && head.term == job_table_.forgotten().recorded().shared_term;
   });
 }
 

@@ -6,6 +6,7 @@
 // unless it has taken jobs of its own since. It then skips the archive's ids and keeps their jobs.
 //
 // The latest head is the landmark of all errands, once a second machine has seen its folder.
+// If no other machine answers, it is enough that one had seen it before.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -33,6 +34,7 @@ class Heads {
   void write(const Head& head, Archive::Done done);
 
  private:
+  bool was_shared() const;
   void forget();
   void take_listing(const Archive::Done& done);
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);

@@ -238,14 +238,20 @@ void JobCopy::write_iteration(LiveJob& live) {
 void JobCopy::write_end(const JobRecord& record) {
   StoredRecords records{stored_as(keys::job, id_, record)};
   if (record.has_result_record()) records.insert(stored_as(keys::result, id_, *end_));
-  folder_->write(Outcome{.manifest = end_->outcome.manifest}, record.seconds, std::move(records),
-                 [this](const Writer::Written& written) {
-                   if (has_met_another(written)) return go_on();
-                   has_end_ = !written.error;
-                   has_record_ |= has_end_;
-                   has_unread_packs_ |= has_end_;
-                   stop(written);
-                 });
+  folder_->write(
+      Outcome{.manifest = end_->outcome.manifest}, record.seconds, std::move(records),
+      [this](const Writer::Written& written) {
+        if (has_met_another(written)) return go_on();
+        has_end_ = !written.error;
+        has_record_ |= has_end_;
+        has_unread_packs_ |= has_end_;
+        if (!has_end_ || !folder_->inputs() || !folder_->would_run_on(*folder_->inputs()))
+          return stop(written);
+        // Not before now, since a restore would have found neither iterations nor end.
+        has_inputs_ = false;
+        folder_.reset();
+        go_on();
+      });
 }
 
 /// A put that had timed out may have landed since the look, with any record.

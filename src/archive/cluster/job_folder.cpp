@@ -68,7 +68,8 @@ void JobFolder::take(Entry read) {
   } else if (stamp.rank.stage == Rank::Stage::inputs) {
     // After a setback, a paused job may have got other cotangents.
     const bool is_known = is_live || record_.has_result_record();
-    const bool fits = !is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs;
+    const bool fits = (!is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs) &&
+                      !(end_ && would_run_on(*entry));
     if (fits && !inputs_) inputs_ = entry;
     if (!fits || (is_live && !restores_from_inputs() && standing_result() == nullptr))
       shelf_.unsound.insert(stamp);
@@ -99,6 +100,11 @@ bool JobFolder::restores_from_inputs() const {
   if (!archived || has_ended(record_.summary.state)) return archived.has_value();
   return inputs_->records.contains(control::keys::of(control::keys::spec, id)) &&
          archived->stop == record_.stop;
+}
+
+bool JobFolder::would_run_on(const Entry& inputs) const {
+  return record_.stop && record_.summary.state == JobState::done &&
+         inputs.records.contains(control::keys::of(control::keys::spec, record_.summary.id));
 }
 
 const Entry* JobFolder::standing_result() const {

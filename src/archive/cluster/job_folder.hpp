@@ -31,6 +31,8 @@ class JobFolder {
   /// The result that a restore would give for an unfinished job, or null. It stands unless the
   /// operator has taken it back, since these records may be an old copy.
   const Entry* standing_result() const;
+  /// Whether these inputs alone would have a stopped fit that is done run on, to another result.
+  bool would_run_on(const Entry& inputs) const;
   bool has_any_end() const { return last_end_.has_value(); }
   const control::JobRecord& record() const { return record_; }
 
