@@ -10,4 +10,4 @@
 
 **Test.** `test_a_state_need_not_lie_where_times_were_recorded`.
 
-**Cost.** Such a job raises `orientation`, unless a mask or a parameter's image decides.
+**Cost.** Such a job raises `orientation`, unless a mask or a parameter's image decides. mirrors-7 lessened that.

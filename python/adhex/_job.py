@@ -92,7 +92,7 @@ class Job:
 
         Tables are merged, anything else is replaced, and None removes a key.
         An image that is replaced still places the grid and the plain arrays, unless a new image
-        takes the place of `grid.mask`. So does an earlier result.
+        takes the place of `grid.mask`. So does an earlier result, until a new one is given.
         """
         merged = _merge(self.keys, changes)
         job = Job(merged, self.folder)
@@ -101,9 +101,15 @@ class Job:
         for key, image in before.items():
             if not _is_same(now.get(key), image) and _may_be_sound(image, self):
                 _keep_image(gone, key, image)
-        for key, grid in {**self.earlier_grids, **_earlier_grids(self)}.items():
-            if job.earlier_grids.get(key) != grid:
-                gone.setdefault(key, _blank_image(**grid))
+        old, new = _earlier_results(self.keys), _earlier_results(job.keys)
+        if all(any(_is_same(one, other) for other in old.values()) for one in new.values()):
+            for key, grid in {**self.earlier_grids, **_earlier_grids(self)}.items():
+                if _is_same(new.get(key), old.get(key)):
+                    job.earlier_grids = {key: grid, **job.earlier_grids}
+                else:
+                    gone.setdefault(key, _blank_image(**grid))
+        else:
+            gone = {key: image for key, image in gone.items() if not key.endswith("_from")}
         if "grid.mask" in now and not _is_same(now["grid.mask"], before.get("grid.mask")):
             # Others may still turn the plain arrays that stay.
             stays = any(
@@ -259,24 +265,32 @@ def _lies_alike(image: Any, other: Any) -> bool:
     return _is_same(image, other)
 
 
+def _earlier_results(keys: Mapping[str, Any]) -> dict[str, Any]:
+    """By key, those that a job starts from."""
+    found = {}
+
+    def look(value: Any, key: str) -> None:
+        if key.endswith("_from") and not key.startswith("inputs."):
+            found[key] = value
+
+    map_values(keys, look)
+    return found
+
+
 def _earlier_grids(job: Job) -> dict[str, Any]:
     """By key, those of the results that the job starts from, unless it states its own."""
     grids: dict[str, Any] = {}
-
-    def look(value: Any, key: str) -> None:
-        if not key.endswith("_from") or key.startswith("inputs."):
-            return
+    own = job.keys.get("grid")
+    if isinstance(own, Mapping) and own.keys() >= set(GRID_KEYS):
+        return grids
+    for key, result in _earlier_results(job.keys).items():
         # The engine says what is wrong with one that is no result.
         with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
-            if isinstance(value, Earlier):
-                info = value.info
+            if isinstance(result, Earlier):
+                info = result.info
             else:
-                info = json.loads((job.folder / value / "result.json").read_bytes())
+                info = json.loads((job.folder / result / "result.json").read_bytes())
             grids[key] = {name: info["job"][name] for name in GRID_KEYS}
-
-    own = job.keys.get("grid")
-    if not isinstance(own, Mapping) or not own.keys() >= set(GRID_KEYS):
-        map_values(job.keys, look)
     return grids
 
 

@@ -17,6 +17,8 @@ SHAPE = (40, 36, 1)
 GRID = {"shape": SHAPE, "spacing": 0.25}
 ORIGIN = [-1, -0.5, 0]
 PACED = {"stimulus": [pace((3, 3, 0))]}
+X, Y, _ = np.indices(SHAPE)
+MASK = (X < 28) | (Y < 24)
 
 
 def small(**changes: Any) -> adhex.Job:
@@ -121,3 +123,67 @@ def test_an_initial_voltage_may_state_its_unit(local: adhex.Cluster) -> None:
     assert plain.digest == stated.digest
     function = FinalStates(job.replace(beat=[beat]), ["initial_v"], local)
     np.testing.assert_allclose(function.field("initial_v", volts), -80)
+
+
+def test_a_new_result_takes_over_the_grid(local: adhex.Cluster) -> None:
+    other = {"shape": [60, 50, 1], "origin": ORIGIN}
+    first, second = local.run(fit_job(local)), local.run(fit_job(local, grid=other))
+    job = small(grid=None, fit={"continue_from": first})
+    for old in job, job.replace(fit=None):
+        size = old.replace(fit={"continue_from": second}).check()
+        assert {key: size[key] for key in other} == other
+
+
+def test_a_refined_job_stays_at_the_default_origin(local: adhex.Cluster, tmp_path: Path) -> None:
+    fine = {"shape": (80, 72, 1), "spacing": 0.125}
+    first = small(time={"dt": 0.01, "steps": 200}, beat=[PACED | {"final_state": True}])
+    local.run(first).save(tmp_path / "coarse")
+    second = first.replace(beat=[{"initial_from": tmp_path / "coarse"}])
+    beats = PACED, {"initial_from": tmp_path / "fine"}
+    refined = [second.replace(grid=fine, beat=[beat]) for beat in beats]
+    local.run(first.replace(grid=fine)).save(tmp_path / "fine")
+    for job in refined:
+        assert job.check()["origin"] == [0, 0, 0]
+
+
+def test_overridden_states_still_place_the_grid(local: adhex.Cluster, tmp_path: Path) -> None:
+    first = local.run(small(grid={"origin": ORIGIN}, beat=[PACED | {"final_state": True}]))
+    first.save(tmp_path / "first")
+    job = small(beat=[PACED | {"initial_from": tmp_path / "first", "initial": first.final_state()}])
+    assert local.run(job).job.check()["origin"] == ORIGIN
+
+
+@pytest.mark.parametrize("key", ["lead_fields", "initial"])
+def test_a_blank_patch_mirrors_no_mask(local: adhex.Cluster, tmp_path: Path, key: str) -> None:
+    image = flipped(1.0 * ((X >= 10) | (Y < 26)), tmp_path / "image.nii")
+    job = small(grid={"mask": MASK}, accept=["orientation"])
+    beat = PACED | {"final_state": True}
+    if key == "initial":
+        job = job.replace(beat=[beat | {key: {"h": image}}])
+    else:
+        job = job.replace(beat=[beat], time={"trace_interval": 0.4}, signals={key: [image]})
+    np.testing.assert_array_equal(np.isfinite(local.run(job).final_state()["h"]), MASK)
+
+
+@pytest.mark.usefixtures("doubting")
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_states_nans_show_its_order(local: adhex.Cluster, tmp_path: Path, direction: int) -> None:
+    state = np.where(MASK, 1.0 * ((X < 8) & (Y < 8)), np.nan)
+    job = small(grid={"mask": MASK}, beat=[PACED | {"initial": {"v": 0.01 * state}}])
+    times = flipped(local.run(job).activation(), tmp_path / "map.nii")
+    beat = PACED | {"initial": {"v": 0.01 * state[::direction]}, "observed": times}
+    assert local.run(job.replace(kind="gradient", beat=[beat])).loss == 0
+
+
+@pytest.mark.usefixtures("doubting")
+def test_a_states_zeros_count_only_as_the_whole_outline(
+    local: adhex.Cluster, tmp_path: Path
+) -> None:
+    def times(mask: Any, accept: list[str], **initial: Any) -> Any:
+        job = small(grid={"mask": mask}, beat=[PACED | {"initial": initial}], accept=accept)
+        return local.run(job).activation()
+
+    image = flipped(1.0 * MASK, tmp_path / "mask.nii")
+    box, gate = 1.0 * ((X >= 24) & (Y >= 20)), 0.8 * MASK
+    np.testing.assert_array_equal(times(image, ["orientation"], v=box), times(MASK, [], v=box))
+    np.testing.assert_array_equal(times(image, [], h=gate[::-1]), times(MASK, [], h=gate))

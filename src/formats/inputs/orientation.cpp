@@ -21,52 +21,76 @@ bool is_upright(const Affine& affine, const Index& shape) {
   return true;
 }
 
+/// Whether the field would have values only where the image has.
+bool lies_within(Support field, Support image) {
+  const auto fills_tissue = [](Support one) { return one <= Support::state; };
+  return fills_tissue(image) ||
+         (image == Support::recorded && (fills_tissue(field) || field == Support::weighted));
+}
+
 /// How the two readings of an array lie on an image, in cells.
 struct Comparison {
+  /// As the grid is indexed, and as the voxels are.
+  using Counts = std::array<std::atomic<std::uint64_t>, 2>;
+
+  Support field = Support::anywhere;
+  Support image = Support::anywhere;
   std::atomic<std::uint64_t> differing = 0;  ///< Not outside a mask.
   std::atomic<std::uint64_t> filled = 0;
-  /// With a value where the image has none: as the grid is indexed, and as the voxels are.
-  std::array<std::atomic<std::uint64_t>, 2> stray{};
+  Counts stray{};        ///< With a value where the image has none.
+  Counts off_outline{};  ///< Where just one of the two is 0 or missing.
 
   bool speaks_for(int reading) const {
-    const std::uint64_t other = stray[1 - reading];
-    return stray[reading] * 100 <= other && other >= 10 && other * 50 >= filled;
+    const auto favours = [&](const Counts& against) {
+      const std::uint64_t other = against[1 - reading];
+      return against[reading] * 100 <= other && other >= 10 && other * 50 >= filled;
+    };
+    // Zeros that may lie anywhere show something only if they trace the tissue's whole outline.
+    return (lies_within(field, image) && favours(stray)) ||
+           (std::min(field, image) <= Support::all_tissue && favours(off_outline));
   }
 };
 
-Point value_at(const Image& image, const Point& position) {
+struct CellContent {
+  Point value{};  ///< With 0 for what is missing.
+  bool is_empty = true;
+};
+
+CellContent content_at(const Image& image, Support support, const Point& position) {
   Point value{};
-  image.read(position, value.data());
-  std::ranges::replace_if(
-      value, [](double part) { return !is_set(part) || is_missing_time(part); }, 0);
-  return value;
+  if (!image.read(position, value.data())) return {};
+  const bool is_missing = is_missing_time(value[0]);
+  std::ranges::replace_if(value, is_missing_time, 0);
+  return {value, support == Support::state ? is_missing : value == Point{}};
 }
 
 void compare(const Volume& cells, const Grid& grid, const std::array<Image, 2>& readings,
-             const Image& image, bool is_mask, Comparison& found) {
+             const Image& image, Comparison& found) {
   cells.for_each_slab([&](const Box& slab) {
     std::uint64_t differing = 0;
     std::uint64_t filled = 0;
     std::array<std::uint64_t, 2> stray{};
+    std::array<std::uint64_t, 2> off_outline{};
     slab.for_each([&](Index cell) {
       const Point position = grid.position(cell);
-      const std::array values{value_at(readings[0], position), value_at(readings[1], position)};
-      const bool inside = value_at(image, position) != Point{};
-      differing += (inside || !is_mask) && values[0] != values[1];
-      filled += values[0] != Point{};
-      for (const int i : {0, 1}) stray[i] += !inside && values[i] != Point{};
+      const std::array read{content_at(readings[0], found.field, position),
+                            content_at(readings[1], found.field, position)};
+      const CellContent voxel = content_at(image, found.image, position);
+      const bool matters = !voxel.is_empty || found.image != Support::tissue;
+      differing += matters && read[0].value != read[1].value;
+      filled += read[0].value != Point{};
+      for (const int i : {0, 1}) {
+        stray[i] += voxel.is_empty && !read[i].is_empty;
+        off_outline[i] += (voxel.value == Point{}) != (read[i].value == Point{});
+      }
     });
     found.differing += differing;
     found.filled += filled;
-    for (const int i : {0, 1}) found.stray[i] += stray[i];
+    for (const int i : {0, 1}) {
+      found.stray[i] += stray[i];
+      found.off_outline[i] += off_outline[i];
+    }
   });
-}
-
-/// Whether the field would have values only where the image has.
-bool lies_within(Support field, Support image) {
-  const auto fills_tissue = [](Support one) { return one <= Support::all_tissue; };
-  return fills_tissue(image) || fills_tissue(field) ||
-         (field == Support::weighted && image == Support::recorded);
 }
 
 /// The field's array as the image's was put in order, or null if it has too few or many axes. Its
@@ -126,15 +150,14 @@ ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<N
     const ArrayPtr like = arranged_like(field, image.array->storage);
     const auto as_voxels = like ? Volume::of(like, own.box().hi, field.components) : std::nullopt;
     if (!as_voxels || (!as_cells && !image.array->affine && own.box().hi != grid.shape)) continue;
-    Comparison found;
-    const bool shows = lies_within(field.support, image.support);
+    Comparison found{.field = field.support, .image = image.support};
     if (as_cells) {
       compare(*as_cells, grid, {Image(*as_cells, affine_of(grid)), Image(*as_voxels, affine)},
-              Image(own, affine), image.support == Support::tissue, found);
+              Image(own, affine), found);
       if (found.differing == 0) continue;
-      if (shows && found.speaks_for(0)) return array;
+      if (found.speaks_for(0)) return array;
     }
-    if (!as_cells || (shows && found.speaks_for(1))) {
+    if (!as_cells || found.speaks_for(1)) {
       reporter.note(fmt::format("its {} that it is indexed as the voxels of {} are",
                                 as_cells ? "empty cells show" : "shape shows", image.name));
       return as_voxels->as_image(affine);

@@ -11,8 +11,9 @@
 
 namespace adhex::formats {
 
-/// Where a field has values. That tells what its empty cells can show.
-enum class Support : std::uint8_t { tissue, all_tissue, recorded, weighted, anywhere };
+/// Where a field has values. That tells what its empty cells can show. A `state` fills the tissue
+/// too, but may be 0 there.
+enum class Support : std::uint8_t { tissue, all_tissue, state, recorded, weighted, anywhere };
 
 struct NamedField {
   std::string name;  ///< For messages.

@@ -17,7 +17,9 @@ Support support_of(const FieldSpec& spec, const Use& use) {
   if (spec.key == "grid.mask") return Support::tissue;
   if (use.kind == Use::times) return Support::recorded;
   if (spec.key.ends_with(".weights")) return Support::weighted;
-  // Where a stimulus, a state, a cotangent or a lead field is 0 says nothing of tissue or times.
+  if (spec.key.starts_with("beat") && spec.key.find(".initial") != std::string::npos)
+    return Support::state;
+  // Where a stimulus, a cotangent or a lead field is 0 says nothing of tissue or times.
   const bool of_tissue = !spec.key.starts_with("beat") && !spec.key.starts_with("signals");
   return of_tissue ? Support::all_tissue : Support::anywhere;
 }

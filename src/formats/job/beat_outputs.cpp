@@ -60,17 +60,27 @@ void take_final_states(const Entry& folder, const Names& states, JobFile& job,
     bad_input("{}: that result's model is {}, and not {}. Give the states that suit as `initial`",
               folder.key(), model.get<std::string>(), job.model);
   }
+  const auto find_placed = [&](const std::string& name) {
+    std::optional<FieldSpec> field = earlier.find(name, job.arrays);
+    const std::optional<Grid>& grid = earlier.grid();
+    if (field && grid) job.arrays.grids[*field->array()] = *grid;
+    return field;
+  };
+  // A beat that overrides all the states still lies where that result did.
+  if (spec.initial.size() == states.size() && !job.grid.origin) {
+    if (const auto field = find_placed(model::final_name(states.front(), 0)))
+      job.grid.replaced.push_back(*field);
+  }
   for (const std::string& state : states) {
     if (spec.initial.contains(state)) continue;
     const std::string name = model::final_name(state, 0);
-    const std::optional<FieldSpec> field = earlier.find(name, job.arrays);
+    const std::optional<FieldSpec> field = find_placed(name);
     if (!field) {
       bad_input(
           "{}: there is no {}, .nii or .h5. That job's first beat needs final_state = true, "
           "and any format but vti",
           folder.key(), array_names(folder.text(), name).front());
     }
-    if (const std::optional<Grid>& grid = earlier.grid()) job.arrays.grids[*field->array()] = *grid;
     spec.initial[state] = *field;
   }
   if (const Json& step = earlier.at("/job/dt"); step.is_number() && !job.time.of_fit)
