@@ -246,6 +246,17 @@ TEST(Optimiser, NoStepLosesTheFrontOfAnyBeatThoughThatLowersTheLoss) {
   }
 }
 
+TEST(Optimiser, OneWhoseEveryStepLosesAFrontBlamesTheStimuli) {
+  Rig rig = rig_from(0.2);
+  const auto done = rig.fit(Settings{{a}, 20}, [&](Fields& fields) {
+    const bool captures = std::ranges::max(fields.at("a")) < 0.2 + 1e-15;
+    Evaluated found = recorded_times(Values(cells, 1))(fields);
+    found.fronts = {Front{captures ? 1.0 : 0.0}};
+    return found;
+  });
+  EXPECT_THAT(done->verdict(), HasSubstr("make the stimuli stronger"));
+}
+
 TEST(Passes, OneThatLosesAFrontIsRejectedAndOneThatSlowsItIsNot) {
   const std::vector<Iteration> history{{.loss = 9, .evaluated = {.fronts = {{1}}}}};
   for (const auto state : {Front::State::ended, Front::State::travelling}) {

@@ -4,7 +4,6 @@ In the control the node crashes with no other files. Needs what harness/hosts.py
 
 import os
 import shutil
-import sys
 
 from cases.harness.hosts import lab
 from cases.ledger.kit import sheet
@@ -12,7 +11,6 @@ from cases.recovery.tools import verdict
 from cases.residue.kit import CONTROL, now, outcome, place, saved, seen
 
 LEFT = int(2.6 * 2**20)
-SECONDS_FULL = 55 if "long" in sys.argv else 30
 with lab(3, disk_mib=512, shim=True) as c:
     c.up()
     more = "[resources]\nsave_every=512"
@@ -31,7 +29,7 @@ with lab(3, disk_mib=512, shim=True) as c:
                 with open(c.disk(node) / f"filler{now()}", "wb") as file:
                     if room > 0:
                         os.posix_fallocate(file.fileno(), 0, room)
-            return saved(t) != saved(s) or now() > began + SECONDS_FULL
+            return saved(t) != saved(s) or now() > began + 30
 
         t = seen(c, id, waits, 60, 0.01)
         assert t["state"] == "running", t

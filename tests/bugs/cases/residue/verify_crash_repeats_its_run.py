@@ -1,8 +1,6 @@
 """The node of a `verify` crashes 3,000 steps into a reverse pass of 4,000. That run must not start
 again. The control is a gradient of the same job. Needs what harness/hosts.py needs."""
 
-import sys
-
 from cases.harness.hosts import lab
 from cases.ledger.kit import sheet
 from cases.recovery.tools import verdict
@@ -13,9 +11,6 @@ with lab(3) as c:
     more = "[resources]\nsave_every=256"
     path = sheet(c.root / "job.toml", "gradient", (64, 64, 32), (1, 1, 1), 4000, more=more)
     command, id = c.spawn("submit" if CONTROL else "verify", path, "--cluster", c.file), 1
-    if "transpose" in sys.argv and not CONTROL:
-        for stage in ["reverse", "forward"] * 2:  # Past the dense run and the job's own.
-            seen(c, id, lambda s, stage=stage: s["stage"] == stage, 150, 0.01)
     s = seen(c, id, lambda s: s["stage"] == "reverse" and 0 < s["step"] < 1000, 150, 0.01)
     assert s["state"] == "running", s
     c.kill(s["nodes"][0])
