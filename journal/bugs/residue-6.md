@@ -13,5 +13,5 @@ The step itself goes only after a further 30 s, or as long as the evaluation has
 
 **Cost.** A result that does need the saved step's room comes at least 30 s later, once in an epoch.
 
-**Left.** That last resort remains, since the job would otherwise hang. A crash after it still costs the beat, or the evaluation. The case keeps the disks full for 30 s, and would fail with 40.
+**Left.** That last resort remains, since the job would otherwise hang. A crash after it still costs the beat, or the evaluation. The case keeps the disks full for 30 s. It was expected to fail with 40, but held with 55 and with 90, for a reason that was not traced. So only the unit test shows the last resort.
 Only reserving the result's room on the disks at the job's start would end this. That was not tried.

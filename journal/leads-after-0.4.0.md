@@ -1,0 +1,41 @@
+# Leads from testing 0.4.0 and its fixes
+
+Models left these, working as testers and fixers. None has a case or is settled. "Once" was seen on the real programs; the rest come from reading.
+
+## Lost data or work
+
+- Once: a job that 0.4.0 removed just before the upgrade is listed as forgotten, is not freed, and comes back at `restore --archive`. It follows from the fix of [suspects-5](bugs/suspects-5.md).
+- Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job, and did not list it as forgotten.
+- A cluster of one machine needs no second view of its archive, so [vault-6](bugs/vault-6.md) stands there.
+- After the heads' files are removed, `write_first` writes one before `Sweeper::begin_from` has named the unexplained folders. If that leader dies between, the next frees them.
+- `LostResults` looks for no input but the mask. `most_hung` counts by first folder, so four operations that hang on one file stop a node's archiving.
+- `Restorer::failing_since_` is never reset, so one error late in a long restore may refuse the job.
+- A leader whose process has had no view yet asks for no witness. One in the smaller zone counts its own member as a witness.
+- A paused gradient whose maps find no room for 30 s gives up its saved step, and its reverse pass is then unsaved. Frames that need the saved step's room still wait for it.
+- `Cluster(archive=).submit` with `future.result()` parks nothing on SIGTERM. A notice between two `srun` steps reaches nobody.
+
+## Answers
+
+- Once: a continued fit keeps the false scar of a weak site and says "Converged", since that scar is now its guess. A fit of `tau_in` gets no trial of its sites, and nor may a beat with only signals.
+- Once: two unreached points of 2,000 count in `rms`, and so lower a right fit's trust from 0.97 to 0.23.
+- Once: lone pixels behind a scar, beside a dense disc of others, are set aside, and the scar is missed.
+- Once: `result` takes a plug-in's units from the client's build. PyTorch's `make_fx` records the engine's output as a constant.
+- The zeros of `fit.regions` may orient a mask. `entering_front.cpp` uses libm's `sin`, `cos` and `pow`, which could change an archive's key.
+
+## Stalls and messages
+
+- Once: a gradient on 72 nodes resumed after four faults, and had not ended 70 s later. It had nearly the least memory; a hang is not ruled out.
+- Thrice: a fit went on for 60 s after its `run --cluster` was killed.
+- Once: a leader with another build of a plug-in refuses the others' jobs. A drained node that was forgotten by time came back as up.
+- Once: after a drain to one machine, `status` both calls the node drained and warns to take no machine away.
+- Once: after `replace` has dropped an earlier result, `json.dumps(job.keys)` fails.
+- Twelve leads or 4,096 regions may be enough for tracks-4. A job most of whose nodes are slow never moves, since the yardstick is their median.
+- A keeper that named itself and returns with an empty disk may leave its seat dead for 600 s.
+
+## Tests that readers found looser
+
+| test | how |
+|---|---|
+| `Audit::check_save` | A job may take a save from its own archive in any later epoch, as [outside-3](bugs/outside-3.md) needs. Nothing checks that this save was ever archived |
+| `Audit::is_a_return` | It allows a return to the shown save, as [residue-5](bugs/residue-5.md) needs, but never forgets that save once it is released |
+| `Rig::put` | It accepts a piece that it has, as the store does, but before its faults apply |
