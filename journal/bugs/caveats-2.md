@@ -20,6 +20,6 @@ Two other designs were only thought through. With the other points' offset and n
 
 **Test.** `tests/cluster/test_unreached.py`, the fits of `tests/combinations`, and `caveats/electrodes_beside_a_scar_bend_the_field`.
 
-**Cost.** A fit with unreached cells at its points has another loss than in 0.4.0. Jobs and saves have new fields, which are 0 in older ones.
+**Cost.** A fit with unreached cells at its points has another loss than in 0.4.0. Jobs and saves have new fields, which are 0 in older ones. The fix caused [pulls-1](pulls-1.md) and [pulls-4](pulls-4.md), whose fixes narrow it.
 
 **Left.** A recorded duration whose cell activates, but has not repolarised by the run's end, still pulls on its activation time. The verdict fails above 0.1% of them. `rms` includes unreached points, so they lower the trust.

@@ -80,8 +80,11 @@ Hash checksum_of(Job job) {
   if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();
   for (model::BlockInfo& block : job.problem.blocks) block.stored = 0;
   for (model::Beat& beat : job.problem.beats) {
-    if (beat.recording) beat.recording->unreached_offset = 0;  // It follows from the inputs.
-    if (beat.recording && only_reports(*beat.recording)) beat.recording.reset();
+    if (!beat.recording) continue;
+    beat.recording->unreached_offset = 0;
+    beat.recording->skips_dead_cells = false;
+    beat.recording->parts_unreached = false;
+    if (only_reports(*beat.recording)) beat.recording.reset();
   }
   return checksum(encode(job).view());
 }

@@ -123,6 +123,10 @@ struct Electrode {
 struct Centre {
   Electrode electrode;
   std::uint64_t pixel;  ///< As in pixels_name().
+
+  /// Whether the map has no time at that corner, by a bit of the electrode's number. Such a corner
+  /// has its share only if a front reaches it, even without Recording::skips_dead_cells.
+  bool is_blank(std::size_t corner) const { return (electrode.number >> corner & 1) != 0; }
 };
 
 /// A place whose value is read at each step. It belongs to a block as an Electrode does.
@@ -133,8 +137,7 @@ struct Receiver {
   bool operator==(const Receiver&) const = default;
 };
 
-/// How a fit takes a beat's recorded points: its electrodes, or its map's pixels. With one, a point
-/// reads only those of its cells that have a time, and is unreached only if none has.
+/// How a fit takes a beat's recorded points: its electrodes, or its map's pixels.
 struct Recording {
   std::uint64_t points = 0;
   bool pixelated = false;  ///< Whether a map comes with the input pixels_name(beat).
@@ -147,9 +150,18 @@ struct Recording {
   /// The offset of the points that no front reaches, if the beat's is fitted. By sharing that one,
   /// they would pull on all others. It counts from Beat::clock.
   double unreached_offset = 0;
+  /// Whether a point reads only its cells that have a time, and is unreached only if none has.
+  /// A fit that was stored without this and the next goes on without: its saved loss has neither.
+  bool skips_dead_cells = false;
+  /// Whether unreached points add only a constant. The loss then jumps where the run's end passes a
+  /// point, which only the engine's own search allows for: see fit::OffsetGap.
+  bool parts_unreached = false;
   ADHEX_FIELDS(points, pixelated, screened, held_out_seed, held_out_patch, centred,
-               unreached_offset)
-  std::uint32_t unwritten_fields() const { return unreached_offset != 0 ? 0 : centred ? 1 : 2; }
+               unreached_offset, skips_dead_cells, parts_unreached)
+  std::uint32_t unwritten_fields() const {
+    if (skips_dead_cells || parts_unreached) return 0;
+    return unreached_offset != 0 ? 2 : centred ? 3 : 4;
+  }
 };
 
 /// When each cell's voltage first falls through a threshold, after the cell has activated.
@@ -207,8 +219,10 @@ struct Beat {
     return trace_observation ? 8 : 10;
   }
 
+  bool skips_dead_cells() const { return recording && recording->skips_dead_cells; }
+  bool parts_unreached() const { return recording && recording->parts_unreached; }
   /// Whether the points that no front reaches have Recording::unreached_offset.
-  bool parts_offsets() const { return recording && fit_offset; }
+  bool parts_offsets() const { return parts_unreached() && fit_offset; }
 
   bool centred() const { return recording && recording->centred; }
   /// Whether its recorded times are a list, and not a value for each cell.

@@ -10,7 +10,7 @@ import jax.numpy as jnp
 import nibabel
 import numpy as np
 import pytest
-from sheet import Array, pace, sheet
+from sheet import Array, electrodes, pace, sheet
 from tiny import SHAPE, SIGMA_L, tiny_job
 
 jax.config.update("jax_enable_x64", True)
@@ -195,3 +195,22 @@ def test_a_function_has_the_doubts_of_its_velocities(local: adhex.Cluster) -> No
     slab = {"shape": (8, 40, 12), "spacing": [0.25, 0.25, 0.5]}
     with pytest.raises(adhex.BadInputError, match="coarse-grid"):
         maps(slab, {"velocity_l": 0.7, "velocity_t": 0.25})
+
+
+def test_a_fits_function_does_not_jump_where_the_run_ends(local: adhex.Cluster) -> None:
+    times = local.run(sheet()).activation()
+    rows = electrodes(times, every=3) + np.array([-0.1, -0.15, 0, 30])
+    job = sheet(
+        kind="fit",
+        time={"duration": 0.9 * times.max()},
+        beat=[{"stimulus": [pace()], "observed": rows}],
+        fit=FIT | {"bounds": {"sigma_l": [0.05, 0.4]}, "pinned": True, "screen": False},
+        accept=["unreached-tissue"],
+    )
+    function = adhex.value_and_grad(job, ["sigma_l"], local)
+    sigmas = np.linspace(0.1, 0.11, 21)
+    values, slopes = np.transpose([np.hstack(function([sigma])) for sigma in sigmas])
+    expected = np.diff(sigmas) * (slopes[1:] + slopes[:-1]) / 2
+    np.testing.assert_allclose(np.diff(values), expected, rtol=0.1)
+    nearby = [function([sigma + 1e-8])[0] for sigma in sigmas[::5]]
+    np.testing.assert_allclose((nearby - values[::5]) / 1e-8, slopes[::5], rtol=1e-4)

@@ -1,6 +1,6 @@
 """Writes an archive for the tests beside it: make.py KIND-N.tar.xz.
 
-KIND is format, busy, fitting or archived. Run it with PYTHONPATH=tests/support.
+KIND is format, busy, fitting, archived or unreached. Run it with PYTHONPATH=tests/support.
 ADHEX_PROGRAM is the release that stores.
 Once a format has been released its archives stay as they are, and a new format gets new ones.
 """
@@ -16,7 +16,7 @@ import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
-from archived import leave_an_archive
+from archived import leave_an_archive, leave_unreached_points
 from busy import keep_busy
 from fitting import keep_fitting
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
@@ -83,6 +83,8 @@ if __name__ == "__main__":
         kind = target.name.split("-")[0]
         if kind == "archived":
             leave_an_archive(Path(folder))
+        elif kind == "unreached":
+            leave_unreached_points(Path(folder))
         else:
             make(Path(folder), kinds[kind])
         with tarfile.open(target, "w:xz") as archive:

@@ -1,10 +1,11 @@
 """A lab's cluster of 0.2.0 or 0.3.0 is upgraded in mid-run. Its jobs are those of fitting.py."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
 from fitting import FINISHED, ITERATIONS, UNFINISHED_FITS, Job
-from harness import LastingCluster, lasting_cluster, read_result
+from harness import LastingCluster, adhex, lasting_cluster, read_result
 from old_results import assert_close_result, assert_same_result
 
 
@@ -56,3 +57,21 @@ def test_its_backup_is_restored(stored: Path) -> None:
         check_finished_jobs(cluster, stored)
         for job in UNFINISHED_FITS:
             assert_close_result(*old_and_new(cluster, job, stored), within=1e-9)
+
+
+def test_a_fit_with_unreached_points_keeps_its_objective(tmp_path: Path) -> None:
+    """0.4.0 began it: see archived.py."""
+    packed = Path(__file__).with_name("unreached-5.tar.xz")
+    subprocess.run(["tar", "-xf", packed], cwd=tmp_path, check=True)
+    new = tmp_path / "new"
+    adhex(
+        "run",
+        tmp_path / "job.json",
+        "--out",
+        new,
+        "--archive",
+        tmp_path / "archive",
+        "--threads",
+        1,
+    )
+    assert_close_result(tmp_path / "result", new, within=1e-9)

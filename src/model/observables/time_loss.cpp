@@ -43,17 +43,20 @@ std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
   return centres;
 }
 
-/// The others get their shares, if any has a time.
-void leave_out_unreached_corners(const std::array<std::size_t, 8>& places, const Values& times,
-                                 std::array<double, 8>& shares) {
+/// The others get their shares, if any is left. Returns how much that is.
+double leave_out_unreached_corners(const Beat& beat, const Centre& centre,
+                                   const std::array<std::size_t, 8>& places, const double* times,
+                                   std::array<double, 8>& shares) {
   std::array<double, 8> kept = shares;
   double sum = 0;
   for (std::size_t i = 0; i < kept.size(); ++i) {
-    if (std::isnan(times[places[i]])) kept[i] = 0;
+    if ((beat.skips_dead_cells() || centre.is_blank(i)) && std::isnan(times[places[i]]))
+      kept[i] = 0;
     sum += kept[i];
   }
-  if (kept == shares || sum == 0) return;
+  if (kept == shares || sum == 0) return 0;
   for (std::size_t i = 0; i < kept.size(); ++i) shares[i] = kept[i] / sum;
+  return 1 - sum;
 }
 
 }  // namespace
@@ -69,7 +72,18 @@ struct TimeLoss::Reading {
   const Centre* listed = nullptr;  ///< Null for a map's cell.
   std::uint64_t cell = 0;          ///< That one's global index.
   double time = 0;
+  double gain = 1;  ///< The derivative of `time` by that mean.
   bool reached = true;
+
+  /// Near the run's end, the corners that were left out may only be late. Their share then counts
+  /// at the end, so that `time` does not jump when the end passes one. Further off it fades away.
+  void add_late_corners(double share, double end) {
+    constexpr double longest_crossing = 5;  // ms, of one element by a front
+    const double left = end - time;
+    if (left >= 2 * longest_crossing) return;
+    time += share * std::min(left, 2 * longest_crossing - left);
+    gain += left < longest_crossing ? -share : share;
+  }
 };
 
 TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const Fields& inputs,
@@ -119,13 +133,17 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
   const auto or_end = [end](double time) { return std::isnan(time) ? end : time; };
   const double* const starts = is_of_durations() ? times.data() + times.size() / 2 : nullptr;
   const double clock = this->clock();
-  const auto interpolate = [&](Reading term) {
+  const bool is_continuous = beat_.skips_dead_cells() && !beat_.parts_unreached();
+  // A cell that has activated is not dead, so its duration is only cut short.
+  const double* const signs_of_life = is_continuous && starts != nullptr ? starts : times.data();
+  const auto interpolate = [&](Reading term, double left_out = 0) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
       const double start = starts == nullptr ? 0 : or_end(starts[term.places[i]]);
       term.time += term.shares[i] * (or_end(time) - start);
       if (std::isnan(time) && term.shares[i] > 0) term.reached = false;
     }
+    if (is_continuous && starts == nullptr) term.add_late_corners(left_out, end);
     visit(term);
   };
   for (const Centre& listed : listed_) {
@@ -138,11 +156,14 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
       shares[i] = corners[i].second;
       places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
-    if (beat_.recording) leave_out_unreached_corners(places, times, shares);
+    double left_out = 0;
+    if (beat_.skips_dead_cells() || is_centred())
+      left_out = leave_out_unreached_corners(beat_, listed, places, signs_of_life, shares);
     const bool held_out = is_centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
                                        : is_held_out(beat_, cells_.grid(), electrode);
     interpolate({places, shares, electrode.observed - clock, electrode.weight, held_out,
-                 listed.pixel, &listed});
+                 listed.pixel, &listed},
+                left_out);
   }
   if (observed_ == nullptr) return;
   const double whole = 1;
@@ -199,7 +220,7 @@ LossSums TimeLoss::sums(const Values& times, const Alignment& alignment) const {
     (term.held_out ? sums.held_out_weight : sums.weight).add(term.weight);
     (term.held_out ? sums.held_out_square : sums.square).add(term.weight * residual * residual);
     if (term.held_out) return;
-    const bool is_apart = !term.reached && beat_.recording;
+    const bool is_apart = !term.reached && beat_.parts_unreached();
     (is_apart ? sums.unreached_residual : sums.residual).add(term.weight * residual);
     if (is_apart) sums.unreached_square.add(term.weight * residual * residual);
     if (kind_ != Output::times) sums.simulated_square.add(term.weight * term.time * term.time);
@@ -231,7 +252,7 @@ Values TimeLoss::pull(const Values& times, const Alignment& alignment, double to
                              ? term.weight
                              : term.weight * (term.time + offset - term.observed) / total_weight;
     for (std::size_t i = 0; i < term.places.size(); ++i) {
-      pull[term.places[i]] += term_weight * slope * term.shares[i];
+      pull[term.places[i]] += term_weight * slope * term.shares[i] * term.gain;
     }
   });
   return pull;

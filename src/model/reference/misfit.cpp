@@ -25,6 +25,7 @@ struct Reading {
   double simulated = 0;
   bool reached = true;
   std::optional<double> own_offset;
+  std::vector<std::size_t> blanks;  ///< Its cells for which Centre::is_blank().
 
   /// Rounded in the engine's order: near a fit, a time's last bit is over 1e-12 of it.
   double residual(double offset) const {
@@ -80,7 +81,11 @@ std::vector<Reading> centre_readings(const Problem& problem, int beat, const Cel
   std::vector<Reading> readings;
   for (const Centre& centre : inputs.at(centres_name(beat)).to_vector<Centre>()) {
     const bool held_out = is_held_out(problem.beats[beat], problem.grid, centre.pixel);
-    readings.push_back(electrode_reading(cells, centre.electrode, held_out));
+    Reading& reading = readings.emplace_back(electrode_reading(cells, centre.electrode, held_out));
+    element_corners.for_each([&](Index corner) {
+      if (centre.is_blank(element_corners.index(corner)))
+        reading.blanks.push_back(cells.owned_index(centre.electrode.element + corner));
+    });
   }
   return readings;
 }
@@ -89,16 +94,20 @@ std::vector<Reading> centre_readings(const Problem& problem, int beat, const Cel
 void find_reached(const Beat& beat, const Values& times, double end, bool is_shifted,
                   std::vector<Reading>& readings) {
   for (Reading& reading : readings) {
+    const auto is_dead = [&](const auto& part) { return times[part.first] == end; };
+    const auto is_skipped = [&](const auto& part) {
+      return is_dead(part) &&
+             (beat.skips_dead_cells() || std::ranges::count(reading.blanks, part.first) > 0);
+    };
     auto kept = reading.shares;
-    if (std::erase_if(kept, [&](const auto& part) { return times[part.first] == end; }) == 0)
-      continue;
-    reading.reached = beat.recording && !kept.empty();
-    if (reading.reached) {
+    if (std::erase_if(kept, is_skipped) > 0 && !kept.empty()) {
       double sum = 0;
       for (const auto& part : kept) sum += part.second;
       for (auto& part : kept) part.second /= sum;
       reading.shares = kept;
-    } else if (is_shifted && beat.parts_offsets()) {
+    }
+    reading.reached = std::ranges::none_of(reading.shares, is_dead);
+    if (!reading.reached && is_shifted && beat.parts_offsets()) {
       reading.own_offset = beat.recording.value().unreached_offset;
     }
   }

@@ -130,6 +130,8 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   }
   if (file.kind != JobKind::fit) return;
   beat_.recording = file.fit.recording;
+  beat_.recording->skips_dead_cells = true;
+  beat_.recording->parts_unreached = file.purpose != formats::Purpose::misfit;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
   beat_.recording->centred =
       has_times(beat_) && observed_ && has_own_centres(*observed_, problem.grid);

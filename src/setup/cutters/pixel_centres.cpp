@@ -119,6 +119,16 @@ class Readable {
     if (!cells.owned().contains(cell)) return false;
     return has_time_[cells.owned().index(cell)] || (cells.simulated(cell) && !blanks_.has(cell));
   }
+  /// See Centre::is_blank().
+  std::int32_t blank_corners(const model::Electrode& at) const {
+    std::int32_t bits = 0;
+    for (int i = 0;
+         const auto& [cell, share] : model::shares_of(cells.grid(), at.element, at.fraction)) {
+      if (share > 0 && !has_time_[cells.owned().index(cell)]) bits |= 1 << i;
+      ++i;
+    }
+    return bits;
+  }
 
   const Cells& cells;
 
@@ -174,6 +184,7 @@ model::Centre centre_of(std::span<const PixelCell> pixel, const Point& widths,
   std::ranges::transform(centre, centre.begin(), rounded);
   model::Electrode at{.observed = pixel.front().time + later / count, .weight = weight / count};
   put_in_tissue(at, centre, pixel, readable);
+  at.number = readable.blank_corners(at);
   return {at, pixel.front().pixel};
 }
 
