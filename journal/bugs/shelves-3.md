@@ -12,4 +12,4 @@
 
 **Cost.** Up to a second for a new leader, if a node is silent.
 
-**Left.** The wrong folder still wins if no sound node is among the eight that are asked, or none answers in time, as when they start later.
+**Left.** The wrong folder still wins if no sound node is among the eight that are asked, or none answers in time, as when they start later: `shelves/blind_nodes_start_first`.
