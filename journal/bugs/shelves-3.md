@@ -13,3 +13,5 @@
 **Cost.** Up to a second for a new leader, if a node is silent.
 
 **Left.** The wrong folder still wins if no sound node is among the eight that are asked, or none answers in time, as when they start later: `shelves/blind_nodes_start_first`.
+
+**Since.** [ballots-1](ballots-1.md) and [ballots-2](ballots-2.md), which this fix caused, changed the weighing.

@@ -203,13 +203,15 @@ bool Couriers::needs_witness(const std::string& location) const {
 }
 
 std::shared_ptr<void> Couriers::seek_witness(const Place& place, std::vector<std::string> names,
-                                             Archive::Done done) {
+                                             Archive::Done done,
+                                             std::function<bool(const std::string&)> is_recent) {
   const auto ended = [this, done = std::move(done)](const WitnessSearch::Verdict& verdict) {
     if (verdict.dissenter) lister_ = *verdict.dissenter;
     done(verdict.error);
   };
   return std::make_shared<WitnessSearch>(
-      host_, members_, dispatch_, WitnessSearch::Claim{lister_, place, std::move(names)}, ended);
+      host_, members_, dispatch_,
+      WitnessSearch::Claim{lister_, place, std::move(names), std::move(is_recent)}, ended);
 }
 
 bool Couriers::is_shunned(const NodeName& node) const {

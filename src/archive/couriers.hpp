@@ -39,9 +39,9 @@ class Couriers {
   bool needs_witness(const std::string& location) const;
   /// `done` gets an error unless a witness sees one of `names`, which the lister has listed. A node
   /// that sees another folder then becomes the lister. Destroying what this returns gives it up.
-  [[nodiscard]] std::shared_ptr<void> seek_witness(const Place& place,
-                                                   std::vector<std::string> names,
-                                                   Archive::Done done);
+  [[nodiscard]] std::shared_ptr<void> seek_witness(
+      const Place& place, std::vector<std::string> names, Archive::Done done,
+      std::function<bool(const std::string&)> is_recent = {});
 
   /// As in an Errand. With none, the folder is not known yet: only the lister reaches a key's first
   /// folder, and errands for the folders below it wait a little, and then fail.

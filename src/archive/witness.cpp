@@ -48,7 +48,10 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
   const auto is_folder = [](const std::string& name) {
     return name.find('.') == std::string::npos;
   };
-  sight.has_jobs |= std::ranges::any_of(names, is_folder);
+  if (std::ranges::any_of(names, is_folder)) {
+    const bool is_recent = claim_.is_recent && std::ranges::any_of(names, claim_.is_recent);
+    sight.has = std::max(sight.has, is_recent ? Sight::Has::recent_jobs : Sight::Has::jobs);
+  }
   sight.node = node;
   if (const membership::MemberEntry* member = members_.find(node))
     sight.machines.insert(member->record.offer.machine);
@@ -87,6 +90,13 @@ void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>
   claimed_.machines.size() > 1 || heard_.size() >= most_heard ? end() : ask({});
 }
 
+/// No count of machines tells a folder with jobs from its copy.
+bool WitnessSearch::Sight::stands_against(const Sight& claimed) const {
+  if (machines.size() < 2) return has == Has::recent_jobs && claimed.has < has;
+  if (has != claimed.has) return has > claimed.has;
+  return has != Has::no_jobs || machines.size() >= claimed.machines.size();
+}
+
 void WitnessSearch::end() {
   if (!done_) return;
   const bool has_witness = claimed_.machines.size() > 1;
@@ -103,9 +113,9 @@ void WitnessSearch::end() {
                     claim_.node, claim_.place.location, objection_)};
     if (!dissenters_.empty()) verdict.dissenter = dissenters_[host_.random() % dissenters_.size()];
   }
-  const auto rival = std::ranges::max_element(
-      others_, {}, [](const auto& other) { return other.second.weight(); });
-  if (rival != others_.end() && rival->second.weight() >= claimed_.weight() && has_witness) {
+  const auto rival = std::ranges::find_if(
+      others_, [this](const auto& other) { return other.second.stands_against(claimed_); });
+  if (rival != others_.end() && has_witness) {
     verdict = {
         ArchiveError{.reason = fmt::format(
                          "{} and {} see different files in {}; do all nodes share the folder?",

@@ -1,7 +1,7 @@
 // Finds out whether a second machine sees the folder that one node sees. If none does, it may be on
 // that node's own disk, and would go with the machine.
 //
-// Several machines may share a wrong folder too. So it must also outweigh any other that is seen.
+// Several machines may share a wrong folder too. So no other that is seen may stand against it.
 #pragma once
 
 #include <set>
@@ -17,6 +17,8 @@ class WitnessSearch {
     NodeName node;
     Place place;
     std::vector<std::string> names;
+    /// Whether a name shows that this cluster has lately used its folder. It may be empty.
+    std::function<bool(const std::string&)> is_recent;
   };
   struct Verdict {
     std::optional<ArchiveError> error;  ///< Unless there is a witness.
@@ -30,11 +32,12 @@ class WitnessSearch {
  private:
   /// A folder that some nodes see.
   struct Sight {
-    bool has_jobs = false;
+    enum class Has : std::uint8_t { no_jobs, jobs, recent_jobs };
+    Has has = Has::no_jobs;
     std::set<std::string> machines;
     NodeName node;  ///< One of them.
 
-    std::pair<bool, std::size_t> weight() const { return {has_jobs, machines.size()}; }
+    bool stands_against(const Sight& claimed) const;
   };
   std::vector<NodeName> candidates() const;
   void ask(Duration patience);

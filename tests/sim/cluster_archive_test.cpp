@@ -327,6 +327,36 @@ TEST_F(ClusterArchives, NodesThatShareAWrongFolderDoNotOutvoteTheArchive) {
   }
 }
 
+TEST_F(ClusterArchives, AnotherClustersFolderOnOneNodeStopsNothing) {
+  lose_a_fleet();
+  SimArchive shared;
+  Fleet fleet(2, shared, 4);
+  shared.unmounted[fleet.cluster.nodes().back().name()] = &archive;
+  fleet.submit(JobKind::forward, "new");
+  fleet.world.run_for(1min);
+  EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 1U);
+}
+
+TEST_F(ClusterArchives, AStaleCopyDoesNotOutvoteTheArchive) {
+  for (const bool is_of_last_term : {true, false}) {
+    SimArchive shared;
+    SimArchive copy;
+    Fleet fleet(1, shared, 5);
+    fleet.finish(fleet.submit(JobKind::forward, "first"));
+    fleet.catch_up();
+    copy.folders = shared.folders;
+    if (!is_of_last_term) fleet.lose_all_copies("no file's name");
+    fleet.world.run_for(1min);
+    for (const int node : {2, 3, 4}) shared.unmounted[fleet.cluster.nodes()[node].name()] = &copy;
+    fleet.lose_all_copies("no file's name");
+    fleet.submit(JobKind::forward, "second");
+    fleet.world.run_for(3min);
+    EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, is_of_last_term ? 1U : 2U);
+    EXPECT_EQ(fleet.status().archive.value().jobs_behind > 0, is_of_last_term);
+  }
+}
+
 TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {
   std::map<NodeName, SimArchive> own_disks;
   Fleet fleet(1, archive);

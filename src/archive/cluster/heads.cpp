@@ -34,6 +34,11 @@ void Heads::look(Archive::Done done) {
     if (heads.empty()) return settle(std::nullopt, {});
     const std::optional<HeadName> known = HeadName::parse(couriers_.landmark().value_or(""));
     if (known && known->term == heads.front().term) return settle(heads.front().text(), {});
+    const auto is_recent = [this](const std::string& name) {
+      const std::optional<HeadName> head = HeadName::parse(name);
+      return head && head->life == last_.life &&
+             head->term >= job_table_.forgotten().recorded().shared_term;
+    };
     witness_search_ = couriers_.seek_witness(
         {location_, cluster_key}, {heads.front().text()},
         [this, settle, latest = heads.front()](std::optional<ArchiveError> failure) {
@@ -43,7 +48,8 @@ void Heads::look(Archive::Done done) {
           if (!failure && latest.life == last_.life)
             job_table_.forgotten().note_shared_term(latest.term);
           settle(latest.text(), failure);
-        });
+        },
+        is_recent);
   });
 }
 

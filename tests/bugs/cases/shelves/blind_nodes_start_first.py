@@ -1,4 +1,4 @@
-"""Five nodes have archived a job. After a reboot most keepers lack the mount, and share an empty
+"""Five nodes have archived a job. After a reboot the keepers lack the mount, and share an empty
 `archive/cluster` below the mount point. They start first, and the others once a head is there.
 Whatever `status` then shows as archived must come back after the loss of every machine. In
 `control` all have the mount. Needs root, for the mounts."""
@@ -13,8 +13,7 @@ with lab(5, mounts=True) as c:
     c.result(ids[0])
     assert c.catch_up()
     (c.archive / "cluster").mkdir(parents=True, mode=0o700)
-    keepers = c.whole()["keepers"]
-    early = keepers[: len(keepers) // 2 + 1]
+    early = c.whole()["keepers"]
     c.kill()
     c.start(*early, mounted=CONTROL)
     assert until(c.status)
