@@ -110,6 +110,18 @@ Values with_only_starts(const Settings& settings, Values all) {
   return all;
 }
 
+/// Sets the sources' numbers to 0.
+Values with_only_fields(const Settings& settings, Values all) {
+  std::ranges::fill(sources_part(settings, all), 0.0);
+  return all;
+}
+
+/// To smoothed signals, a late start looks like slow tissue. Unless times tell the two apart, the
+/// fields move first, or the starts would make up for a wrong guess.
+bool confuses_starts_with_speed(const Settings& settings) {
+  return settings.timed_beats == 0 && !settings.smoothings.empty() && has_free_start(settings);
+}
+
 int most_steps_of(const Settings& settings) {
   const bool fibres = std::ranges::any_of(settings.unknowns, &Unknown::is_fibre);
   return (fibres ? most_steps_with_fibres : most_steps) +
@@ -141,12 +153,23 @@ std::optional<Shift> WholeSearch::aim(const Settings& settings, const Whole& at,
   if (steps_ == most_steps_of(settings)) return std::nullopt;
   const Values slopes = free_slopes(settings, at);
   const Values all_slopes = slopes_of(settings.unknowns, at);
+  // No step has led to the first guess. From there, fields move alone until they come to rest.
+  const bool only_fields = steps_ == 0
+                               ? length == 0 && confuses_starts_with_speed(settings)
+                               : times_sources_ && step_ == with_only_fields(settings, step_);
   if (steps_++ == 0) {
     inverse_ = first_inverse(settings, at, slopes.size());
     times_sources_ = has_free_start(settings);
+  } else if (only_fields) {
+    learn(with_only_fields(settings, all_slopes), length);
   } else {
     learn(times_sources_ ? with_only_starts(settings, all_slopes) : all_slopes, length);
   }
+  if (only_fields && steps_ <= most_steps) {
+    slopes_ = with_only_fields(settings, all_slopes);
+    if (auto shift = step_along(settings, at, with_only_fields(settings, slopes))) return shift;
+  }
+  if (only_fields) steps_ = 1;
   if (times_sources_ && steps_ <= most_steps) {
     slopes_ = with_only_starts(settings, all_slopes);
     if (auto shift = step_along(settings, at, with_only_starts(settings, slopes))) return shift;

@@ -127,6 +127,29 @@ def test_signals_that_begin_before_the_beat_delay_its_site_and_not_its_front(giv
     np.testing.assert_allclose(result["sigma_l"], 0.3, rtol=0.1)
 
 
+def test_a_right_start_does_not_make_up_for_a_fast_guess():
+    site = STIMULUS | {"center": [5, 5, 0], "radius": 2}
+
+    def job(kind, scale, **beat):
+        return adhex.Job(
+            {
+                "kind": kind,
+                "grid": {"shape": [41, 41, 1], "spacing": 0.5},
+                "time": {"duration": 90, "trace_interval": 1},
+                "tissue": {"sigma_l": 0.6 * scale, "sigma_t": 0.4 * scale},
+                "signals": {"positions": [[0, 0, 10], [20, 20, 10], [0, 20, 10]]},
+                "beat": [{"stimulus": [site], **beat}],
+            }
+        )
+
+    clean = adhex.run(job("forward", 0.45)).signals()
+    seen = np.random.default_rng(2).normal(clean, 0.05 * clean.std())
+    fit = FIT | {"bounds": {"scale": [0.15, 2]}}
+    result = adhex.run(job("fit", 1, observed_signals=seen).replace(fit=fit))
+    assert result.sources()[0]["start"] < 0.5
+    assert np.median(result["sigma_l"]) == pytest.approx(0.6 * 0.45, rel=0.05)
+
+
 def test_a_fit_goes_on_from_an_archive_to_the_same_bits(tmp_path):
     clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
     np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)
