@@ -22,6 +22,8 @@ using fit::Pair;
 /// Of the usual conductivity, at a cell whose nearness to the stimulus is over `at_the_site`.
 constexpr double lowered_below = 0.8;
 constexpr double at_the_site = 0.75;
+/// The nearness below which a cell shows what tissue surrounds the stimulus.
+constexpr double at_the_rim = 0.25;
 /// ms. A sound stimulus also fires a little later in faster tissue.
 constexpr double most_delay = 2;
 constexpr double fewest_late_cells = 3;
@@ -51,7 +53,31 @@ std::vector<Conductivity> fitted_conductivities(const fit::Settings& settings) {
   return found;
 }
 
-/// The guess, which has any known scar, times what the fit has done to the whole.
+/// Marks as the patch the farthest of the cells that are near the site.
+void add_rim(const sweep::MarkSite& site, sweep::Ops& ops) {
+  ops.insert(ops.end(), {site, Combine{patch_name, {{-1, near_name}}, at_the_rim},
+                         Pair{patch_name, Pair::least, patch_name, near_name},
+                         Map{Map::positive, patch_name}});
+}
+
+/// Of the fitted field and then of its guess: over all cells, and over the patch.
+void add_sums_of_factor(const Conductivity& field, sweep::Ops& ops) {
+  for (const std::string& name : {sweep::fitted_name(field.name), fit::guess_name(field.name)}) {
+    ops.insert(ops.end(), {sweep::Copy{name, spare_name}, fit::SumRegions{spare_name},
+                           fit::SumRegions{spare_name, 0, patch_name}});
+  }
+}
+
+/// What the fit has done to the whole, or to the site's rim if that is less. Slow tissue that goes
+/// on beyond the stimulus's reach was not made for its sake.
+double take_factor(std::span<const double>& sums) {
+  const double of_whole = sums[4] > 0 ? sums[0] / sums[4] : 0;
+  const double of_rim = sums[6] > 0 ? sums[2] / sums[6] : of_whole;
+  sums = sums.subspan(8);
+  return std::min(of_whole, of_rim);
+}
+
+/// The guess, which has any known scar, times a site's factor.
 void add_usual(const Conductivity& field, double factor, sweep::Ops& ops) {
   ops.emplace_back(Combine{usual_name, {{factor, fit::guess_name(field.name)}}});
   if (!field.most) return;
@@ -105,29 +131,37 @@ std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
 Routine Program::suspect_sites() {
   const std::vector<Conductivity> fields = fitted_conductivities(assignment_.job.fit);
   if (!is_heart() || fields.empty() || ending().history.empty()) co_return;
-  saves::SiteTrial trial;
-  Ops ops{Combine{patch_name}};
-  Values sums;
-  for (const Conductivity& field : fields) {
-    const std::string fitted = sweep::fitted_name(field.name);
-    ops.insert(ops.end(),
-               {sweep::Copy{fitted, spare_name}, fit::SumRegions{spare_name},
-                sweep::Copy{fit::guess_name(field.name), spare_name}, fit::SumRegions{spare_name}});
-    co_await add_up(std::exchange(ops, {}), sums);
-    add_usual(field, trial.factors.emplace_back(sums[2] > 0 ? sums[0] / sums[2] : 0), ops);
-    ops.emplace_back(Combine{usual_name, {{lowered_below, usual_name}, {-1, fitted}}});
-    add_marks(usual_name, patch_name, ops);
-  }
   const auto sites = given_sites();
-  for (const auto& [number, site] : sites) add_count(site, at_the_site, patch_name, ops);
+  if (sites.empty()) co_return;
+  Ops ops;
+  for (const auto& [number, site] : sites) {
+    add_rim(site, ops);
+    for (const Conductivity& field : fields) add_sums_of_factor(field, ops);
+  }
+  Values sums;
+  co_await add_up(std::exchange(ops, {}), sums);
+  std::map<saves::SiteNumber, Values> factors;
+  for (std::span<const double> left = sums; const auto& [number, site] : sites) {
+    ops.emplace_back(Combine{patch_name});
+    for (const Conductivity& field : fields) {
+      add_usual(field, factors[number].emplace_back(take_factor(left)), ops);
+      ops.emplace_back(
+          Combine{usual_name, {{lowered_below, usual_name}, {-1, sweep::fitted_name(field.name)}}});
+      add_marks(usual_name, patch_name, ops);
+    }
+    add_count(site, at_the_site, patch_name, ops);
+  }
   ops.emplace_back(drop_scratch());
   co_await add_up(std::move(ops), sums);
   std::set<int> beats;
   for (std::size_t next = 0; const auto& [number, site] : sites) {
     if (sums[2 * next++] > 0) beats.insert(site.beat);
   }
+  saves::SiteTrial trial;
   for (const auto& [number, site] : sites) {
-    if (beats.contains(site.beat)) trial.sites.push_back(number);
+    if (!beats.contains(site.beat)) continue;
+    trial.sites.push_back(number);
+    std::ranges::copy(factors[number], std::back_inserter(trial.factors));
   }
   if (!trial.sites.empty()) ending().site_trial = std::move(trial);
 }
@@ -139,18 +173,16 @@ Routine Program::try_sites(bool restored) {
   if (!restored) co_await commit(ops);
   add_fitted(ops);
   co_await substitute(std::exchange(ops, {}), {});
-  ops.emplace_back(Combine{patch_name});
-  for (const saves::SiteNumber& number : trial.sites) {
-    ops.emplace_back(sites.at(number));
-    add_marks(near_name, patch_name, ops);
-  }
   auto factor = trial.factors.begin();
-  for (const Conductivity& field : fitted_conductivities(assignment_.job.fit)) {
-    add_usual(field, *factor++, ops);
-    ops.insert(ops.end(),
-               {Pair{usual_name, Pair::product, usual_name, patch_name},
-                Pair{spare_name, Pair::least, usual_name, field.name},
-                Combine{field.name, {{1, usual_name}, {-1, spare_name}, {1, field.name}}}});
+  for (const saves::SiteNumber& number : trial.sites) {
+    ops.insert(ops.end(), {sites.at(number), Map{Map::positive, near_name}});
+    for (const Conductivity& field : fitted_conductivities(assignment_.job.fit)) {
+      add_usual(field, *factor++, ops);
+      ops.insert(ops.end(),
+                 {Pair{usual_name, Pair::product, usual_name, near_name},
+                  Pair{spare_name, Pair::least, usual_name, field.name},
+                  Combine{field.name, {{1, usual_name}, {-1, spare_name}, {1, field.name}}}});
+    }
   }
   ops.emplace_back(drop_scratch());
   co_await evaluate(std::exchange(ops, {}), false);

@@ -103,3 +103,14 @@ def test_a_sound_stimulus_on_a_true_scar_passes() -> None:
     assert np.load(out / "sigma_l.npy")[20, 20, 0] < 0.6
     assert read_result(out)["verdict"].startswith("Converged")
     assert np.median(np.load(out / "trust.npy")) > 0.9
+
+
+def test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes() -> None:
+    x, _, _ = 0.5 * np.indices(TABLES["grid"]["shape"])
+    site = pace((5, 9, 0), radius=1, amplitude=0.5, pinned=True)
+    times = activation(paced(save(np.where(x < 10, 0.4, SIGMA)), site))
+    job = fit_job([FIRST], [site], 0.4)
+    job["beat"][0]["observed"] = save(np.random.default_rng(0).normal(times, 0.3))
+    out = run(job, "--threads=1")
+    assert read_result(out)["verdict"].startswith("Converged")
+    assert np.median(np.load(out / "trust.npy")) > 0.5
