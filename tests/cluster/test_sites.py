@@ -252,3 +252,12 @@ def test_a_found_site_stays_once_it_is_pinned(added: float) -> None:
     (before,), (after,) = sources(first), sources(run(job))
     assert [after[key] for key in STIMULUS_KEYS] == [before[key] for key in STIMULUS_KEYS]
     assert any("is pinned where that fit left it" in note for note in check(job)["notes"])
+
+
+def test_a_found_front_that_enters_stays_once_it_is_pinned() -> None:
+    times = recorded(pace((-10, 4, 0), speed=0.3))
+    first = run(fit_to(times, {}, iterations=10))
+    job = fit_to(times, {}, iterations=4, pinned=True, continue_from=str(first["folder"]))
+    (before,), (after,) = sources(first), sources(run(job))
+    assert before["center"][0] < -2 * before["radius"]
+    assert [after[key] for key in STIMULUS_KEYS] == [before[key] for key in STIMULUS_KEYS]

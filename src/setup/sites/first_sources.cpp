@@ -165,6 +165,11 @@ double charge_ratio(const model::Stimulus& source, const Grid& grid) {
   return smooth > 0 ? sharp / smooth : 1;
 }
 
+/// Whether a site, which has not been moved out yet, lies where an earlier fit's front entered.
+bool is_at_entrance(const EarlierSource& earlier, const model::Stimulus& site) {
+  return earlier.entrance && distance(site.center, earlier.entrance->site) <= 2 * site.radius;
+}
+
 class Placer {
  public:
   Placer(JobFile& file, std::size_t beat, const std::vector<TimedPoint>& points, ArrayShelf& shelf,
@@ -207,8 +212,9 @@ class Placer {
     for (std::size_t i = 0; i < beat_.stimuli.size(); ++i) {
       StimulusSpec& spec = beat_.stimuli[i];
       const EarlierSource* earlier = earlier_source(i);
-      if (earlier != nullptr && earlier->pinned)
-        spec.held = is_same_site(*earlier, spec.stimulus, problem_.grid);
+      if (earlier == nullptr || !earlier->pinned) continue;
+      spec.held = is_at_entrance(*earlier, spec.stimulus) ||
+                  is_same_site(*earlier, spec.stimulus, problem_.grid);
     }
   }
 
@@ -297,8 +303,7 @@ class Placer {
     if (earlier == nullptr || !earlier->entrance || earlier->numbers.size() <= model::source_speed)
       return false;
     const model::Entrance& entrance = *earlier->entrance;
-    if (earlier->found && distance(spec.stimulus.center, entrance.site) > 2 * spec.stimulus.radius)
-      return false;
+    if (earlier->found && !is_at_entrance(*earlier, spec.stimulus)) return false;
     if (spec.found) spec.stimulus.radius = entrance.radius;
     // 0.2.0 raised no entering front's amplitude.
     if (earlier->amplitude == spec.stimulus.amplitude) spec.unpinned_by_default = false;
