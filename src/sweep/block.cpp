@@ -81,6 +81,7 @@ bool Block::has_its_problem() const { return problem_fingerprint() == problem_fi
 
 void Block::check_problem() const {
   if (!has_its_problem()) model::throw_corrupted("copy of the job");
+  cell_tables_.check();  // The passes read them too, so no save may count before this.
   if (guest_) guest_->check_problem();
 }
 

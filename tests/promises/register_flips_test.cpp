@@ -41,10 +41,15 @@ TEST(RegisterFlips, AreCaughtInTheTablesOfCells) {
         const_cast<std::byte&>(std::as_bytes(std::span(array)).back()) ^= std::byte{1};
     });
   };
-  rig.run();
+  bool saved_unchecked = false;
+  rig.run([&] {
+    saved_unchecked |= rig.troubles.empty() && rig.progress && rig.progress->position.step > 0;
+    return false;
+  });
   sweep::round_observer() = {};
   ASSERT_EQ(rig.troubles.size(), 1U);
   EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr("tables of cells"));
+  EXPECT_FALSE(saved_unchecked);
   EXPECT_TRUE(rig.outcome);
 }
 
