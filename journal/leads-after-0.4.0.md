@@ -20,6 +20,8 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Once: two unreached points of 2,000 count in `rms`, and so lower a right fit's trust from 0.97 to 0.23.
 - Once: lone pixels behind a scar, beside a dense disc of others, are set aside, and the scar is missed.
 - Once: `result` takes a plug-in's units from the client's build. PyTorch's `make_fx` records the engine's output as a constant.
+- A fit's function still jumps when the run's end passes a corner far behind its neighbours, or of a recorded duration. Its wholly unreached points still drag a fitted offset: see [pulls-1](bugs/pulls-1.md).
+- Plain regions, cotangents, weights or lead fields that overhang the tissue may be mirrored.
 - The zeros of `fit.regions` may orient a mask. `entering_front.cpp` uses libm's `sin`, `cos` and `pow`, which could change an archive's key.
 
 ## Stalls and messages

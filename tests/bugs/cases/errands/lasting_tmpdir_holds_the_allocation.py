@@ -11,8 +11,18 @@ from cases.outside.kit import CONTROL, last_shown, wait, write_fit
 with scratch() as folder, scratch() as other:
     home, log = folder / "project", folder / "log"
     home.mkdir()
-    words = [ADHEX, "run", write_fit(home, 12), "--out=out", "--archive=archive", "--threads=1"]
-    variables = os.environ | {"SLURM_JOB_ID": "7", "TMPDIR": str(other if CONTROL else folder)}
+    words = [
+        ADHEX,
+        "run",
+        write_fit(home, 12),
+        "--out=out",
+        "--archive=archive",
+        "--threads=1",
+    ]
+    variables = os.environ | {
+        "SLURM_JOB_ID": "7",
+        "TMPDIR": str(other if CONTROL else folder),
+    }
     with log.open("w") as to:
         run = subprocess.Popen(words, cwd=home, env=variables, stdout=to, stderr=to)
     try:

@@ -14,7 +14,14 @@ OLD = old_program("829d7477")
 
 
 def start(program, archive):
-    words = [program, "run", job, f"--out={archive}-out", f"--archive={archive}", "--threads=1"]
+    words = [
+        program,
+        "run",
+        job,
+        f"--out={archive}-out",
+        f"--archive={archive}",
+        "--threads=1",
+    ]
     return subprocess.Popen(words, cwd=folder, stdout=subprocess.DEVNULL)
 
 
