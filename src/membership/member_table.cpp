@@ -253,8 +253,8 @@ void MemberTable::doubt_last_machine() {
   if (single_machine_ || fewest_machines({.members = members()}, settings_.single_machine) > 1)
     return;
   for (auto& [name, node] : nodes_) {
-    if (!node.record.left && !std::exchange(node.record.disk_in_doubt, true))
-      write(name, node.record);
+    if (node.record.left || (node.record.draining && machines_up(1) > 0)) continue;
+    if (!std::exchange(node.record.disk_in_doubt, true)) write(name, node.record);
   }
 }
 
@@ -334,9 +334,9 @@ void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
   } else {
     events_.lost(change.node, change.node + " left", {});
     node.record.left = true;
-    doubt_last_machine();
   }
   ++node.record.changes;
+  doubt_last_machine();
   store(change.node, node);
 }
 

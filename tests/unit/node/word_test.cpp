@@ -111,5 +111,19 @@ TEST_F(FirstMachinesWord, IsNotEnoughOnceItHasBeenAloneAgain) {
   EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings, testing::IsEmpty());
 }
 
+TEST_F(FirstMachinesWord, IsNotEnoughOnceAllOthersWereDrained) {
+  add("n1");
+  wait(submit(alice, job_taking(1, {1, 1, 1})));
+  kill("n1");
+  world.run_for(10s);
+  stage.pieces = store::Fetched::Status::lost;
+  ask(admin, jobs::ChangeNode{"n1", Action::drain});
+  add("n2");
+  ask(admin, jobs::ChangeNode{"n1", Action::forget});
+  world.run_for(10s);
+  EXPECT_THAT(ask(admin, jobs::GetCluster{}).warnings,
+              testing::Contains(testing::HasSubstr("a piece of job 1 is not found")));
+}
+
 }  // namespace
 }  // namespace adhex::node
