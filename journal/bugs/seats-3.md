@@ -6,8 +6,10 @@
 
 **Cause.** The keepers' patience dates from when nothing waited for a witness. A lagging member had 120 s, its node was then passed over for 45 s, and a dead keeper's seat went only to a sound node.
 
-**Fix.** The only witness gives up a member that has lagged for 10 s. Its seat may go to a node with a defect, and as a last resort to one that has lagged.
+**seats-3 is open.** Its fix had the only witness give up a member that had lagged for 10 s. That caused [ballots-3](ballots-3.md), and was undone.
 
-**Test.** `Witness.WhoseEtcdHangsStartsAnotherSoon` and `ThatDiesIsReplacedEvenByANodeWithADefect`; `seats/paused_etcd_stops_two_zones` and `dead_keeper_keeps_the_last_witness_out`.
+**Fix of seats-5.** The only witness's seat may go to a node with a defect, and as a last resort to one that has lagged.
+
+**Test.** `Witness.ThatDiesIsReplacedEvenByANodeWithADefect` and `seats/dead_keeper_keeps_the_last_witness_out`. `seats/paused_etcd_stops_two_zones` still fails.
 
 **Cost.** While such a learner can't follow, a draining keeper may wait two minutes for its successor.

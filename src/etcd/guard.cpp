@@ -565,9 +565,6 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
     return life_.damage;
   }
 
-  if (life_.has_served && life_.lag > settings_.patience &&
-      is_only_witness(host_.name(), launch.roster, view_))
-    return "it has stopped following, and jobs wait for it";
   if (others_serve ? life_.unserved > catch_up_limit : life_.stalled > stall_limit) {
     return "it has had no quorum for too long";
   }

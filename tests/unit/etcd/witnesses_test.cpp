@@ -50,17 +50,15 @@ TEST(Witness, GetsASeatInSpiteOfADefectIfNoOtherCan) {
   }
 }
 
-TEST(Witness, WhoseEtcdHangsStartsAnotherSoon) {
+TEST(Witness, WhoseDiskHangsKeepsItsVote) {
   LoneWitness cluster;
   cluster.pass_to_calm(30s);
   cluster.set_lucky(true);
-  const Life life = cluster.roster().seats.back().life;
-  ASSERT_EQ(cluster.roster().seats.back().node, "n3");
-  cluster.cut_off_etcd_of("n3");
-  cluster.world.run_for(20s);
-  EXPECT_FALSE(cluster.roster().has(life));
-  cluster.world.network.mute = {};
-  EXPECT_TRUE(cluster.saves_within(10s));
+  const Seat seat = cluster.roster().seats.back();
+  ASSERT_EQ(seat.node, "n3");
+  cluster.nodes[3].replica->hangs = true;
+  cluster.world.run_for(60s);
+  EXPECT_TRUE(cluster.roster().has(seat.life));
 }
 
 TEST(Witness, ThatDiesIsReplacedEvenByANodeWithADefect) {

@@ -1,0 +1,15 @@
+# ballots-3: a witness whose disk hung gave up its vote
+
+**Found** by a model that tested the fix of [seats-3](seats-3.md), which caused it.
+
+**How it showed.** The disk of the second zone's only keeper hung for 25 s, and another keeper died meanwhile. The two sound machines of three then served nothing.
+
+**Cause.** The only witness gave up a member that had lagged for 10 s, even though no other could start on that disk.
+
+**Fix.** That rule is gone, and its test with it. So seats-3 is open again: a wait of two minutes is better than an outage without end.
+
+**Failed attempts.** The view's `disk_fails` can't tell the two apart, since a hang shows there only while pieces are in use. Next, a lagging witness wrote to its disk before each look at its member, and began its 10 s only once such a write had returned. The case then still failed in one run of two, for a cause that was not found.
+
+**Test.** `Witness.WhoseDiskHangsKeepsItsVote`, and `ballots/hung_witness_costs_the_majority`.
+
+**Left.** A hang of two minutes still costs the vote, as in 0.4.0.
