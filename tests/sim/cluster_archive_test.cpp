@@ -856,6 +856,26 @@ TEST_F(ClusterArchives, AStoppedFitWhoseEndIsDamagedDoesNotRunAgain) {
   EXPECT_EQ(archived_record(2).outputs, ended.outputs);
 }
 
+TEST_F(ClusterArchives, AStoppedFitsInputsComeBackFromTheEntryOfItsRun) {
+  {
+    Fleet fleet(1, archive);
+    begin_two_jobs(fleet);
+    SimArchive::Objects running;
+    for (const auto& [folder, name] : objects(2, "inputs")) running[name] = folder->at(name);
+    ASSERT_FALSE(running.empty());
+    fleet.ask(jobs::ChangeJob{2, Action::stop});
+    fleet.finish(fleet.errands[1]);
+    fleet.catch_up();
+    for (const auto& [folder, name] : objects(2, "inputs")) folder->erase(name);
+    objects(2).at(0).first->merge(running);
+  }
+  Fleet next(2, archive);
+  next.restore();
+  next.world.run_for(1min);
+  next.catch_up();
+  EXPECT_EQ(next.has(2), "the result");
+}
+
 TEST_F(ClusterArchives, TheInputsOfAJobThatHadEndedBringItBack) {
   {
     Fleet fleet(1, archive);

@@ -68,8 +68,9 @@ void JobFolder::take(Entry read) {
   } else if (stamp.rank.stage == Rank::Stage::inputs) {
     // After a setback, a paused job may have got other cotangents.
     const bool is_known = is_live || record_.has_result_record();
-    const bool fits = (!is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs) &&
-                      !(end_ && would_run_on(*entry));
+    const bool has_pieces = !is_known || std::get<Job>(entry->state).inputs == shelf_.job->inputs;
+    const bool fits = has_pieces && !(end_ && would_run_on(*entry));
+    if (has_pieces && !input_pieces_) input_pieces_ = entry;
     if (fits && !inputs_) inputs_ = entry;
     if (!fits || (is_live && !restores_from_inputs() && standing_result() == nullptr))
       shelf_.unsound.insert(stamp);

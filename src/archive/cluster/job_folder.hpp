@@ -25,6 +25,8 @@ class JobFolder {
   const std::shared_ptr<const Entry>& inputs() const { return inputs_; }
   const std::shared_ptr<const Entry>& end() const { return end_; }
   const std::shared_ptr<const Entry>& iteration() const { return iteration_; }
+  /// The inputs, even if their entry must be written again for its records.
+  const std::shared_ptr<const Entry>& input_pieces() const { return input_pieces_; }
   /// Whether a restore would take the record from the inputs, or from the end. If not, write them.
   bool restores_from_inputs() const;
   bool restores_end() const;
@@ -58,6 +60,7 @@ class JobFolder {
   control::JobRecord record_;
   Shelf shelf_;
   std::shared_ptr<const Entry> inputs_;
+  std::shared_ptr<const Entry> input_pieces_;
   std::shared_ptr<const Entry> end_;
   std::shared_ptr<const Entry> iteration_;
   std::optional<Stamp> last_end_;  ///< That is sound, whether or not it is the record's.

@@ -69,8 +69,8 @@ void Recall::unpack_lacking() {
     if (error) spdlog::error("the archive can't give all of job {}: {}", id_, error->reason);
     unpack_lacking();
   };
-  if (std::exchange(lacks_inputs_, false) && folder.inputs())
-    return folder.unpack(folder.inputs(), go_on);
+  if (std::exchange(lacks_inputs_, false) && folder.input_pieces())
+    return folder.unpack(folder.input_pieces(), go_on);
   if (!std::exchange(lacks_computed_, false)) return end();
   if (folder.end()) return folder.unpack(folder.end(), go_on);
   const LiveJob* live = context_.find_live(id_);
