@@ -109,12 +109,14 @@ class BucketStore final : public ObjectStore {
     const Xml xml = xml_in(response.body);
     const std::string code = xml.get("Error.Code", "");
     const bool is_full = response.status == insufficient_storage || code.ends_with("QuotaExceeded");
+    // Any other refusal may pass, even AccessDenied, as while a policy is being changed.
+    const bool is_put_away = code == "InvalidObjectState" || code == "KMS.DisabledException";
     throw FileFailure(
-        code == "NoSuchKey"          ? ENOENT
-        : is_full                    ? ENOSPC
-        : may_pass(response)         ? EAGAIN
-        : response.status / 100 == 4 ? EPERM
-                                     : EIO,
+        code == "NoSuchKey"  ? ENOENT
+        : is_full            ? ENOSPC
+        : may_pass(response) ? EAGAIN
+        : is_put_away        ? EPERM
+                             : EIO,
         fmt::format("cannot {} s3://{}/{}: HTTP {} {:.80}. {:.300}", action, about.bucket,
                     about.object, response.status, code, xml.get("Error.Message", "")));
   }

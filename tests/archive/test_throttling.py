@@ -98,10 +98,13 @@ def test_a_transfer_that_advances_has_no_time_limit(bucket, job, tmp_path):
     assert "taken from the archive: the result" in run(job, tmp_path / "again")
 
 
-def test_no_fit_starts_afresh_for_an_error_that_may_pass(bucket, job, tmp_path):
+@pytest.mark.parametrize(
+    "error", [(503, "SlowDown"), (400, "ThrottlingException"), (403, "AccessDenied")]
+)
+def test_no_fit_starts_afresh_for_an_error_that_may_pass(bucket, job, tmp_path, error):
     run(job, tmp_path / "old")
     old = set(bucket.objects)
-    bucket.fault = lambda _method, name: (503, "SlowDown") if name in old else None
+    bucket.fault = lambda _method, name: error if name in old else None
     fit = write_job(tmp_path / "fit", kind="fit", iterations=1)
     adhex("run", fit, "--out", tmp_path / "new", "--archive", "s3://lab", code=2)
     assert set(bucket.objects) == old
