@@ -12,6 +12,8 @@ namespace {
 
 /// For a mark, and for a job that is ending, which can't wait out a rest.
 constexpr Duration between_last_tries = 500ms;
+/// For another node to show that only one machine's mount hangs.
+constexpr Duration wait_for_stand_in = 2s;
 
 Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
@@ -80,7 +82,7 @@ void ArchivedJob::look() {
   pace_.hear(live->standing.effort);
   write_mark(*live);
   if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live);
-  if (!is_busy_) go_on(*live);
+  is_busy_ ? give_up_if_overdue(*live) : go_on(*live);
 }
 
 void ArchivedJob::distrust_steps(Epoch epoch) {
@@ -160,6 +162,7 @@ void ArchivedJob::park() {
     return around_.job_table.drop(id_, JobState::cancelled,
                                   "it was told to end before it began. Its archive is as it was");
   }
+  if (!parks_) parks_since_ = around_.host.now();
   parks_ = live->archiving.holds_job = true;
   if (live->can_yield()) around_.epochs.yield(*live, "it was told to end");
   look();
@@ -180,6 +183,22 @@ void ArchivedJob::go_on_parking(LiveJob& live) {
       fmt::format("it was told to end, and its last save could not be archived: {}. Its archive "
                   "has {}",
                   error_ ? error_->reason : "the fit had been stopped", has));
+}
+
+/// A write to an archive that hangs can outlast a preemption's notice of 30 s. A fit that is
+/// refused before then still gives its user the last iteration.
+void ArchivedJob::give_up_if_overdue(LiveJob& live) {
+  const Duration now = around_.host.now();
+  if (!parks_ || now - parks_since_ < longest_passing_error) return;
+  if (live.job.kind != JobKind::fit || !live.progress || live.outcome()) return;
+  const Rank rank = rank_of(*live.progress, live.job);
+  if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
+  const std::optional<Couriers::Outage>& outage = couriers_.outage();
+  if (!error_ && outage && now - outage->noticed >= wait_for_stand_in)
+    note_failure(outage->error, outage->began);
+  if (error_ && error_->kind == ArchiveError::Kind::unusable &&
+      now - failing_since_.value_or(now) >= longest_passing_error)
+    go_on_parking(live);
 }
 
 bool ArchivedJob::is_new(const Progress& save) const {

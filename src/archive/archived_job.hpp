@@ -33,6 +33,7 @@ class ArchivedJob {
   void write_mark(placement::LiveJob& live);
   void go_on(placement::LiveJob& live);
   void go_on_parking(placement::LiveJob& live);
+  void give_up_if_overdue(placement::LiveJob& live);
   std::optional<Progress> due_save(const placement::LiveJob& live) const;
   bool is_new(const Progress& save) const;
   void write(placement::LiveJob& live, State state);
@@ -65,6 +66,7 @@ class ArchivedJob {
   bool has_result_ = false;
   bool is_ending_ = false;  ///< The job has a result, or is being parked.
   bool parks_ = false;
+  Duration parks_since_{};
   Rank reached_;              ///< The archive is known to have come this far.
   Rank inherited_;            ///< By its names, it had come this far under earlier leaders.
   std::string reached_text_;  ///< Empty if it has no save.

@@ -69,7 +69,7 @@ class Couriers::Round {
     ++under_way_;
     const auto ended = [=, this, began = couriers_.host_.now()](std::optional<ErrandResult> got) {
       open_.at(meant_for).spent += couriers_.host_.now() - began;
-      take(meant_for, node, std::move(got));
+      take(meant_for, node, began, std::move(got));
       if (--under_way_ == 0) next_wave();
     };
     if (landmark_ && couriers_.landmark_) landmark_ = couriers_.landmark_;
@@ -77,7 +77,8 @@ class Couriers::Round {
         node, {place_, landmark_.value_or(""), errand.tries++, errand.work}, ended);
   }
 
-  void take(const NodeName& meant_for, const NodeName& node, std::optional<ErrandResult> result) {
+  void take(const NodeName& meant_for, const NodeName& node, Duration began,
+            std::optional<ErrandResult> result) {
     Open& errand = open_.at(meant_for);
     if (!result) {
       failed_.insert(node);
@@ -89,6 +90,9 @@ class Couriers::Round {
       errand.error = error;
       if (error->kind <= ArchiveError::Kind::elsewhere) errand.unusable_on[node] = error->reason;
       if (!error->is_of_object()) failed_.insert(node);
+      if (error->kind == ArchiveError::Kind::unusable && !couriers_.outage_ &&
+          std::ranges::includes(failed_, proven_))
+        couriers_.outage_ = Outage{*error, began, couriers_.host_.now()};
       const bool is_final = error->is_of_object() ? node == couriers_.lister_
                                                   : error->kind == ArchiveError::Kind::full;
       if (!is_final) return;
@@ -101,6 +105,7 @@ class Couriers::Round {
 
   void note_success(const Open& errand, const NodeName& node) {
     proven_.insert(node);
+    couriers_.outage_.reset();
     couriers_.lapses_.erase(node);
     if (purpose_ != For::pieces && landmark_.has_value() == couriers_.landmark_.has_value())
       couriers_.lister_ = node;

@@ -51,6 +51,15 @@ class Couriers {
   /// For the user, if a node keeps failing where others succeed.
   std::optional<std::string> trouble() const;
 
+  /// An errand that has found the archive unusable, with no node known to do better.
+  struct Outage {
+    ArchiveError error;
+    Duration began{};
+    Duration noticed{};
+  };
+  /// The first since any errand went well. Other nodes may still be trying.
+  const std::optional<Outage>& outage() const { return outage_; }
+
  private:
   class Round;
   /// A node's errands that others have had to do, since it last did one.
@@ -67,6 +76,7 @@ class Couriers {
   NodeName lister_;
   std::optional<std::string> landmark_ = "";
   std::map<NodeName, Lapses> lapses_;
+  std::optional<Outage> outage_;
 };
 
 }  // namespace adhex::archive

@@ -132,3 +132,23 @@ def test_a_node_repeats_a_write_only_briefly(bucket, tmp_path):
     finish(process, 3)
     assert read_result(tmp_path / "out-preview")["history"]
     assert max(puts.values()) == 5
+
+
+def test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs(bucket, tmp_path):
+    """It ends during its first write, which takes two nodes 25 s each to give up."""
+    written, is_over = set(), threading.Event()
+
+    def hang_writes(method, name):
+        if method == "PUT":
+            written.add(name)
+            is_over.wait(60)
+
+    bucket.fault = hang_writes
+    fit = write_long_fit(tmp_path / "fit")
+    process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--nodes", 3)
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    process.terminate()
+    finish(process, 3)
+    is_over.set()
+    assert read_result(tmp_path / "out-preview")["history"]
+    assert {"/inputs" in name for name in written} == {True}
