@@ -41,3 +41,5 @@ Models left these, working as testers and fixers. None has a case or is settled.
 | `Audit::check_save` | A job may take a save from its own archive in any later epoch, as [outside-3](bugs/outside-3.md) needs. Nothing checks that this save was ever archived |
 | `Audit::is_a_return` | It allows a return to the shown save, as [residue-5](bugs/residue-5.md) needs, but never forgets that save once it is released |
 | `Rig::put` | It accepts a piece that it has, as the store does, but before its faults apply |
+| `Fleet::catch_up` | While jobs run, it passes at the first status with no job behind. A second look raced with a fit's next iteration |
+| `FullDisks.AJobGoesOnFromWhatItHasLeftForItsFrames` | Since [steps-2](bugs/steps-2.md) it does not assert that anything was freed |
