@@ -14,6 +14,9 @@ from pathlib import Path
 
 from cases.vault.kit import CONTROL, Lab, free_ports, job, until
 
+sys.path.append("tests/support")
+from s3_server import MINIO
+
 RESTORE, SLOW, FAST = "restore" in sys.argv, 500_000, 5_000_000
 
 
@@ -90,7 +93,7 @@ with tempfile.TemporaryDirectory(prefix="stewards-") as folder, contextlib.ExitS
     settings = {"ROOT_USER": "tester", "ROOT_PASSWORD": "not-a-secret"}
     settings |= {"UPDATE": "off", "BROWSER": "off"}
     minio = subprocess.Popen(
-        ["minio", "server", "--quiet", "--address", f"127.0.0.1:{port}", root / "s3"],
+        [MINIO, "server", "--quiet", "--address", f"127.0.0.1:{port}", root / "s3"],
         env={"HOME": folder, "PATH": os.environ["PATH"]}
         | {f"MINIO_{key}": text for key, text in settings.items()},
         stdout=subprocess.DEVNULL,
