@@ -196,4 +196,4 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Leads on copies, disks and saves](leads-copies.md)
 - [Leads on the keepers and the records](leads-records.md)
 - [Leads on saves](leads-saves.md)
-- [Leads from testing 0.4.0 and its fixes](leads-after-0.4.0.md)
+- [Leads from testing 0.4.0 and its fixes](leads-fixes.md)
