@@ -57,3 +57,5 @@ They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as e
 | `stewards/slow_bucket_never_catches_up` | It did not find MinIO. It now looks where the other tests do |
 
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
+
+`test_several_runs_at_once` failed once, at a load of 130, on a warning that a pack could not be renamed. By reading, a run that is ahead removes the draft of one that is behind, and `Writer` should take that as "another run has come further".
