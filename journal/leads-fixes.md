@@ -59,3 +59,7 @@ They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as e
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 
 `test_several_runs_at_once` failed once, at a load of 130, on a warning that a pack could not be renamed. By reading, a run that is ahead removes the draft of one that is behind, and `Writer` should take that as "another run has come further".
+
+`test_a_new_cluster_that_lost_its_keepers_can_still_restore[True]` failed once, at a load over 100: its restore said "the records have been restarted meanwhile". That was not traced.
+
+A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s. By reading, the stand-ins of [outside-4](bugs/outside-4.md) cause that.
