@@ -21,6 +21,7 @@ class PackedSums {
   /// Place by place. The shorter list has zeros beyond its end.
   void add(const PackedSums& other);
 
+  std::size_t bytes() const { return bytes_.size(); }
   std::vector<ExactSum> unpacked() const;
   /// Each one's ExactSum::value().
   std::vector<double> values() const;

@@ -57,7 +57,7 @@ Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, 
   sweep::PackedTotals packed;
   co_await run_packed(std::move(ops), packed, first_tick);
   if (!later.front().empty()) {
-    const Values all = std::exchange(packed.shares, {}).values();
+    const SharedList<double> all = std::exchange(packed.share_totals, {});
     const std::ptrdiff_t each = std::ssize(all) / teams_;
     ADHEX_CHECK(each > 0 && each * teams_ == std::ssize(all));
     for (int team = 0; team < teams_; ++team) {

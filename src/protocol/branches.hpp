@@ -13,6 +13,19 @@ std::pair<std::size_t, std::size_t> children_places(std::size_t nodes, std::size
 /// The children of the node at `place` in the placement.
 std::vector<NodeName> children_of(const Placement& placement, std::size_t place);
 
+/// When a stage, or its totals, are sent again to a node that has not said that it has them. A
+/// large one waits longer each time, so that its copies never come faster than they are taken.
+class Repeats {
+ public:
+  /// If so, it counts as sent.
+  bool is_due(Duration now, std::uint32_t stage, std::size_t bytes);
+
+ private:
+  std::uint32_t stage_ = 0;
+  Duration sent_{};
+  Duration pause_{};
+};
+
 class Branches {
  public:
   /// The job has so many `nodes`. If they are many, a first report may wait for a cold path.
@@ -21,7 +34,8 @@ class Branches {
 
   /// `order` has its setup and stage; each child gets them only if it still needs them.
   void send(const Order& order);
-  void hear(const NodeName& child, Report report);
+  /// Returns whether this is the child's first report with the totals of its stage.
+  bool hear(const NodeName& child, Report report);
 
   /// Merges the children's reports into `report`, and adds the children that have been silent.
   void merge_into(Report& report) const;
@@ -38,6 +52,7 @@ class Branches {
     bool may_be_cold = false;
     Duration next_setup{};
     std::optional<Report> report;
+    Repeats stages;
   };
   Report report_of(const Child& child) const;
 

@@ -1,6 +1,6 @@
 // Between a job's driver and its workers. Orders go down a tree of the job's nodes and reports come
 // up it, merged on the way. Each says all that holds at present and is repeated, so any may be
-// lost.
+// lost. Only what is large is left out while it may still be on its way, and once it has come.
 #pragma once
 
 #include <cstdint>
@@ -53,8 +53,9 @@ struct Order {
   double clock = 0;            ///< That of the job's timeline, when this was sent.
   /// If not 0, a block that has handed over this save waits, since the job is to move there.
   std::uint32_t halt = 0;
+  std::uint32_t summed = 0;  ///< The last stage whose totals the sender has from this node.
   ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
-               clock, halt)
+               clock, halt, summed)
 };
 
 /// Why blocks have stopped.
@@ -135,9 +136,10 @@ struct Report {
   bool lacks_room = false;        ///< For a piece that must be written.
   /// Those that are new. Unlike the rest, they are neither merged nor repeated.
   std::vector<TimeSample> samples;
+  bool omits_totals = false;  ///< They went with an earlier report.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
                effort, paces, silences, fault, note, writing, earlier_work, written, stuck,
-               lacks_room, samples)
+               lacks_room, samples, omits_totals)
 
   void merge(const Report& other);
   void drop_unsaved_items();

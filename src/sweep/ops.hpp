@@ -441,8 +441,15 @@ struct TotalsOf {
   /// As `screenings`, for recorded repolarisation. The last teams may have none.
   std::vector<fit::Screening> repolarisation_screenings;
   std::map<std::string, Digest> digests;  ///< The parts of `digest`, by array.
+  /// The values of all blocks' `shares`, which the driver gets in their place.
+  SharedList<double> share_totals;
   ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares,
-               repolarisation_screenings, digests)
+               repolarisation_screenings, digests, share_totals)
+
+  std::size_t bytes_of_sums() const {
+    return sums.bytes() + coarse_sums.bytes() + shares.bytes() +
+           share_totals.size() * sizeof(double);
+  }
 
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {

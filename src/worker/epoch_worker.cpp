@@ -29,6 +29,7 @@ EpochWorker::EpochWorker(Host& host, ReadAhead& pieces, NodeName parent, const O
 void EpochWorker::obey(const Order& order) {
   last_order_ = host_.now();
   clock_.hear(order.clock);
+  summed_ = std::max(summed_, order.summed);
   if (order.stage_number < order_.stage_number && !order.dismiss) return;
   const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
   const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan ||
@@ -56,7 +57,10 @@ void EpochWorker::pass_order_down() {
 
 void EpochWorker::hear(const NodeName& child, Report report) {
   sampler_.pass_on(std::exchange(report.samples, {}));
-  branches_.hear(child, std::move(report));
+  sweep::PackedTotals totals = std::exchange(report.totals, {});
+  const bool is_current = report.stage == local_.stage();
+  if (branches_.hear(child, std::move(report)) && is_current)
+    local_.totals().add(std::move(totals));
   report_news();
 }
 
@@ -76,7 +80,7 @@ void EpochWorker::tick() {
   send(std::move(report));
 }
 
-Report EpochWorker::gather() const {
+Report EpochWorker::gather() {
   Report report = local_.report();
   report.job = order_.job;
   report.epoch = order_.epoch;
@@ -84,6 +88,8 @@ Report EpochWorker::gather() const {
   for (EpochWork& work : report.earlier_work)
     work.seconds_ago = seconds(host_.now() - work.stood_since);
   branches_.merge_into(report);
+  if (report.done && place_ == 0) local_.totals().round_shares();
+  report.done = report.done && local_.totals().is_settled();
   return report;
 }
 
@@ -108,6 +114,12 @@ void EpochWorker::send(Report report) {
     report.saves.clear();
   }
   last_report_ = report;
+  if (report.done) {
+    const sweep::PackedTotals& totals = local_.totals().sum();
+    report.omits_totals = summed_ >= report.stage ||
+                          !totals_sent_.is_due(host_.now(), report.stage, totals.bytes_of_sums());
+    if (!report.omits_totals) report.totals = totals;
+  }
   report.samples = sampler_.take();
   host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,
              encode_work(std::move(report)));

@@ -25,7 +25,8 @@ class EpochWorker {
  private:
   void tick();
   void pass_order_down();
-  Report gather() const;
+  /// Without the totals.
+  Report gather();
   void send(Report report);
   /// Reports at once if there is something that the driver is waiting for.
   void report_news();
@@ -43,6 +44,8 @@ class EpochWorker {
   Duration last_order_;
   LateTicks late_;
   Report last_report_;
+  std::uint32_t summed_ = 0;  ///< As the parent has said.
+  Repeats totals_sent_;
   Lifetime lifetime_;
 };
 

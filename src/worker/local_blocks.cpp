@@ -92,7 +92,7 @@ void LocalBlocks::halt_at(std::uint32_t save) {
 void LocalBlocks::begin(Stage stage) {
   if (unfinished_ > 0 || fault_) return;
   stage_ = stage.number;
-  totals_ = {};
+  totals_ = std::make_unique<StageTotals>(host_, job_, changed_);
   unfinished_ = slots_->size();
   in_stage_.change(host_.now(), 1);
   first_tick_ = stage.first_tick;
@@ -154,7 +154,7 @@ void LocalBlocks::stopped(std::size_t index, const BlockTasks::Stop& stop) {
 }
 
 void LocalBlocks::finish(std::size_t index) {
-  totals_.add(slots_->at(index)->block->take_totals());
+  totals_->add(slots_->at(index)->block->take_totals());
   if (--unfinished_ > 0) return;
   in_stage_.change(host_.now(), -1);
   check_ops();
@@ -218,7 +218,6 @@ Report LocalBlocks::report() const {
                 .fault = fault_};
   report.fastest_tick = tallies.fastest_tick;
   report.effort.waiting = seconds(host_.now() - began_) * host_.threads() - seconds(tallies.busy);
-  if (report.done) report.totals = totals_;
   if (recent_.busy > 0 && recent_.elapsed > 0) {
     const bool measured = recent_.kernel >= least_measured_seconds;
     report.paces.push_back({setup_.placement.node_of_block[slots_->begin()->first],

@@ -8,6 +8,7 @@
 #include "worker/block_tasks.hpp"
 #include "worker/router.hpp"
 #include "worker/save_io.hpp"
+#include "worker/stage_totals.hpp"
 
 namespace adhex::worker {
 
@@ -37,6 +38,8 @@ class LocalBlocks {
 
   Router& router() { return router_; }
   SaveIo& save_io() { return save_io_; }
+  /// Of the stage that has begun.
+  StageTotals& totals() { return *totals_; }
 
   /// Gives it a fault, and returns false, if a bit has flipped in the node's copies of the job or
   /// in the stage's ops. Each block checks its own copy.
@@ -44,6 +47,7 @@ class LocalBlocks {
 
   /// Measures the pace since the last call.
   void tick();
+  /// Without the totals.
   Report report() const;
   /// What the blocks have done, and what they have waited for.
   timeline::Reading reading();
@@ -90,7 +94,7 @@ class LocalBlocks {
   sweep::SavePlan save_plan_;
   std::uint32_t halt_ = 0;
   std::vector<Callback> halted_;  ///< Each lets one block go on.
-  sweep::PackedTotals totals_;
+  std::unique_ptr<StageTotals> totals_;
   std::optional<Fault> fault_;
 
   timeline::Level in_stage_;  ///< 1 while any block is unfinished.

@@ -4,6 +4,7 @@
 #include "base/planted.hpp"
 #include "fit/starts.hpp"
 #include "promises/rig.hpp"
+#include "protocol/orders.hpp"
 #include "protocol/piece.hpp"
 #include "saves/job_state.hpp"
 #include "sweep/observer.hpp"
@@ -66,6 +67,40 @@ TEST(Signals, KeepTheirBitsThroughALostNodeAndOtherTeamsAfterEverySave) {
     EXPECT_GE(losses, 5);
     EXPECT_EQ(final_digest(rig), calm_digest(kind, 3));
     EXPECT_TRUE(rig.troubles.empty());
+  }
+}
+
+/// Its totals take about a megabyte, and the stage that hands them back half of that.
+CutJob job_with_a_vest() {
+  CutJob made = cut({.grid = {{20, 6, 1}, {0.25, 0.25, 0.25}},
+                     .blocks = {5, 2, 1},
+                     .steps = 250,
+                     .kind = JobKind::forward});
+  model::Signals& signals = made.job.problem.signals.emplace();
+  for (int electrode = 0; electrode < 252; ++electrode) {
+    signals.positions.push_back({0.1 * electrode, 1, 20});
+    signals.leads.push_back({fmt::format("e{}", electrode), {{electrode, 1}}});
+  }
+  for (model::Beat& beat : made.job.problem.beats) beat.signals.emplace();
+  return made;
+}
+
+TEST(Signals, OfAVestCrossASlowLinkOnceAndALossyOneAgain) {
+  Rig alone(job_with_a_vest(), 1);
+  const Digest calm = final_digest(alone);
+  for (const int lost : {0, 2}) {
+    Rig rig(job_with_a_vest(), 10);
+    std::map<std::pair<NodeName, NodeName>, int> sent;
+    rig.world.network.tap = [&](const sim::Message& message) {
+      if (message.from == message.to || message.bytes.size() < 400'000) return true;
+      if (++sent[{message.from, message.to}] > lost)
+        rig.world.after(order_period / 2, [&rig, message] { rig.world.deliver(message); });
+      return false;
+    };
+    EXPECT_EQ(final_digest(rig), calm);
+    EXPECT_TRUE(rig.troubles.empty());
+    EXPECT_EQ(sent.size(), 18U);
+    EXPECT_THAT(sent, ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(1 + 2 * lost))));
   }
 }
 

@@ -1,0 +1,42 @@
+// The totals of one stage, over a node's blocks and the nodes below it. Each part is added once.
+// Signals bring millions of exact sums, and those are added on the compute pool, since they would
+// silence the node for seconds.
+#pragma once
+
+#include <deque>
+
+#include "protocol/orders.hpp"
+
+namespace adhex::worker {
+
+class StageTotals {
+ public:
+  /// `settled` is called when the pool has caught up.
+  StageTotals(Host& host, JobId job, Callback settled);
+
+  void add(sweep::PackedTotals part);
+  /// Turns the `shares` into `share_totals`. Every part must have been added.
+  void round_shares();
+
+  bool is_settled() const { return changes_.empty(); }
+  /// Once it is settled.
+  const sweep::PackedTotals& sum() const;
+
+ private:
+  struct Change {
+    std::function<void(sweep::PackedTotals&)> make;
+    std::size_t bytes = 0;  ///< Of the sums that it brings.
+  };
+  void enqueue(Change change);
+  void work_off();
+
+  Host& host_;
+  JobId job_;
+  Callback settled_;
+  std::shared_ptr<sweep::PackedTotals> sum_ = std::make_shared<sweep::PackedTotals>();
+  std::deque<Change> changes_;  ///< The pool is making the first, and has the sum meanwhile.
+  bool is_rounded_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace adhex::worker

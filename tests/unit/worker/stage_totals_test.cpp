@@ -1,0 +1,31 @@
+#include "worker/stage_totals.hpp"
+
+#include <gmock/gmock.h>
+
+#include "sim/sim_host.hpp"
+
+namespace adhex::worker {
+namespace {
+
+sweep::PackedTotals shares_of(std::size_t count, double value) {
+  sweep::PackedTotals totals;
+  for (std::size_t i = 0; i < count; ++i) totals.shares.push_back(ExactSum(value));
+  return totals;
+}
+
+TEST(StageTotals, AreExactAndOnlySmallOnesAreAddedOnTheEventThread) {
+  for (const std::size_t count : {10, 100'000}) {
+    sim::World world(1);
+    int settled = 0;
+    StageTotals totals(world.add("n0", 4), 1, [&] { ++settled; });
+    for (const double value : {1e30, 0.25, -1e30}) totals.add(shares_of(count, value));
+    totals.round_shares();
+    EXPECT_EQ(totals.is_settled(), count == 10);
+    world.run_for(std::chrono::minutes(1));
+    EXPECT_EQ(settled, count == 10 ? 0 : 1);
+    EXPECT_TRUE(totals.sum().share_totals == std::vector(count, 0.25));
+  }
+}
+
+}  // namespace
+}  // namespace adhex::worker
