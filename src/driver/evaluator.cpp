@@ -76,10 +76,10 @@ bool Evaluator::films() const {
   return kind != JobKind::verify && problem_.frame_count() > 0;
 }
 
-Digest Evaluator::digest_of_frames() const {
-  Digest all;
-  for (const auto& [beat, digest] : frame_digests_) all.add(digest);
-  return all;
+void Evaluator::add_digests_of_frames(sweep::Totals& totals) const {
+  for (const auto& [beat, frames] : frame_digests_) {
+    for (const auto& [name, digest] : frames) totals.add_digest(name, digest);
+  }
 }
 
 /// What the finished beats of this evaluation have left for later.
@@ -169,7 +169,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (tick < far_tick) co_await find_far_beats(now, forward);
   co_await stages_.run_sharing(std::move(forward), measured, std::max(tick, far_tick),
                                turning_tick);
-  frame_digests_[now.first] = measured.digest;
+  frame_digests_[now.first] = measured.digests;
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   const bool pauses =
       assignment_.pause == Pause::wanted && !state_.repeats_densely && !state_.repeats_wider;

@@ -46,7 +46,7 @@ class Evaluator {
   const model::BandWidth& width() const { return width_; }
 
   /// Of the frames that this epoch has written.
-  Digest digest_of_frames() const;
+  void add_digests_of_frames(sweep::Totals& totals) const;
 
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
@@ -98,8 +98,8 @@ class Evaluator {
   JobState& state_;
   Stages& stages_;
   std::function<Progress()> point_;
-  std::map<int, sweep::BandTotals> bands_;  ///< By beat.
-  std::map<int, Digest> frame_digests_;     ///< Likewise.
+  std::map<int, sweep::BandTotals> bands_;                      ///< By beat.
+  std::map<int, std::map<std::string, Digest>> frame_digests_;  ///< Likewise.
   Awake awake_;
   int beats_at_once_ = 1;
   double smoothing_ = 0;  ///< The present request's least.

@@ -145,8 +145,8 @@ Routine Program::finish(sweep::Names outputs) {
   if (problem_.frame_count() > 0) ops.emplace_back(sweep::SealFrames{saves_.inherited_frames()});
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
+  evaluator_.add_digests_of_frames(totals);
   outcome_.digest = sealed_digest(totals, outcome_);
-  outcome_.digest.add(evaluator_.digest_of_frames());
   if (assignment_.job.kind != JobKind::fit) outcome_.digests = totals.digests;
   co_await await_kept();
   outcome_.manifest = saves_.result_manifest();

@@ -309,7 +309,7 @@ Routine Block::run(const Forward& op) {
   for (const std::string& name : op.reused) registers_.check_as_saved(name);
   for (const std::string& name : op.carried) registers_.note_saved(name);
   co_await passes_->forward(op);
-  totals_.digest.add(passes_->digest_of_frames());
+  for (const auto& [name, digest] : passes_->digests_of_frames()) totals_.add_digest(name, digest);
   totals_.bands.resize(context_.team.number + 1);
   totals_.bands.back() = passes_->band_totals(info_.id);
   if (op.reversed && model::may_round_adjoint(*problem_, problem_->beats[op.beat])) {
@@ -394,9 +394,7 @@ Routine Block::run(const Seal& op) {
   std::size_t broken = 0;
   for (const std::string& name : op.registers) {
     const Values& values = get(name);
-    const Digest digest = model::digest_of(*problem_, name, *cells_, values);
-    totals_.digest.add(digest);
-    totals_.digests[name].add(digest);
+    totals_.add_digest(name, model::digest_of(*problem_, name, *cells_, values));
     const auto output = model::beat_array(*problem_, name);
     if (output && output->of->traits().has_gaps) continue;
     broken += std::ranges::count_if(values, [](double value) { return !std::isfinite(value); });
@@ -412,7 +410,7 @@ Routine Block::run(const SealFrames& op) {
     co_await context_.port.ask(&fetch);
     const Values values = fetch.pieces.front().to_vector<double>();
     if (values.size() != info_.cells) throw Unreadable(name, "it has another number of cells");
-    totals_.digest.add(model::digest_of(*problem_, name, *cells_, values));
+    totals_.add_digest(name, model::digest_of(*problem_, name, *cells_, values));
   }
 }
 

@@ -13,7 +13,7 @@ void Movie::begin_beat(const Forward& op) {
       steps(), [&](int step) { return !op.films || frame_tick(problem_, step) <= op.from.tick; });
   exposures_.clear();
   is_writing_ = false;
-  digest_ = {};
+  digests_.clear();
 }
 
 bool Movie::aim(int round) {
@@ -31,7 +31,7 @@ Routine Movie::write(int round) {
     for (model::Exposure& frame : std::exchange(exposures_, {})) {
       plant_flip("flip-in-a-frame", frame.voltage);
       const std::string name = model::frame_name(beat_, next_++);
-      digest_.add(model::digest_of(problem_, name, cells_, frame.voltage));
+      digests_[name] = model::digest_of(problem_, name, cells_, frame.voltage);
       const Bytes bytes = Bytes::adopt(std::move(frame.voltage));
       request.pieces.push_back({first_save_ + round + 1, name, bytes, checksum(bytes.view())});
       if (parity_of(std::as_bytes(std::span(bytes.view()))) != frame.parity)

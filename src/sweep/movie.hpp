@@ -27,8 +27,8 @@ class Movie {
   /// Waits until all frames so far are on two machines.
   Routine flush();
 
-  /// Of the frames that have been written since begin_beat().
-  const Digest& digest() const { return digest_; }
+  /// Of the frames that have been written since begin_beat(), by their names.
+  const std::map<std::string, Digest>& digests() const { return digests_; }
 
  private:
   const std::vector<int>& steps() const { return problem_.beats[beat_].frames; }
@@ -42,7 +42,7 @@ class Movie {
   std::size_t next_ = 0;  ///< The first frame that has not been written.
   std::vector<model::Exposure> exposures_;
   bool is_writing_ = false;
-  Digest digest_;
+  std::map<std::string, Digest> digests_;
 };
 
 }  // namespace adhex::sweep

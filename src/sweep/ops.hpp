@@ -451,6 +451,11 @@ struct TotalsOf {
            share_totals.size() * sizeof(double);
   }
 
+  void add_digest(const std::string& array, const Digest& part) {
+    digest.add(part);
+    digests[array].add(part);
+  }
+
   void add(const TotalsOf& other) {
     const auto add_each = [](auto& own, const auto& others) {
       own.resize(std::max(own.size(), others.size()));

@@ -40,7 +40,7 @@ class Passes {
 
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
-  const Digest& digest_of_frames() const { return movie_.digest(); }
+  const std::map<std::string, Digest>& digests_of_frames() const { return movie_.digests(); }
   BeatEnds& ends() { return ends_; }
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }

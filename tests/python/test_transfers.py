@@ -69,3 +69,16 @@ def test_a_result_comes_with_only_the_arrays_that_are_asked_for(local: adhex.Clu
     with pytest.raises(adhex.BadInputError, match="no array 'grad'"):
         future.result(arrays=["grad"])
     future.remove()
+
+
+def test_frames_that_are_not_asked_for_stay_on_the_cluster(local: adhex.Cluster) -> None:
+    job = adhex.Job(tiny_job())
+    beat = {"stimulus": job.keys["beat"][0]["stimulus"], "snapshot_times": [1, 2, 3]}
+    future = local.submit(job.replace(kind="forward", beat=[beat], differentiate=None))
+    whole = future.result()
+    assert len(whole.arrays) == 4
+    for name, values in whole.arrays.items():
+        part = future.result(arrays=[name])
+        assert list(part.info["outputs"]) == [name]
+        np.testing.assert_array_equal(part[name], values)
+    future.remove()
