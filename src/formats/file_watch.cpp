@@ -1,6 +1,8 @@
 #include "formats/file_watch.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -14,6 +16,13 @@ std::int64_t nanoseconds(const timespec& time) {
 }
 
 }  // namespace
+
+void notice_mapped_writes(const std::filesystem::path& file) {
+  const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) return;  // Its reader says why.
+  ::fdatasync(descriptor);
+  ::close(descriptor);
+}
 
 FileWatch::Signature FileWatch::signature_of(const std::filesystem::path& file) {
   struct stat status {};

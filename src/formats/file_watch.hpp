@@ -45,4 +45,7 @@ class FileWatch {
   std::uint64_t faults_ = count_read_faults();
 };
 
+/// A store through a mapping sets a file's times only if its page is clean. This cleans them all.
+void notice_mapped_writes(const std::filesystem::path& file);
+
 }  // namespace adhex::formats

@@ -58,6 +58,16 @@ def test_edits_before_the_backward_pass_change_nothing(local: adhex.Cluster) -> 
     np.testing.assert_array_equal(backward(times)[0], before)
 
 
+def test_a_write_through_a_mapping_is_noticed(local: adhex.Cluster, job: Path) -> None:
+    times = np.load(job.parent / "lat.npy", mmap_mode="r+")
+    times += 1
+    objective = adhex.value_and_grad(job, ["sigma_l"], local)
+    objective([0.2])
+    times += 1
+    with pytest.raises(adhex.BadInputError, match=r"lat\.npy has changed"):
+        objective([0.2])
+
+
 def test_a_file_that_changes_under_a_function_is_refused(local: adhex.Cluster, job: Path) -> None:
     objective = adhex.value_and_grad(job, ["sigma_l"], local)
     loss = objective([0.2])[0]

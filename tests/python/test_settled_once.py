@@ -187,3 +187,30 @@ def test_a_states_zeros_count_only_as_the_whole_outline(
     box, gate = 1.0 * ((X >= 24) & (Y >= 20)), 0.8 * MASK
     np.testing.assert_array_equal(times(image, ["orientation"], v=box), times(MASK, [], v=box))
     np.testing.assert_array_equal(times(image, [], h=gate[::-1]), times(MASK, [], h=gate))
+
+
+def test_a_parameters_zeros_mirror_nothing(local: adhex.Cluster, tmp_path: Path) -> None:
+    model = {"name": "ten-tusscher", "g_to": 0.294 * (X >= 20)}
+    beat = {"stimulus": [pace((3, 3, 0), amplitude=50)], "final_state": True}
+    job = small(model=model, time={"dt": 0.02, "steps": 300}, beat=[beat], accept="all")
+    masks = MASK, flipped(1.0 * MASK, tmp_path / "mask.nii")
+    assert len({local.run(job.replace(grid={"mask": mask})).digest for mask in masks}) == 1
+
+
+def test_nor_does_a_gap_in_a_recording(local: adhex.Cluster, tmp_path: Path) -> None:
+    times = np.where((X < 10) & (Y >= 26), np.nan, local.run(small()).activation())
+    beat = PACED | {"observed": flipped(times, tmp_path / "map.nii")}
+    job = small(kind="gradient", grid={"mask": MASK}, beat=[beat], accept="all")
+    np.testing.assert_array_equal(np.isfinite(local.run(job).activation()), MASK)
+
+
+@pytest.mark.usefixtures("doubting")
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_map_may_share_its_outline_with_a_lead_field(
+    local: adhex.Cluster, tmp_path: Path, direction: int
+) -> None:
+    job = small(grid={"mask": MASK})
+    beat = PACED | {"observed": local.run(job).activation()[::direction]}
+    signals = {"lead_fields": [flipped(MASK / (4 + X), tmp_path / "lead.nii")]}
+    job = job.replace(kind="gradient", beat=[beat], signals=signals, time={"trace_interval": 0.4})
+    assert local.run(job).loss < 1e-20

@@ -1,7 +1,7 @@
 #include "formats/inputs/orientation.hpp"
 
 #include <algorithm>
-#include <atomic>
+#include <mutex>
 
 #include "formats/arrays/elements.hpp"
 #include "formats/inputs/image.hpp"
@@ -21,76 +21,103 @@ bool is_upright(const Affine& affine, const Index& shape) {
   return true;
 }
 
-/// Whether the field would have values only where the image has.
+/// Whether the field would have values only where the image has. A recording may have gaps
+/// anywhere.
 bool lies_within(Support field, Support image) {
-  const auto fills_tissue = [](Support one) { return one <= Support::state; };
-  return fills_tissue(image) ||
-         (image == Support::recorded && (fills_tissue(field) || field == Support::weighted));
+  return image == Support::recorded ? field == Support::weighted : image <= Support::may_be_zero;
 }
+
+bool is_empty_at_zero(Support support) { return support <= Support::recorded; }
+
+/// Which cells lie outside an array's outline.
+enum Outline : std::uint8_t { missing, missing_or_zero };
+constexpr std::array outlines{missing, missing_or_zero};
 
 /// How the two readings of an array lie on an image, in cells.
 struct Comparison {
   /// As the grid is indexed, and as the voxels are.
-  using Counts = std::array<std::atomic<std::uint64_t>, 2>;
+  using Counts = std::array<std::uint64_t, 2>;
 
-  Support field = Support::anywhere;
-  Support image = Support::anywhere;
-  std::atomic<std::uint64_t> differing = 0;  ///< Not outside a mask.
-  std::atomic<std::uint64_t> filled = 0;
-  Counts stray{};        ///< With a value where the image has none.
-  Counts off_outline{};  ///< Where just one of the two is 0 or missing.
+  std::uint64_t differing = 0;  ///< Not outside a mask.
+  std::uint64_t filled = 0;
+  Counts stray{};  ///< With a value where the image has none.
+  /// Outside just one of the two outlines: by the array's, and then by the image's.
+  std::array<std::array<Counts, 2>, 2> off_outline{};
 
-  bool speaks_for(int reading) const {
+  void add(const Comparison& part) {
+    differing += part.differing;
+    filled += part.filled;
+    for (const int i : {0, 1}) {
+      stray[i] += part.stray[i];
+      for (const Outline own : outlines) {
+        for (const Outline other : outlines)
+          off_outline[own][other][i] += part.off_outline[own][other][i];
+      }
+    }
+  }
+
+  bool speaks_for(int reading, Support field, Support image) const {
     const auto favours = [&](const Counts& against) {
       const std::uint64_t other = against[1 - reading];
       return against[reading] * 100 <= other && other >= 10 && other * 50 >= filled;
     };
-    // Zeros that may lie anywhere show something only if they trace the tissue's whole outline.
-    return (lies_within(field, image) && favours(stray)) ||
-           (std::min(field, image) <= Support::all_tissue && favours(off_outline));
+    for (const Outline own : outlines) {
+      for (const Outline other : outlines) {
+        // Two patches, such as the regions of two stimuli, may mirror each other by design.
+        const bool is_tissues = own == missing || other == missing || is_empty_at_zero(field) ||
+                                is_empty_at_zero(image);
+        if (is_tissues && favours(off_outline[own][other])) return true;
+      }
+    }
+    return lies_within(field, image) && favours(stray);
   }
 };
 
 struct CellContent {
   Point value{};  ///< With 0 for what is missing.
-  bool is_empty = true;
+  bool is_missing = true;
+
+  bool is_outside(Outline outline) const {
+    return outline == missing ? is_missing : value == Point{};
+  }
+  bool is_empty(Support support) const {
+    return is_outside(support == Support::may_be_zero ? missing : missing_or_zero);
+  }
 };
 
-CellContent content_at(const Image& image, Support support, const Point& position) {
+CellContent content_at(const Image& image, const Point& position) {
   Point value{};
   if (!image.read(position, value.data())) return {};
   const bool is_missing = is_missing_time(value[0]);
   std::ranges::replace_if(value, is_missing_time, 0);
-  return {value, support == Support::state ? is_missing : value == Point{}};
+  return {value, is_missing};
 }
 
-void compare(const Volume& cells, const Grid& grid, const std::array<Image, 2>& readings,
-             const Image& image, Comparison& found) {
+Comparison compare(const Volume& cells, const Grid& grid, const std::array<Image, 2>& readings,
+                   Support of_readings, const Image& image, Support of_image) {
+  Comparison all;
+  std::mutex mutex;
   cells.for_each_slab([&](const Box& slab) {
-    std::uint64_t differing = 0;
-    std::uint64_t filled = 0;
-    std::array<std::uint64_t, 2> stray{};
-    std::array<std::uint64_t, 2> off_outline{};
+    Comparison found;
     slab.for_each([&](Index cell) {
       const Point position = grid.position(cell);
-      const std::array read{content_at(readings[0], found.field, position),
-                            content_at(readings[1], found.field, position)};
-      const CellContent voxel = content_at(image, found.image, position);
-      const bool matters = !voxel.is_empty || found.image != Support::tissue;
-      differing += matters && read[0].value != read[1].value;
-      filled += read[0].value != Point{};
+      const std::array read{content_at(readings[0], position), content_at(readings[1], position)};
+      const CellContent voxel = content_at(image, position);
+      const bool matters = !voxel.is_empty(of_image) || of_image != Support::tissue;
+      found.differing += matters && read[0].value != read[1].value;
+      found.filled += read[0].value != Point{};
       for (const int i : {0, 1}) {
-        stray[i] += voxel.is_empty && !read[i].is_empty;
-        off_outline[i] += (voxel.value == Point{}) != (read[i].value == Point{});
+        found.stray[i] += voxel.is_empty(of_image) && !read[i].is_empty(of_readings);
+        for (const Outline own : outlines) {
+          for (const Outline other : outlines)
+            found.off_outline[own][other][i] += read[i].is_outside(own) != voxel.is_outside(other);
+        }
       }
     });
-    found.differing += differing;
-    found.filled += filled;
-    for (const int i : {0, 1}) {
-      found.stray[i] += stray[i];
-      found.off_outline[i] += off_outline[i];
-    }
+    const std::scoped_lock lock(mutex);
+    all.add(found);
   });
+  return all;
 }
 
 /// The field's array as the image's was put in order, or null if it has too few or many axes. Its
@@ -150,14 +177,15 @@ ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<N
     const ArrayPtr like = arranged_like(field, image.array->storage);
     const auto as_voxels = like ? Volume::of(like, own.box().hi, field.components) : std::nullopt;
     if (!as_voxels || (!as_cells && !image.array->affine && own.box().hi != grid.shape)) continue;
-    Comparison found{.field = field.support, .image = image.support};
+    Comparison found;
     if (as_cells) {
-      compare(*as_cells, grid, {Image(*as_cells, affine_of(grid)), Image(*as_voxels, affine)},
-              Image(own, affine), found);
+      found =
+          compare(*as_cells, grid, {Image(*as_cells, affine_of(grid)), Image(*as_voxels, affine)},
+                  field.support, Image(own, affine), image.support);
       if (found.differing == 0) continue;
-      if (found.speaks_for(0)) return array;
+      if (found.speaks_for(0, field.support, image.support)) return array;
     }
-    if (!as_cells || found.speaks_for(1)) {
+    if (!as_cells || found.speaks_for(1, field.support, image.support)) {
       reporter.note(fmt::format("its {} that it is indexed as the voxels of {} are",
                                 as_cells ? "empty cells show" : "shape shows", image.name));
       return as_voxels->as_image(affine);
@@ -167,7 +195,7 @@ ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<N
         "it has no affine, and the voxels of {} are flipped or turned against the grid. It would "
         "be indexed along +x, +y and +z, and {} cells would differ if it is indexed as those "
         "voxels are",
-        image.name, found.differing.load());
+        image.name, found.differing);
   }
   if (undecided.empty()) return array;
   reporter.doubt({"orientation", undecided,

@@ -9,16 +9,26 @@
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
 #include "formats/text.hpp"
+#include "model/equation.hpp"
 
 namespace adhex::formats {
 namespace {
 
-Support support_of(const FieldSpec& spec, const Use& use) {
+bool is_parameter_that_may_be_zero(const FieldSpec& spec, const JobFile& file) {
+  return std::ranges::any_of(model::find_equation(file.model)->info().parameters,
+                             [&](const model::ParameterInfo& info) {
+                               return spec.key.ends_with('.' + info.name) && allows(info.sign, 0);
+                             });
+}
+
+Support support_of(const FieldSpec& spec, const Use& use, const JobFile& file) {
   if (spec.key == "grid.mask") return Support::tissue;
   if (use.kind == Use::times) return Support::recorded;
   if (spec.key.ends_with(".weights")) return Support::weighted;
   if (spec.key.starts_with("beat") && spec.key.find(".initial") != std::string::npos)
-    return Support::state;
+    return Support::may_be_zero;
+  if (spec.key == "fit.regions" || is_parameter_that_may_be_zero(spec, file))
+    return Support::may_be_zero;
   // Where a stimulus, a cotangent or a lead field is 0 says nothing of tissue or times.
   const bool of_tissue = !spec.key.starts_with("beat") && !spec.key.starts_with("signals");
   return of_tissue ? Support::all_tissue : Support::anywhere;
@@ -50,7 +60,9 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
     if (name.starts_with('<') && name.ends_with('>')) {
       bad_input("it was an array in Python's memory. Put its file here, or use `adhex rerun`");
     }
-    arrays.watch().add(array_file_of(arrays.folder / name));
+    const std::filesystem::path file = array_file_of(arrays.folder / name);
+    if (arrays.memo) notice_mapped_writes(file);
+    arrays.watch().add(file);
     return open_array(arrays.folder / name, most_plain_values(spec, file_, turned()));
   };
   Array array =
@@ -108,7 +120,8 @@ void ArrayShelf::settle(const Grid& grid) {
 
 NamedField ArrayShelf::named(const FieldSpec& spec) const {
   const Use use = use_of(spec, file_);
-  return {describe(spec), read_.at({*spec.array(), use}), use.components(), support_of(spec, use)};
+  return {describe(spec), read_.at({*spec.array(), use}), use.components(),
+          support_of(spec, use, file_)};
 }
 
 std::vector<NamedField> ArrayShelf::turned() const {
