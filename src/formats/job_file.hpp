@@ -107,6 +107,7 @@ struct RepolarisationSpec {
 /// Its fields go by their states' names.
 struct EndStatesSpec {
   std::map<std::string, FieldSpec> initial;
+  bool follows_velocities = false;  ///< Whether all those are the last of a run in m/s.
   bool writes_final = false;
   std::map<std::string, FieldSpec> cotangents;
 };
@@ -228,6 +229,9 @@ struct FitSpec {
   bool keeps_ratio = false;  ///< Whether sigma_t follows that sigma_l in the first guess's ratio.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
+  /// Its velocities, for those of its conductivities that this job gives in m/s and does not fit.
+  std::map<std::string, FieldSpec> earlier_velocities;
+  double earlier_step = 0;  ///< At any other, those take their conductivities' place.
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.

@@ -364,3 +364,37 @@ def test_a_short_step_has_a_velocity() -> None:
     )
     times = np.load(run(job, "--threads=1") / "activation_0.npy").ravel()
     assert 12 / (times[90] - times[66]) == pytest.approx(0.6, rel=0.01)
+
+
+def test_nor_can_it_serve_the_axes_and_the_diagonals_of_coarse_cubes() -> None:
+    def block(spacing: float) -> Keys:
+        grid = {"shape": (20, 20, 20), "spacing": spacing}
+        beat = [{"stimulus": [pace((2, 2, 2), radius=2)]}]
+        return sheet(grid=grid, beat=beat, tissue={"velocity_l": 0.5, "velocity_t": 0.2})
+
+    assert "in one direction across the fibres" in refusal(block(0.45), "coarse-grid")
+    check(block(0.2))
+
+
+def test_a_velocity_is_that_of_the_beats_own_initial_state() -> None:
+    tissue = {"velocity_l": 0.5, "velocity_t": 0.3}
+    tired = {"initial": {"h": 0.7}}
+    times = activation(strip(tissue | {"tau_open": 1e6}, beat=tired, accept=["all"]))
+    assert 8 / (times[70, 0, 0] - times[38, 0, 0]) == pytest.approx(0.5, rel=0.01)
+    recovering = write(strip(tissue, beat=tired))
+    assert "do not start at rest" in adhex("check", recovering, code=2).stderr
+    excited_end = save(1.0 * (np.indices((96, 4, 1))[0] < 60))
+    check(strip(tissue, beat={"initial": {"v": excited_end}}, accept=["all"]))
+
+
+@pytest.mark.parametrize(("model", "first", "second"), [(TEN_TUSSCHER, 6, 10), ({}, 330, 70)])
+def test_two_runs_in_velocities_are_one_long_run(model: Keys, first: int, second: int) -> None:
+    def final(duration: int, **beat: Any) -> Any:
+        job = cable({}, ISOTROPIC, length=15, time={"duration": duration, "dt": 0.02})
+        job["beat"][0]["stimulus"][0]["amplitude"] = 50 if model else 0.5
+        job["beat"][0] |= beat | {"final_state": True}
+        return run(job | {"model": model, "accept": ["all"]}, "--threads=1")
+
+    split = final(second, stimulus=[], initial_from=str(final(first)))
+    whole = final(first + second)
+    np.testing.assert_array_equal(*(np.load(out / "final_v_0.npy") for out in (split, whole)))

@@ -346,3 +346,31 @@ def test_only_a_fit_can_be_continued(local: adhex.Cluster, tmp_path: Path) -> No
         forward(job, local.run(job)).check()
     with pytest.raises(adhex.BadInputError, match=r"there is no .*sigma_l\.npy"):
         forward(job, tmp_path / "misspelt").check()
+
+
+def test_a_recording_keeps_its_clock_however_it_is_stored(
+    local: adhex.Cluster, tmp_path: Path
+) -> None:
+    job = fit_job(local, [A])
+    fit, beat = local.run(job), job.keys["beat"][0]
+    times = np.asarray(beat["observed"])
+    np.savez(tmp_path / "map.npz", times=times[..., 0].astype(">f8"))
+    for stored in np.asfortranarray(times), times.astype("f4"), tmp_path / "map.npz":
+        scored = forward(job, fit, beat | {"observed": stored}).replace(kind="gradient")
+        assert local.run(scored).info["beats"][0]["offset"] == fit.info["beats"][0]["offset"]
+
+
+@pytest.mark.parametrize("change", [{"time": {"dt": 0.004}}, {"grid": {"quadrature": "nodal"}}])
+def test_another_step_or_element_takes_the_fitted_velocities(
+    local: adhex.Cluster, change: Any
+) -> None:
+    job = fit_job(local, [A], tissue=VELOCITIES)
+    fit = local.run(job)
+    continued = forward(job, fit, paced(B)).replace(**change)
+    result = local.run(continued)
+    given = continued.replace(
+        fit=None,
+        tissue={name: fit[name] for name in VELOCITIES},
+        time=result.info["keys"]["time"] | {"duration": None},
+    )
+    np.testing.assert_array_equal(result.activation(), local.run(given).activation())

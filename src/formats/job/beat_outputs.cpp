@@ -66,6 +66,10 @@ void take_final_states(const Entry& folder, const Names& states, JobFile& job,
     if (field && grid) job.arrays.grids[*field->array()] = *grid;
     return field;
   };
+  for (const auto& [conductivity, velocity] : velocity_names) {
+    for (const char* table : {"/keys/tissue/", "/keys/model/"})
+      spec.follows_velocities |= spec.initial.empty() && !earlier.at(table + velocity).is_null();
+  }
   // A beat that overrides all the states still lies where that result did.
   if (spec.initial.size() == states.size() && !job.grid.origin) {
     if (const auto field = find_placed(model::final_name(states.front(), 0)))

@@ -4,11 +4,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 #include <ctime>
 #include <fstream>
 #include <span>
 
 #include "formats/arrays/dtype.hpp"
+#include "formats/arrays/elements.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
@@ -68,6 +70,22 @@ void add_values(const char* first, std::span<const Stretch> axes, std::int64_t s
   if (axes.empty()) return sum.add(first, size);
   for (std::int64_t i = 0; i < axes.front().count; ++i)
     add_values(first + i * axes.front().stride, axes.subspan(1), size, sum);
+}
+
+void add_recorded_values(const Array& array, RunningChecksum& sum) {
+  // Beyond this, single precision would blur what tells two recordings apart.
+  constexpr double largest_single = 1e4;
+  const auto add = [&](double value) {
+    if (std::abs(value) < largest_single) value = static_cast<float>(value);
+    if (is_missing_time(value)) value = INFINITY;
+    const auto bytes = std::bit_cast<std::array<char, sizeof value>>(value);
+    sum.add(bytes.data(), bytes.size());
+  };
+  for_each_stored(array.view,
+                  [&](double value) { add(array.convert ? array.convert(value) : value); });
+  for (const Axis& axis : array.description.axes) std::ranges::for_each(axis.coordinates, add);
+  if (!array.affine) return;
+  for (const auto& row : *array.affine) std::ranges::for_each(row, add);
 }
 
 std::map<std::string, std::string> checked_hashes(const Arrays& arrays, const Names& names) {
@@ -147,11 +165,32 @@ Hash hash_of(const Arrays& arrays, const std::string& name) {
                       [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
 }
 
+Hash hash_of_recording(const Arrays& arrays, const std::string& name) {
+  return Memo::recall(arrays.memo_for(name), "values " + name, [&] {
+    const ArrayPtr array =
+        arrays.memory.contains(name) ? arrays.memory.at(name) : open_array(arrays.folder / name);
+    RunningChecksum sum;
+    add_recorded_values(*array, sum);
+    for (const auto& [kind, later] : array->later) {
+      if (later.points) add_recorded_values(*later.points, sum);
+    }
+    return sum.result();
+  });
+}
+
+std::string recording_of(const Entry& beat) {
+  for (const char* key : {"observed", "electrodes", "observed_traces", "observed_signals",
+                          "observed_repolarisation", "observed_apd"}) {
+    if (beat.peek(key).is_text()) return beat.peek(key).text();
+  }
+  return {};
+}
+
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;
-  // Only results use "continued_fields", and only 0.3.0 used "guesses".
-  const Section table = entry.section(
-      {"folder", "hashes", "model_versions", "replaced", "continued_fields", "guesses"});
+  // Only results use "continued_fields" and "recordings", and only 0.3.0 used "guesses".
+  const Section table = entry.section({"folder", "hashes", "model_versions", "replaced",
+                                       "continued_fields", "recordings", "guesses"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
@@ -184,6 +223,13 @@ void record(const JobFile& file, Prepared& prepared) {
   keys["inputs"] = {{"folder", fs::weakly_canonical(fs::current_path() / file.arrays.folder)},
                     {"hashes", prepared.hashes},
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
+  const Json beats = file.kind == JobKind::fit ? keys.value("beat", Json::array()) : Json::array();
+  for (const Entry& beat : Entry(&beats, "beat").list(limits::beats)) {
+    if (const std::string name = recording_of(beat); prepared.hashes.contains(name))
+      keys["inputs"]["recordings"].push_back(hash_of_recording(file.arrays, name).hex());
+    else
+      keys["inputs"]["recordings"].push_back("");
+  }
   const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
   if (hands_on) {
     keys["inputs"]["continued_fields"] = file.fit.unfitted;

@@ -19,6 +19,12 @@ class Entry;
 Hash hash_in_memory(const ArrayView& view);
 /// As `inputs.hashes` has it.
 Hash hash_of(const Arrays& arrays, const std::string& name);
+/// As `inputs.recordings` has it: of the values and their places, whatever their file, type or
+/// order in memory.
+Hash hash_of_recording(const Arrays& arrays, const std::string& name);
+
+/// The name of the array by which a beat is known, if it has a recording.
+std::string recording_of(const Entry& beat);
 
 /// The table [inputs].
 void read_inputs(const Entry& entry, JobFile& job);

@@ -24,14 +24,22 @@ WrittenStimulus written_stimulus(const Entry& table) {
 
 bool is_in_memory(const std::string& name) { return name.starts_with('<'); }
 
-/// Equal marks mean the same recording. A file has its hash, followed by the member and the options
-/// that its name chooses. With `as_memory` it also has the hash that its array has in memory.
+/// Equal marks mean the same recording. This job's own, whose `hash` is not known yet, has that of
+/// its values. Results up to 0.4.0 lack that. So a file also has its hash, followed by the member
+/// and the options that its name chooses. With `as_memory` it also has the hash that its array has
+/// in memory.
 Names marks_of(const Arrays& arrays, const std::string& name, std::string hash, bool as_memory) {
   Names marks;
   if (name.empty()) return marks;
   try {
-    if (hash.empty()) hash = hash_of(arrays, name).hex();
-    if (is_in_memory(name)) return {hash};
+    if (hash.empty()) {
+      hash = hash_of(arrays, name).hex();
+      marks.push_back(hash_of_recording(arrays, name).hex());
+    }
+    if (is_in_memory(name)) {
+      marks.push_back(hash);
+      return marks;
+    }
     marks.push_back(hash + name.substr(array_file_of(name).string().size()));
     if (as_memory && hash == hash_of(arrays, name).hex())
       marks.push_back(hash_in_memory(open_array(arrays.folder / name)->view).hex());
@@ -68,6 +76,8 @@ std::vector<Signs> earlier_signs(const EarlierResult& earlier,
     const Entry hash = Entry(&hashes, "inputs.hashes").peek(beat.recording);
     signs.push_back(signs_of(
         beat, hash.is_text() ? marks_of(arrays, beat.recording, hash.text(), as_memory) : Names()));
+    const Json& values = earlier.at(fmt::format("/keys/inputs/recordings/{}", signs.size() - 1));
+    if (values.is_string() && !beat.recording.empty()) signs.back().marks.push_back(values);
   }
   return signs;
 }
@@ -149,10 +159,7 @@ std::vector<WrittenBeat> written_beats(const Json& keys) {
     WrittenBeat& beat = beats.emplace_back();
     for (const Entry& stimulus : table.peek("stimulus").list(limits::stimuli_per_beat))
       beat.stimuli.push_back(written_stimulus(stimulus));
-    for (const char* key : {"observed_apd", "observed_repolarisation", "observed_signals",
-                            "observed_traces", "electrodes", "observed"}) {
-      if (table.peek(key).is_text()) beat.recording = table.peek(key).text();
-    }
+    beat.recording = recording_of(table);
     beat.gives_gain = static_cast<bool>(table.peek("gain"));
   }
   return beats;

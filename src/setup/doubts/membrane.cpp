@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "model/tissue.hpp"
+#include "setup/doubts/sketch.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -144,17 +145,31 @@ double Membrane::fine_step(double spacing) const {
   return std::min(0.2 * spacing * spacing, 0.1 / stiffness_);
 }
 
+Values Membrane::typical_unexcited(std::vector<Values> states) const {
+  std::erase_if(states,
+                [&](const Values& state) { return state.front() > (rest() + threshold_) / 2; });
+  if (states.empty()) return rest_;
+  const Values scales = largest_states();
+  return quantile(states, 0.5, [&](const Values& state) {
+    double distance = 0;
+    for (std::size_t i = 0; i < state.size(); ++i)
+      distance += scales[i] > 0 ? std::abs(state[i] - rest_[i]) / scales[i] : 0;
+    return std::pair(distance, state);
+  });
+}
+
 /// At times that grow threefold, and where the voltage is lowest and highest.
-std::vector<Values> Membrane::idle_states(double first, double last, double dt) const {
+std::vector<Values> Membrane::idle_states(const Values& start, double first, double last,
+                                          double dt) const {
   constexpr double usual_steps = 200'000;
   dt = std::max(dt, std::min({info_.longest_step, 1 / stiffness_, last / usual_steps}));
   const auto step_at = [&](double time) {
     return static_cast<int>(std::clamp<double>(time / dt, 0, most_steps_to_end));
   };
-  Values state = rest_;
+  Values state = start;
   cell_.step(state.data(), parameters_.data(), dt);
-  if (state == rest_) return {rest_};
-  state = rest_;
+  if (state == start) return {start};
+  state = start;
   for (int step = 0; step < step_at(first); ++step)
     cell_.step(state.data(), parameters_.data(), dt);
   std::vector<Values> states(3, state);

@@ -20,6 +20,11 @@ class Membrane {
   Membrane(const model::Equation& equation, const Values& parameters);
 
   double rest() const { return rest_.front(); }
+  const Values& initial_state() const { return rest_; }
+
+  /// Of the `states` that are not excited, the one at the median distance from the initial state.
+  /// Without any, it is the initial state.
+  Values typical_unexcited(std::vector<Values> states) const;
 
   /// Whether a lone cell reaches `threshold` after a stimulus. One that does not never will in
   /// tissue, whose other cells only drain it.
@@ -48,9 +53,9 @@ class Membrane {
   /// The speed on a grid over the `converged` one, less 1. It is -1 where the front stops.
   double speed_error(double converged, double spacing, double dt) const;
 
-  /// Some states of a cell that nothing stimulates, from the time `first` to `last`. A model's
-  /// initial state need not be its rest.
-  std::vector<Values> idle_states(double first, double last, double dt) const;
+  /// Some states of a cell that nothing stimulates, from the time `first` to `last`. Even a
+  /// model's initial state need not be its rest.
+  std::vector<Values> idle_states(const Values& start, double first, double last, double dt) const;
 
   /// Cells that are i + 1 apart pull each other at the rate couplings[i] / spacing^2.
   struct Cable {

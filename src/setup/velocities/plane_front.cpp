@@ -114,7 +114,12 @@ Values pull_rates(model::Problem problem, const Values& tissue, const Index& dir
 Point heading_of(Course course, const Point& fibre, const Grid& grid) {
   if (course == Course::along_fibre) return fibre;
   const Point first = widest_across(fibre, grid);
-  return course == Course::across_fibre ? first : fit::cross(fibre, first);
+  if (course == Course::across_fibre) return first;
+  Point heading = fit::cross(fibre, first);
+  if (course == Course::aside) return heading;
+  for (int axis = 0; axis < 3; ++axis)
+    heading[axis] += course == Course::diagonal ? first[axis] : -first[axis];
+  return normalised(heading);
 }
 
 PlaneFront::PlaneFront(const model::Problem& problem, Values tissue, Course course,

@@ -9,8 +9,8 @@
 
 namespace adhex::setup {
 
-/// `aside` is the second direction across the fibre.
-enum class Course : std::uint8_t { along_fibre, across_fibre, aside };
+/// `aside` is the second direction across the fibre, and the diagonals lie halfway between the two.
+enum class Course : std::uint8_t { along_fibre, across_fibre, aside, diagonal, other_diagonal };
 
 /// How near a front's normal must be to its course. Where fibres turn or move, `rough` will do.
 enum class Aim : std::uint8_t { rough, close };

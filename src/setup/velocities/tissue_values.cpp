@@ -99,4 +99,19 @@ std::vector<Point> TissueValues::fibres(const FieldSpec& spec) const {
   return fibres;
 }
 
+std::vector<Values> TissueValues::states(const std::map<std::string, FieldSpec>& initial) const {
+  std::vector<Values> states(cells_.size());
+  for (const model::StateInfo& info : equation_of(problem_).info().states) {
+    const auto given = initial.find(info.name);
+    const Field field(given == initial.end() ? FieldSpec{.value = info.initial} : given->second,
+                      shelf_, problem_.grid);
+    for (std::size_t i = 0; i < cells_.size(); ++i)
+      states[i].push_back(field.read(cells_[i]).front());
+  }
+  std::erase_if(states, [](const Values& state) {
+    return !std::ranges::all_of(state, [](double value) { return std::isfinite(value); });
+  });
+  return states;
+}
+
 }  // namespace adhex::setup

@@ -24,6 +24,8 @@ class TissueValues {
   double typical(const FieldSpec& spec) const;
   /// Of length 1.
   std::vector<Point> fibres(const FieldSpec& spec) const;
+  /// Each cell's whole state, as a beat with these `initial` fields starts.
+  std::vector<Values> states(const std::map<std::string, FieldSpec>& initial) const;
 
  private:
   void find_cells(int rows);

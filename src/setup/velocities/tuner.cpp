@@ -23,6 +23,8 @@ constexpr double widest_span = 0.02;
 constexpr double widest_span_of_cells = 0.022;
 /// Where fibres turn, their angle to the grid alone makes more of a difference than this.
 constexpr double widest_span_among_fibres = 0.03;
+/// ms. By then, cells that are left alone have nearly come to rest.
+constexpr double usual_wait = 500;
 /// Of the conductivities, in any heart tissue.
 constexpr double most_anisotropy = 25;
 /// mm. In thinner tissue no plane front forms.
@@ -59,6 +61,8 @@ std::vector<Conduction> ends_of(const Spread& spread, bool is_velocity) {
   if (spread.count == 0) return {};
   return {{spread.least, is_velocity}, {spread.most, is_velocity}};
 }
+
+double middle_of(const Spread& speeds) { return (speeds.least + speeds.most) / 2; }
 
 std::string describe_span(const Spread& speeds) {
   const double span = span_of(speeds);
@@ -230,7 +234,7 @@ std::vector<Conductivities> Tuner::reach_of_fit(const std::vector<Conductivities
 }
 
 /// A front has crossed the tissue long before the end of some runs. A mask may lead it round about.
-TypicalFronts::Window Tuner::window() const {
+std::array<double, 2> Tuner::window() const {
   const double diagonals = file_.grid.mask ? 8 : 1.5;
   const TimeSpec& time = file_.time;
   const double end =
@@ -253,18 +257,35 @@ TypicalFronts::Window Tuner::window() const {
           slowest > 0 ? std::min(end, paced.most + diagonals * crossing) : end};
 }
 
+/// A run that goes on from one in m/s is judged as one long run would be, by its rested cells.
+Tuner::Waits Tuner::waits_of_beats() const {
+  const Membrane membrane(equation_of(problem_), tissue_);
+  const auto [first, last] = window();
+  Waits waits;
+  for (const BeatSpec& beat : file_.beats) {
+    const EndStatesSpec& states = beat.states;
+    const bool rested =
+        states.initial.empty() || (states.follows_velocities && file_.kind != JobKind::fit);
+    const TypicalFronts::Wait wait{rested
+                                       ? membrane.initial_state()
+                                       : membrane.typical_unexcited(values_.states(states.initial)),
+                                   first, last};
+    if (std::ranges::count(waits, wait) == 0) waits.push_back(wait);
+  }
+  return waits;
+}
+
 /// Each rival is tried at its two ends, and then all at their slow ends and at their fast ends.
-Spread Tuner::relative_speeds(int way, std::string& cause) const {
-  const TypicalFronts::Window when = window();
+Spread Tuner::relative_speeds(int way, const Waits& waits, std::string& cause) const {
   const auto speeds_in = [&](const std::vector<Values>& tissues) {
-    return fronts_->relative_speeds(way, typical_, tissues, when);
+    return fronts_->relative_speeds(way, typical_, tissues, waits);
   };
   Spread speeds = speeds_in({tissue_});
   if (span_of(speeds) > widest_span_among_fibres || rivals_.empty()) {
     cause = fmt::format(
         "these cells do not start at rest, so a front's speed changes {} between {:.4g} and {:.4g} "
         "ms",
-        describe_span(speeds), when[0], when[1]);
+        describe_span(speeds), waits.front().first, waits.front().last);
     return speeds;
   }
   std::vector<Values> corners(2, tissue_);
@@ -288,18 +309,27 @@ Spread Tuner::relative_speeds(int way, std::string& cause) const {
   return speeds;
 }
 
+/// The model's usual speed is taken wherever it is near enough. A velocity then stands for the same
+/// conductivity whatever the run's length, stimuli and initial states.
 void Tuner::tune_to_middle() {
+  const double widest = uniform_fibres_ ? widest_span_of_cells : widest_span_among_fibres;
+  const Values initial = Membrane(equation_of(problem_), tissue_).initial_state();
+  const Waits waits = waits_of_beats();
   BothWays<double> middles{1, 1};
   for (const int way : {0, 1}) {
     if (!given_[way].is_velocity && unknown_for(file_, conductivity_names[way]) == nullptr)
       continue;
     std::string cause;
-    const Spread speeds = relative_speeds(way, cause);
-    if (span_of(speeds) > (uniform_fibres_ ? widest_span_of_cells : widest_span_among_fibres)) {
+    const Spread speeds = relative_speeds(way, waits, cause);
+    if (span_of(speeds) > widest) {
       unsteadiness_ = cause;
       return;
     }
-    middles[way] = (speeds.least + speeds.most) / 2;
+    const double usual = middle_of(relative_speeds(way, {{initial, 0, usual_wait}}, cause));
+    const bool is_near = std::max(speeds.most - usual, usual - speeds.least) <= usual * widest / 2;
+    middles[way] = is_near ? usual : middle_of(speeds);
+    for (const TypicalFronts::Wait& wait : waits)
+      follows_states_ |= !is_near && wait.start != initial;
   }
   for (const int way : {0, 1}) fronts_->scale(way, middles[way]);
   settle();
@@ -309,13 +339,15 @@ std::string Tuner::unevenness() const {
   const Conductivities slowest{typical_[0], spread_of(reach_, 1).least};
   const fit::Unknown* unknown = unknown_for(file_, conductivity_names[1]);
   const bool scaled = unknown != nullptr && unknown->is_factor();
-  for (Conductivities pair : {typical_, slowest}) {
+  // Any grid stops the slowest fronts sooner on its diagonals.
+  for (auto [pair, last] :
+       {std::pair(typical_, Course::other_diagonal), {slowest, Course::aside}}) {
     if (scaled) pair[0] *= pair[1] / typical_[1];
-    const Spread speeds = fronts_->speeds_across(pair);
+    const Spread speeds = fronts_->speeds_across(pair, last);
     if (speeds.count == 0 || span_of(speeds) <= widest_span) continue;
     return fmt::format(
         "on this grid one sigma_t gives {:.3g} m/s in one direction across the fibres, and {:.3g} "
-        "in the other",
+        "in another",
         speeds.least, speeds.most);
   }
   return {};

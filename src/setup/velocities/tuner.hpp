@@ -26,15 +26,18 @@ class Tuner {
 
   /// What makes the speed differ by too much from place to place or in time, or empty.
   const std::string& unsteadiness() const { return unsteadiness_; }
-  /// How the speed differs by too much between the two directions across the fibres, or empty.
+  /// How the speed differs by too much between the directions across the fibres, or empty.
   std::string unevenness() const;
   /// Whether some conductivity gives this way's typical velocity.
   bool attains(int way) const { return fronts_->covers(way, typical_); }
   /// Whether a little more of the parameter at this place changes the speed at all.
   bool depends_on(std::size_t parameter) const;
+  /// Whether the conductivities are for the beats' initial states, and not for rested cells.
+  bool follows_states() const { return follows_states_; }
 
  private:
   using Ends = std::vector<Conduction>;
+  using Waits = std::vector<TypicalFronts::Wait>;
 
   void sample_tissue();
   void sample_fibres();
@@ -42,8 +45,9 @@ class Tuner {
   std::vector<Conductivities> corners(const BothWays<Ends>& ends) const;
   std::vector<Conductivities> reach_of_scale(const std::vector<Conductivities>& guesses);
   std::vector<Conductivities> reach_of_fit(const std::vector<Conductivities>& guesses);
-  TypicalFronts::Window window() const;
-  Spread relative_speeds(int way, std::string& cause) const;
+  std::array<double, 2> window() const;
+  Waits waits_of_beats() const;
+  Spread relative_speeds(int way, const Waits& waits, std::string& cause) const;
   void tune_to_middle();
 
   const JobFile& file_;
@@ -63,6 +67,7 @@ class Tuner {
   std::vector<Conductivities> reach_;  ///< The corners of all that the tissue may have.
   BothWays<std::array<double, 2>> bounds_{};
   std::string unsteadiness_;
+  bool follows_states_ = false;
 };
 
 }  // namespace adhex::setup

@@ -59,15 +59,19 @@ PlaneFront TypicalFronts::front(Course course, double ratio, Values tissue) cons
   return {problem_, std::move(tissue), course, converged_, aim_};
 }
 
-std::vector<PlaneFront> TypicalFronts::fronts(int way, double ratio) const {
+std::vector<PlaneFront> TypicalFronts::fronts(int way, double ratio, Course last) const {
   std::vector<PlaneFront> found{front(course_of[way], ratio, tissue_)};
   if (way == 0) return found;
   // Equal velocities then give the very same conductivities.
   const PlaneFront along = front(Course::along_fibre, ratio, tissue_);
   if (!oblique_[0] && !oblique_[1] && along.is_like(found.front())) found = std::vector{along};
   if (!both_sides_) return found;
-  const PlaneFront aside = front(Course::aside, ratio, tissue_);
-  if (!aside.is_like(found.front())) found.push_back(aside);
+  for (const Course course : {Course::aside, Course::diagonal, Course::other_diagonal}) {
+    if (course > last) break;
+    const PlaneFront next = front(course, ratio, tissue_);
+    if (std::ranges::none_of(found, [&](const PlaneFront& one) { return next.is_like(one); }))
+      found.push_back(next);
+  }
   return found;
 }
 
@@ -136,15 +140,18 @@ double TypicalFronts::trial_conductivity(int way, const Conductivities& pair) co
 
 Spread TypicalFronts::relative_speeds(int way, const Conductivities& pair,
                                       const std::vector<Values>& tissues,
-                                      const Window& window) const {
+                                      const std::vector<Wait>& waits) const {
   const double ratio = std::min(ratio_for(way, pair), tables_[way].ratios.back());
   const double conductivity = trial_conductivity(way, pair);
   const double usual = front(course_of[way], ratio, tissue_).speed(conductivity);
   Tally speeds;
   for (const Values& tissue : tissues) {
     const PlaneFront one = front(course_of[way], ratio, tissue);
-    const std::vector<Values> states =
-        Membrane(equation_of(problem_), tissue).idle_states(window[0], window[1], problem_.dt);
+    const Membrane membrane(equation_of(problem_), tissue);
+    std::vector<Values> states;
+    for (const auto& [start, first, last] : waits)
+      std::ranges::move(membrane.idle_states(start, first, last, problem_.dt),
+                        std::back_inserter(states));
     parallel_for(states.size(), threads_, [&](std::size_t i) {
       const FlushSubnormals flush;
       const double speed = usual > 0 ? one.speed(conductivity, states[i]) / usual : 1;
@@ -163,9 +170,9 @@ bool TypicalFronts::has_typical_speed(int way, const Conductivities& pair,
   return std::abs(speed(tissue) - speed(tissue_)) < 1e-9 * speed(tissue_);
 }
 
-Spread TypicalFronts::speeds_across(const Conductivities& pair) const {
+Spread TypicalFronts::speeds_across(const Conductivities& pair, Course last) const {
   const std::vector<PlaneFront> sides =
-      fronts(1, std::min(ratio_for(1, pair), tables_[1].ratios.back()));
+      fronts(1, std::min(ratio_for(1, pair), tables_[1].ratios.back()), last);
   if (sides.size() == 1) return {};
   const Values roots = tables_[1].at(ratio_for(1, pair)).roots;
   const double conductivity = std::clamp(pair[1], roots[1] * roots[1], roots.back() * roots.back());

@@ -25,7 +25,7 @@ inline double span_of(const Spread& speeds) {
 class TypicalFronts {
  public:
   /// `tissue` has a value for each parameter of `problem`. With `both_sides`, a speed across the
-  /// fibres is the mean of the two directions'.
+  /// fibres is the middle of all directions'.
   TypicalFronts(model::Problem problem, Values tissue, double converged, Aim aim, bool both_sides,
                 int threads);
 
@@ -39,20 +39,24 @@ class TypicalFronts {
   /// One is empty if its front stops at every stable conductivity.
   const BothWays<SpeedTable>& tables() const { return tables_; }
 
-  /// When fronts may be under way, in ms.
-  using Window = std::array<double, 2>;
-  /// Over the speed in typical cells in their initial state: the speeds in each of `tissues`, in
-  /// which no stimulus has come before `window`.
+  /// Cells that start in one state, and are left alone until a front comes.
+  struct Wait {
+    Values start;
+    double first = 0;  ///< ms: the earliest that it may come.
+    double last = 0;
+    bool operator==(const Wait&) const = default;
+  };
+  /// Over the speed in typical cells in their initial state: the speeds in each of `tissues`.
   Spread relative_speeds(int way, const Conductivities& pair, const std::vector<Values>& tissues,
-                         const Window& window) const;
+                         const std::vector<Wait>& waits) const;
   /// Whether `tissue` has the very speed of typical cells.
   bool has_typical_speed(int way, const Conductivities& pair, const Values& tissue) const;
-  /// In the two directions across the fibres. Empty if only one counts, or they are alike.
-  Spread speeds_across(const Conductivities& pair) const;
+  /// On the courses across the fibres, up to `last`. Empty if only one counts, or they are alike.
+  Spread speeds_across(const Conductivities& pair, Course last) const;
 
  private:
   PlaneFront front(Course course, double ratio, Values tissue) const;
-  std::vector<PlaneFront> fronts(int way, double ratio) const;
+  std::vector<PlaneFront> fronts(int way, double ratio, Course last = Course::other_diagonal) const;
   double trial_conductivity(int way, const Conductivities& pair) const;
   void fill_table(int way);
 

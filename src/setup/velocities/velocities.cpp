@@ -35,14 +35,18 @@ SpeedTables tables_of_fit(const JobFile& file, const Tuner& tuner) {
 std::string refusal_of_gradient(const JobFile& file, const model::Problem& problem,
                                 const Tuner& tuner) {
   if (file.kind != JobKind::gradient) return {};
-  const auto& infos = equation_of(problem).info().parameters;
-  for (std::size_t i = at_chi; i < infos.size(); ++i) {
-    if (std::ranges::count(file.differentiate, infos[i].name) == 0 || !tuner.depends_on(i))
-      continue;
+  const auto refusal = [](const std::string& name) {
     return fmt::format(
         "the gradient by {} holds the conductivities fixed, but velocities would tune them anew "
         "for each value of it",
-        infos[i].name);
+        name);
+  };
+  if (tuner.follows_states() && !file.differentiated_states.empty())
+    return refusal("the initial " + file.differentiated_states.front());
+  const auto& infos = equation_of(problem).info().parameters;
+  for (std::size_t i = at_chi; i < infos.size(); ++i) {
+    if (std::ranges::count(file.differentiate, infos[i].name) > 0 && tuner.depends_on(i))
+      return refusal(infos[i].name);
   }
   return {};
 }
