@@ -11,6 +11,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 # A result's bits must not depend on the compiler's choice of where to fuse a multiply and an add.
 add_compile_options(-ffp-contract=off -fno-semantic-interposition)
+if(CMAKE_CXX_FLAGS)  # Nor on the shell's CXXFLAGS.
+  add_compile_options(-fno-fast-math)
+endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 if(ADHEX_SANITIZE)

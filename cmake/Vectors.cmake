@@ -4,8 +4,8 @@ function(adhex_add_vector_builds target)
   set(AVX2_flags -mavx2 -mfma)
   set(AVX512_flags -mavx2 -mfma -mavx512f -mavx512dq -mtune=icelake-server)
   # A model's step must be inlined early in every build type, and free of traps, for the terms of
-  # uniform parameters to leave the kernel's loop.
-  set(options -O2 -ffp-contract=off -fno-trapping-math -fno-math-errno
+  # uniform parameters to leave the kernel's loop. The shell's CXXFLAGS must not reorder arithmetic.
+  set(options -O2 -fno-fast-math -ffp-contract=off -fno-trapping-math -fno-math-errno
       --param=early-inlining-insns=100000 --param=max-early-inliner-iterations=8)
   if(ADHEX_SANITIZE)
     # These checks keep every temporary in memory, and a large model then takes minutes to compile.

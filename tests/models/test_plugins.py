@@ -33,7 +33,10 @@ struct"""
 FASTEST_GATE = "static double fastest_gate(const auto&) { return %g; }"
 
 
-def test_an_installed_package_builds_the_same_file(tmp_path: Path) -> None:
+def test_an_installed_package_builds_the_same_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """So does a shell whose flags would let the compiler reorder arithmetic."""
     source, (project,) = SOURCES["fitzhugh"], blocks("cmake")
     assert len(source.splitlines()) < 40
     (tmp_path / "fitzhugh.hpp").write_text(source)
@@ -45,6 +48,7 @@ def test_an_installed_package_builds_the_same_file(tmp_path: Path) -> None:
         ["--build", made, "--parallel", 3],
     ):
         subprocess.run(["cmake", *map(str, step)], check=True, timeout=PATIENCE)
+    monkeypatch.setenv("CXXFLAGS", "-O3 -ffast-math")
     build(source, tmp_path / "ours")
     assert (made / "fitzhugh.so").read_bytes() == (tmp_path / "ours/fitzhugh.so").read_bytes()
 
