@@ -103,6 +103,7 @@ class Simulation(Function, ABC):
 
     # Whether a cotangent would have an effect where the array has no value.
     _seeds_gaps = False
+    _may_sleep = False  # Any array but activation times makes a job dense.
 
     def __init__(self, job: JobLike, parameters: Sequence[str], cluster: Cluster | None) -> None:
         super().__init__(job, parameters, cluster)
@@ -175,14 +176,23 @@ class Simulation(Function, ABC):
                 one.discard()
         if jobs := [job for one in passes for job in one.jobs.values()]:
             self._backoff.note(resumed=all(job.resumed for job in jobs))
-        # In the beats' order, as one job adds them.
-        sums = [
-            reduce(np.add, map(self._gradient, islice(results, len(group))))
-            if group
-            else np.zeros((len(self.parameters), *self.grid_shape))
-            for group in groups
-        ]
+        sums = [self._sum_of_beats(list(islice(results, len(group))), group) for group in groups]
         return _with_leading_axes(fields, list(map(self._by_given_fibres, members, sums)))
+
+    def _sum_of_beats(self, results: list[Result], calls: list[Callable[..., Result]]) -> Array:
+        """In the beats' order, as one job adds them.
+
+        Each job has kept its own gradient near its dense run, which is too little if they cancel.
+        """
+        if not results:
+            return np.zeros((len(self.parameters), *self.grid_shape))
+        parts = list(map(self._gradient, results))
+        total: Array = reduce(np.add, parts)
+        may_sleep = self._may_sleep and not self._job.keys.get("time", {}).get("dense")
+        if may_sleep and len(parts) > 1 and _cancel(parts, total):
+            dense = side_by_side([partial(call, dense=True) for call in calls])
+            total = reduce(np.add, map(self._gradient, dense))
+        return total
 
     def _simulate(self, fields: Array) -> Array:
         return self._read([self._evaluate(fields, beat=self._beats)])
@@ -201,9 +211,11 @@ class Simulation(Function, ABC):
         results = side_by_side(calls)
         return [self._read(results[at : at + beats]) for at in range(0, len(results), beats)]
 
-    def _for_beat(self, beat: int, work: Callable[..., Result], *arguments: Any) -> Result:
+    def _for_beat(
+        self, beat: int, work: Callable[..., Result], *arguments: Any, **options: Any
+    ) -> Result:
         try:
-            return work(beat, *arguments)
+            return work(beat, *arguments, **options)
         except Error as error:
             if len(self._beats) > 1:
                 error.add_note(f"adhex ran the job's beat[{beat}] by itself, as its only one")
@@ -221,17 +233,21 @@ class Simulation(Function, ABC):
         return result
 
     def _end_beat(
-        self, beat: int, fields: Array, job: PausedJob | None, cotangent: Array
+        self, beat: int, fields: Array, job: PausedJob | None, cotangent: Array, dense: bool = False
     ) -> Result:
-        seeded = self._gradient_job(fields, beat=[self._seeded(beat, cotangent)])
-        if job is None:
+        seeded = self._gradient_job(
+            fields,
+            beat=[self._seeded(beat, cotangent)],
+            **({"time": {"dense": True}} if dense else {}),
+        )
+        if job is None or dense:
             return self._run(seeded, self._gradient_names(seeded))
         with self._running() as cluster:
             return job.resume(cluster, seeded, self._gradient_names(seeded))
 
     def _backward_calls(
         self, fields: Array, one: _Pass, cotangent: Array
-    ) -> list[Callable[[], Result]]:
+    ) -> list[Callable[..., Result]]:
         if self._seeds_gaps or not np.isfinite(cotangent).all():
             # A loss that skips cells with no time still sends NaN back to them.
             no_value = np.isnan(self._simulate(fields)) if one.no_value is None else one.no_value
@@ -245,6 +261,18 @@ class Simulation(Function, ABC):
     def _beats_without(self, *keys: str) -> list[Beat]:
         beats = as_list(self._job.keys["beat"])
         return [{k: v for k, v in beat.items() if k not in keys} for beat in beats]
+
+
+def _cancel(parts: list[Array], total: Array) -> bool:
+    """Whether a parameter's total is under half of what unrelated parts would leave."""
+
+    def sizes(gradient: Array) -> Array:
+        rows = gradient.reshape(len(gradient), -1)
+        return np.array([np.linalg.norm(rows, norm, axis=1) for norm in (2, np.inf)])
+
+    each = np.array(list(map(sizes, parts)))
+    unrelated = np.array([np.linalg.norm(each[:, 0], axis=0), each[:, 1].max(axis=0)])
+    return bool(np.any(2 * sizes(total) < unrelated))
 
 
 def _members(fields: Array) -> Array:
@@ -262,6 +290,7 @@ class ActivationMaps(Simulation):
     _NAME = "activation_maps"
     _MISSING = "unactivated"  # Counts the cells that have no time, in a result's beats.
     _FINDING = "no front reached {} cells of the tissue"
+    _may_sleep = True
 
     def __init__(
         self,
@@ -319,6 +348,7 @@ class RepolarisationMaps(ActivationMaps):
     _NAME = "repolarisation_maps"
     _MISSING = "unrepolarised"
     _FINDING = "{} cells of the tissue did not repolarise"
+    _may_sleep = False
 
     def _simulated_beats(self) -> list[Beat]:
         return [beat | {"repolarisation": True} for beat in super()._simulated_beats()]

@@ -184,3 +184,21 @@ def test_pytorch_checks_the_gradient() -> None:
     paths = [Path(adhex.__file__).parents[1], script.parents[1] / "support"]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(str, paths))}
     subprocess.run(["/usr/bin/python3", script], check=True, env=environment, timeout=PATIENCE)
+
+
+def test_a_gradient_over_beats_that_cancel_is_near_the_dense_one(local: adhex.Cluster) -> None:
+    shape, site = (200, 8, 1), {"center": [0, 0, 0], "radius": 1.5, "duration": 2}
+
+    def gradient(dense: bool) -> jax.Array:
+        job = {
+            "grid": {"shape": shape, "spacing": 0.25},
+            "time": {"dt": 0.05, "steps": 2600, "dense": dense},
+            "tissue": {"sigma_l": 0.3, "sigma_t": 0.12},
+            "beat": [{"stimulus": [site | {"amplitude": size}]} for size in (0.5, 0.50001)],
+        }
+        maps = adhex.jax.activation_maps(job | {"kind": "forward"}, ["sigma_l"], local)
+        delay = jax.grad(lambda sigma: jnp.diff(maps(sigma), axis=0)[0, 100:].mean())
+        return jnp.asarray(delay(np.full(shape, 0.3)))
+
+    right = gradient(dense=True)
+    assert abs(gradient(dense=False) - right).max() <= 1e-12 * abs(right).max()
