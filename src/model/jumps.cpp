@@ -17,6 +17,11 @@ constexpr int steps_between_places = 8;
 constexpr int halvings = 36;
 /// As a share of the state's fastest change.
 constexpr double least_jump = 1e-5;
+/// To the scheme, so is a switch that bends by this share within so many steps.
+constexpr double least_switch = 0.05;
+constexpr double steps_of_a_switch = 0.25;
+/// A front raises a cell from rest in about so many steps.
+constexpr int steps_of_a_rise = 32;
 /// The search ends here, however rough the model is.
 constexpr int most_tries = 50'000;
 
@@ -58,13 +63,14 @@ class JumpSearch {
         scales_[s] = std::max({scales_[s], std::abs(tried.changes[s]), rounding});
       }
     }
-    for (std::size_t i = 1; i < path.size(); ++i) halve(path[i - 1], path[i], halvings);
+    for (std::size_t i = 1; i < path.size(); ++i)
+      halve(path[i - 1], path[i], i == 1 ? steps_of_a_rise : steps_between_places, halvings);
   }
 
   const std::optional<Jump>& found() const { return found_; }
 
  private:
-  void halve(const Tried& from, const Tried& to, int left) {
+  void halve(const Tried& from, const Tried& to, double steps, int left) {
     if (++tries_ > most_tries) return;
     Place place = from.place;
     for (std::size_t s = 0; s < scales_.size(); ++s)
@@ -77,13 +83,15 @@ class JumpSearch {
       if (own > bend * scales_[s]) std::tie(bent, bend) = std::pair(s, own / scales_[s]);
     }
     if (!bent) return;
-    if (left == 0) {
-      largest_ = bend;
-      found_ = {trial_.name(*bent), middle.place.inputs[0]};
-      return;
+    if (left > 0) {
+      halve(from, middle, steps / 2, left - 1);
+      halve(middle, to, steps / 2, left - 1);
     }
-    halve(from, middle, left - 1);
-    halve(middle, to, left - 1);
+    const bool is_switch =
+        steps == steps_of_a_switch && bend > std::max(least_switch, 2 * largest_);
+    if (left > 0 && !is_switch) return;
+    largest_ = bend;
+    found_ = {trial_.name(*bent), middle.place.inputs[0]};
   }
 
   const StepTrial& trial_;

@@ -1,4 +1,5 @@
-// Finds where a cell model's step jumps, as it does if a rate has two formulas that do not meet.
+// Finds where a cell model's step jumps, as it does if a rate has two formulas that do not meet,
+// or a switch that flips within a step.
 //
 // A jump makes the loss a fine staircase. The gradient and a small finite difference then agree on
 // the slope of one stair, which may be far from the slope of the staircase.

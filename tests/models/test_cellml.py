@@ -165,7 +165,7 @@ def test_a_quotient_keeps_its_values_and_gains_its_limit():
     x, ca = VOLTAGE - 15, symbol("ca")
     power = make("exp", x * 0.08)
     given = [x * 3 * (ca * power - 2) / (power - 1), (ONE - power) / (x * 0.5 * (power + 1))]
-    mended, count = without_zero_by_zero(given)
+    mended, count = without_zero_by_zero(given, {})
     assert (poles(given, {}), poles(mended, {}), count) == ([15], [], 2)
     values = evaluated(given + mended, {"v": np.array([-80, 14, 40, 15.0]), "ca": 0.5})
     for old, new, limit in zip(given, mended, [-4.5 / 0.08, -0.08], strict=True):

@@ -6,13 +6,20 @@ from model_jobs import write
 from plugins import SOURCES, build
 
 # Above v = 0.3, `leap` adds to the excitation. So it is the size of a jump, and 0 gives none.
+# `flip` does the same by a steep switch, whose exponential overflows at rest.
 LEAPING = (
     SOURCES["fitzhugh"]
     .replace(
-        'CellParameter{"a"', 'CellParameter{"leap", "1/ms", 0, any_sign, ""}, CellParameter{"a"'
+        'CellParameter{"a"',
+        'CellParameter{"leap", "1/ms", 0, any_sign, ""}, '
+        'CellParameter{"flip", "1/ms", 0, any_sign, ""}, CellParameter{"a"',
     )
-    .replace("[gain, a, tau]", "[gain, leap, a, tau]")
-    .replace("* (1 - v);", "* (1 - v) + where(v > 0.3, leap * (1 - v), 0 * leap * v);")
+    .replace("[gain, a, tau]", "[gain, leap, flip, a, tau]")
+    .replace(
+        "* (1 - v);",
+        "* (1 - v) + where(v > 0.3, leap * (1 - v), 0 * leap * v)"
+        " + flip * (1 - v) / (1 + exp((0.3 - v) * 1e7));",
+    )
 )
 
 
@@ -46,6 +53,13 @@ def test_a_jump_that_misleads_the_gradient_fails_and_is_named(models, tmp_path, 
     assert check["name"].endswith("the rate of v jumps at v = 0.3")
     assert not check["passed"]
     assert check["error"] > 0.05
+
+
+def test_so_does_a_switch_that_flips_within_a_step(models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    [check] = wide_checks(tmp_path, {"name": "fitzhugh", "flip": 0.1}, code=3)
+    assert "the rate of v jumps" in check["name"]
+    assert not check["passed"]
 
 
 def test_a_jump_that_does_no_harm_is_named_and_passes(models, tmp_path, monkeypatch):

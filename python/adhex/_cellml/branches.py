@@ -3,10 +3,11 @@
 import numpy as np
 
 from .quotients import VOLTAGES, poles
-from .terms import ONE, VOLTAGE, Term, evaluated, make, rewritten, with_value
+from .terms import ONE, VOLTAGE, ZERO, Term, evaluated, make, rewritten, with_value
 
 WIDEST_GUARD = 0.5  # mV. A narrower branch only steps round a 0 / 0.
 LEAST_JUMP = 1e-9  # As a share of the two sides.
+NUDGE = 1e-3  # mV, for their slopes.
 
 
 def _holds(condition: Term, voltage: float) -> bool:
@@ -29,17 +30,17 @@ def _edges(condition: Term) -> list[float]:
     return edges
 
 
-def _half_way(edge: float, reach: float) -> Term:
-    """1/2 at the edge, and falling smoothly to 0 within `reach` of it."""
+def _bridge(gap: Term, slope: Term, edge: float, reach: float) -> Term:
+    """It has half of that gap and slope at the edge, and falls smoothly to 0 within `reach`."""
     nearness = ONE - make("abs", VOLTAGE - edge) * (1 / reach)
     bump = nearness * nearness * (nearness * -0.25 + 0.75)
-    return make("where", make("<", nearness, 0), 0, bump)
+    return (gap + slope * (VOLTAGE - edge)) * make("where", make("<", nearness, 0), 0, bump)
 
 
 def without_jumps(
     rates: list[Term], typical: dict[str, float], reach: float
 ) -> tuple[list[Term], list[float]]:
-    """Each side of a jump bends half way to the other. Neither is used outside its own range.
+    """Each side of a jump bends half way to the other, in its value and in its slope.
 
     `typical` has a value for each symbol. Also gives the voltages of the jumps.
     """
@@ -52,7 +53,7 @@ def without_jumps(
         edges = _edges(condition)
         if not edges:
             usual = then if _holds(condition, VOLTAGES[0]) else otherwise
-            return term if poles([usual], {}) else usual
+            return term if poles([usual], typical) else usual
         for edge in edges:
             sides = [with_value(side, VOLTAGE, edge) for side in (then, otherwise)]
             a, b = map(evaluated(sides, typical).__getitem__, sides)
@@ -60,7 +61,10 @@ def without_jumps(
                 continue
             # It must end before the next edge, or it would open that one.
             own_reach = min([reach, *(abs(edge - other) for other in edges if other != edge)])
-            bridge = (sides[1] - sides[0]) * _half_way(edge, own_reach)
+            ends = [with_value(otherwise - then, VOLTAGE, edge + way) for way in (NUDGE, -NUDGE)]
+            slope = (ends[0] - ends[1]) * (0.5 / NUDGE)
+            slope = slope if np.isfinite(evaluated([slope], typical)[slope]) else ZERO
+            bridge = _bridge(sides[1] - sides[0], slope, edge, own_reach)
             then, otherwise = then + bridge, otherwise - bridge
             jumps.update([round(edge, 6)] if bridge.symbols else [])
         return make("where", condition, then, otherwise)

@@ -9,10 +9,16 @@ from .cell import Cell
 from .header import header_of
 from .quotients import poles, without_zero_by_zero
 from .reading import CellFile
+from .switches import strides, widened, without_overflows
 
 # mV on either side of a jump. The widest is taken that keeps the action potential's length.
 REACHES = (5.0, 2.5, 1.0)
 LARGEST_SHIFT = 0.5  # ms
+# Of a slope of the repolarisation. The aim is lower, since tissue meets a switch at other speeds.
+LARGEST_ERROR, AIMED_ERROR = 0.01, 0.003
+# How far the argument of a switch that is steep moves in a step, and that of one that was widened.
+STEEP, WIDENED = 1.5, (0.5, 1.0)
+MOST_WIDENINGS, MOST_HALVINGS = 2, 2
 
 
 def _listed(voltages: list[float]) -> str:
@@ -24,7 +30,7 @@ def _smoothed(cell: Cell, notes: list[str]) -> tuple[Cell, trial.Beat]:
     for reach in REACHES:
         rates, jumps = without_jumps(cell.rates, cell.initial | cell.defaults, reach)
         # A guard may have hidden a quotient.
-        smooth = replace(cell, rates=without_zero_by_zero(rates)[0])
+        smooth = replace(cell, rates=without_zero_by_zero(rates, cell.defaults)[0])
         beat = trial.beat_of(smooth, published.dt) if jumps else published
         if beat and abs(beat.duration - published.duration) < LARGEST_SHIFT:
             if jumps:
@@ -36,14 +42,53 @@ def _smoothed(cell: Cell, notes: list[str]) -> tuple[Cell, trial.Beat]:
     return cell, published
 
 
+def _wider(cell: Cell, beat: trial.Beat, duration: float) -> tuple[Cell, trial.Beat] | None:
+    """With its steepest switches as wide as keeps the action potential near that duration."""
+    in_a_step = beat.dt / trial.STEPS[0]
+    moves = {one: move * in_a_step for one, move in strides(cell.rates, beat.path).items()}
+    least = max(STEEP, max(moves.values(), default=0) / 4)
+    steep = {one: move for one, move in moves.items() if move > least}
+    for stride in WIDENED if steep else ():
+        widths = {one: move / stride for one, move in steep.items()}
+        wide = replace(cell, rates=widened(cell.rates, widths))
+        new = trial.beat_of(wide, beat.dt)
+        if new and abs(new.duration - duration) < LARGEST_SHIFT:
+            return wide, new
+    return None
+
+
+def _resolved(given: Cell, beat: trial.Beat, notes: list[str]) -> tuple[Cell, trial.Beat]:
+    """Widens switches, and then halves the step, if that brings its slopes to their secant."""
+    cell, duration, error = given, beat.duration, trial.slope_error(given, beat)
+    for _ in range(MOST_WIDENINGS):
+        wider = _wider(cell, beat, duration) if error > AIMED_ERROR else None
+        if not (wider and (left := trial.slope_error(*wider)) < 0.8 * error):
+            break
+        (cell, beat), error = wider, left
+    rates = zip(given.initial, given.rates, cell.rates, strict=True)
+    if names := ", ".join(name for name, old, new in rates if new is not old):
+        notes.append(f"steep switches in the rates of {names} were widened, to take several steps")
+    if error < LARGEST_ERROR:
+        return cell, beat
+    shorter = [] if trial.jumping_states(cell, beat) else [dt for dt in trial.STEPS if dt < beat.dt]
+    for dt in shorter[:MOST_HALVINGS]:
+        if (finer := trial.beat_of(cell, dt)) and trial.slope_error(cell, finer) < LARGEST_ERROR:
+            return cell, finer
+    notes.append(
+        f"in one cell, a slope of the repolarisation is {error:.0%} off its secant; "
+        "`adhex verify` measures that for a job"
+    )
+    return cell, beat
+
+
 def convert(path: Path, name: str, parameters: list[str]) -> tuple[str, list[str]]:
     """Gives the header, and the notes."""
     file = CellFile(path)
     cell, notes = file.cell(parameters), file.notes()
-    cell.rates, quotients = without_zero_by_zero(cell.rates)
+    cell.rates, quotients = without_zero_by_zero(without_overflows(cell.rates), cell.defaults)
     if quotients:
         notes.append(f"quotients that reach 0 / 0 were given a series: {quotients}")
-    cell, beat = _smoothed(cell, notes)
+    cell, beat = _resolved(*_smoothed(cell, notes), notes)
     gates = ", ".join(gate.name for gate in cell.gates())
     notes.append(f"gates that take Rush-Larsen steps: {gates or 'none'}")
     notes.append(f"constants that stay parameters: {', '.join(cell.defaults) or 'none'}")

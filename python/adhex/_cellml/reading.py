@@ -41,10 +41,6 @@ def _equal(a: Term, b: Term) -> Term:
     return make("and", _at_least(a, b), _at_least(b, a))
 
 
-def _piecewise(*parts: Term) -> Term:
-    return make("where", *parts[:2], _piecewise(*parts[2:])) if parts[1:] else parts[0]
-
-
 # By the names of Myokit's classes.
 BUILDERS: dict[str, Callable[..., Term]] = {
     "Plus": lambda a, b: a + b,
@@ -68,9 +64,17 @@ BUILDERS: dict[str, Callable[..., Term]] = {
     "Not": lambda a: make("not", a),
     "And": lambda a, b: make("and", a, b),
     "Or": lambda a, b: make("not", make("and", make("not", a), make("not", b))),
-    "If": _piecewise,
-    "Piecewise": _piecewise,
 }
+
+
+def _piecewise(parts: list[Any], term_of: Callable[[Any], Term]) -> Term:
+    """A branch that a constant turns off is not read: it may be a clamp's protocol in time."""
+    first = term_of(parts[0])
+    if len(parts) == 1:
+        return first
+    if first.symbols:
+        return make("where", first, term_of(parts[1]), _piecewise(parts[2:], term_of))
+    return term_of(parts[1]) if first.value else _piecewise(parts[2:], term_of)
 
 
 def _term_of(expression: Any, owner: Any, known: dict[Any, Term]) -> Term:
@@ -82,6 +86,8 @@ def _term_of(expression: Any, owner: Any, known: dict[Any, Term]) -> Term:
                 raise BadInputError(f"{owner} depends on the time, as only the stimulus may")
             known[expression] = _term_of(variable.rhs(), variable, known)
         return known[expression]
+    if isinstance(expression, myokit.If | myokit.Piecewise):
+        return _piecewise(list(expression), lambda part: _term_of(part, owner, known))
     parts = [_term_of(part, owner, known) for part in expression]
     kind = type(expression).__name__
     if kind in BUILDERS:
@@ -89,6 +95,19 @@ def _term_of(expression: Any, owner: Any, known: dict[Any, Term]) -> Term:
     if any(part.symbols for part in parts):
         raise BadInputError(f"{owner} uses {kind.lower()}, which a cell's step may not")
     return number(expression.eval())
+
+
+def _voltage_of(model: Any) -> Any:
+    """The currents may read the state through another variable, such as a clamp that is off."""
+    states = {state.qname(): state for state in model.states()}
+    if (read := guess.membrane_potential(model)) is not None:
+        known = {myokit.Name(state): symbol(name) for name, state in states.items()}
+        if name := _term_of(myokit.Name(read), read, known).name:
+            return states[name]
+    for state in states.values():  # Myokit passes over one whose unit is not a voltage's.
+        if state.name() in ("V", "v", "Vm") and state.initial_value(as_float=True) < 0:
+            return state
+    raise BadInputError("none of its states is the membrane's voltage")
 
 
 def _factor_to(unit: str, variable: Any, role: str) -> float:
@@ -121,9 +140,7 @@ class CellFile:
             self._model.validate()
         except myokit.MyokitError as error:
             raise BadInputError(f"Myokit can't read it as CellML: {error}") from None
-        voltage = guess.membrane_potential(self._model)
-        if voltage is None or not voltage.is_state():
-            raise BadInputError("none of its states is the membrane's voltage")
+        voltage = _voltage_of(self._model)
         self._states = [voltage, *(s for s in self._model.states() if s is not voltage)]
         if len(self._states) > MOST_INPUTS:
             raise BadInputError(
@@ -153,7 +170,20 @@ class CellFile:
         kept = list(dict.fromkeys(map(self._constant_called, wanted)))
         if len(kept) > room:
             raise BadInputError(f"its {len(self._states)} states leave room for {room} parameters")
+        for constant in kept:
+            if state := self._started_by(constant):
+                raise BadInputError(
+                    f"--parameter {constant.name()} sets the initial value of {state}, which a "
+                    "parameter can't move. Write a number for that value in the file, and give "
+                    "others in a beat's `initial`"
+                )
         return self._with_parameters(kept or self._conductances()[: min(room, MOST_CHOSEN)])
+
+    def _started_by(self, constant: Any) -> str | None:
+        """A state whose initial value depends on it."""
+        known = {myokit.Name(constant): symbol(constant.name())}
+        moved = (s for s in self._states if _term_of(s.initial_value(), s, known).symbols)
+        return next(map(str, moved), None)
 
     def _constants(self) -> list[Any]:
         return [v for v in self._model.variables(const=True, deep=True) if v is not self._stimulus]
@@ -187,6 +217,7 @@ class CellFile:
             if v.is_literal()
             and v.eval() > 0
             and (is_tagged(v) or re.match(r"G|g_|g[A-Z]|P_?Ca", v.name()))
+            and not self._started_by(v)
         ]
         named.sort(key=lambda v: (not scales_a_tagged(v), v.qname()))
         cell = self._with_parameters(named)

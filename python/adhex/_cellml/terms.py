@@ -112,8 +112,12 @@ def rewritten(roots: list[Term], rule: Callable[[Term], Term]) -> list[Term]:
     return [new[root] for root in roots]
 
 
+def replaced(roots: list[Term], old: Term, new: Term) -> list[Term]:
+    return rewritten(roots, lambda term: new if term is old else term)
+
+
 def with_value(root: Term, unknown: Term, value: float) -> Term:
-    return rewritten([root], lambda term: number(value) if term is unknown else term)[0]
+    return replaced([root], unknown, number(value))[0]
 
 
 def evaluated(roots: Iterable[Term], symbols: Mapping[str, Any]) -> dict[Term, Any]:
@@ -146,3 +150,11 @@ def affine_slope(term: Term, unknown: Term) -> Term | None:
         case "where", [False, *_]:
             return make("where", term.parts[0], *known[1:])
     return None
+
+
+def line_in(term: Term, part: Term) -> tuple[Term, Term] | None:
+    """The a and b of a + b * part. None if the term does not have that form, or if b is 0."""
+    unknown = symbol("the part")
+    term = replaced([term], part, unknown)[0]
+    slope = affine_slope(term, unknown)
+    return (with_value(term, unknown, 0), slope) if slope and slope is not ZERO else None

@@ -12,8 +12,10 @@ from .cell import Cell
 from .terms import Term, evaluated, ordered
 
 STEPS = [0.02 / 2**halvings for halvings in range(6)]  # ms
-STIMULUS = 50.0  # mV/ms, until the voltage is at
+PULSE = 2.0  # ms. At its first strength it would take a cell with no currents to
 EXCITED = -20.0  # mV
+LATEST_RISE = 10.0  # ms, after which a stronger pulse is tried.
+STRONGEST = 30.0
 LONGEST = 1500.0  # ms
 AGREEMENT = 0.4  # ms, between the durations at a step and at half of it.
 
@@ -61,11 +63,20 @@ def _compiled_step(cell: Cell, dt: float) -> Callable[[list[float]], list[float]
 class Beat:
     dt: float
     duration: float  # Until the voltage is 80% of the way back, which may be never.
-    path: dict[str, Any]  # Each symbol's values on the way.
+    path: dict[str, Any]  # Each symbol's values on the way, every STEPS[0] ms.
+    level: float = math.nan  # The voltage that ends it.
 
 
-def beat_of(cell: Cell, dt: float) -> Beat | None:
-    """None if the step is unstable."""
+def _charge(time: float) -> float:
+    """The share of the pulse that has flowed. It is smooth, so it may begin between two steps."""
+    x = min(max(time / PULSE, 0.0), 1.0)
+    return x - math.sin(math.tau * x) / math.tau
+
+
+def beat_of(
+    cell: Cell, dt: float, start: float = 0, end: float | None = None, strength: float = 1
+) -> Beat | None:
+    """None if the step is unstable. `end` is a voltage that ends it in place of the usual one."""
     step, state = _compiled_step(cell, dt), list(cell.initial.values())
     rest = min(state[0], -60.0)  # A pacemaker may start anywhere in its cycle.
     path, peak, stride = [state], state[0], round(STEPS[0] / dt)
@@ -73,15 +84,20 @@ def beat_of(cell: Cell, dt: float) -> Beat | None:
         before, state = state[0], step(state)
         if not (math.isfinite(sum(state)) and abs(state[0]) < 200):
             return None
-        state[0] += min(dt * STIMULUS, max(0.0, EXCITED - cell.initial["v"] - n * dt * STIMULUS))
+        time = n * dt - start
+        state[0] += strength * (EXCITED - cell.initial["v"]) * (_charge(time + dt) - _charge(time))
         peak = max(peak, state[0])
+        if time > LATEST_RISE and peak <= EXCITED - 10:
+            if strength > STRONGEST:
+                raise BadInputError(f"no stimulus excites it: its voltage peaks at {peak:.0f} mV")
+            return beat_of(cell, dt, start, end, 1.5 * strength)
         if n % stride == 0:
             path.append(state)
-        if peak > EXCITED - 10 and state[0] < (level := rest + 0.2 * (peak - rest)) <= before:
+        level = rest + 0.2 * (peak - rest) if end is None else end
+        if peak > EXCITED - 10 and state[0] < level <= before:
             values = dict(zip(cell.initial, np.transpose(path), strict=True))
-            return Beat(
-                dt, dt * (n + (before - level) / (before - state[0])), values | cell.defaults
-            )
+            duration = dt * (n + (before - level) / (before - state[0]))
+            return Beat(dt, duration, values | cell.defaults, level)
     return Beat(dt, math.inf, {})
 
 
@@ -98,6 +114,23 @@ def accurate_beat(cell: Cell) -> Beat:
     raise BadInputError(
         f"it is too stiff: explicit steps of {STEPS[-2]:g} ms don't follow its action potential"
     )
+
+
+def slope_error(cell: Cell, beat: Beat) -> float:
+    """How far the repolarisation's slope by the stimulus's start is from its wide secant.
+
+    That secant spans a whole step, and is near 1. Within the step, the slope also
+    follows each rate that the steps don't resolve. In tissue, every gradient has this factor.
+    """
+    nudge = 1e-3 * beat.dt
+
+    def end(start: float) -> float:
+        later = beat_of(cell, beat.dt, start, beat.level) if start else beat
+        return later.duration if later else math.inf
+
+    secant = (end(beat.dt) - end(0)) / beat.dt
+    starts = [beat.dt * share for share in (0, 0.3, 0.6)]
+    return max(abs((end(start + nudge) - end(start)) / nudge - secant) for start in starts)
 
 
 def stiffness(cell: Cell, beat: Beat) -> float:

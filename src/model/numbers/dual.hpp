@@ -104,7 +104,12 @@ template <class A, class B>
 requires AnyDual<A, B> ADHEX_INLINE auto operator/(const A& a, const B& b) {
   const auto quotient = value_of(a) / value_of(b);
   const auto inverse = 1.0 / value_of(b);
-  return chain(quotient, inverse, a, -quotient * inverse, b);
+  const auto by_b = -quotient * inverse;
+  // In a closed switch, 1 / (1 + exp(z)), the denominator's slope overflows after by_b has become
+  // 0.
+  using N = decltype(-quotient);
+  const auto of_b = partials::chosen(by_b != 0.0, partials_of<N>(b));
+  return dual(quotient, partials::scaled(by_b, of_b, partials::scaled(inverse, partials_of<N>(a))));
 }
 
 template <class A, class B>

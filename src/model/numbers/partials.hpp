@@ -84,8 +84,12 @@ ADHEX_INLINE N or_zero(const P& a) {
 template <class N, Inputs inputs, int... n>
 ADHEX_INLINE Partials<N, inputs> choose(auto holds, const auto& a, const auto& b,
                                         std::integer_sequence<int, n...> /*places*/) {
-  return {
-      {where(holds, or_zero<nth_input(inputs, n), N>(a), or_zero<nth_input(inputs, n), N>(b))...}};
+  if constexpr (inputs == 0) {
+    return {};
+  } else {
+    return {{where(holds, or_zero<nth_input(inputs, n), N>(a),
+                   or_zero<nth_input(inputs, n), N>(b))...}};
+  }
 }
 
 template <Inputs inputs>
