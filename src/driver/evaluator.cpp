@@ -8,7 +8,6 @@
 #include "driver/measures.hpp"
 #include "driver/register_names.hpp"
 #include "model/band/choice.hpp"
-#include "model/cancellation.hpp"
 #include "model/grain.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
@@ -223,9 +222,6 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.passage = passages[team];
     if (team < std::ssize(totals.bands)) state.passage.kinks = totals.bands[team].kinks;
-    const std::size_t count = reverse && has_plain_adjoint() ? differentiated(problem_).size() : 0;
-    for (std::size_t p = 0; p < count; ++p)
-      state.terms.push_back(totals.maxima.at(team * count + p));
     state.misfit_as_before = screened[team].misfit_as_before;
     state.sites = std::move(screened[team].sites);
   }
@@ -335,22 +331,16 @@ Routine Evaluator::pause(sweep::Totals& measured) {
   co_await stages_.run(std::move(seeding), measured, problem_.rounds());
 }
 
-/// A fit returns no gradient, so it can bear the rounding. A gradient job's is tested afterwards,
-/// but there is no such test for the gradient by an initial state.
+/// A wave's wide adjoint takes several times as long. A fit returns no gradient, so it can bear the
+/// rounding of a plain one.
 bool Evaluator::has_plain_adjoint() const {
-  if (!model::may_have_plain_adjoint(problem_)) return false;
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-    if (!gradients_of_beat(problem_, beat).empty()) return false;
-  }
-  const JobKind kind = assignment_.job.kind;
-  return kind == JobKind::fit || (kind == JobKind::gradient && !state_.repeats_wider &&
-                                  model::plain_adjoint_may_suffice(problem_));
+  return assignment_.job.kind == JobKind::fit && problem_.model == "acoustic";
 }
 
 /// Whether the beats' gradients are added in two doubles, since they may cancel.
 bool Evaluator::keeps_remainders() const {
   return problem_.beats.size() > 1 && assignment_.job.kind != JobKind::fit &&
-         equation_of(problem_).info().wide_adjoint && !has_plain_adjoint();
+         equation_of(problem_).info().wide_adjoint;
 }
 
 /// It is 0 unless the beat slept and its gradient is handed out.

@@ -5,7 +5,6 @@
 #include "base/planted.hpp"
 #include "driver/gauges.hpp"
 #include "driver/program.hpp"
-#include "model/cancellation.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -21,10 +20,6 @@ Routine Program::evaluate_within_bound() {
       state_.evaluation.dense.insert(beat);
     Evaluator::Request request{.reverse = true, .care = care};
     co_await evaluate(std::move(request));
-    if (!beats_.front().terms.empty()) {
-      co_await test_plain_adjoint();
-      if (state_.repeats_wider) continue;
-    }
     // A beat whose tiles all stayed awake counts too, since it has rounded its voltage.
     const auto has_slept = [](const BeatState& beat) { return !beat.outcome.ran_densely; };
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
@@ -40,22 +35,6 @@ Routine Program::evaluate_within_bound() {
     if (needed == Care::dense) state_.dense_reruns += std::ranges::count_if(beats_, has_slept);
     saves_.forget_shown();
   }
-}
-
-Routine Program::test_plain_adjoint() {
-  Ops ops;
-  for (const std::string& name : differentiated(problem_))
-    ops.emplace_back(sweep::Gauge{model::gradient_name(name)});
-  const std::size_t count = ops.size();
-  sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals);
-  for (std::size_t p = 0; p < count; ++p) {
-    double terms = 0;
-    for (const BeatState& beat : beats_) terms += beat.terms.at(p);
-    if (!model::plain_adjoint_suffices(problem_, terms, largest_of(totals, p)))
-      state_.repeats_wider = true;
-  }
-  if (state_.repeats_wider) saves_.forget_shown();
 }
 
 Routine Program::gauge_beats(model::Gauges& gauges) {

@@ -71,7 +71,7 @@ std::vector<Box> boxes_of(const Stimulus& stimulus, const Grid& grid, int more) 
 /// of the totals. The first also has the beats' signals and recordings, with a fit's copies.
 std::uint64_t bytes_of_signals(const Problem& problem, bool reversed, bool is_first) {
   if (!problem.signals) return 0;
-  constexpr std::uint64_t of_share = 16 + 8 + 16;
+  constexpr std::uint64_t of_share = 16 + 16 + 24;
   constexpr std::uint64_t copies = 6;
   const std::uint64_t samples = problem.signals->samples_before(problem.steps);
   const std::uint64_t of_sum =

@@ -54,8 +54,7 @@ class BlockState {
   Parity& parity(Vector vector) { return vectors_[static_cast<int>(vector)].parity; }
   Guarded guarded(Vector vector) const;
 
-  /// Whether a wide adjoint's second fields hold something else than rounding errors. They are then
-  /// saved, but neither exchanged nor added to.
+  /// Whether a wide adjoint's second fields stay 0. They are then neither exchanged nor added to.
   void set_plain_adjoint(bool plain) { plain_adjoint_ = plain; }
   bool has_plain_adjoint() const { return plain_adjoint_; }
 

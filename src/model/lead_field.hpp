@@ -48,4 +48,14 @@ ADHEX_INLINE N lead_field(const PointElectrode& from, double across, N z) {
   return inverse_root_less<Bits>(fma(along_z, along_z, widen<N>(across)), from.least);
 }
 
+/// Adds a b to sum + rest, which together have twice a double's digits. A signal is a small
+/// difference of large terms, and so is a bipolar lead's field.
+template <class N>
+ADHEX_INLINE void add_product(N& sum, N& rest, N a, N b) {
+  const N total = sum + a * b;
+  const N taken = total - sum;
+  rest += (sum - (total - taken)) - fnma(a, b, taken);
+  sum = total;
+}
+
 }  // namespace adhex::model

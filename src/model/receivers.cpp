@@ -84,13 +84,4 @@ Parity Receivers::add(int stage, std::span<const Sample> seeds, Ranks ranks, dou
   return changes;
 }
 
-Parity Receivers::raise_peaks(Ranks ranks, const double* adjoint, double* peaks) const {
-  Parity changes = 0;
-  for (const Corner& corner : corners_in(ranks)) {
-    const std::ptrdiff_t at = corner.place.offset;
-    replace(peaks[at], std::max(peaks[at], std::abs(adjoint[at])), changes);
-  }
-  return changes;
-}
-
 }  // namespace adhex::model

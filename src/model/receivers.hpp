@@ -45,8 +45,6 @@ class Receivers {
   /// A wide adjoint has `errors`. Returns the change of the adjoint's parity.
   Parity add(int stage, std::span<const Sample> seeds, Ranks ranks, double* adjoint,
              double* errors = nullptr) const;
-  /// Raises `peaks` to the adjoint's magnitude wherever add() adds. Returns the same.
-  Parity raise_peaks(Ranks ranks, const double* adjoint, double* peaks) const;
 
   Guarded guarded() const;
 

@@ -104,6 +104,21 @@ Sloped radius_of(const Stimulus& source) {
 /// ms over which the amplitude rises, and falls.
 double rise_time(const Smooth& smooth, double dt) { return std::max(smooth.duration / 4, 2 * dt); }
 
+/// A time, as whole steps and the ms that are left.
+struct OnSteps {
+  double steps;
+  double rest;
+};
+
+/// The rest of a time with few decimals loses that time's rounding. So it is the same in a run that
+/// continues another, whose clock starts at 0 again.
+OnSteps on_steps(double time, double dt) {
+  const double steps = std::floor(time / dt + 1e-6);
+  const double rest = time - steps * dt;
+  const double written = std::round(rest * 1e9) / 1e9;
+  return {steps, std::abs(rest - written) <= 0x1p-50 * std::abs(time) ? written : rest};
+}
+
 double farthest_corner(const Grid& grid, const Point& from) {
   const Point last = grid.position(grid.shape - Index{1, 1, 1});
   Point way{};
@@ -202,18 +217,19 @@ Paced paced_at(const Stimulus& source, const Point& position) {
   const Sloped weight = (Sloped{1} + Sloped{thinning} * outside) *
                         smooth_step(Sloped{0.5} + (depth - inside) / Sloped{2 * smooth.edge});
   const Sloped at_once = (Sloped{1} - outside) * inside;
-  const Sloped onset =
-      Sloped::number(source_start, smooth.start) +
+  const Sloped delay =
       (ray - at_once - beyond.distance()) / Sloped::number(source_speed, smooth.speed);
-  return {weight.value, onset.value, weight.slopes, onset.slopes};
+  const Sloped onset = Sloped::number(source_start, smooth.start) + delay;
+  return {weight.value, delay.value, weight.slopes, onset.slopes};
 }
 
-Course course_at(const Stimulus& source, double onset, int step, double dt) {
+Course course_at(const Stimulus& source, double delay, int step, double dt) {
   if (step < source.first_step || step >= source.end_step) return {};
   const double duration = source.smooth.value().duration;
   const double rise = rise_time(source.smooth.value(), dt);
+  const OnSteps start = on_steps(source.smooth.value().start, dt);
   const auto charge_before = [&](int end) -> Course {
-    const double time = end * dt - onset + rise / 2;
+    const double time = (end - start.steps) * dt - (start.rest + delay) + rise / 2;
     if (end == 0 || time <= 0) return {};
     if (time >= duration + rise) return {duration, 0};
     return {ramp(time, rise) - ramp(time - duration, rise),

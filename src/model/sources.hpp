@@ -44,7 +44,7 @@ double reach_of(const Stimulus& source);
 /// What a source does to one cell, with the derivatives by its numbers.
 struct Paced {
   double weight = 0;
-  double onset = 0;  ///< ms
+  double delay = 0;  ///< ms from the source's start to the cell's onset.
   SourceNumbers weight_slopes{};
   SourceNumbers onset_slopes{};
 };
@@ -56,6 +56,6 @@ struct Course {
   double amplitude = 0;
   double slope = 0;
 };
-Course course_at(const Stimulus& source, double onset, int step, double dt);
+Course course_at(const Stimulus& source, double delay, int step, double dt);
 
 }  // namespace adhex::model

@@ -72,9 +72,10 @@ class Stepper {
   /// Has the next advance() fill these, whose steps lie within its round or at its ends.
   virtual void expose(std::span<Exposure> frames) { ADHEX_CHECK(frames.empty()); }
   /// Electrodes' samples are computed a few steps' at a time, and are 0 until then. This computes
-  /// all that are left, as the last round does. It keeps the list's parity, since it writes each
-  /// value as both `before` and `after`. No bit depends on when it is called.
+  /// all that are left, as the last round does. No bit depends on when it is called.
   virtual void complete_samples(std::span<Sample> /*samples*/) {}
+  /// How that has changed the parity of samples that were listed before, since this was last asked.
+  virtual Parity take_completions() { return 0; }
 
   /// Zeroes the tangent. `padded_direction` has the change of each differentiated parameter, and
   /// may have that of the sources' numbers.
@@ -84,12 +85,8 @@ class Stepper {
   virtual void advance_tangent(Round round, std::vector<Sample>& samples,
                                std::vector<Sample>& tangents) = 0;
 
-  /// From the next start_adjoint() on, a wide adjoint keeps no rounding errors. See
-  /// cancellation.hpp.
+  /// From the next start_adjoint() on, a wide adjoint keeps no rounding errors.
   virtual void set_plain_adjoint(bool plain) { ADHEX_CHECK(!plain); }
-  /// After such a pass: for each differentiated parameter, the largest size of an owned cell's
-  /// terms.
-  virtual Values largest_terms() const { return {}; }
 
   /// Zeroes the adjoint and the gradient's accumulators.
   virtual void start_adjoint() = 0;

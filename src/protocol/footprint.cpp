@@ -113,7 +113,7 @@ std::uint64_t memory_of_region_sums(const Job& job) {
 
 /// The same of the electrodes' sums, whose totals then come back in a stage.
 std::uint64_t memory_of_signal_sums(const model::Problem& problem) {
-  constexpr std::uint64_t of_sum = 96;
+  constexpr std::uint64_t of_sum = 128;
   if (!problem.signals) return 0;
   return of_sum * problem.beats.size() * problem.signals->electrodes() *
          problem.signals->samples_before(problem.steps);

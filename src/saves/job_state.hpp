@@ -28,7 +28,7 @@ struct BeatState {
   std::vector<fit::Front> sites;           ///< In a fit's search. See fit/site_fronts.hpp.
   double signal_weight = 0;                ///< As trace_weight, after smoothing.
   double repolarisation_weight = 0;        ///< As `weight`.
-  Values terms;  ///< Of a plain adjoint, for each parameter. See model/cancellation.hpp.
+  Values terms;  ///< Unused. It keeps the places of the fields that are stored after it.
   fit::UnreachedPart of_unreached;
   fit::OffsetGap offset_gap;
   ADHEX_FIELDS(outcome, weight, held_out_weight, unreached_weight, misfit_as_before, trace_weight,
@@ -141,8 +141,7 @@ struct JobState {
   std::optional<Verification> verification;
   int coarse_evaluations = 0;         ///< Finished ones, in all of a fit's searches.
   std::optional<LostSite> lost_site;  ///< The last in the search that is under way.
-  /// The job's gradient was too small for the band's far edges or for a plain adjoint, and is being
-  /// computed again.
+  /// The job's gradient was too small for the band's far edges, and is being computed again.
   bool repeats_wider = false;
   std::vector<fit::OffsetGap> offset_gaps;  ///< By beat, of the same iteration as `set_aside`.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,

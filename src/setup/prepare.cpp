@@ -20,6 +20,7 @@
 #include "setup/cutters/fit_coarse.hpp"
 #include "setup/cutters/fit_defaults.hpp"
 #include "setup/cutters/layout.hpp"
+#include "setup/cutters/lead_constants.hpp"
 #include "setup/cutters/parameters.hpp"
 #include "setup/cutters/regions.hpp"
 #include "setup/cutters/time_step.hpp"
@@ -241,10 +242,12 @@ class Preparation {
     }
     if (is_heart_tissue() && examines_)
       heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
+    std::optional<LeadConstants> lead_fields;
+    if (leads_) lead_fields.emplace(*leads_, blocks);
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
       if (regions) regions->cut(block);
-      if (leads_) leads_->cut(block);
+      if (lead_fields) lead_fields->cut(block);
       if (stencil_) stencil_->cut(block);
     });
     parameters_->check_claims();

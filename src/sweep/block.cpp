@@ -319,8 +319,9 @@ Routine Block::run(const Forward& op) {
     }
   }
   Values shares;
-  co_await outputs_->write(shares);
-  add_shares(shares);
+  Values rests;
+  co_await outputs_->write(shares, rests);
+  add_shares(shares, rests);
 }
 
 Routine Block::run(const Measure& op) {
@@ -335,9 +336,13 @@ Routine Block::run(const Pull& op) {
   add_shares(shares);
 }
 
-void Block::add_shares(const Values& shares) {
+void Block::add_shares(const Values& shares, const Values& rests) {
   totals_.shares.pad_to(context_.team.number * shares.size());
-  for (const double share : shares) totals_.shares.push_back(ExactSum(share));
+  for (std::size_t i = 0; i < shares.size(); ++i) {
+    ExactSum share(shares[i]);
+    if (!rests.empty()) share.add(rests[i]);
+    totals_.shares.push_back(share);
+  }
 }
 
 Routine Block::run(const TakeTotals& op) {
@@ -362,11 +367,6 @@ Routine Block::run(const Reverse& op) {
   if (problem_->beats[passes_->beat()].states) get(op.pull);  // So that it is checked once more.
   stepper_->set_plain_adjoint(op.plain);
   co_await passes_->reverse(std::move(seeds), final_pull, gradient, op);
-  if (op.plain) {
-    const Values terms = stepper_->largest_terms();
-    totals_.maxima.resize(context_.team.number * terms.size());
-    totals_.maxima.insert(totals_.maxima.end(), terms.begin(), terms.end());
-  }
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   if (op.keeps_remainders) {
     co_await put_wide_gradient(gradient, adds);

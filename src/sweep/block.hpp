@@ -145,7 +145,7 @@ class Block {
   /// Adds a vector with filled ghosts to `vectors`. `owned` is a register, or has just been made.
   Routine pad(std::string name, const Values& owned, InTransit& vectors);
   void add_sums(std::span<const ExactSum> sums) { totals_.sums.append(PackedSums(sums)); }
-  void add_shares(const Values& shares);
+  void add_shares(const Values& shares, const Values& rests = {});
   void add_count(std::size_t count) {
     totals_.sums.push_back(ExactSum(static_cast<double>(count)));
   }

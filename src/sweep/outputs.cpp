@@ -1,5 +1,7 @@
 #include "sweep/outputs.hpp"
 
+#include "model/observables/signals.hpp"
+
 namespace adhex::sweep {
 
 using model::Observable;
@@ -60,7 +62,7 @@ void Outputs::put(const std::string& name, Values values) {
   registers_.put(name, std::move(values), parity);
 }
 
-Routine Outputs::write(Values& shares) {
+Routine Outputs::write(Values& shares, Values& rests) {
   const model::Readout& readout = readout_.emplace(problem_, passes_.beat(), cells_);
   reread_inputs();
   const auto outputs = observables_of(beat());
@@ -69,6 +71,8 @@ Routine Outputs::write(Values& shares) {
     Values values = readout.sampler(output.kind()).values(passes_.samples());
     if (output.traits().is_summed) {
       shares.insert(shares.end(), values.begin(), values.end());
+      rests = model::rests_of_shares(problem_, beat(), cells_, passes_.samples());
+      ADHEX_CHECK(rests.size() == shares.size());  // Only signals are summed.
       continue;
     }
     if (output.traits().is_sampled) put(name, std::move(values));

@@ -14,8 +14,9 @@ class Outputs {
           fit::Registers& registers)
       : problem_(problem), cells_(cells), passes_(passes), ghosts_(ghosts), registers_(registers) {}
 
-  /// Once a forward pass has ended. `shares` gets the block's values of the kinds that are summed.
-  Routine write(Values& shares);
+  /// Once a forward pass has ended. `shares` gets the block's values of the kinds that are summed,
+  /// and `rests` what rounding took from them.
+  Routine write(Values& shares, Values& rests);
   void take(const TakeTotals& op);
   /// Has the losses, if there are any, take inputs that have been replaced.
   void reread_inputs();

@@ -273,6 +273,7 @@ Routine Passes::first_sweep(int first, int end) {
     if (!action_ || action_->first == action_->end) co_await next_rounds();
     if (round > op_.from.tick && saver_.is_due(round)) {
       context_.timed(&Spent::computing, [&] { stepper_.complete_samples(beat_.samples); });
+      beat_.samples_parity ^= stepper_.take_completions();
       Saver::Checkpoints checkpoints(1, {round, round});
       if (cursor_) checkpoints = cursor_->saved_at(round);
       co_await movie_.flush();
@@ -319,6 +320,7 @@ void Passes::advance(std::vector<Sample>* samples) {
     const std::size_t sampled = beat_.samples.size();
     stepper_.advance(steps, taped, samples);
     beat_.samples_parity ^= parity_of(std::as_bytes(std::span(beat_.samples).subspan(sampled)));
+    beat_.samples_parity ^= stepper_.take_completions();
     const int end = round + 1;
     if (samples != nullptr && is_kept_midpoint(end)) {
       midpoints_.keep(end, snapshots_.read_first_state(end));

@@ -21,7 +21,7 @@ from numpy_run import Beat
 from numpy_source import source_values
 from random_case import Case
 from random_outputs import CaseWithOutputs
-from random_signals import CaseWithSignals
+from random_signals import OTHER_TERMS, CaseWithSignals
 from random_stimuli import Keys
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_COMBINATIONS", "0-35").split("-"))
@@ -99,15 +99,13 @@ def compare_by_initial_state(case: Case, run: Run, key: str) -> None:
 
 
 def compare_runs(run: Run, other: Run) -> None:
-    """Times and traces have the same bits, and all sums over cells agree to 1e-12."""
+    """Times, traces and signals have the same bits, and other sums over cells agree to 1e-12."""
     assert run.arrays.keys() == other.arrays.keys()
     assert_close("loss", run.info["loss"], other.info["loss"], 1e-12, floor=1e-3)
     by_fibres = [np.abs(a).max() for name, a in other.arrays.items() if "fibre" in name]
     for name, values in other.arrays.items():
         floor = max(by_fibres) if "fibre" in name else 0
-        assert_close(
-            name, run.arrays[name], values, 1e-12 * name.startswith(("grad_", "signals_")), floor
-        )
+        assert_close(name, run.arrays[name], values, 1e-12 * name.startswith("grad_"), floor)
 
 
 def check_gradient(case: Case, run: Run) -> None:
@@ -119,6 +117,18 @@ def check_gradient(case: Case, run: Run) -> None:
     compare_runs(run, Run(case, case.with_other_blocks()))
     limit = command("check", case, case.job)["stability_limit"]
     assert_close("stability limit", limit, case.model.stable_step(case.p), 1e-6)
+
+
+def check_near_a_fit(case: Case, run: Run) -> None:
+    """With the job's own signals as its only recordings, but for a small noise."""
+    beats, noise = [], 10 ** case.dice.uniform(-9, -2)
+    for number, beat in enumerate(case.job["beat"]):
+        own = run.arrays[f"signals_{number}"]
+        recorded = case.files.array(own + noise * own.std() * case.dice.normal(size=own.shape))
+        kept = beat.keys() - OTHER_TERMS - {"signal_cotangent", "signal_gain"}
+        beats.append({key: beat[key] for key in kept} | {"observed_signals": recorded})
+    near = case.job | {"beat": beats}
+    compare_runs(Run(case, near), Run(case, near, "--reference"))
 
 
 def with_fitted_points(case: Case, run: Run, number: int) -> Beat:
@@ -233,7 +243,10 @@ def test_a_random_job_follows_the_manual(seed: int, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("seed", OF_HEARTS)
 def test_a_random_job_with_signals_follows_the_manual(seed: int, tmp_path: Path) -> None:
-    check(CaseWithSignals(seed, tmp_path))
+    case = CaseWithSignals(seed, tmp_path)
+    run = check(case)
+    if not case.fit:
+        check_near_a_fit(case, run)
 
 
 @pytest.mark.parametrize("seed", OF_HEARTS)

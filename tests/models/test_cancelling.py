@@ -62,6 +62,15 @@ def test_so_does_that_of_two_long_beats_that_pull_against_each_other(tmp_path):
     assert_matches_reference(tmp_path, job)
 
 
+def assert_one_digest(folder, job, thread_counts):
+    digests = set()
+    for threads in thread_counts:
+        out = folder / f"out{threads}"
+        adhex("run", write(folder, "job", job), "--threads", threads, "--out", out)
+        digests.add(read_result(out)["digest"])
+    assert len(digests) == 1
+
+
 def saved_job(folder, seed):
     job, _ = random_job(seed)
     for name in job["differentiate"]:
@@ -134,29 +143,42 @@ def test_so_does_that_of_three_that_leave_a_billionth_in_turn_or_side_by_side(tm
         ],
     }
     assert_matches_reference(tmp_path, job)
-    digests = set()
-    for threads in (1, 8, 12):
-        out = tmp_path / f"out{threads}"
-        adhex("run", write(tmp_path, "job", job), "--threads", threads, "--out", out)
-        digests.add(read_result(out)["digest"])
-    assert len(digests) == 1
+    assert_one_digest(tmp_path, job, (1, 8, 12))
 
 
-def test_only_a_gradient_that_cancels_is_computed_again_with_a_wide_adjoint(tmp_path):
-    def contributions(name, second_beat):
-        job = saved_job(tmp_path, 3148)
-        job["grid"]["blocks"] = [2, 1, 1]
-        save(tmp_path, "cotangent1", second_beat * np.load(tmp_path / "cotangent0.npy"))
-        results = []
-        for threads in (1, 4):  # With four, the beats run side by side.
-            out = tmp_path / f"{name}{threads}"
-            adhex("run", write(tmp_path, name, job), "--threads", threads, "--out", out)
-            results.append(read_result(out))
-        assert results[0]["digest"] == results[1]["digest"]
-        return results[0]["receipt"]["applied"]
+@pytest.mark.parametrize("second_beat", [-0.9999, 1])
+def test_so_does_that_of_two_beats_in_turn_or_side_by_side(second_beat, tmp_path):
+    job = saved_job(tmp_path, 3148)
+    job["grid"]["blocks"] = [2, 1, 1]
+    save(tmp_path, "cotangent1", second_beat * np.load(tmp_path / "cotangent0.npy"))
+    assert_matches_reference(tmp_path, job)
+    assert_one_digest(tmp_path, job, (1, 4))
 
-    # Each pass exchanges as many values, but for a wide reverse pass, which has twice as many.
-    assert contributions("opposed", -0.9999) / contributions("alike", 1) == pytest.approx(2.5, 0.02)
+
+def test_so_does_that_of_two_rows_that_do_not_radiate_towards_each_other(tmp_path):
+    def burst(peak):
+        times = 0.2 * np.arange(300) - peak
+        return np.sin(np.pi / 2 * times) * np.exp(-((times / 3) ** 2))
+
+    weights = [1, -8, 28, -56, 70, -56, 28, -8, 1]
+    source = {"radius": 0.1, "wavelet": save(tmp_path, "wavelet", burst(10))}
+    beat = {
+        "stimulus": [
+            source | {"center": [40, 12 + i, 0], "amplitude": w} for i, w in enumerate(weights)
+        ],
+        "receivers": [[100, 12 + i, 0] for i in range(9)],
+        "cotangent": save(tmp_path, "cotangent", np.outer(weights, burst(50))),
+    }
+    job = {
+        "kind": "gradient",
+        "accept": ["all"],
+        "differentiate": ["speed"],
+        "grid": {"shape": [140, 32, 1], "spacing": 1},
+        "time": {"dt": 0.2, "steps": 300},
+        "model": {"name": "acoustic", "speed": 1.5},
+        "beat": [beat],
+    }
+    assert_matches_reference(tmp_path, job)
 
 
 def test_a_recovery_remembers_terms_that_cancelled_before_its_save(tmp_path):

@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "base/error.hpp"
-#include "base/exact_sum.hpp"
 #include "model/kernel/planes.hpp"
 #include "model/observables/signals.hpp"
 #include "model/tissue.hpp"
@@ -13,7 +12,7 @@
 namespace adhex::model {
 namespace {
 
-/// The rows of a plane whose cells are summed with rounding. It is part of the numerics.
+/// The rows of a plane whose cells share a LeadSum.
 constexpr int rows_of_a_sum = 64;
 constexpr unsigned whole_line = (1U << line_width) - 1;
 
@@ -118,7 +117,8 @@ void LeadFields::for_each_few(Lines lines, LeadBatch& batch, const auto& use) co
   }
 }
 
-void LeadFields::project_lines(Lines lines, Samples arrays, LeadBatch& batch, Values& lanes) const {
+void LeadFields::project_lines(Lines lines, Samples arrays, LeadBatch& batch,
+                               std::span<LeadSum> sums) const {
   place(lines, batch);
   for (std::size_t sample = 0; sample < arrays.size(); ++sample) {
     double* to = batch.values[sample];
@@ -127,11 +127,11 @@ void LeadFields::project_lines(Lines lines, Samples arrays, LeadBatch& batch, Va
     std::fill_n(to, (batch.lines - lines.size()) * line_width, 0);
   }
   for_each_few(lines, batch, [&](std::size_t first, int count) {
-    kernels_.project[arrays.size() - 1](batch, count, &lanes[first * arrays.size() * line_width]);
+    kernels_.project[arrays.size() - 1](batch, count, &sums[first * arrays.size()]);
   });
 }
 
-Values LeadFields::project(const Selection& awake, Samples arrays) const {
+std::vector<ExactSum> LeadFields::project(const Selection& awake, Samples arrays) const {
   ADHEX_CHECK(!arrays.empty() && arrays.size() <= LeadBatch::most_samples);
   const Box owned = rows_.local(rows_.cells().owned());
   const auto electrodes = std::ssize(points_) + std::ssize(given_);
@@ -142,29 +142,34 @@ Values LeadFields::project(const Selection& awake, Samples arrays) const {
     for (int y = owned.lo[1]; y < owned.hi[1]; y += rows_of_a_sum) {
       const std::vector<OwnedLine> lines = owned_lines(awake, x, {y, y + rows_of_a_sum});
       if (lines.empty()) continue;
-      Values lanes(sums.size() * line_width);
-      in_batches(Lines(lines), [&](Lines some) { project_lines(some, arrays, batch, lanes); });
+      std::vector<LeadSum> parts(sums.size());
+      in_batches(Lines(lines), [&](Lines some) { project_lines(some, arrays, batch, parts); });
       const std::lock_guard lock(of_sums);
       for (std::size_t i = 0; i < sums.size(); ++i) {
-        const double* l = &lanes[i * line_width];
-        sums[i].add(((l[0] + l[1]) + (l[2] + l[3])) + ((l[4] + l[5]) + (l[6] + l[7])));
+        double sum = 0;
+        double rest = 0;
+        for (const double part : parts[i].rests) rest += part;
+        for (const double part : parts[i].lanes) add_product(sum, rest, part, 1.0);
+        sums[i].add(sum);
+        sums[i].add(rest);
       }
     }
   });
-  Values totals(sums.size());
-  std::ranges::transform(sums, totals.begin(), &ExactSum::value);
-  return totals;
+  return sums;
 }
 
 Parity LeadFields::expand_lines(Lines lines, const Values& seeds, Samples arrays,
                                 LeadBatch& batch) const {
   place(lines, batch);
   std::memset(batch.values, 0, arrays.size() * sizeof batch.values[0]);
+  std::memset(batch.rests, 0, arrays.size() * sizeof batch.rests[0]);
   for_each_few(lines, batch, [&](std::size_t first, int count) {
     kernels_.expand[arrays.size() - 1](batch, count, &seeds[first * arrays.size()]);
   });
   Parity changes = 0;
   for (std::size_t sample = 0; sample < arrays.size(); ++sample) {
+    for (int cell = 0; cell < LeadBatch::cells; ++cell)
+      batch.values[sample][cell] += batch.rests[sample][cell];
     const double* from = batch.values[sample];
     for (const OwnedLine& line : lines) {
       double values[line_width];

@@ -2,6 +2,7 @@
 // a field takes longer than using it, so it is applied to several samples' arrays at once.
 #pragma once
 
+#include "base/exact_sum.hpp"
 #include "model/kernel/lead_kernels.hpp"
 #include "model/kernel/selection.hpp"
 #include "model/problem.hpp"
@@ -18,9 +19,9 @@ class LeadFields {
   /// The owned vectors of the electrodes that are no points. They must stay in place.
   void set_given(std::vector<std::span<const double>> fields);
 
-  /// Each field times each array, by electrode and then sample. A lane is summed through a few rows
-  /// in their order, and those sums are added exactly.
-  Values project(const Selection& awake, Samples arrays) const;
+  /// Each field times each array, by electrode and then sample. They are right to about 1e-30 of
+  /// their terms, so the total of all blocks rounds as the exact sum does, wherever blocks end.
+  std::vector<ExactSum> project(const Selection& awake, Samples arrays) const;
   /// Its transpose. It writes all awake lines, with 0 in the ghosts, and returns the change of the
   /// arrays' parity.
   Parity expand(const Selection& awake, const Values& seeds, Samples arrays) const;
@@ -42,7 +43,7 @@ class LeadFields {
   void read_given(std::span<const double> field, Lines lines, double* to) const;
   /// Calls use(the first electrode, how many) whenever the batch has their fields.
   void for_each_few(Lines lines, LeadBatch& batch, const auto& use) const;
-  void project_lines(Lines lines, Samples arrays, LeadBatch& batch, Values& lanes) const;
+  void project_lines(Lines lines, Samples arrays, LeadBatch& batch, std::span<LeadSum> sums) const;
   Parity expand_lines(Lines lines, const Values& seeds, Samples arrays, LeadBatch& batch) const;
 
   const Rows& rows_;

@@ -34,55 +34,50 @@ using LaneBits = std::uint64_t __attribute__((vector_size(sizeof(Lanes))));
   }
 }
 
-template <int samples, int fields>
-ADHEX_INLINE void project_fields(const LeadBatch& batch, int first, double* all_sums) {
-  double* const sums = all_sums + std::ptrdiff_t{first} * samples * line_width;
+template <int samples>
+[[gnu::flatten]] void project(const LeadBatch& batch, int fields, LeadSum* all_sums) {
   const int cells = batch.lines * line_width;
-  for (int lane = 0; lane < line_width; lane += lane_count) {
-    Lanes sum[fields * samples];
-    unroll<fields * samples>([&](std::size_t i) ADHEX_INLINE_LAMBDA {
-      sum[i] = load_unaligned(sums + i * line_width + lane);
-    });
-    for (int at = lane; at < cells; at += line_width) {
-      unroll<samples>([&](int sample) ADHEX_INLINE_LAMBDA {
-        const Lanes value = held(load(batch.values[sample] + at));
-        unroll<fields>([&](int field) ADHEX_INLINE_LAMBDA {
-          Lanes& own = sum[field * samples + sample];
-          own = fused(load(batch.fields[first + field] + at), value, own);
+  for (int field = 0; field < fields; ++field) {
+    LeadSum* const sums = all_sums + std::ptrdiff_t{field} * samples;
+    for (int lane = 0; lane < line_width; lane += lane_count) {
+      Lanes sum[samples];
+      Lanes rest[samples];
+      unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+        sum[i] = load(sums[i].lanes + lane);
+        rest[i] = load(sums[i].rests + lane);
+      });
+      for (int at = lane; at < cells; at += line_width) {
+        unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+          add_product(sum[i], rest[i], load(batch.fields[field] + at), load(batch.values[i] + at));
         });
+      }
+      unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+        store(sums[i].lanes + lane, sum[i]);
+        store(sums[i].rests + lane, rest[i]);
       });
     }
-    unroll<fields * samples>([&](std::size_t i) ADHEX_INLINE_LAMBDA {
-      const Lanes own = sum[i];
-      __builtin_memcpy(sums + i * line_width + lane, &own, sizeof own);
-    });
   }
 }
 
 template <int samples>
-[[gnu::flatten]] void project(const LeadBatch& batch, int fields, double* sums) {
-  for (int field = 0; field + 1 < fields; field += 2)
-    project_fields<samples, 2>(batch, field, sums);
-  if (fields % 2 == 1) project_fields<samples, 1>(batch, fields - 1, sums);
-}
-
-template <int samples>
 [[gnu::flatten]] void expand(LeadBatch& batch, int fields, const double* seeds) {
-  const int cells = batch.lines * line_width;
-  for (int at = 0; at < cells; at += 2 * lane_count) {
-    const auto place = [&](std::size_t i) ADHEX_INLINE_LAMBDA {
-      return batch.values[i / 2] + at + i % 2 * lane_count;
-    };
-    Lanes sum[2 * samples];
-    unroll<2 * samples>([&](int i) ADHEX_INLINE_LAMBDA { sum[i] = load(place(i)); });
+  for (int at = 0; at < batch.lines * line_width; at += lane_count) {
+    Lanes sum[samples];
+    Lanes rest[samples];
+    unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+      sum[i] = load(batch.values[i] + at);
+      rest[i] = load(batch.rests[i] + at);
+    });
     for (int field = 0; field < fields; ++field) {
-      unroll<2 * samples>([&](int i) ADHEX_INLINE_LAMBDA {
-        const int cell = at + i % 2 * lane_count;
-        sum[i] = fused(load(batch.fields[field] + cell),
-                       widen<Lanes>(seeds[field * samples + i / 2]), sum[i]);
+      unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+        add_product(sum[i], rest[i], load(batch.fields[field] + at),
+                    widen<Lanes>(seeds[field * samples + i]));
       });
     }
-    unroll<2 * samples>([&](int i) ADHEX_INLINE_LAMBDA { store(place(i), sum[i]); });
+    unroll<samples>([&](int i) ADHEX_INLINE_LAMBDA {
+      store(batch.values[i] + at, sum[i]);
+      store(batch.rests[i] + at, rest[i]);
+    });
   }
 }
 

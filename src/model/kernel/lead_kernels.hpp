@@ -19,6 +19,7 @@ struct LeadBatch {
   static constexpr int cells = most_lines * line_width;
 
   alignas(line_bytes) double values[most_samples][cells]{};
+  alignas(line_bytes) double rests[most_samples][cells]{};  ///< See add_product().
   alignas(line_bytes) double fields[most_fields][cells]{};
   alignas(line_bytes) double z[cells]{};  ///< Positions along the kernel's axes.
   alignas(line_bytes) double y[most_lines]{};
@@ -26,12 +27,20 @@ struct LeadBatch {
   int lines = 0;
 };
 
+/// A sum over lines, lane by lane.
+struct alignas(line_bytes) LeadSum {
+  double lanes[line_width]{};
+  double rests[line_width]{};
+};
+
 /// The last two are indexed by the number of samples, less one, and use the first `fields`.
 struct LeadKernels {
   void (*compute_field)(LeadBatch&, const PointElectrode&, int field);
-  /// Adds field times values to `sums`, line after line. They are by field, sample and lane.
-  std::array<void (*)(const LeadBatch&, int fields, double* sums), LeadBatch::most_samples> project;
-  /// Its transpose adds to the values, field after field. `seeds` are by field and sample.
+  /// Adds field times values to `sums`, line after line. They are by field and sample.
+  std::array<void (*)(const LeadBatch&, int fields, LeadSum* sums), LeadBatch::most_samples>
+      project;
+  /// Its transpose adds to the values and their rests, field after field. `seeds` are by field and
+  /// sample.
   std::array<void (*)(LeadBatch&, int fields, const double* seeds), LeadBatch::most_samples> expand;
 };
 

@@ -53,6 +53,7 @@ class MonodomainStepper final : public Stepper {
   void advance(Round round, Taped taped, std::vector<Sample>* samples) override;
   void expose(std::span<Exposure> frames) override { frames_ = frames; }
   void complete_samples(std::span<Sample> samples) override;
+  Parity take_completions() override { return potentials_ ? potentials_->take_completions() : 0; }
   void start_tangent(const Fields& padded_direction) override;
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;

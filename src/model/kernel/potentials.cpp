@@ -43,7 +43,8 @@ Potentials::Potentials(const Problem& problem, const Rows& rows, const Rates& ra
 std::uint64_t Potentials::bytes(const Problem& problem, const BlockInfo& block) {
   if (!problem.signals) return 0;
   const std::uint64_t of_sums = std::uint64_t{LeadBatch::most_samples} *
-                                problem.signals->electrodes() * (sizeof(ExactSum) + line_bytes);
+                                problem.signals->electrodes() *
+                                (sizeof(ExactSum) + sizeof(LeadSum));
   const std::uint64_t arrays = resting_arrays(problem, block.cells, block.stored);
   return arrays * block.stored * sizeof(double) + block.stored + of_sums;
 }
@@ -100,6 +101,7 @@ void Potentials::begin(Round round, const Selection& awake, std::vector<Sample>&
     held_ = {};
   }
   const Range fresh = samples_of(round);
+  listed_ = fresh.begin;
   if ((held_.size() + fresh.size()) * rows_.size() > arrays_.size()) complete(awake, samples);
   held_ = {held_.size() > 0 ? held_.begin : fresh.begin, fresh.end};
 }
@@ -167,6 +169,7 @@ void Potentials::finish(Round round, const Selection& awake, std::vector<Sample>
   if (tangents != nullptr) project(awake, true, *tangents);
   if (tangents != nullptr || round.first_step + round.steps == problem_.steps)
     complete(awake, samples);
+  listed_ = fresh.end;
 }
 
 void Potentials::project(const Selection& awake, bool changes, std::span<Sample> list) {
@@ -174,11 +177,16 @@ void Potentials::project(const Selection& awake, bool changes, std::span<Sample>
     std::vector<double*> arrays;
     for (int sample = group.begin; sample < group.end; ++sample)
       arrays.push_back(array_of(sample, changes));
-    const Values sums = fields_.project(awake, arrays);
+    std::vector<ExactSum> sums = fields_.project(awake, arrays);
     for (int i = 0; i < group.size(); ++i) {
+      Parity changed = 0;
       Sample* next = &list[place_of(group.begin + i, list)];
-      for (std::size_t at = i; at < sums.size(); at += arrays.size(), ++next)
-        next->before = next->after = sums[at];
+      for (std::size_t at = i; at < sums.size(); at += arrays.size(), ++next) {
+        replace(next->before, sums[at].value(), changed);
+        sums[at].add(-next->before);
+        replace(next->after, sums[at].value(), changed);
+      }
+      if (numbers_ == 1 && group.begin + i < listed_) completions_ ^= changed;
     }
   });
 }

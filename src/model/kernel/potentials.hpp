@@ -37,6 +37,7 @@ class Potentials {
               std::vector<Sample>* tangents);
   /// See Stepper::complete_samples().
   void complete(const Selection& awake, std::span<Sample> samples);
+  Parity take_completions() { return std::exchange(completions_, 0); }
 
   /// With all seeds of the beat, which must stay in place.
   void start_adjoint(std::span<const Sample> seeds);
@@ -66,9 +67,11 @@ class Potentials {
   LeadFields fields_;
   Pages unit_rates_;  ///< In place of Rates::distinct(), so that an inflow is -K v.
   Pages arrays_;
-  Parity parity_ = 0;  ///< Theirs.
-  Range held_;         ///< The samples that they are of.
-  int numbers_ = 1;    ///< The arrays of a sample: two in a tangent pass.
+  Parity parity_ = 0;       ///< Theirs.
+  Range held_;              ///< The samples that they are of.
+  int numbers_ = 1;         ///< The arrays of a sample: two in a tangent pass.
+  int listed_ = 0;          ///< The samples of the rounds that have ended.
+  Parity completions_ = 0;  ///< See Stepper::take_completions().
   bool is_cleared_ = false;
   int beat_ = 0;
   std::span<const Sample> seeds_;

@@ -110,7 +110,7 @@ void Stimuli::add_source(const Covered& covered, const Stretch& stretch, int ste
                          double* changes) const {
   auto paced = paced_.begin() + static_cast<std::ptrdiff_t>(stretch.paced);
   for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++paced) {
-    const Course course = course_at(*covered.stimulus, paced->onset, step, problem_.dt);
+    const Course course = course_at(*covered.stimulus, paced->delay, step, problem_.dt);
     forcing[z] += paced->weight * course.amplitude;
     for (std::size_t i = 0; changes != nullptr && i < source_numbers; ++i) {
       changes[z] += direction_[covered.first_number + i] *
@@ -150,7 +150,7 @@ void Stimuli::gather(const Slice& slice, int step, const double* adjoint) {
     for (const Stretch& stretch : within(covered, slice, step)) {
       std::size_t i = stretch.paced;
       for (int z = stretch.z.begin; z < stretch.z.end; ++z, ++i) {
-        const Course course = course_at(*covered.stimulus, paced_[i].onset, step, problem_.dt);
+        const Course course = course_at(*covered.stimulus, paced_[i].delay, step, problem_.dt);
         const double pull = adjoint[rows_.offset({stretch.x, stretch.y, z})];
         replace(sums_[2 * i], sums_[2 * i] + pull * course.amplitude, changes);
         replace(sums_[2 * i + 1], sums_[2 * i + 1] + pull * course.slope, changes);

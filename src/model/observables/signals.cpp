@@ -23,6 +23,11 @@ void for_each_link(const Problem& problem, const auto& visit) {
   }
 }
 
+Table table_of_sums(const Problem& problem) {
+  const Signals& signals = problem.signals.value();
+  return {signals.electrodes(), signals.samples_before(problem.steps), signals.stride};
+}
+
 class LeadSignals final : public Observable {
  public:
   LeadSignals() : Observable({.kind = Output::signals, .is_summed = true}) {}
@@ -73,12 +78,6 @@ class LeadSignals final : public Observable {
                              const Fields& inputs) const override {
     return std::make_unique<WaveformLoss>(*this, problem, beat, cells, inputs);
   }
-
- private:
-  static Table table_of_sums(const Problem& problem) {
-    const Signals& signals = problem.signals.value();
-    return {signals.electrodes(), signals.samples_before(problem.steps), signals.stride};
-  }
 };
 
 }  // namespace
@@ -86,6 +85,16 @@ class LeadSignals final : public Observable {
 const Observable& signals_observable() {
   static const LeadSignals kind;
   return kind;
+}
+
+Values rests_of_shares(const Problem& problem, const Beat& beat, const Cells& cells,
+                       std::span<const Sample> samples) {
+  const TableSampler sampler(first_electrode_sample(beat, cells), table_of_sums(problem));
+  Values rests(sampler.size());
+  for (const Sample& sample : samples) {
+    if (sampler.owns(sample)) rests[sampler.place_of(sample)] = sample.after;
+  }
+  return rests;
 }
 
 std::vector<PointElectrode> point_electrodes(const Problem& problem) {

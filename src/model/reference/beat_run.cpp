@@ -141,6 +141,7 @@ void BeatRun::reverse(const Misfit& misfit) {
   State adjoint(simulation_.voltage(rises_.size()));
   for (const std::string& name : ends_.weighed)
     set_field(name, final_cotangent_name(name, number_), adjoint);
+  const Values by_sums = electrodes_.by_sums(misfit.by_signal);
   for (; !checkpoints_.empty(); checkpoints_.pop_back()) {
     const int first = static_cast<int>(checkpoints_.size() - 1) * segment_;
     const int last = std::min(first + segment_, problem_.steps) - 1;
@@ -151,8 +152,8 @@ void BeatRun::reverse(const Misfit& misfit) {
     }
     for (int step = last; step >= first; --step) {
       seed(step, End::after, misfit, adjoint);
-      simulation_.reverse(states[step - first], step,
-                          electrodes_.by_product(step, misfit.by_signal), adjoint);
+      simulation_.reverse(states[step - first], step, electrodes_.by_product(step, by_sums),
+                          adjoint);
       seed(step, End::before, misfit, adjoint);
       recorder_.seed(step, misfit.by_trace, adjoint);
     }

@@ -18,39 +18,45 @@ Values field_of_point(const PointElectrode& electrode, const Cells& cells) {
 
 }  // namespace
 
-Electrodes::Electrodes(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs) {
+Electrodes::Electrodes(const Problem& problem, const Cells& cells, const ReferenceInputs& inputs)
+    : problem_(problem) {
   if (!problem.signals) return;
   stride_ = problem.signals->stride;
   samples_ = (problem.steps - 1) / stride_ + 1;
-  const std::vector<PointElectrode> points = point_electrodes(problem);
-  for (const Lead& lead : problem.signals->leads) {
-    Values& sum = leads_.emplace_back(cells.owned_count());
-    for (const auto [electrode, weight] : lead.parts) {
-      const int given = electrode - static_cast<int>(points.size());
-      const Values field = given < 0 ? field_of_point(points[electrode], cells)
-                                     : input_field(inputs, lead_field_name(given), cells);
-      const double factor = -weight * millivolts_per_unit(problem, electrode);
-      for (std::size_t i = 0; i < sum.size(); ++i) sum[i] += factor * field[i];
-    }
-  }
-  signals_.resize(leads_.size() * samples_);
+  for (const PointElectrode& point : point_electrodes(problem))
+    fields_.push_back(field_of_point(point, cells));
+  for (int given = 0; given < problem.signals->lead_fields; ++given)
+    fields_.push_back(input_field(inputs, lead_field_name(given), cells));
+  sums_.resize(fields_.size() * samples_);
 }
 
 void Electrodes::read(int step, const Values& product) {
-  for (std::size_t lead = 0; lead < leads_.size() && step % stride_ == 0; ++lead) {
+  for (std::size_t field = 0; field < fields_.size() && step % stride_ == 0; ++field) {
     ExactSum sum;
-    for (std::size_t i = 0; i < product.size(); ++i) sum.add(leads_[lead][i] * product[i]);
-    signals_[lead * samples_ + step / stride_] = sum.value();
+    for (std::size_t i = 0; i < product.size(); ++i)
+      sum.add_product(-fields_[field][i], product[i]);
+    sums_[field * samples_ + step / stride_] = sum.value();
   }
 }
 
-Values Electrodes::by_product(int step, const Values& by_signal) const {
-  Values slopes;
-  for (std::size_t lead = 0; lead < leads_.size() && step % stride_ == 0; ++lead) {
-    slopes.resize(leads_[lead].size());
-    const double factor = by_signal[lead * samples_ + step / stride_];
-    for (std::size_t i = 0; i < slopes.size(); ++i) slopes[i] += factor * leads_[lead][i];
+Values Electrodes::signals() const {
+  return problem_.signals ? signals_observable().from_totals(problem_, sums_) : Values();
+}
+
+Values Electrodes::by_sums(const Values& by_signal) const {
+  return problem_.signals ? signals_observable().to_totals(problem_, by_signal) : Values();
+}
+
+Values Electrodes::by_product(int step, const Values& by_sums) const {
+  if (fields_.empty() || step % stride_ != 0) return {};
+  Values slopes(fields_.front().size());
+  Values rests(slopes.size());
+  for (std::size_t field = 0; field < fields_.size(); ++field) {
+    const double factor = -by_sums[field * samples_ + step / stride_];
+    for (std::size_t i = 0; i < slopes.size(); ++i)
+      add_product(slopes[i], rests[i], fields_[field][i], factor);
   }
+  std::ranges::transform(slopes, rests, slopes.begin(), std::plus());
   return slopes;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/exact_sum.hpp"
 #include "model/observables/names.hpp"
+#include "model/observables/smoothing.hpp"
 #include "model/reference/simulation.hpp"
 
 namespace adhex::model::reference {
@@ -300,22 +301,19 @@ Part of_traces(const Problem& problem, int beat, const ReferenceInputs& inputs,
                         problem.steps, given, traces);
 }
 
-/// Over the values that were recorded. The others become `gap`.
-Values triangle_sums(const Values& values, const Values& recorded, std::ptrdiff_t columns,
-                     double width, double gap) {
-  const auto reach = static_cast<std::ptrdiff_t>(std::min(width, static_cast<double>(columns)));
-  Values sums(values.size(), gap);
-  for (std::ptrdiff_t at = 0; at < std::ssize(values); ++at) {
-    if (std::isnan(recorded[at])) continue;
-    const std::ptrdiff_t row = at - at % columns;
-    ExactSum sum(values[at]);
-    for (auto i = std::max(at - reach, row); i <= std::min(at + reach, row + columns - 1); ++i) {
-      if (i == at || std::isnan(recorded[i])) continue;
-      sum.add((1 - static_cast<double>(std::abs(i - at)) / width) * values[i]);
+/// Over the values that were recorded, and rounded as in the engine. The others become `gap`.
+Values triangle_sums(Values values, const Values& recorded, std::size_t columns, double width,
+                     double gap) {
+  const auto fill_gaps = [&](double filling) {
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      if (std::isnan(recorded[i])) values[i] = filling;
     }
-    sums[at] = sum.value();
-  }
-  return sums;
+  };
+  fill_gaps(0);
+  for (std::size_t first = 0; first < values.size(); first += columns)
+    smooth_row(std::span(values).subspan(first, columns), width);
+  fill_gaps(gap);
+  return values;
 }
 
 }  // namespace
@@ -351,7 +349,7 @@ void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs
   if (term.observation == Observation::cotangent) {
     part = linear(given, signals);
   } else {
-    const auto columns = std::ssize(signals) / std::ssize(problem.signals.value().leads);
+    const auto columns = signals.size() / problem.signals.value().leads.size();
     const double width = term.smoothing.value_or(0) / (problem.dt * problem.signals.value().stride);
     part = relative(problem.beats[beat], term, columns,
                     triangle_sums(given, given, columns, width, NAN),

@@ -89,7 +89,7 @@ Values amplitudes(const std::vector<Source>& sources, std::size_t cells, int ste
   for (const auto& [stimulus, covered, paced] : sources) {
     double amplitude = stimulus.amplitude_at(step);
     for (std::size_t k = 0; k < covered.size(); ++k) {
-      if (stimulus.smooth) amplitude = course_at(stimulus, paced[k].onset, step, dt).amplitude;
+      if (stimulus.smooth) amplitude = course_at(stimulus, paced[k].delay, step, dt).amplitude;
       sums[covered[k].first] += covered[k].second * amplitude;
     }
   }
@@ -185,7 +185,7 @@ void Simulation::pull_sources(int step, const State& adjoint) {
   for (const auto& [stimulus, covered, paced] : sources_) {
     if (!stimulus.smooth) continue;
     for (std::size_t k = 0; k < covered.size(); ++k) {
-      const Course course = course_at(stimulus, paced[k].onset, step, problem_.dt);
+      const Course course = course_at(stimulus, paced[k].delay, step, problem_.dt);
       for (int n = 0; n < source_numbers; ++n) {
         const double change = paced[k].weight_slopes[n] * course.amplitude +
                               paced[k].weight * paced[k].onset_slopes[n] * course.slope;
@@ -207,7 +207,6 @@ void Simulation::reverse(const State& state, int step, const Values& by_product,
   pull_sources(step, adjoint);
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
-  for (std::size_t i = 0; i < by_product.size(); ++i) p[i] -= by_product[i];
   mesh_.subtract_sensitivities(p, voltages(state));
   const Values& kp = mesh_.multiply(p);  // K is its own transpose.
   for (std::size_t i = 0; i < p.size(); ++i) {
@@ -215,6 +214,12 @@ void Simulation::reverse(const State& state, int step, const Values& by_product,
     cell_model_.reverse(&state[voltage(i)], parameters(i) + first_cell_parameter, problem_.dt,
                         &adjoint[voltage(i)], &recent_[i * width_ + first_cell_parameter]);
     adjoint[voltage(i)] -= kp[i];
+  }
+  if (!by_product.empty()) {  // It is so much larger than p that a sum would lose p's digits.
+    std::ranges::transform(by_product, p.begin(), std::negate());
+    mesh_.subtract_sensitivities(p, voltages(state));
+    const Values& seeds = mesh_.multiply(p);
+    for (std::size_t i = 0; i < p.size(); ++i) adjoint[voltage(i)] -= seeds[i];
   }
   if (step % steps_in_a_plain_sum == 0) add_recent_to_total();
 }

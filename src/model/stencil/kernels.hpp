@@ -117,8 +117,6 @@ struct Wide {
   }
 };
 
-ADHEX_INLINE Lanes magnitude(Lanes a) { return larger(a, -a); }
-
 ADHEX_INLINE void gather_plain(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
@@ -341,26 +339,12 @@ struct Compiled {
         } else {
           sum.value = fused(slope, load(adjoint + place), sum.value);
         }
-        if constexpr (arithmetic == Arithmetic::plain_with_terms)
-          sum.error = fused(magnitude(slope), load(error + place), sum.error);
         parities.accumulators.replace(sums + place, sum.value);
         if (arithmetic != Arithmetic::plain)
           parities.accumulators.replace(sum_errors + place, sum.error);
       });
       slopes += group;
     });
-  }
-
-  ADHEX_INLINE static void note_peaks(const Reverse& reverse, std::ptrdiff_t i,
-                                      LaneParity& changes) {
-    for (int s = 0; s < states; ++s) {
-      double* peaks = reverse.errors[s] + i;
-      fetch_ahead(peaks);
-      for_each_vector([&](int place) {
-        const Lanes size = magnitude(load(reverse.adjoints[s] + i + place));
-        changes.replace(peaks + place, larger(size, load(peaks + place)));
-      });
-    }
   }
 
   /// The pointwise part for the group at cell i. The adjoints of its sums go to `window`.
@@ -373,7 +357,6 @@ struct Compiled {
     const Live live(reverse.pointwise.live, i);
     const double* tape = tape_at(reverse.tape, i - reverse.pointwise.cells.begin);
     places.fetch();
-    if (arithmetic == Arithmetic::plain_with_terms) note_peaks(reverse, i, parities.vector);
     accumulate<arithmetic>(reverse, i, tape + taped_inputs * group, live, parities);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) {
@@ -429,8 +412,7 @@ struct Compiled {
 
   static void reverse(const Reverse& given, Arithmetic arithmetic) {
     if (arithmetic == Arithmetic::wide) return reverse_with<Arithmetic::wide>(given);
-    if (arithmetic == Arithmetic::plain) return reverse_with<Arithmetic::plain>(given);
-    reverse_with<Arithmetic::plain_with_terms>(given);
+    reverse_with<Arithmetic::plain>(given);
   }
 
   static constexpr bool homogeneous = requires { requires Model::homogeneous; };

@@ -33,7 +33,6 @@ class StencilStepper final : public Stepper {
   void advance_tangent(Round round, std::vector<Sample>& samples,
                        std::vector<Sample>& tangents) override;
   void set_plain_adjoint(bool plain) override { state_.set_plain_adjoint(plain); }
-  Values largest_terms() const override;
   void start_adjoint() override;
   void reverse(Round round, std::span<const Sample> seeds) override;
   Parity fold(Fields& padded_gradient) override;

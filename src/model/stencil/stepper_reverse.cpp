@@ -3,7 +3,6 @@
 #include "model/stencil/stepper.hpp"
 
 #include "base/two_sum.hpp"
-#include "model/cancellation.hpp"
 
 namespace adhex::model::stencil {
 
@@ -50,24 +49,16 @@ void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
   const bool wide = !state_.has_plain_adjoint();
   const Windows windows(layout_, wavefront, taps_, seams_.data(), wide);
   std::vector<Parities> parities(wavefront.tiles());
-  std::vector<bool> has_terms(round.steps);
-  for (int stage = 0; !wide && stage < round.steps; ++stage)
-    has_terms[stage] = samples_terms(problem_.beats[beat_], round.first_step + stage);
   wavefront.sweep([&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
     Reverse reverse = reverse_at(round.first_step + stage, slot.values, windows, visit);
     reverse.parities = &parities[visit.tile];
     windows.take_seam(visit);
-    kernels_.reverse(reverse, wide               ? Arithmetic::wide
-                              : has_terms[stage] ? Arithmetic::plain_with_terms
-                                                 : Arithmetic::plain);
+    kernels_.reverse(reverse, wide ? Arithmetic::wide : Arithmetic::plain);
     windows.leave_seam(visit);
     const auto [begin, end] = reverse.gather.cells;
     reverse.parities->vector.lanes[0] ^= receivers_.add(
         stage, seeds, {begin, end}, reverse.adjoints[0], wide ? reverse.errors[0] : nullptr);
-    if (wide) return;
-    reverse.parities->vector.lanes[0] ^=
-        receivers_.raise_peaks({begin, end}, reverse.adjoints[0], reverse.errors[0]);
   });
   state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
@@ -94,28 +85,6 @@ Parity StencilStepper::fold(Fields& padded_gradient) {
   }
   accumulators_parity_ ^= of_accumulators;
   return of_gradient;
-}
-
-// The stencil takes the second state's adjoint to the first's. The slower that is, the more its
-// taps cancel.
-Values StencilStepper::largest_terms() const {
-  double norm = 0;
-  for (const double weight : weights_) norm += std::abs(weight);
-  const double* const* peaks = of(Vector::adjoint).fields.data() + info_.states.size();
-  Values largest;
-  for (const double* terms : gradient_errors_) {
-    if (terms == nullptr) continue;
-    double most = 0;
-    cells_.for_each_run(cells_.owned(), [&](const CellRun& run) {
-      const std::ptrdiff_t first = layout_.offset(run.first);
-      for (std::ptrdiff_t at = first; at < first + run.count; ++at) {
-        const double slowness = peaks[0][at] > 0 ? norm * peaks[1][at] / peaks[0][at] : 0;
-        most = std::max(most, terms[at] * (1 + slowness));
-      }
-    });
-    largest.push_back(steps_of_a_term * most);
-  }
-  return largest;
 }
 
 Values StencilStepper::accumulators() const {

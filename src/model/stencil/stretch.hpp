@@ -86,9 +86,7 @@ struct Stretch {
 /// sum, and the gather adds that to the first state's with the taps mirrored.
 ///
 /// An adjoint may be large and slow beside a fast wave, so that a gradient's terms cancel. So each
-/// is two doubles, a value and its rounding error. A plain pass uses the errors' arrays for the
-/// sizes in cancellation.hpp instead: the adjoints' for their peaks, and the gradients' for their
-/// terms.
+/// is two doubles, a value and its rounding error.
 struct Reverse {
   struct Part {
     std::ptrdiff_t start;  ///< The offset at which it is while the window is at its start.
@@ -112,7 +110,7 @@ struct Reverse {
   Parities* parities;  ///< Its tile's.
 };
 
-enum class Arithmetic : std::uint8_t { wide, plain, plain_with_terms };
+enum class Arithmetic : std::uint8_t { wide, plain };
 
 struct Kernels {
   void (*advance)(const Stretch& stretch);
