@@ -155,7 +155,7 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
             if axes
             else []
         )
-        if is_frame and not axes and (numbers := _tables.row_numbers(value)):
+        if is_frame and not axes and (numbers := _metadata.row_numbers(value)):
             axes, levels = _tables.axes_of_table(columns), [numbers]
         if is_frame and not axes and _tables.states_rate(value):
             axes = _tables.axes_of_table(columns)

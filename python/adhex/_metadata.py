@@ -180,6 +180,8 @@ def others_of(value: Any) -> tuple[Axis, ...]:
     if is_pandas(value):
         name = getattr(value, "name", None) if value.ndim == 1 else None
         own = [Axis("name", labels=[name])] if isinstance(name, str) and name else []
+        if not axes_of(value) and (rows := row_numbers(value)):
+            own.append(rows)
         return (*levels_of(value.index, 0), *own)
     return tuple(
         (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
@@ -277,6 +279,14 @@ def fill_of(value: Any) -> tuple[bool, float | None]:
         return _has_named_axes(value) and "source" in getattr(value, "encoding", {}), None
     netcdf = "_Netcdf4Coordinates" in value.attrs or "_NCProperties" in value.file.attrs
     return netcdf, float(value.fillvalue)
+
+
+def row_numbers(table: Any) -> Axis | None:
+    """An index of numbers may tell receivers or a map's rows apart, or show that rows are gone."""
+    index = table.index
+    if index.dtype.kind not in "iuf" or np.array_equal(index, range(len(index))):
+        return None
+    return Axis("", labels=[*map(str, index)], along=0)
 
 
 def skips_rows(index: Any) -> bool:

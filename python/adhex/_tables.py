@@ -93,14 +93,6 @@ def states_rate(frame: Any) -> bool:
     return not _RATES.isdisjoint(attributes_of(frame))
 
 
-def row_numbers(frame: Any) -> Axis | None:
-    """An index of numbers that is no clock may still tell receivers or a map's rows apart."""
-    index = frame.index
-    if index.dtype.kind not in "iuf" or np.array_equal(index, range(len(index))):
-        return None
-    return Axis("", labels=[*map(str, index)], along=0)
-
-
 def _may_be_clock(index: Any) -> bool:
     return (index.name is None and index.dtype.kind == "f") or skips_rows(index)
 

@@ -79,6 +79,7 @@ struct Gaps {
   std::string unsure_row;      ///< Which line of a table may or may not be a row of values.
   bool numbered_rows = false;  ///< Whether a table's first column may number its rows.
   std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
+  std::vector<std::string> unknown_flags;  ///< The columns or coordinates that may be flags.
 };
 
 /// A column of a table, a row of its header or a coordinate, which may name points or traces.
@@ -118,7 +119,7 @@ struct Array {
   std::vector<std::string> headings;  ///< One for each column of a matrix in a table, or none.
   /// For points, the columns beside x, y and z. For a matrix, each row of its header.
   std::vector<NameList> lists;
-  std::string title;  ///< The text above a matrix that has no cell for each column.
+  std::string title;  ///< The lines above a matrix that have no cell for each column.
   std::map<LaterTimes, LaterReading> later;  ///< Where that is not the array itself.
 };
 

@@ -25,6 +25,7 @@ const std::vector<std::string>& doubt_names() {
       "thin-tissue",
       "time-marks",
       "units",
+      "unknown-flags",
       "unreached-tissue",
   };
   // clang-format on

@@ -254,16 +254,17 @@ void keep_ancillary_flags(Metadata& metadata) {
   std::set<std::string> listed;
   for (const std::string& path : entries_of_list(metadata.attributes, "ancillary_variables"))
     listed.insert(path.substr(path.rfind('/') + 1));
-  const auto prepare = [&](StoredAxis& stored) {
+  const auto prepare = [&](StoredAxis& stored, const Numbers& values) {
     const bool is_ancillary = listed.contains(variable_of(stored));
     add_legend(stored);
-    return !is_ancillary || may_head_flags(variable_of(stored));
+    return !is_ancillary || may_head_flags(variable_of(stored)) || are_marks(values);
   };
   for (StoredAxis& other : std::exchange(metadata.others, {})) {
-    if (prepare(other)) metadata.others.push_back(std::move(other));
+    if (prepare(other, other.coordinates)) metadata.others.push_back(std::move(other));
   }
   for (StoredMesh& mesh : std::exchange(metadata.meshes, {})) {
-    if (prepare(mesh.about)) metadata.meshes.push_back(std::move(mesh));
+    const bool is_listed = listed.contains(variable_of(mesh.about));
+    if (prepare(mesh.about, is_listed ? all_values(*make_array(mesh.view)) : Numbers())) metadata.meshes.push_back(std::move(mesh));
   }
 }
 
@@ -401,6 +402,8 @@ Array decoded(Array array, Metadata metadata) {
     if (names_sampling_rate(name) && attribute.numbers.size() == 1 &&
         std::ranges::count(description.scalars, name, &Axis::name) == 0)
       description.scalars.push_back({name, attribute.numbers});
+    if (names_sampling_rate(name) && !attribute.text.empty())
+      array.title += fmt::format("{} = {}\n", name, attribute.text);
   }
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;

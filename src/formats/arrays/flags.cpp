@@ -164,6 +164,21 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
          (std::ranges::any_of(words, is_vague) && words.back() != "quality");
 }
 
+/// Whether it says where a point is, what was found there, or which one it is. A word that is
+/// missing here costs a doubt, and no answer.
+bool describes_points(const std::string& word) {
+  static const Vocabulary words{
+      "scar", "scarred", "fibrosis", "fibrotic", "infarct", "lesion", "ablated", "ablation",
+      "border", "zone", "core", "dense", "endo", "endocardial", "endocardium", "epi", "epicardial",
+      "epicardium", "septum", "septal", "apex", "apical", "base", "basal", "left", "right", "lv",
+      "rv", "la", "ra", "wall", "chamber", "region", "segment", "layer", "side", "paced", "pacing",
+      "stim", "stimulus", "site", "fractionated", "unipolar", "bipolar", "voltage", "catheter",
+      "spline", "ring", "pole", "pin", "channel", "electrode", "receiver", "group", "type", "kind",
+      "beat", "map", "row", "col", "column", "i", "j", "k", "id", "index", "number", "unnamed",
+      "normal", "normals", "nx", "ny", "nz", "fibre", "fiber", "x", "y", "z"};
+  return words.contains(word);
+}
+
 [[noreturn]] void refuse_unclear_flags(const std::string& heading) {
   bad_input(
       R"(its "{}" may mark points that are to be left out; call it "valid" if 1 keeps a point, or )"
@@ -222,6 +237,40 @@ std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCe
         excerpt(heading), excerpt(*remark));
   }
   return std::nullopt;
+}
+
+bool may_be_unknown_flags(const std::string& heading, const FlagCells& cells,
+                          const Words& headings) {
+  Words words = words_of_name(heading);
+  std::erase_if(words, [](const std::string& word) {
+    return word == "is" || word == "in" || word == "has" || is_numeral(word);
+  });
+  // "map" numbers the maps, but "in map" is a verdict.
+  const bool is_verdict = words_of_name(heading).size() > words.size() &&
+                          std::ranges::all_of(words, is_about_the_point);
+  if ((std::ranges::all_of(words, describes_points) && !is_verdict) || cells.all().size() < 2 ||
+      !unit_in_brackets(heading).empty() || may_head_weights(heading) ||
+      is_about_unused_column(heading, headings))
+    return false;
+  const auto is_mark = [](const std::string& cell) {
+    return yes_or_no(cell) || is_unfilled(cell) || cell == "x" || words_of_name(cell).empty() ||
+           cell_value(cell) == -1.0 || cell_value(cell) == 255.0;
+  };
+  if (cells.all().size() <= 4 && std::ranges::all_of(cells.all(), is_mark))
+    return !std::ranges::all_of(cells.all(), is_unfilled);
+  // As in "ok" and "faulty", or "pass" and "fail".
+  const auto judges = [](const std::string& cell) {
+    return words_of_name(cell).size() == 1 && may_head_flags(cell);
+  };
+  const auto is_harmless = [](const std::string& cell) {
+    return is_unfilled(cell) || std::ranges::any_of(words_of_name(cell), keeps_or_drops);
+  };
+  return std::ranges::any_of(cells.all(), judges) && !std::ranges::all_of(cells.all(), is_harmless);
+}
+
+bool are_marks(const std::vector<double>& values) {
+  const auto is_mark = [](double value) { return value == 0 || value == 1 || std::isnan(value); };
+  return !values.empty() && std::ranges::all_of(values, is_mark);
 }
 
 std::optional<bool> flag_keeps(std::string_view cell, FlagSense sense) {

@@ -33,6 +33,14 @@ bool may_head_flags(const std::string& heading);
 std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCells& cells,
                                         const Words& headings = {});
 
+/// For a column that has no sense: whether it tells some points from the others as a flag does,
+/// under a heading that is not known to describe them, as "scar" does.
+bool may_be_unknown_flags(const std::string& heading, const FlagCells& cells,
+                          const Words& headings = {});
+
+/// Whether there are some, and each is 0, 1 or NaN.
+bool are_marks(const std::vector<double>& values);
+
 /// Nothing if the cell does not say.
 std::optional<bool> flag_keeps(std::string_view cell, FlagSense sense);
 

@@ -95,6 +95,7 @@ Array matrix_by_labels(Array matrix) {
   table.description.axes = description.axes;
   table.description.scalars = description.scalars;
   table.description.meshes = description.meshes;
+  table.title = matrix.title;
   return table;
 }
 

@@ -207,6 +207,7 @@ void take_names(const Row& row, const std::vector<std::string>& filled, Array& a
     array.lists.push_back({.names = std::move(cells)});
   } else {
     for (const std::string& cell : filled) array.title += cell + ' ';
+    array.title += '\n';
   }
 }
 

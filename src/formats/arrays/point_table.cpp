@@ -94,6 +94,7 @@ struct SideColumns {
   std::optional<std::size_t> name;
   std::optional<std::size_t> beat;
   std::map<std::size_t, FlagSense> flags;  ///< By column. A point counts if all of them say so.
+  Words unknown_flags;
 };
 
 /// Times of several beats at one place would be fitted as one beat's. Sequential mapping is sound:
@@ -134,7 +135,11 @@ void find_flags(const Words& headings, const std::vector<Row>& rows, const Colum
       const auto time = cell_value(cell_in(row, columns.at(Role::time).place));
       if (!is_missing_time(time.value_or(0)) && !cells.add(cell_in(row, i))) break;
     }
-    if (const auto sense = sense_of_flags(headings[i], cells, headings)) side.flags[i] = *sense;
+    if (const auto sense = sense_of_flags(headings[i], cells, headings)) {
+      side.flags[i] = *sense;
+    } else if (may_be_unknown_flags(headings[i], cells, headings)) {
+      side.unknown_flags.push_back(headings[i]);
+    }
     if (may_head_weights(headings[i]) && cells.all().size() > 1 && !columns.contains(Role::weight))
       refuse_unclear_weights(headings[i]);
   }
@@ -209,6 +214,7 @@ Array read_points(const Table& table, const Header& header) {
   }
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
+  array.gaps.unknown_flags = side.unknown_flags;
   for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
   array.lists = side_lists(header.headings, rows, columns, side);
   array.note = note_on_unused(header.headings, columns, side);

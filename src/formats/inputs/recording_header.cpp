@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <regex>
 #include <utility>
 
 #include "base/error.hpp"
@@ -15,14 +14,12 @@
 #include "formats/arrays/spellings.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/recording_title.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
-
-/// std::regex recurses for each letter, so only so many are searched.
-constexpr std::size_t most_searched_letters = 4096;
 
 bool is_the_interval(double stated, double interval) {
   return std::abs(stated - interval) <= 1e-3 * interval;
@@ -43,31 +40,27 @@ Words headings_with_units(const Array& array) {
   return headings;
 }
 
-/// The pattern's group, with the capitals that a unit has. Empty if it does not match.
-std::string voltage_unit_at(const std::regex& pattern, const std::string& whole) {
-  const std::string text = whole.substr(0, most_searched_letters);
-  std::smatch found;
-  if (!std::regex_search(text, found, pattern)) return {};
-  std::string unit = lowercase(found[1].str());
-  if (unit.ends_with('v')) unit.back() = 'V';
-  return unit;
+std::vector<Sampling> stated_samplings(const Array& array) {
+  std::vector<Sampling> found = samplings_in_title(array);
+  for (const Axis& scalar : array.description.scalars) {
+    if (scalar.coordinates.empty() || !names_sampling_rate(scalar.name)) continue;
+    const double rate = scalar.coordinates.front() * (lowercase(scalar.unit) == "khz" ? 1000 : 1);
+    if (!(rate > 0)) continue;
+    found.push_back({fmt::format("{} = {}", scalar.name, rate), {1000 / rate}, true});
+    if (scalar.unit.empty()) found.back().intervals.push_back(1 / rate);
+  }
+  return found;
 }
 
-std::vector<Axis> stated_rates(const Array& array) {
-  std::vector<Axis> rates = array.description.scalars;
-  std::erase_if(rates, [](const Axis& scalar) {
-    return scalar.coordinates.empty() || !names_sampling_rate(scalar.name);
-  });
-  static const std::regex pattern(
-      R"(\b(?:fs|sfreq|srate|sampled at|sampl(?:e|ing)[ _]?(?:rate|freq|frequency)))"
-      R"([ _(\[]*(k?Hz)?[ )\]:=]*(\d+(?:\.\d+)?(?:e\+?\d+)?)(?![.,]?\d) *(k?Hz)?)",
-      std::regex::icase);
-  const std::string title = array.title.substr(0, most_searched_letters);
-  if (std::smatch found; std::regex_search(title, found, pattern)) {
-    rates.push_back({.coordinates = {parse_number(found[2].str()).value_or(NAN)},
-                     .unit = found[found[3].matched ? 3 : 1]});
+/// A trace that was picked from several keeps its name as a scalar.
+std::vector<NameList> all_names(const Array& array) {
+  std::vector<NameList> lists;
+  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis)
+    std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
+  for (const Axis& scalar : array.description.scalars) {
+    if (!scalar.labels.empty()) lists.push_back({scalar.name, scalar.labels});
   }
-  return rates;
+  return lists;
 }
 
 /// Fractions that label the rows of a table with headings, as a DataFrame's index may.
@@ -136,31 +129,21 @@ void settle_clock(Array& array, std::optional<double> interval) {
   }
 }
 
-std::string voltage_unit_of(const Array& array) {
-  // A bare "V" in a name is a chest lead or the quantity.
-  static const std::string prefixed = "(?:[umn]|\u00b5|\u03bc)v|(?:micro|milli|nano)?volts?";
-  static const std::regex in_name("(?:^|[ _/(\\[])(" + prefixed + ")(?:$|[ _)\\]])",
-                                  std::regex::icase);
-  static const std::regex in_title(
-      "\\b(?:units?|(?:value|amplitude|signal|voltage|potential|data|ecg)s? in)[ :=(\\[]+(" +
-          prefixed + "|v)\\b",
-      std::regex::icase);
+std::string voltage_unit_of(const Array& array, const Reporter& reporter) {
   if (const std::string& stated = array.description.unit; !stated.empty()) {
-    static const std::regex alone("^(" + prefixed + "|v)$", std::regex::icase);
-    const std::string unit = voltage_unit_at(alone, stated);
-    return unit.empty() ? stated : unit;
+    const bool is_one_word = stated.find_first_of(" /*^0123456789") == std::string::npos;
+    const std::string unit = stated == "v" ? "V" : voltage_unit_in(stated);
+    return is_one_word && !unit.empty() ? unit : stated;
   }
   const auto unit_of = [](const std::string& name) {
-    return voltage_unit_at(in_name, replaced(name, "MV", "mitral valve"));
+    return voltage_unit_in(replaced(name, "MV", "mitral valve"));
   };
-  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis) {
-    for (const NameList& list : lists_along(array, axis)) {
-      std::string unit = unit_of(list.names.front());
-      if (!unit.empty() && std::ranges::count(list.names, unit, unit_of) == std::ssize(list.names))
-        return unit;
-    }
+  for (const NameList& list : all_names(array)) {
+    std::string unit = unit_of(list.names.front());
+    if (!unit.empty() && std::ranges::count(list.names, unit, unit_of) == std::ssize(list.names))
+      return unit;
   }
-  return voltage_unit_at(in_title, array.title);
+  return voltage_unit_in_title(array, reporter);
 }
 
 void refuse_unsure_volts(const Array& array) {
@@ -169,35 +152,63 @@ void refuse_unsure_volts(const Array& array) {
     return name.ends_with("_V") || name.ends_with(" V") || name.ends_with("/V");
   };
   const auto is_no_volts = [](double value) { return std::abs(value) > most_volts; };
-  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis) {
-    for (const NameList& list : lists_along(array, axis)) {
-      if (!std::ranges::all_of(list.names, ends_with_v)) continue;
-      if (std::ranges::any_of(all_values(array), is_no_volts)) return;
-      bad_input(R"x(the V of "{}" may be its unit or its quantity; write "(V)" or "(mV)" instead)x",
-                excerpt(list.names.front()));
-    }
+  for (const NameList& list : all_names(array)) {
+    if (!std::ranges::all_of(list.names, ends_with_v)) continue;
+    if (std::ranges::any_of(all_values(array), is_no_volts)) return;
+    bad_input(R"x(the V of "{}" may be its unit or its quantity; write "(V)" or "(mV)" instead)x",
+              excerpt(list.names.front()));
   }
 }
 
-void refuse_other_rate(const Array& array, double interval) {
+void weigh_sampling(const Array& array, double interval, const Reporter& reporter) {
   const auto is_clock = [](const Axis& axis) {
     const std::vector<double>& times = axis.coordinates;
     return is_time_axis(axis.name) && times.size() > 1 &&
            !(axis.unit.empty() && counts_from(times.front(), times));
   };
   if (std::ranges::any_of(array.description.axes, is_clock)) return;
-  for (const Axis& stated : stated_rates(array)) {
-    const double rate = stated.coordinates.front();
-    const std::string unit = lowercase(stated.unit);
-    const bool is_khz = unit == "khz" || (unit.empty() && is_the_interval(1 / rate, interval));
-    const double apart = (is_khz ? 1 : 1000) / rate;
-    if (!(rate > 0) || is_the_interval(apart, interval)) continue;
-    bad_input(
-        "by its sampling rate of {} {} its values are {:.6g} ms apart, and not {:.6g} ms; give "
-        "that "
-        "as time.trace_interval, or remove the rate if it no longer holds",
-        rate, is_khz ? "kHz" : "Hz", apart, interval);
+  const std::vector<Sampling> all = stated_samplings(array);
+  const bool is_settled = std::ranges::any_of(all, &Sampling::sure);
+  for (const Sampling& stated : all) {
+    const auto agrees = [&](double apart) { return is_the_interval(apart, interval); };
+    if (stated.sure != is_settled || std::ranges::any_of(stated.intervals, agrees)) continue;
+    const double apart = stated.intervals.front();
+    if (stated.sure) {
+      bad_input(
+          "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart, and not {:.6g} ms; "
+          R"(give that as time.trace_interval, or remove "{}" if it no longer holds)",
+          1000 / apart, apart, interval, excerpt(stated.text, 80));
+    }
+    return reporter.doubt(
+        {"clock",
+         fmt::format(R"(its title has "{}", so its values may be {:.6g} ms apart, and not {:.6g})",
+                     excerpt(stated.text, 80), apart, interval),
+         fmt::format(R"(Give that as time.trace_interval, or add the title "# fs = {:.6g} Hz")",
+                     1000 / interval)});
   }
+}
+
+void weigh_sample_numbers(const Array& rows, const TimeSpec& time, const Reporter& reporter) {
+  if (rows.description.axes.empty() || rows.view.shape.size() > 2) return;
+  Axis index = rows.description.axes.back();
+  const auto unnamed = std::ranges::find(index.beside, "", &Axis::name);
+  if (index.coordinates.empty() && unnamed != index.beside.end())
+    index = with_numbers_from_labels(*unnamed);
+  const std::vector<double>& numbers = index.coordinates;
+  if (numbers.size() < 2 || !index.unit.empty()) return;
+  if (counts_from(0, numbers) || (!index.name.empty() && counts_from(1, numbers))) return;
+  // They may also be the samples' times in ms or s, or their steps.
+  const double interval = time.trace_interval.value_or(time.dt.value_or(numbers[1]));
+  const std::array steps{interval, interval / 1000, interval / time.dt.value_or(interval)};
+  const auto is_its_step = [&](double step) { return is_the_interval(numbers[1], step); };
+  if (numbers[0] == 0 && !first_uneven(numbers) && std::ranges::any_of(steps, is_its_step)) return;
+  reporter.doubt(
+      {"clock",
+       fmt::format("its samples are numbered {:g}, {:g}, ..., so some may have been dropped, but "
+                   "they are laid one after another from time 0",
+                   numbers[0], numbers[1]),
+       "Keep those rows, with NaN. If it does start at time 0 and has the job's interval, drop its "
+       "index, as with reset_index(drop=True)"});
 }
 
 }  // namespace adhex::formats

@@ -1,7 +1,8 @@
 // What a recording's headings, title and attributes say of its clock and its unit.
 #pragma once
 
-#include "formats/array.hpp"
+#include "formats/inputs/reporter.hpp"
+#include "formats/job_file.hpp"
 
 namespace adhex::formats {
 
@@ -13,16 +14,19 @@ Array with_clock_as_axis(Array array, std::optional<double> interval);
 void settle_clock(Array& array, std::optional<double> interval);
 
 /// Its stated unit. Or else the one that all its names have, as in "V1_uV", or that its title
-/// gives, as in "units: uV". Case does not count, since no heart gives megavolts. Empty if there is
-/// none.
-std::string voltage_unit_of(const Array& array);
+/// gives, as in "units: uV". Empty if there is none.
+std::string voltage_unit_of(const Array& array, const Reporter& reporter);
 
 /// Names that all end as "I_V" does may give the unit or the quantity. They are refused if the
 /// values are small enough for volts.
 void refuse_unsure_volts(const Array& array);
 
-/// Refuses a stated sampling rate whose samples are not `interval` ms apart. An axis of times
-/// holds against it, since an attribute may be from before the values were resampled.
-void refuse_other_rate(const Array& array, double interval);
+/// Refuses a stated sampling whose samples are not `interval` ms apart, and doubts what may be one.
+/// An axis of times holds against it, since it may be from before the values were resampled.
+void weigh_sampling(const Array& array, double interval, const Reporter& reporter);
+
+/// Doubts numbers of samples that are not 0, 1, 2, ..., as pandas leaves them when it drops rows.
+/// `rows` has time as its last axis.
+void weigh_sample_numbers(const Array& rows, const TimeSpec& time, const Reporter& reporter);
 
 }  // namespace adhex::formats

@@ -31,6 +31,7 @@ class ArrayShelf {
     return spec.array() == nullptr ? nullptr : file_.arrays.memo_for(*spec.array());
   }
 
+  const JobFile& file() const { return file_; }
   Reporter reporter_for(const FieldSpec& spec);
   const std::vector<std::string>& notes() const { return notes_; }
   /// Of the arrays that have been asked for.

@@ -1,10 +1,13 @@
 #include "formats/inputs/side_values.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <functional>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
@@ -90,19 +93,27 @@ bool may_hold_flags(const Side& side) {
   return axis_meaning(side.name).empty() && sense_of_flags(side.name, cells);
 }
 
+/// Those beside the `values` that were recorded.
+FlagCells cells_of(const Side& side, const Numbers& values) {
+  const Numbers flags = all_values(side.values);
+  std::set<double> seen;
+  FlagCells cells;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (is_missing_time(values[i])) continue;
+    const bool is_new = seen.insert(std::isnan(flags[i]) ? -HUGE_VAL : flags[i]).second;
+    if (is_new && !cells.add(side.cell(flags[i]))) break;
+  }
+  return cells;
+}
+
 /// Sets to NaN those of `values` that it leaves out. Returns whether there were any.
 bool apply_flags(const Side& side, Numbers& values) {
+  const auto sense = sense_of_flags(side.name, cells_of(side, values));
   Numbers flags = all_values(side.values);
   std::ranges::replace_if(
       flags, [](double flag) { return std::isnan(flag); }, -HUGE_VAL);
   const auto cell_of = [&](double flag) { return side.cell(flag == -HUGE_VAL ? NAN : flag); };
   std::map<double, std::optional<bool>> keeps;
-  FlagCells cells;
-  for (std::size_t i = 0; i < values.size(); ++i) {
-    if (is_missing_time(values[i]) || !keeps.try_emplace(flags[i]).second) continue;
-    if (!cells.add(cell_of(flags[i]))) break;
-  }
-  const auto sense = sense_of_flags(side.name, cells);
   bool any = false;
   for (std::size_t i = 0; sense && i < values.size(); ++i) {
     if (is_missing_time(values[i])) continue;
@@ -213,7 +224,7 @@ bool may_place(const Side& side) {
   if (side.is_text()) return side.is_index && first_out_of_order(side.line->labels);
   if (spatial_axis(side.name) || may_head_flags(side.name) || is_weight(side)) return false;
   if (!side.varies() || side.counts()) return false;
-  if (side.line == nullptr) return true;
+  if (side.line == nullptr) return !are_marks(all_values(side.values));
   const Numbers& numbers = side.line->coordinates;
   // pandas' row numbers start again where tables were put end to end.
   if (side.is_index) return !side.name.empty() || std::ranges::count(numbers, 0.0) < 2;
@@ -267,13 +278,27 @@ void refuse_axes_out_of_order(const Array& field, const std::array<const Side*, 
 
 }  // namespace
 
+void doubt_flags(const Words& headings, const Reporter& reporter) {
+  if (headings.empty()) return;
+  reporter.doubt({"unknown-flags",
+                  fmt::format(R"("{}" may mark what is to be left out, but is not used)",
+                              excerpt(fmt::to_string(fmt::join(headings, R"(", ")")), 200)),
+                  R"(Call it "valid" if 1 keeps a point, or "exclude" if 1 leaves it out)"});
+}
+
 Array without_flagged(Array array) {
   Numbers values;
   bool any = false;
   for (const Side& side : sides_of(array)) {
-    if (!may_hold_flags(side)) continue;
+    const bool is_known = may_hold_flags(side);
+    if (!is_known && (side.is_index || !axis_meaning(side.name).empty())) continue;
     if (values.empty()) values = all_values(array);
-    any |= apply_flags(side, values);
+    const FlagCells cells = cells_of(side, values);
+    if (is_known && sense_of_flags(side.name, cells)) {
+      any |= apply_flags(side, values);
+    } else if (may_be_unknown_flags(side.name, cells)) {
+      array.gaps.unknown_flags.push_back(side.name);
+    }
   }
   if (!any) return array;
   const Shape shape = array.view.shape;

@@ -4,12 +4,17 @@
 
 #include <optional>
 
+#include "formats/inputs/reporter.hpp"
 #include "formats/job_file.hpp"
 
 namespace adhex::formats {
 
 /// With NaN for each recorded value that a flag leaves out.
+/// What only may be one is listed in its gaps.
 Array without_flagged(Array array);
+
+/// Raises "unknown-flags" for those columns or coordinates, if there are any.
+void doubt_flags(const std::vector<std::string>& headings, const Reporter& reporter);
 
 /// For a field that needs all its values.
 void refuse_flagged(const Array& array);

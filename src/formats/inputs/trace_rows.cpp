@@ -14,6 +14,7 @@
 #include "formats/arrays/flags.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/receiver_order.hpp"
+#include "formats/inputs/side_values.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -336,7 +337,7 @@ ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receive
   return with_rows_from(*array, fitting[0], order_along(*array, fitting[0], receivers));
 }
 
-std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers) {
+std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter) {
   Words headings;
   for (const NameList& column : receivers.columns) headings.push_back(column.heading);
   const auto is_of_times = [](const std::string& word) {
@@ -345,6 +346,7 @@ std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers) {
   // In a table of electrodes, the weights are those of its times.
   const bool has_times = std::ranges::any_of(headings, is_of_times);
   std::vector<std::size_t> flagged;
+  Words unknown;
   for (const NameList& column : receivers.columns) {
     if (may_head_weights(column.heading) && !has_times && !is_constant(column)) {
       bad_input("the receivers' column \"{}\" can't weigh their traces; remove it",
@@ -354,6 +356,8 @@ std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers) {
     FlagCells cells;
     for (const std::string& cell : column.names) cells.add(cell);
     const auto sense = sense_of_flags(column.heading, cells, headings);
+    if (!sense && may_be_unknown_flags(column.heading, cells, headings))
+      unknown.push_back(column.heading);
     for (std::size_t i = 0; sense && i < column.names.size(); ++i) {
       const auto keeps = flag_keeps(column.names[i], *sense);
       if (!keeps) {
@@ -363,6 +367,7 @@ std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers) {
       if (!*keeps) flagged.push_back(i);
     }
   }
+  doubt_flags(unknown, reporter);
   return flagged;
 }
 

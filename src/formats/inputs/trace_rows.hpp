@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "formats/array.hpp"
+#include "formats/inputs/reporter.hpp"
 #include "grid/grid.hpp"
 
 namespace adhex::formats {
@@ -25,6 +26,6 @@ ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receive
 
 /// The receivers that a flag in their table leaves out. Refuses weights there, since traces have
 /// none.
-std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers);
+std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter);
 
 }  // namespace adhex::formats

@@ -74,10 +74,16 @@ Array as_recording(Array array, const Use& use, const JobFile& file, const Repor
   const std::string& unit = array.description.unit;
   const bool millivolts =
       use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
-  if (millivolts) array.description.unit = voltage_unit_of(array);
+  if (millivolts) array.description.unit = voltage_unit_of(array, reporter);
   if (millivolts && unit.empty()) refuse_unsure_volts(array);
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
-  if (!unit.empty()) reporter.note("its values in " + unit + " are taken as they stand");
+  if (unit.empty()) return array;
+  const std::string finding = "its values in " + unit + " are taken as they stand";
+  if (millivolts && !voltage_unit_in(unit).empty()) {
+    reporter.doubt({"units", finding, "Convert them to mV"});
+  } else {
+    reporter.note(finding);
+  }
   return array;
 }
 
@@ -99,6 +105,7 @@ void weigh_gaps(const Use& use, const Array& array, const JobFile& file, const R
         "times, and call the columns of points x, y, z and lat",
         gaps.mixed_units);
   }
+  if (use.is_recorded()) doubt_flags(gaps.unknown_flags, reporter);
   if (gaps.numbered_rows && use.kind > Use::positions) {
     reporter.doubt({"table-rows", "its first column may number the rows",
                     "Remove that column, or write its values with decimals"});
@@ -195,16 +202,16 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     array = *reading.points;
   }
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
+  if (use.is_recorded()) array = without_flagged(std::move(array));
   weigh_gaps(use, array, file, reporter);
   if (use.kind == Use::times) {
-    array = as_times(without_flagged(std::move(array)));
+    array = as_times(std::move(array));
     if (auto points = map_as_points(array, grid)) {
       reporter.note("its coordinates are no grid's, so its values are read as electrodes");
       return std::make_shared<Array>(*std::move(points));
     }
     if (!use.weighted) refuse_side_weights(array, "give it as the beat's weights");
   } else if (use.kind == Use::recording) {
-    array = without_flagged(std::move(array));
     refuse_side_weights(array, "write NaN for what is not to count");
   } else if (use.kind != Use::factors) {
     refuse_flagged(array);  // Weights may carry the flags of their map.
@@ -235,7 +242,7 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     case Use::recording:
       weigh_square(array, reporter);
       if (use.unit == "mV") settle_clock(array, interval);  // Signals often have 1 kHz.
-      if (interval) refuse_other_rate(array, *interval);
+      if (interval) weigh_sampling(array, *interval, reporter);
       array = as_recording(std::move(array), use, file, reporter);
       return with_time_last(std::move(array), interval, "time.trace_interval");
     case Use::wavelet:

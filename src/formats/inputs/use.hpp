@@ -31,6 +31,7 @@ struct Use {
   std::optional<LaterTimes> later;  ///< Set for times that are not those of activation.
 
   bool is_field() const { return kind <= factors; }
+  bool is_recorded() const { return kind == times || kind == recording; }
   int components() const { return kind == fibres ? 3 : 1; }
   auto operator<=>(const Use&) const = default;
 };

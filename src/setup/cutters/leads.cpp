@@ -171,8 +171,8 @@ void LeadCutter::keep_used_electrodes(const SignalsSpec& spec, ArrayShelf& shelf
   }
 }
 
-std::vector<std::size_t> LeadCutter::flagged() const {
-  const std::vector<std::size_t> listed = flagged_receivers(electrodes_);
+std::vector<std::size_t> LeadCutter::flagged(const Reporter& reporter) const {
+  const std::vector<std::size_t> listed = flagged_receivers(electrodes_, reporter);
   const std::set<std::size_t> bad(listed.begin(), listed.end());
   const auto is_bad = [&](const model::Lead::Part& part) { return bad.contains(part.electrode); };
   std::vector<std::size_t> leads;

@@ -16,7 +16,7 @@ class LeadCutter {
   /// The leads, as the receivers of a recording.
   const ListedReceivers& listed() const { return listed_; }
   /// The leads with an electrode that a flag in the table of positions leaves out.
-  std::vector<std::size_t> flagged() const;
+  std::vector<std::size_t> flagged(const Reporter& reporter) const;
 
   /// Cuts the lead fields.
   void cut(const Block& block) const;

@@ -7,7 +7,9 @@ namespace adhex::setup {
 SignalCutter::SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
                            const LeadCutter& leads)
     : beat_(beat), rows_(Waveforms::read(spec, shelf, leads.listed(), Waveforms::of_leads)) {
-  if (is_recording()) rows_.blank(blaming("signals.positions", [&] { return leads.flagged(); }));
+  if (!is_recording()) return;
+  const Reporter reporter = shelf.reporter_for(spec);
+  rows_.blank(blaming("signals.positions", [&] { return leads.flagged(reporter); }));
 }
 
 void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {

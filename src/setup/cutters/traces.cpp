@@ -61,8 +61,9 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
 TraceCutter::TraceCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
                          const ListedReceivers& receivers)
     : beat_(beat), rows_(Waveforms::read(spec, shelf, receivers, Waveforms::of_receivers)) {
-  if (is_recording())
-    rows_.blank(blaming(rows_.name, [&] { return flagged_receivers(receivers); }));
+  if (!is_recording()) return;
+  const Reporter reporter = shelf.reporter_for(spec);
+  rows_.blank(blaming(rows_.name, [&] { return flagged_receivers(receivers, reporter); }));
 }
 
 void TraceCutter::lay_on_steps(const model::Problem& problem, std::optional<double> interval,

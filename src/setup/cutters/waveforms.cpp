@@ -5,6 +5,7 @@
 
 #include "formats/blame.hpp"
 #include "formats/inputs/lead_signs.hpp"
+#include "formats/inputs/recording_header.hpp"
 #include "formats/limits.hpp"
 
 namespace adhex::setup {
@@ -49,6 +50,10 @@ Waveforms Waveforms::read(const FieldSpec& spec, ArrayShelf& shelf, const Listed
   const std::string matched = found.name + (has_leads ? ", whose receivers are the leads" : "");
   const ArrayPtr array =
       blaming(matched, [&] { return table ? rows_of_receivers(table, listed) : table; });
+  if (array && use_of(spec, shelf.file()).kind == Use::recording) {
+    const Reporter reporter = shelf.reporter_for(spec);
+    blaming(found.name, [&] { weigh_sample_numbers(*array, shelf.file().time, reporter); });
+  }
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", found.name);
   const auto wanted = fmt::format(
       "a row or a column for each of the {} {}s, and no other, not even of times unless it is "

@@ -1,0 +1,179 @@
+#include "formats/inputs/recording_title.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <regex>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "formats/arrays/elements.hpp"
+#include "formats/arrays/spellings.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+/// In lower case, with "u" for micro. Underscores, tabs and quotes become spaces.
+std::string plain(std::string_view given) {
+  constexpr std::size_t most_letters = 4096;  // std::regex recurses for each one.
+  std::string text = lowercase(given.substr(0, most_letters));
+  std::ranges::replace_if(
+      text, [](char c) { return c == '_' || c == '\t' || c == '"' || c == '\''; }, ' ');
+  return replaced(replaced(text, "\u00b5", "u"), "\u03bc", "u");
+}
+
+/// A title that happens to have a cell for each column is among the array's lists.
+Words lines_above(const Array& array, std::size_t widest_list) {
+  constexpr std::size_t most_lines = 10'000;
+  Words lines;
+  for (const NameList& row : array.lists) {
+    if (row.names.size() <= widest_list)
+      lines.push_back(plain(fmt::to_string(fmt::join(row.names, " "))));
+  }
+  std::istringstream title(array.title);
+  for (std::string line; lines.size() < most_lines && std::getline(title, line);)
+    lines.push_back(plain(trimmed(line)));
+  return lines;
+}
+
+auto matches(const std::string& text, const std::regex& pattern) {
+  return std::ranges::subrange(std::sregex_iterator(text.begin(), text.end(), pattern),
+                               std::sregex_iterator());
+}
+
+/// The ms between samples that `value` stands for, if `unit` is one of time or of frequency.
+std::optional<double> interval_of(double value, std::string unit) {
+  static const std::regex per_second("[sf]ps|(sa|s|samples?|frames?) ?(/|per) ?s(ec|econd)?");
+  if (unit.empty()) return std::nullopt;
+  if (unit == "hz" || std::regex_match(unit, per_second)) unit = "Hz";
+  if (unit == "khz") unit = "kHz";
+  if (const auto to_khz = find_unit_change(unit, "kHz")) return 1 / (*to_khz)(value);
+  if (const auto to_ms = find_unit_change(unit, "ms")) return (*to_ms)(value);
+  return std::nullopt;
+}
+
+/// `label` is the text before the number, and `unit` what follows it, as in "ms" "/sample".
+std::optional<Sampling> as_sampling(const std::string& label, double value, const std::string& unit,
+                                    const std::string& per) {
+  constexpr double longest_interval = 10;  // ms. No heart is sampled more rarely.
+  static const std::regex of_sampling(
+      R"((\b(fs|sfreq|srate|sampled (at|every)|(sampl(e|ing)|frame) ?(rate|freq\w*|interval|period)))"
+      R"(|^\W*interval)\W*((in )?(k?hz|[mu]?s(ec)?)\W*)?$)");
+  static const std::regex of_any_rate(
+      R"((rate|freq\w*|interval|period|step|\bdt|sampling|sample ?base)\W*$)");
+  static const std::regex of_something_else(
+      R"(((filter|pass|cut.?off|band(width)?|notch|\b(low|high|[lh]pf?)|filtered at|pulse|width|)"
+      R"(stim\w*|duration|delay|offset|heart|pacing)s?(\W+(at|of|rate|freq\w*|k?hz|ms))*\W*)"
+      R"(|^ ?(-|to) ?)$)");
+  Sampling found{.sure = std::regex_search(label, of_sampling) || per.ends_with("sample")};
+  const Words words = words_of_name(label);
+  for (const std::string& given : {unit + per, unit, words.empty() ? "" : words.back()}) {
+    const auto interval = interval_of(value, given);
+    if (interval && found.intervals.empty()) found.intervals = {*interval};
+  }
+  if (found.intervals.empty() && (found.sure || std::regex_search(label, of_any_rate))) {
+    static const std::regex of_time(R"((interval|period|step|dt|every)\W*$)");
+    found.intervals = std::regex_search(label, of_time) ? std::vector{value, 1000 * value}
+                                                        : std::vector{1000 / value, 1 / value};
+  }
+  if (found.intervals.empty() || !(value > 0)) return std::nullopt;
+  const bool may_be =
+      found.intervals.front() <= longest_interval && !std::regex_search(label, of_something_else);
+  return found.sure || may_be ? std::optional(found) : std::nullopt;
+}
+
+const std::regex& voltage_units() {
+  // Its groups are the figure that it may follow, and the unit.
+  static const std::regex pattern(R"((?:\b(\d[\d.]*) ?|\b)([umn]?v|(?:micro|milli|nano)?volts?)\b)");
+  return pattern;
+}
+
+std::string with_capital(std::string unit) {
+  if (unit.ends_with('v')) unit.back() = 'V';
+  return unit;
+}
+
+}  // namespace
+
+std::vector<Sampling> samplings_in_title(const Array& array) {
+  static const std::regex figure(
+      R"(((?:\d+(?:[.,]\d+)?|\.\d+)(?:e[-+]?\d+)?)[ (\[]*([a-z]*)( ?(?:/|per) ?[a-z]+)?)");
+  // Wider rows head the columns, which may be times.
+  constexpr std::size_t widest_title = 4;
+  std::vector<Sampling> found;
+  std::string above;
+  for (const std::string& line : lines_above(array, widest_title)) {
+    std::size_t from = 0;
+    for (const std::smatch& match : matches(line, figure)) {
+      const std::string label =
+          match.position() == 0 ? above : line.substr(from, match.position() - from);
+      const double value = parse_number(replaced(match[1], ",", ".")).value_or(NAN);
+      // A word that is no unit belongs to the next label.
+      from = match.position(2) + (interval_of(1, match[2]) ? match.length(2) : 0);
+      if (auto sampling = as_sampling(label, value, match[2], match[3])) {
+        sampling->text = label.substr(label.size() - std::min<std::size_t>(label.size(), 30));
+        sampling->text = trimmed(sampling->text + match.str());
+        found.push_back(*std::move(sampling));
+      }
+    }
+    above = line.substr(from) + ' ';
+  }
+  return found;
+}
+
+std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) {
+  static const std::regex states_it(
+      R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
+  static const std::regex states_a_prefixed_one(
+      R"(^\W*((value|amplitude|signal|voltage|potential|data|ecg)s?\W+)?[a-z]{2,}\W*$)");
+  static const std::regex scales_counts(R"(gain|resolution|(/|per) ?(lsb|bit|count|digit))");
+  std::string stated;
+  std::string mentioned;  // The line with a unit that would change the values.
+  std::string scale;      // The line with one that may be that of a converter's counts.
+  for (const std::string& line : lines_above(array, SIZE_MAX)) {
+    bool is_stated = false;
+    for (const std::smatch& match : matches(line, voltage_units())) {
+      const std::string unit = with_capital(match[2]);
+      const std::string label = match.prefix();
+      const double factor = in_unit(1, unit, "mV");
+      is_stated = !match[1].matched &&
+                  ((is_stated && words_of_name(label).empty()) ||
+                   std::regex_search(label, states_it) ||
+                   (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
+      if (is_stated && !stated.empty() && in_unit(1, stated, "mV") != factor)
+        bad_input("its title gives the units {} and {}; give all traces one", stated, unit);
+      if (is_stated) stated = unit;
+      const bool is_unit = unit != "V" || label.ends_with('(') || label.ends_with('[');
+      if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
+      if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
+        scale = line;
+    }
+  }
+  const auto is_fraction = [](double value) { return value > std::floor(value); };
+  if (stated.empty() && !mentioned.empty()) {
+    reporter.doubt({"units",
+                    fmt::format(R"(its values are taken as mV, but "{}" may give another unit)",
+                                excerpt(mentioned, 80)),
+                    R"(State the unit in a title such as "# units: uV")"});
+  } else if (!scale.empty() && (stated.empty() || std::regex_search(scale, scales_counts)) &&
+             std::ranges::none_of(all_values(array), is_fraction)) {
+    reporter.doubt({"units",
+                    fmt::format(R"(its values are whole numbers, which "{}" may scale)",
+                                excerpt(scale, 80)),
+                    R"(Convert them to mV, or give their unit after the file's name, as ":unit=uV")"});
+  }
+  return stated;
+}
+
+std::string voltage_unit_in(const std::string& name) {
+  const std::string text = plain(name);
+  for (const std::smatch& match : matches(text, voltage_units())) {
+    if (match[2] != "v") return with_capital(match[2]);
+  }
+  return {};
+}
+
+}  // namespace adhex::formats

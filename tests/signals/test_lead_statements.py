@@ -1,0 +1,166 @@
+"""What a recording states is used, or is a doubt. No wording makes it pass unheeded."""
+
+import adhex
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from lead_jobs import NAMES, POSITIONS, TWELVE, sheet
+
+
+@pytest.fixture(scope="module")
+def run():
+    with adhex.Cluster(nodes=1) as cluster:
+        yield cluster.run
+
+
+@pytest.fixture(scope="module")
+def ecg(run):
+    return pd.DataFrame(run(sheet()).signals().T, columns=TWELVE)
+
+
+@pytest.fixture
+def titled(tmp_path):
+    def job(title, table, **options):
+        text = title + "\n" + table.to_csv(index=False, **{"sep": "\t"} | options)
+        (tmp_path / "ecg.txt").write_text(text, "utf-8")
+        leads = {"leads": list(table)} if table.shape[1] < len(TWELVE) else {}
+        return sheet(signals=leads, observed_signals=tmp_path / "ecg.txt")
+
+    return job
+
+
+def doubts(job, name):
+    """The tests accept every doubt, which makes it a note."""
+    return any(f"(accepted: {name})" in note for note in job.check()["notes"])
+
+
+@pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"], ["V1"]])
+@pytest.mark.parametrize(
+    "form",
+    [
+        "Interval=\t{s} s",
+        "{ms} msec/sample",
+        "Sampling interval (ms): {ms}",
+        '# {{"sampling rate": {hz}}}',
+        "SamplePeriod = {ms}000 \u00b5s",
+        "a long remark\n" * 400 + "frame_rate is unknown; fs={hz}",
+    ],
+    ids=range(6),
+)
+def test_a_stated_sampling_must_be_the_jobs(ecg, titled, form, leads):
+    assert not doubts(titled(form.format(s=0.001, ms=1, hz=1000), ecg[leads]), "clock")
+    with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
+        titled(form.format(s=0.002, ms=2, hz=500), ecg[leads]).check()
+
+
+@pytest.mark.parametrize(
+    "form", ["# {hz} Hz", "filtered ECG, {hz} samples/s", "dt = {ms}", "Abtastung {ms} ms"]
+)
+def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
+    assert not doubts(titled(form.format(ms=1, hz=1000), ecg), "clock")
+    assert doubts(titled(form.format(ms=2, hz=500), ecg), "clock")
+    assert not doubts(titled(form.format(ms=2, hz=500) + "\n# fs = 1 kHz", ecg), "clock")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Filter: 0.05-150 Hz, notch 50 Hz",
+        "0.05 Hz to 150 Hz; low-pass at 250 Hz",
+        "Paced at 2 Hz, BCL 500 ms, pulse width 2 ms",
+        "Patient 12, 2024-05-12 9:05, heart rate 120, QT interval 400 ms, 10 s",
+        "25 mm/s, 10 mm/mV, lead V 1, noise 5 uV",
+    ],
+)
+def test_other_figures_are_no_doubt(run, ecg, titled, title):
+    result = run(titled(title, ecg))
+    assert result.loss == 0
+    assert "accepted" not in str(result.info["notes"])
+
+
+def test_an_attribute_may_give_the_rate_as_text(ecg):
+    recorded = ecg.copy()
+    recorded.attrs["fs"] = "500 Hz"
+    with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
+        sheet(observed_signals=recorded).check()
+
+
+@pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"]])
+@pytest.mark.parametrize(
+    "title", ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS", "microvolts"]
+)
+def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
+    job = titled(title, 1000 * ecg[leads])
+    assert run(job).loss < 1e-30
+    assert not doubts(job, "units")
+
+
+def test_a_unit_that_is_not_understood_is_a_doubt(ecg, titled):
+    for title in "Alle Werte in \u00b5V", "Surface leads [V] of a rabbit":
+        assert doubts(titled(title, ecg), "units")
+        assert not doubts(titled(title + "\nunits: mV", ecg), "units")
+    for title in "Resolution: 4.88 uV", "Raw ECG to MV (gain) = 0.003", "Range: 5mv":
+        assert doubts(titled(title, (1000 * ecg).round()), "units")
+        assert not doubts(titled(title, ecg), "units")
+    assert doubts(sheet(observed_signals=ecg.add_suffix(" (10 uV)")), "units")
+    with pytest.raises(adhex.BadInputError, match="the units mV and uV"):
+        titled("UnitName=" + "\tmV\tuV" * 6, ecg).check()
+
+
+def test_dropped_rows_are_a_doubt(ecg):
+    def jobs(table):
+        yield sheet(observed_signals=table)
+        yield sheet(observed_signals=table.set_axis(range(12), axis=1))
+        yield sheet(signals={"leads": ["V1"]}, observed_signals=table["V1"])
+        yield sheet(receivers=[[1, 1, 0], [2, 2, 0]], observed_traces=table[["V1", "V2"]])
+
+    long = pd.concat([ecg] * 20, ignore_index=True)
+    for table in long.iloc[1:], long.iloc[4:], long.iloc[::2]:
+        assert all(doubts(job, "clock") for job in jobs(table))
+    # The last has the number of each sample's step.
+    for table in long.iloc[4:].reset_index(drop=True), long.iloc[:14], long.iloc[::20]:
+        assert not any(doubts(job, "clock") for job in jobs(table))
+    assert not doubts(sheet(observed_signals=long.iloc[4:24].assign(time=range(20))), "clock")
+
+
+POINTS = pd.DataFrame({"x": [1, 2, 3, 4.5], "y": 2.5, "z": 0, "lat": [2.1, 3.2, 4.3, 5.4]})
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells", "is_doubted"),
+    [
+        *((word, (0, 1), True) for word in ["faulty", "approved", "in_window", "Fehler", "in map"]),
+        ("saturated", (False, True), True),
+        ("wrong", ("", "x"), True),
+        ("review", ("ok", "faulty"), True),
+        ("result", ("pass", "fail"), True),
+        *((word, (0, 1), False) for word in ["scar", "is_scar", "border zone", "Region"]),
+        ("faulty", (0, 0), False),
+        ("force", (1, 12.5), False),
+        ("mode", ("uni", "bi"), False),
+    ],
+)
+def test_marks_under_an_unknown_heading_are_a_doubt(ecg, heading, cells, is_doubted):
+    def marks(count):
+        return np.resize(cells, count)
+
+    points = POINTS.assign(**{heading: marks(4)})
+    electrodes = pd.DataFrame(POSITIONS, columns=list("xyz")).assign(name=NAMES)
+    times = xr.DataArray(np.ones((24, 20)), {heading: ("x", marks(24))}, ["x", "y"])
+    leads = xr.DataArray(ecg, {"lead": TWELVE, heading: ("lead", marks(12))}, ["sample", "lead"])
+    for job in [
+        sheet(observed=points),
+        sheet(observed_apd=points.rename(columns={"lat": "apd"})),
+        sheet(observed=times),
+        sheet(observed_signals=leads),
+        sheet(receivers=points.drop(columns="lat"), observed_traces=np.ones((4, 15))),
+        sheet(signals={"positions": electrodes.assign(**{heading: marks(9)})}, observed_signals=ecg),
+    ]:
+        assert doubts(job, "unknown-flags") == is_doubted
+
+
+def test_so_are_those_among_ancillary_variables():
+    marks = {"faulty": (("x", "y"), np.eye(24, 20))}
+    times = xr.DataArray(np.ones((24, 20)), marks, ["x", "y"])
+    assert doubts(sheet(observed=times.assign_attrs(ancillary_variables="faulty")), "unknown-flags")
