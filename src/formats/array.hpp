@@ -80,6 +80,9 @@ struct Gaps {
   bool numbered_rows = false;  ///< Whether a table's first column may number its rows.
   std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
   std::vector<std::string> unknown_flags;  ///< The columns or coordinates that may be flags.
+  std::string out_of_range;  ///< How many values its valid range excludes, beside its marks.
+  bool stale_range = false;  ///< Whether those go on from the others, as no marks or outliers do.
+  bool shuffled_receivers = false;  ///< Whether nothing ties traces to receivers that were sorted.
 };
 
 /// A column of a table, a row of its header or a coordinate, which may name points or traces.
@@ -96,6 +99,7 @@ enum class LaterTimes : std::uint8_t { repolarisation, durations };
 struct LaterReading {
   ArrayPtr points;
   std::string fault;
+  std::string at_other_level;  ///< Their heading, if it has a percentage but 90, as "APD50" has.
 };
 
 struct Array {

@@ -27,6 +27,7 @@ const std::vector<std::string>& doubt_names() {
       "units",
       "unknown-flags",
       "unreached-tissue",
+      "valid-range",
   };
   // clang-format on
   return names;

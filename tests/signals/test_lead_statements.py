@@ -44,7 +44,7 @@ def doubts(job, name):
         "Sampling interval (ms): {ms}",
         '# {{"sampling rate": {hz}}}',
         "SamplePeriod = {ms}000 \u00b5s",
-        "a long remark\n" * 400 + "frame_rate is unknown; fs={hz}",
+        "a-long-remark\n" * 400 + "frame_rate is unknown; fs={hz}",
     ],
     ids=range(6),
 )
@@ -86,14 +86,19 @@ def test_an_attribute_may_give_the_rate_as_text(ecg):
         sheet(observed_signals=recorded).check()
 
 
-@pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"]])
+@pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"], ["V1"]])
 @pytest.mark.parametrize(
     "title", ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS", "microvolts"]
 )
 def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
+    plain = run(titled("", ecg[leads])).loss
     job = titled(title, 1000 * ecg[leads])
-    assert run(job).loss < 1e-30
+    assert run(job).loss == pytest.approx(plain)
     assert not doubts(job, "units")
+
+
+def test_a_chest_lead_under_a_title_is_no_unit(run, ecg, titled):
+    assert run(titled("Rabbit", ecg[["V1"]])).loss == run(titled("", ecg[["V1"]])).loss
 
 
 def test_a_unit_that_is_not_understood_is_a_doubt(ecg, titled):
@@ -164,3 +169,78 @@ def test_so_are_those_among_ancillary_variables():
     marks = {"faulty": (("x", "y"), np.eye(24, 20))}
     times = xr.DataArray(np.ones((24, 20)), marks, ["x", "y"])
     assert doubts(sheet(observed=times.assign_attrs(ancillary_variables="faulty")), "unknown-flags")
+
+
+def test_a_range_that_cuts_through_the_values_is_a_doubt(ecg):
+    times = xr.DataArray(np.linspace(1, 14, 480).reshape(24, 20), dims=["x", "y"])
+    points = xr.DataArray(POINTS.assign(lat=[-1, -2, -3, 5]), dims=["point", "column"])
+    leads = xr.DataArray(ecg, dims=["sample", "lead"])
+    for key, cut in ("observed", times - 3), ("observed", points), ("observed_signals", leads):
+        assert doubts(sheet(**{key: cut.assign_attrs(valid_min=min(0, float(cut.quantile(0.3))))}), "valid-range")
+    for outside in -1, 500 + times:
+        job = sheet(observed=times.where(times > 2, outside).assign_attrs(valid_range=[0, 100]))
+        assert not doubts(job, "valid-range")
+        assert "excludes 37 of its values" in str(job.check()["notes"])
+
+
+def test_receivers_that_were_sorted_without_their_traces_are_a_doubt():
+    receivers = POINTS.drop(columns="lat").iloc[[2, 0, 3, 1]]
+    traces = pd.DataFrame(np.linspace(0, 1, 60).reshape(15, 4))
+    for places, recorded, is_doubted in [
+        (receivers, traces, True),
+        (receivers, traces.to_numpy(), True),
+        (receivers, traces.set_axis(["ch1", "ch2", "ch3", "ch4"], axis=1), True),
+        (receivers, traces[receivers.index], False),
+        (receivers, traces.T.loc[receivers.index], False),
+        (receivers.assign(name=list("cadb")), traces.set_axis(list("abcd"), axis=1), False),
+        (receivers.reset_index(drop=True), traces, False),
+        (receivers.set_axis([0, 2, 3, 7]), traces.to_numpy(), False),
+    ]:
+        assert doubts(sheet(receivers=places, observed_traces=recorded), "orientation") == is_doubted
+
+
+@pytest.mark.parametrize("form", ["{} (uV)", "{}_uV"])
+def test_a_lead_that_was_picked_keeps_its_unit(run, ecg, form, tmp_path):
+    table = (1000 * ecg).rename(columns=form.format)
+    array = xr.DataArray(table, dims=["sample", "channel"])
+    plain = run(sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"])).loss
+    for picked in table[form.format("V1")], array.sel(channel=form.format("V1")):
+        result = run(sheet(signals={"leads": ["V1"]}, observed_signals=picked))
+        result.save(folder := tmp_path / type(picked).__name__)
+        assert result.loss == run(folder / "job.json").loss == pytest.approx(plain)
+
+
+def test_durations_at_another_level_need_their_threshold():
+    def job(heading, key="observed_apd"):
+        return sheet(**{key: POINTS.assign(**{heading: 11.5})})
+
+    for other in job("APD50"), job("apd_80 (ms)"), job("RT70", "observed_repolarisation"):
+        assert "90% of repolarisation (accepted: units)" in str(other.check()["notes"])
+        assert not doubts(other.replace(model={"repolarisation_threshold": 0.4}), "units")
+    assert not any(doubts(job(heading), "units") for heading in ["APD90", "APD", "APD_1"])
+
+
+@pytest.mark.parametrize("heading", ["ARI_uni", "MAPD90", "mean APD80", "uniARI"])
+def test_a_duration_is_no_apd_beside_one(heading):
+    table = POINTS.assign(Duration=11.5, VARIANCE=2.5, **{"APD valid": 1})
+    sheet(observed_apd=table).check()
+    with pytest.raises(adhex.BadInputError, match=f'columns "Duration" and "{heading}"'):
+        sheet(observed_apd=table.assign(**{heading: 12.5})).check()
+
+
+def test_exports_of_recorders_are_read(run, ecg, titled):
+    timed = ecg.assign(time=np.arange(15))
+    quoted = ",".join(f"'{name}'" for name in [*TWELVE, "Elapsed time"])
+    for title, table in [
+        (quoted + "\n" + "'mV'," * 12 + "'ms'", timed),
+        (",".join([*TWELVE, "TIME (MS)"]), timed),
+        ("".join(f"Channel #: {i}\nLow: .5Hz\nHigh: 100Hz\n" for i in range(90)) + "[Data]", ecg),
+    ]:
+        assert run(titled(title, table, sep=",", header=False)).loss == 0
+
+
+def test_a_refusal_names_its_true_cause(ecg):
+    with pytest.raises(adhex.BadInputError, match="do not match"):
+        sheet(observed_signals=ecg.rename(columns=lambda x: f"{x}({110 + TWELVE.index(x)})")).check()
+    with pytest.raises(adhex.BadInputError, match="none may be missing"):
+        sheet(observed_signals=ecg.assign(**{"time (ms)": [0, np.nan, *range(2, 15)]})).check()

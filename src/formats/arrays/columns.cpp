@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
-
 #include <regex>
+#include <utility>
+
 #include "base/error.hpp"
+#include "formats/arrays/flags.hpp"
 #include "formats/arrays/spellings.hpp"
 #include "formats/text.hpp"
 
@@ -123,11 +125,15 @@ std::string as_heading_of_time(LaterTimes times, const std::string& heading) {
                             "time");
 }
 
+bool mentions_durations(const std::string& heading) {
+  static const std::regex word("[Aa][Pp][Dd]|(^|[^A-Z])ARI($|[^A-Z])|(^|[^A-Za-z])[Aa]ri($|[^a-z])");
+  return std::regex_search(heading, word);
+}
+
 /// Whether it names either kind of later times, though perhaps among other words.
 bool mentions_later_times(const std::string& heading) {
-  static const std::regex word(R"((^|[^a-z])((apd|ari|rt)($|[^a-z])|repol|recovery))",
-                               std::regex::icase);
-  return std::regex_search(heading, word);
+  static const std::regex word(R"((^|[^a-z])(rt($|[^a-z])|repol|recovery))", std::regex::icase);
+  return mentions_durations(heading) || std::regex_search(heading, word);
 }
 
 }  // namespace
@@ -165,6 +171,8 @@ std::optional<std::vector<std::string>> headings_for(LaterTimes times,
   int found = 0;
   std::string of_activation;
   std::string unclear;
+  std::string general;   // "Duration" may as well be an electrogram's.
+  std::string specific;  // One that is not understood, but mentions an APD or an ARI.
   for (std::string& heading : headings) {
     if (heading.size() > longest_heading) continue;
     if (role_of_heading(heading) == Role::time) {
@@ -174,8 +182,18 @@ std::optional<std::vector<std::string>> headings_for(LaterTimes times,
       continue;
     }
     if (mentions_later_times(heading)) unclear = heading;
-    heading = as_heading_of_time(times, heading);
-    if (role_of_heading(heading) == Role::time) ++found;
+    const std::string given = std::exchange(heading, as_heading_of_time(times, heading));
+    if (role_of_heading(heading) == Role::time) {
+      ++found;
+      if (lowercase(given).starts_with("duration")) general = given;
+    } else if (mentions_durations(given) && !may_head_flags(given)) {
+      specific = given;
+    }
+  }
+  if (!general.empty() && !specific.empty()) {
+    bad_input(R"(it has the columns "{}" and "{}"; call the one that is meant "apd", and remove )"
+              "the other",
+              excerpt(general), excerpt(specific));
   }
   if (found > 1) bad_input("its header has {} columns of {}; remove all but one", found, wanted);
   if (found == 1) return headings;
@@ -258,7 +276,7 @@ std::string in_brackets(const std::string& given) {
 
 std::string unit_in_brackets(const std::string& heading) {
   const std::string unit = in_brackets(heading);
-  return is_unit(unit) && unit != "1" ? unit : "";
+  return is_unit(unit) && !parse_number(unit) ? unit : "";
 }
 
 }  // namespace adhex::formats

@@ -106,6 +106,31 @@ void refuse_unclear_range(const ArrayView& view, const Metadata& metadata, const
   });
 }
 
+/// xarray keeps a range through arithmetic, which then cuts through the values.
+void weigh_range(const Validity& valid, Array& array) {
+  constexpr std::size_t most_marks = 2;
+  double least = INFINITY;
+  double most = -INFINITY;
+  std::uint64_t count = 0;
+  std::set<double> nearest;  // How far the nearest excluded values lie beyond the range.
+  for_each_stored(array.view, [&](double stored) {
+    const double value = valid.unwrapped(stored);
+    if (valid.is_mark(stored) || is_missing_time(value)) return;
+    if (const double beyond = std::max(valid.least - value, value - valid.most); beyond > 0) {
+      ++count;
+      nearest.insert(beyond);
+      if (nearest.size() > most_marks + 1) nearest.erase(*nearest.rbegin());
+    } else {
+      least = std::min(least, value);
+      most = std::max(most, value);
+    }
+  });
+  if (count == 0) return;
+  array.gaps.out_of_range =
+      fmt::format("its valid_range, valid_min or valid_max excludes {} of its values", count);
+  array.gaps.stale_range = nearest.size() > most_marks && *nearest.rbegin() <= most - least;
+}
+
 Array with_validity(Array array, const Metadata& metadata) {
   const Attributes& attributes = metadata.attributes;
   const bool floats = metadata.kind == 'f';
@@ -131,6 +156,7 @@ Array with_validity(Array array, const Metadata& metadata) {
   refuse_unclear_range(array.view, metadata, valid, range);
   const bool limited = std::isfinite(valid.least) || std::isfinite(valid.most);
   if (valid.marks.empty() && valid.wrap == 0 && !limited) return array;
+  if (limited) weigh_range(valid, array);
   return converted(std::move(array), valid);
 }
 

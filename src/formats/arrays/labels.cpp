@@ -124,7 +124,13 @@ std::vector<TableColumn> columns_of_points(const Array& array) {
 }
 
 Array by_labels(Array array) {
-  if (is_matrix(array)) return matrix_by_labels(array);
+  if (is_matrix(array)) {
+    return in_each_reading(matrix_by_labels(array), [&](Array table) {
+      table.gaps.out_of_range = array.gaps.out_of_range;
+      table.gaps.stale_range = array.gaps.stale_range;
+      return table;
+    });
+  }
   for (std::size_t axis = 0; axis < array.description.axes.size(); ++axis) {
     if (auto ordered = in_order_of_components(array, axis)) return *std::move(ordered);
   }

@@ -194,6 +194,12 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
   }
 }
 
+bool names_other_level(const std::string& heading) {
+  return std::ranges::any_of(words_of_name(heading), [](const std::string& word) {
+    return word.size() == 2 && is_numeral(word) && word != "90";
+  });
+}
+
 Array read_points(const Table& table, const Header& header) {
   const Columns columns = point_columns(header.headings);
   if (columns.empty()) bad_input("line {} has an unknown unit", table[header.first_row - 1].line);
@@ -235,6 +241,8 @@ std::optional<Array> points_in(const Table& table) {
       Header other = *found;
       other.headings = *headings;
       array.later[times].points = std::make_shared<Array>(read_points(table, other));
+      const std::string& heading = found->headings[point_columns(*headings).at(Role::time).place];
+      if (names_other_level(heading)) array.later[times].at_other_level = heading;
     } catch (const Failure& failure) {
       array.later[times].fault = failure.what();
     }

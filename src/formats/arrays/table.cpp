@@ -139,6 +139,8 @@ struct Collector {
     collector.add(trimmed(cell));
   }
   void add(std::string_view cell) {
+    if (cell.size() > 2 && cell.front() == '\'' && cell.back() == '\'')
+      cell = trimmed(cell.substr(1, cell.size() - 2));
     if (table.spaced() && cell.empty()) return;
     if (table.spaced() && cells == 0 && cell == "#") {
       hash = cell;

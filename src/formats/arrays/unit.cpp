@@ -64,6 +64,7 @@ std::optional<Unit> simple_unit(const std::string& text) {
 std::optional<Unit> parse_unit(std::string_view given) {
   if (given.size() > 100) return std::nullopt;
   std::string text(trimmed(given));
+  if (text.size() == 2 && text[0] == 'V') return std::nullopt;  // "V2" is a chest lead.
   for (const auto& [from, to] : {std::pair{"\xc2\xb5", "u"},
                                  {"\xce\xbc", "u"},
                                  {"\xce\xa9", "Ohm"},

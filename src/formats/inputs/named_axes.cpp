@@ -32,7 +32,9 @@ double tidied(double value) {
 
 Ticks ticks_of(const Axis& axis, const std::string& unit) {
   return blaming("its axis " + excerpt(axis.name), [&] {
-    const UnitChange change = unit_change(axis.unit, unit);
+    const auto in_capitals = find_unit_change(lowercase(axis.unit), unit);
+    const UnitChange change =
+        in_capitals && unit == "ms" ? *in_capitals : unit_change(axis.unit, unit);
     const std::vector<double>& places = axis.coordinates;
     const double gaps = std::max(static_cast<double>(places.size()) - 1, 1.0);
     const double step = (places.back() - places.front()) / gaps;

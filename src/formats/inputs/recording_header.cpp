@@ -109,7 +109,13 @@ Array with_clock_as_axis(Array array, std::optional<double> interval) {
   Array timed = with_column_as_clock(array);
   // Beside a clock that has no gap, empty rows are no time that passed.
   if (!has_time_axis(timed) && array.trimmed) timed = with_column_as_clock(*array.trimmed);
-  if (!has_time_axis(timed)) return array;
+  if (!has_time_axis(timed)) {
+    const auto clock = std::ranges::find(array.headings, "time", axis_meaning);
+    if (clock == array.headings.end() || array.gaps.mixed_units.empty() ||
+        headings_with_units(array).empty())
+      return array;
+    bad_input(R"(its times under "{}" must rise evenly, and none may be missing)", excerpt(*clock));
+  }
   if (!array.description.unit.empty()) timed.description.unit = array.description.unit;
   timed.gaps.cut_off = array.gaps.cut_off;
   settle_clock(timed, interval);

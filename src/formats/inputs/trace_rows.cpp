@@ -263,10 +263,21 @@ void refuse_shuffled_times(const Array& array, std::size_t axis) {
   }
 }
 
-ArrayPtr with_rows_from(const Array& array, std::size_t axis,
-                        const std::optional<TraceOrder>& order) {
+/// Whether pandas' row numbers show that the receivers were sorted, and the traces lack them.
+bool are_shuffled_alone(const ListedReceivers& receivers, const std::vector<NameList>& traces) {
+  return std::ranges::any_of(receivers.columns, [&](const NameList& list) {
+    return list.heading.empty() && holds_numbers(list) && first_out_of_order(list.names) &&
+           std::ranges::count(traces, list.names, &NameList::names) == 0;
+  });
+}
+
+ArrayPtr with_rows_from(const Array& array, std::size_t axis, const ListedReceivers& receivers) {
+  const std::optional<TraceOrder> order = order_along(array, axis, receivers);
   refuse_shuffled_times(array, 1 - axis);
   Array ordered = order && !std::ranges::is_sorted(*order) ? picked(array, axis, *order) : array;
+  const auto is_place = [](const Axis* one) { return spatial_axis(one->name).has_value(); };
+  ordered.gaps.shuffled_receivers = !order && std::ranges::none_of(coordinates_along(array, axis), is_place) &&
+                                    are_shuffled_alone(receivers, lists_along(array, axis));
   return axis == 0 ? std::make_shared<Array>(std::move(ordered)) : transposed(std::move(ordered));
 }
 
@@ -274,8 +285,7 @@ ArrayPtr with_rows_from(const Array& array, std::size_t axis,
 ArrayPtr rows_of_square(const Array& array, const ListedReceivers& receivers) {
   for (const std::size_t axis : {1, 0}) {
     if (!has_names_along(array, axis)) continue;
-    if (const auto order = order_along(array, axis, receivers))
-      return with_rows_from(array, axis, order);
+    if (order_along(array, axis, receivers)) return with_rows_from(array, axis, receivers);
   }
   if (has_names_along(array, 0) || has_names_along(array, 1)) {
     bad_input(
@@ -283,7 +293,7 @@ ArrayPtr rows_of_square(const Array& array, const ListedReceivers& receivers) {
         "column \"name\" with these headings, or remove the header");
   }
   order_along(array, 1, receivers);  // Numbers there must not speak against the order either.
-  return with_rows_from(array, 0, order_along(array, 0, receivers));
+  return with_rows_from(array, 0, receivers);
 }
 
 }  // namespace
@@ -334,7 +344,16 @@ ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receive
   }
   if (shape.size() != 2 || fitting.empty() || array->electrodes) return array;
   if (fitting.size() == 2 && shape[0] > 1) return rows_of_square(*array, receivers);
-  return with_rows_from(*array, fitting[0], order_along(*array, fitting[0], receivers));
+  return with_rows_from(*array, fitting[0], receivers);
+}
+
+void weigh_order(const Array& rows, const Reporter& reporter) {
+  if (!rows.gaps.shuffled_receivers) return;
+  reporter.doubt({"orientation",
+                  "by their row numbers the receivers have been sorted, so its traces may be in "
+                  "their present order, as is assumed, or in the former",
+                  "Give both the same names, or drop the receivers' row numbers, as with "
+                  "reset_index(drop=True)"});
 }
 
 std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter) {

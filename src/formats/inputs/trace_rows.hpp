@@ -24,6 +24,9 @@ bool has_names_along(const Array& array, std::size_t axis);
 /// With a row for each receiver, in their order. An array of another shape is left as it is.
 ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receivers);
 
+/// Doubts those rows of a recording if they may be in an order that the receivers once had.
+void weigh_order(const Array& rows, const Reporter& reporter);
+
 /// The receivers that a flag in their table leaves out. Refuses weights there, since traces have
 /// none.
 std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter);

@@ -14,6 +14,8 @@
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
+#include "formats/job/sections.hpp"
+#include "formats/text.hpp"
 #include "model/equation.hpp"
 
 namespace adhex::formats {
@@ -106,6 +108,12 @@ void weigh_gaps(const Use& use, const Array& array, const JobFile& file, const R
         gaps.mixed_units);
   }
   if (use.is_recorded()) doubt_flags(gaps.unknown_flags, reporter);
+  if (gaps.stale_range && use.kind != Use::labels) {
+    reporter.doubt({"valid-range", gaps.out_of_range + ", which go on from the others",
+                    "Remove that attribute if it is from before the values were changed"});
+  } else if (!gaps.out_of_range.empty()) {
+    reporter.note(gaps.out_of_range);
+  }
   if (gaps.numbered_rows && use.kind > Use::positions) {
     reporter.doubt({"table-rows", "its first column may number the rows",
                     "Remove that column, or write its values with decimals"});
@@ -130,6 +138,22 @@ void weigh_square(const Array& array, const Reporter& reporter) {
                               "or a column",
                               to_string(shape)),
                   "Head its columns with the receivers' names, or name its axis \"time\""});
+}
+
+/// A column that was picked from a table, as "A (uV)", keeps its heading as a scalar.
+void take_unit_of_name(Description& description) {
+  for (const Axis& scalar : description.scalars) {
+    if (description.unit.empty() && !scalar.labels.empty())
+      description.unit = unit_in_brackets(scalar.labels.front());
+  }
+}
+
+void weigh_level(const std::string& heading, const JobFile& file, const Reporter& reporter) {
+  if (heading.empty() || *file.repolarisation_threshold.number() != default_repolarisation_threshold(file)) return;
+  reporter.doubt({"units",
+                  fmt::format(R"(its "{}" would be compared with about 90% of repolarisation)",
+                              excerpt(heading)),
+                  "Give the voltage at which it was measured as model.repolarisation_threshold"});
 }
 
 /// Only the unit of a voltage in mV is known.
@@ -200,7 +224,9 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     const LaterReading reading = array.later.at(*use.later);
     if (!reading.points) bad_input("{}", reading.fault);
     array = *reading.points;
+    weigh_level(reading.at_other_level, file, reporter);
   }
+  take_unit_of_name(array.description);
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
   if (use.is_recorded()) array = without_flagged(std::move(array));
   weigh_gaps(use, array, file, reporter);

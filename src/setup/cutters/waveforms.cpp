@@ -52,7 +52,10 @@ Waveforms Waveforms::read(const FieldSpec& spec, ArrayShelf& shelf, const Listed
       blaming(matched, [&] { return table ? rows_of_receivers(table, listed) : table; });
   if (array && use_of(spec, shelf.file()).kind == Use::recording) {
     const Reporter reporter = shelf.reporter_for(spec);
-    blaming(found.name, [&] { weigh_sample_numbers(*array, shelf.file().time, reporter); });
+    blaming(found.name, [&] {
+      weigh_sample_numbers(*array, shelf.file().time, reporter);
+      weigh_order(*array, reporter);
+    });
   }
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", found.name);
   const auto wanted = fmt::format(
