@@ -280,6 +280,7 @@ struct JobFile {
   std::vector<std::string> differentiate;
   std::vector<std::string> differentiated_states;  ///< In the model's order.
   FieldSpec repolarisation_threshold;              ///< A number.
+  bool gives_repolarisation_threshold = false;
   std::vector<BeatSpec> beats;
   std::optional<SignalsSpec> signals;
   FitSpec fit;

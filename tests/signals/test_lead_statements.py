@@ -88,7 +88,8 @@ def test_an_attribute_may_give_the_rate_as_text(ecg):
 
 @pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"], ["V1"]])
 @pytest.mark.parametrize(
-    "title", ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS", "microvolts"]
+    "title",
+    ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS", "microvolts"],
 )
 def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
     plain = run(titled("", ecg[leads])).loss
@@ -160,7 +161,9 @@ def test_marks_under_an_unknown_heading_are_a_doubt(ecg, heading, cells, is_doub
         sheet(observed=times),
         sheet(observed_signals=leads),
         sheet(receivers=points.drop(columns="lat"), observed_traces=np.ones((4, 15))),
-        sheet(signals={"positions": electrodes.assign(**{heading: marks(9)})}, observed_signals=ecg),
+        sheet(
+            signals={"positions": electrodes.assign(**{heading: marks(9)})}, observed_signals=ecg
+        ),
     ]:
         assert doubts(job, "unknown-flags") == is_doubted
 
@@ -176,7 +179,10 @@ def test_a_range_that_cuts_through_the_values_is_a_doubt(ecg):
     points = xr.DataArray(POINTS.assign(lat=[-1, -2, -3, 5]), dims=["point", "column"])
     leads = xr.DataArray(ecg, dims=["sample", "lead"])
     for key, cut in ("observed", times - 3), ("observed", points), ("observed_signals", leads):
-        assert doubts(sheet(**{key: cut.assign_attrs(valid_min=min(0, float(cut.quantile(0.3))))}), "valid-range")
+        assert doubts(
+            sheet(**{key: cut.assign_attrs(valid_min=min(0, float(cut.quantile(0.3))))}),
+            "valid-range",
+        )
     for outside in -1, 500 + times:
         job = sheet(observed=times.where(times > 2, outside).assign_attrs(valid_range=[0, 100]))
         assert not doubts(job, "valid-range")
@@ -196,7 +202,9 @@ def test_receivers_that_were_sorted_without_their_traces_are_a_doubt():
         (receivers.reset_index(drop=True), traces, False),
         (receivers.set_axis([0, 2, 3, 7]), traces.to_numpy(), False),
     ]:
-        assert doubts(sheet(receivers=places, observed_traces=recorded), "orientation") == is_doubted
+        assert (
+            doubts(sheet(receivers=places, observed_traces=recorded), "orientation") == is_doubted
+        )
 
 
 @pytest.mark.parametrize("form", ["{} (uV)", "{}_uV"])
@@ -241,6 +249,8 @@ def test_exports_of_recorders_are_read(run, ecg, titled):
 
 def test_a_refusal_names_its_true_cause(ecg):
     with pytest.raises(adhex.BadInputError, match="do not match"):
-        sheet(observed_signals=ecg.rename(columns=lambda x: f"{x}({110 + TWELVE.index(x)})")).check()
+        sheet(
+            observed_signals=ecg.rename(columns=lambda x: f"{x}({110 + TWELVE.index(x)})")
+        ).check()
     with pytest.raises(adhex.BadInputError, match="none may be missing"):
         sheet(observed_signals=ecg.assign(**{"time (ms)": [0, np.nan, *range(2, 15)]})).check()

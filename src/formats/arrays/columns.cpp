@@ -126,7 +126,8 @@ std::string as_heading_of_time(LaterTimes times, const std::string& heading) {
 }
 
 bool mentions_durations(const std::string& heading) {
-  static const std::regex word("[Aa][Pp][Dd]|(^|[^A-Z])ARI($|[^A-Z])|(^|[^A-Za-z])[Aa]ri($|[^a-z])");
+  static const std::regex word(
+      "[Aa][Pp][Dd]|(^|[^A-Z])ARI($|[^A-Z])|(^|[^A-Za-z])[Aa]ri($|[^a-z])");
   return std::regex_search(heading, word);
 }
 

@@ -290,7 +290,8 @@ void keep_ancillary_flags(Metadata& metadata) {
   }
   for (StoredMesh& mesh : std::exchange(metadata.meshes, {})) {
     const bool is_listed = listed.contains(variable_of(mesh.about));
-    if (prepare(mesh.about, is_listed ? all_values(*make_array(mesh.view)) : Numbers())) metadata.meshes.push_back(std::move(mesh));
+    if (prepare(mesh.about, is_listed ? all_values(*make_array(mesh.view)) : Numbers()))
+      metadata.meshes.push_back(std::move(mesh));
   }
 }
 

@@ -168,14 +168,19 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
 /// missing here costs a doubt, and no answer.
 bool describes_points(const std::string& word) {
   static const Vocabulary words{
-      "scar", "scarred", "fibrosis", "fibrotic", "infarct", "lesion", "ablated", "ablation",
-      "border", "zone", "core", "dense", "endo", "endocardial", "endocardium", "epi", "epicardial",
-      "epicardium", "septum", "septal", "apex", "apical", "base", "basal", "left", "right", "lv",
-      "rv", "la", "ra", "wall", "chamber", "region", "segment", "layer", "side", "paced", "pacing",
-      "stim", "stimulus", "site", "fractionated", "unipolar", "bipolar", "voltage", "catheter",
-      "spline", "ring", "pole", "pin", "channel", "electrode", "receiver", "group", "type", "kind",
-      "beat", "map", "row", "col", "column", "i", "j", "k", "id", "index", "number", "unnamed",
-      "normal", "normals", "nx", "ny", "nz", "fibre", "fiber", "x", "y", "z"};
+      "scar",     "scarred",     "fibrosis",    "fibrotic",  "infarct",    "lesion",
+      "ablated",  "ablation",    "border",      "zone",      "core",       "dense",
+      "endo",     "endocardial", "endocardium", "epi",       "epicardial", "epicardium",
+      "septum",   "septal",      "apex",        "apical",    "base",       "basal",
+      "left",     "right",       "lv",          "rv",        "la",         "ra",
+      "wall",     "chamber",     "region",      "segment",   "layer",      "side",
+      "paced",    "pacing",      "stim",        "stimulus",  "site",       "fractionated",
+      "unipolar", "bipolar",     "voltage",     "catheter",  "spline",     "ring",
+      "pole",     "pin",         "channel",     "electrode", "receiver",   "group",
+      "type",     "kind",        "beat",        "map",       "row",        "col",
+      "column",   "i",           "j",           "k",         "id",         "index",
+      "number",   "unnamed",     "normal",      "normals",   "nx",         "ny",
+      "nz",       "fibre",       "fiber",       "x",         "y",          "z"};
   return words.contains(word);
 }
 

@@ -72,7 +72,7 @@ char choose_delimiter(std::string_view text) {
   struct Lines {
     std::size_t marked = 0;
     std::size_t with_two_numbers = 0;
-    std::size_t with_three = 0;
+    std::size_t with_three = 0;  ///< Or with only two, of which neither is the other's decimals.
   };
   std::array<Lines, marks.size()> lines{};
   std::size_t filled = 0;
@@ -89,7 +89,9 @@ char choose_delimiter(std::string_view text) {
       const std::size_t numbers =
           numbers_between(line.substr(0, digit + bytes_tried), marks.substr(i, 1));
       lines[i].with_two_numbers += numbers >= 2;
-      lines[i].with_three += numbers >= 3;
+      const bool is_pair = numbers == 2 && i > 0 && line.size() < bytes_tried &&
+                           std::ranges::count(line, marks[i]) == 1 && !cell_value(trimmed(line));
+      lines[i].with_three += numbers >= 3 || is_pair;
     }
   });
   std::size_t usual = 0;

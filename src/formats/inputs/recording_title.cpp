@@ -87,7 +87,8 @@ std::optional<Sampling> as_sampling(const std::string& label, double value, cons
 
 const std::regex& voltage_units() {
   // Its groups are the figure that it may follow, and the unit.
-  static const std::regex pattern(R"((?:\b(\d[\d.]*) ?|\b)([umn]?v|(?:micro|milli|nano)?volts?)\b)");
+  static const std::regex pattern(
+      R"((?:\b(\d[\d.]*) ?|\b)([umn]?v|(?:micro|milli|nano)?volts?)\b)");
   return pattern;
 }
 
@@ -139,10 +140,10 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       const std::string unit = with_capital(match[2]);
       const std::string label = match.prefix();
       const double factor = in_unit(1, unit, "mV");
-      is_stated = !match[1].matched &&
-                  ((is_stated && words_of_name(label).empty()) ||
-                   std::regex_search(label, states_it) ||
-                   (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
+      is_stated =
+          !match[1].matched &&
+          ((is_stated && words_of_name(label).empty()) || std::regex_search(label, states_it) ||
+           (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
       if (is_stated && !stated.empty() && in_unit(1, stated, "mV") != factor)
         bad_input("its title gives the units {} and {}; give all traces one", stated, unit);
       if (is_stated) stated = unit;
@@ -160,10 +161,10 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
                     R"(State the unit in a title such as "# units: uV")"});
   } else if (!scale.empty() && (stated.empty() || std::regex_search(scale, scales_counts)) &&
              std::ranges::none_of(all_values(array), is_fraction)) {
-    reporter.doubt({"units",
-                    fmt::format(R"(its values are whole numbers, which "{}" may scale)",
-                                excerpt(scale, 80)),
-                    R"(Convert them to mV, or give their unit after the file's name, as ":unit=uV")"});
+    reporter.doubt(
+        {"units",
+         fmt::format(R"(its values are whole numbers, which "{}" may scale)", excerpt(scale, 80)),
+         R"(Convert them to mV, or give their unit after the file's name, as ":unit=uV")"});
   }
   return stated;
 }

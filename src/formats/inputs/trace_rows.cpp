@@ -276,8 +276,9 @@ ArrayPtr with_rows_from(const Array& array, std::size_t axis, const ListedReceiv
   refuse_shuffled_times(array, 1 - axis);
   Array ordered = order && !std::ranges::is_sorted(*order) ? picked(array, axis, *order) : array;
   const auto is_place = [](const Axis* one) { return spatial_axis(one->name).has_value(); };
-  ordered.gaps.shuffled_receivers = !order && std::ranges::none_of(coordinates_along(array, axis), is_place) &&
-                                    are_shuffled_alone(receivers, lists_along(array, axis));
+  ordered.gaps.shuffled_receivers =
+      !order && std::ranges::none_of(coordinates_along(array, axis), is_place) &&
+      are_shuffled_alone(receivers, lists_along(array, axis));
   return axis == 0 ? std::make_shared<Array>(std::move(ordered)) : transposed(std::move(ordered));
 }
 
@@ -356,7 +357,8 @@ void weigh_order(const Array& rows, const Reporter& reporter) {
                   "reset_index(drop=True)"});
 }
 
-std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter) {
+std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers,
+                                           const Reporter& reporter) {
   Words headings;
   for (const NameList& column : receivers.columns) headings.push_back(column.heading);
   const auto is_of_times = [](const std::string& word) {

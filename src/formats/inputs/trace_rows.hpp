@@ -29,6 +29,7 @@ void weigh_order(const Array& rows, const Reporter& reporter);
 
 /// The receivers that a flag in their table leaves out. Refuses weights there, since traces have
 /// none.
-std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers, const Reporter& reporter);
+std::vector<std::size_t> flagged_receivers(const ListedReceivers& receivers,
+                                           const Reporter& reporter);
 
 }  // namespace adhex::formats

@@ -14,7 +14,6 @@
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
-#include "formats/job/sections.hpp"
 #include "formats/text.hpp"
 #include "model/equation.hpp"
 
@@ -149,7 +148,7 @@ void take_unit_of_name(Description& description) {
 }
 
 void weigh_level(const std::string& heading, const JobFile& file, const Reporter& reporter) {
-  if (heading.empty() || *file.repolarisation_threshold.number() != default_repolarisation_threshold(file)) return;
+  if (heading.empty() || file.gives_repolarisation_threshold) return;
   reporter.doubt({"units",
                   fmt::format(R"(its "{}" would be compared with about 90% of repolarisation)",
                               excerpt(heading)),

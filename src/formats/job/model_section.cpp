@@ -86,10 +86,6 @@ Names differentiated(const Entry& list, const Names& varying, const Names& state
 
 }  // namespace
 
-double default_repolarisation_threshold(const JobFile& job) {
-  return model::find_equation(job.model)->info().is_in_millivolts() ? -70 : 0.1;
-}
-
 void check_repolarisation_threshold(const JobFile& job) {
   const FieldSpec& own = job.repolarisation_threshold;
   const double threshold = *job.parameters.at("threshold").number();
@@ -143,9 +139,10 @@ void read_model(const Section& root, JobFile& job) {
     job.wall_reach = reach.between(0, longest_reach);
   }
   const Entry level = in_either(model, tissue, of_repolarisation);
+  job.gives_repolarisation_threshold = static_cast<bool>(level);
   job.repolarisation_threshold =
       level ? FieldSpec{level.key(), level.number()}
-            : FieldSpec{model[of_repolarisation].key(), default_repolarisation_threshold(job)};
+            : FieldSpec{model[of_repolarisation].key(), equation.is_in_millivolts() ? -70 : 0.1};
   job.differentiate = differentiated(root["differentiate"], varying_parameters(job), states);
   // A plug-in's parameter keeps its name, if that is also an initial state's.
   std::ranges::copy_if(states, std::back_inserter(job.differentiated_states),

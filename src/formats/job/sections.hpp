@@ -23,8 +23,6 @@ std::pair<double, bool> read_gain(const Entry& gain, JobKind kind);
 
 /// Refuses one that is not below the threshold of activation.
 void check_repolarisation_threshold(const JobFile& job);
-/// It is at about 90% of repolarisation.
-double default_repolarisation_threshold(const JobFile& job);
 /// Of a cardiac model. Any other has none that a job may give.
 Names state_names(const JobFile& job);
 /// The parameters of the job's equation that may be fields.
