@@ -70,7 +70,7 @@ def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
         "0.05 Hz to 150 Hz; low-pass at 250 Hz",
         "Paced at 2 Hz, BCL 500 ms, pulse width 2 ms",
         "Patient 12, 2024-05-12 9:05, heart rate 120, QT interval 400 ms, 10 s",
-        "25 mm/s, 10 mm/mV, lead V 1, noise 5 uV",
+        "25 mm/s, 10 mm/mV, lead V 1, noise 5 uV, CS 1 CS 2",
     ],
 )
 def test_other_figures_are_no_doubt(run, ecg, titled, title):
@@ -183,8 +183,8 @@ def test_a_range_that_cuts_through_the_values_is_a_doubt(ecg):
             sheet(**{key: cut.assign_attrs(valid_min=min(0, float(cut.quantile(0.3))))}),
             "valid-range",
         )
-    for outside in -1, 500 + times:
-        job = sheet(observed=times.where(times > 2, outside).assign_attrs(valid_range=[0, 100]))
+    for outside in -1, 500 + times, 15 + times:
+        job = sheet(observed=times.where(times > 2, outside).assign_attrs(valid_range=[0, 15]))
         assert not doubts(job, "valid-range")
         assert "excludes 37 of its values" in str(job.check()["notes"])
 

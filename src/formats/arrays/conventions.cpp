@@ -112,15 +112,17 @@ void weigh_range(const Validity& valid, Array& array) {
   double least = INFINITY;
   double most = -INFINITY;
   std::uint64_t count = 0;
-  std::set<double> nearest;  // How far the nearest excluded values lie beyond the range.
+  double kept = 0;
+  std::map<double, double> nearest;  // Excluded values, by how far they lie beyond the range.
   for_each_stored(array.view, [&](double stored) {
     const double value = valid.unwrapped(stored);
     if (valid.is_mark(stored) || is_missing_time(value)) return;
     if (const double beyond = std::max(valid.least - value, value - valid.most); beyond > 0) {
       ++count;
-      nearest.insert(beyond);
-      if (nearest.size() > most_marks + 1) nearest.erase(*nearest.rbegin());
+      nearest.emplace(beyond, value);
+      if (nearest.size() > most_marks + 1) nearest.erase(nearest.rbegin()->first);
     } else {
+      ++kept;
       least = std::min(least, value);
       most = std::max(most, value);
     }
@@ -128,7 +130,13 @@ void weigh_range(const Validity& valid, Array& array) {
   if (count == 0) return;
   array.gaps.out_of_range =
       fmt::format("its valid_range, valid_min or valid_max excludes {} of its values", count);
-  array.gaps.stale_range = nearest.size() > most_marks && *nearest.rbegin() <= most - least;
+  const auto [first, value] = *nearest.begin();
+  const double last = nearest.rbegin()->first;
+  const double span = most - least;
+  if (nearest.size() <= most_marks || last > span) return;
+  // Outliers stand apart by more than chance or rounding parts neighbouring values.
+  const double gap = std::max(least - value, value - most);
+  array.gaps.stale_range = gap <= std::max({span / 50, 10 * span / kept, 3 * (last - first)});
 }
 
 Array with_validity(Array array, const Metadata& metadata) {

@@ -47,7 +47,7 @@ auto matches(const std::string& text, const std::regex& pattern) {
 /// The ms between samples that `value` stands for, if `unit` is one of time or of frequency.
 std::optional<double> interval_of(double value, std::string unit) {
   static const std::regex per_second("[sf]ps|(sa|s|samples?|frames?) ?(/|per) ?s(ec|econd)?");
-  if (unit.empty()) return std::nullopt;
+  if (unit.empty() || unit == "cs") return std::nullopt;  // That is the coronary sinus.
   if (unit == "hz" || std::regex_match(unit, per_second)) unit = "Hz";
   if (unit == "khz") unit = "kHz";
   if (const auto to_khz = find_unit_change(unit, "kHz")) return 1 / (*to_khz)(value);

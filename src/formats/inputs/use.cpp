@@ -4,12 +4,14 @@
 #include <cmath>
 #include <map>
 
+#include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/options.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/recording_header.hpp"
+#include "formats/inputs/recording_title.hpp"
 #include "formats/inputs/sample_marks.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
