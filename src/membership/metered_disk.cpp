@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/copy.hpp"
+
 namespace adhex::membership {
 namespace {
 
@@ -21,9 +23,21 @@ bool exceeds(Duration stalled, double limit, double bytes) {
 
 }  // namespace
 
+/// It is named as the input of hash 0, which never exists.
+std::string MeteredDisk::test_file() { return store::FileName().text(); }
+
 void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Written done) {
-  if (writes_hang()) return host_.after({}, [done] { done("writes hang"); });
-  if (is_stuck(name)) return host_.after({}, [done] { done(file_hangs); });
+  if (writes_hang() && name != test_file()) return host_.after({}, [done] { done("writes hang"); });
+  if (writes_.is_stuck(name)) return host_.after({}, [done] { done(file_hangs); });
+  if (reads_.is_stuck(name)) {
+    // Each further test might hold another thread for good.
+    if (name == test_file()) return host_.after({}, [done] { done(file_hangs); });
+    host_.disk().abandon_reads(name);
+    done = [this, name, done](const std::optional<std::string>& error) {
+      if (!error) reads_.note_replaced(name);
+      done(error);
+    };
+  }
   double bytes = bytes_per_write;
   for (const Bytes& part : parts) bytes += static_cast<double>(part.size());
   host_.disk().write(name, std::move(parts),
@@ -32,7 +46,9 @@ void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Writt
 
 void MeteredDisk::sync(const std::string& folder, Written done) {
   const bool first = busy_seconds_ == 0;
+  ++syncs_;
   host_.disk().sync(folder, time_write(bytes_per_write, [this, first, done](auto error) {
+                      --syncs_;
                       if (first && !is_writing())
                         busy_seconds_ = written_ = 0;  // It says nothing of the speed.
                       done(std::move(error));
@@ -65,18 +81,30 @@ void MeteredDisk::list(const std::string& folder, std::function<void(Listing)> d
 }
 
 void MeteredDisk::read(const std::string& name, std::function<void(Contents)> done) {
-  if (reads_hang() || is_stuck(name)) return host_.after({}, [done] { done({}); });
+  if (refuses_to_read(name)) return host_.after({}, [done] { done({}); });
   account();
-  readers_[++reads_begun_] = std::move(done);
-  const auto ended = [this, number = reads_begun_](Contents contents) {
+  ++reads_begun_;
+  if (name != test_file()) readers_[reads_begun_] = std::exchange(done, {});
+  const auto ended = [this, number = reads_begun_, tester = std::move(done)](Contents contents) {
     account();
     ++reads_ended_;
     reads_stalled_ = {};
     last_read_failed_ = !contents.bytes && !contents.missing;
     if (contents.bytes) largest_file_ = std::max<double>(largest_file_, contents.bytes->size());
+    if (tester) return tester(std::move(contents));
     if (const auto reader = readers_.extract(number)) reader.mapped()(std::move(contents));
   };
   host_.disk().read(name, lifetime_.bind(reads_.watch(name, ended)));
+}
+
+bool MeteredDisk::refuses_to_read(const std::string& name) const {
+  return is_stuck(name) || (reads_hang() && name != test_file());
+}
+
+/// A folder that is never synced is no single file's trouble.
+bool MeteredDisk::needs_test() const {
+  return syncs_ == 0 &&
+         (reads_are_late() || exceeds(writes_stalled_, seconds_until_late, largest_file_));
 }
 
 bool MeteredDisk::writes_hang() const {

@@ -12,12 +12,15 @@ class MeteredDisk final : public Disk {
   using Written = std::function<void(std::optional<std::string>)>;
   explicit MeteredDisk(Host& host) : host_(host) {}
 
-  /// While writes hang, or this file does, it fails at once.
+  /// The one file that is tried even while the disk hangs, since it can show that it does not.
+  static std::string test_file();
+
+  /// While writes hang, or this file's does, it fails at once. It replaces a file whose read hangs.
   void write(const std::string& name, std::vector<Bytes> parts, Written done) override;
   /// It fails once reads hang, or this file does.
   void read(const std::string& name, std::function<void(Contents)> done) override;
   void evict(const std::string& name) override {
-    if (!reads_hang() && !is_stuck(name)) host_.disk().evict(name);
+    if (!refuses_to_read(name)) host_.disk().evict(name);
   }
   void remove(const std::string& name) override { host_.disk().remove(name); }
   void sync(const std::string& folder, Written done) override;
@@ -40,6 +43,8 @@ class MeteredDisk final : public Disk {
   Duration backlog() const { return backlog_; }
   bool is_writing() const { return unwritten_ > 0; }
   bool reads_are_late() const;
+  /// Whether only work on another file can tell if one file hangs, or the whole disk.
+  bool needs_test() const;
   bool hangs() const { return writes_hang() || reads_hang() || listing_hangs(); }
   /// That of the last write, if it failed.
   const std::optional<std::string>& error() const { return error_; }
@@ -52,6 +57,7 @@ class MeteredDisk final : public Disk {
   bool is_stuck(const std::string& name) const {
     return reads_.is_stuck(name) || writes_.is_stuck(name);
   }
+  bool refuses_to_read(const std::string& name) const;
   bool writes_hang() const;
   bool reads_hang() const;
   bool listing_hangs() const;
@@ -72,9 +78,10 @@ class MeteredDisk final : public Disk {
   Duration writes_stalled_{};
   Duration reads_stalled_{};
   std::optional<Duration> listing_stalled_;
+  int syncs_ = 0;  ///< Under way.
   std::uint64_t reads_begun_ = 0;
   std::uint64_t reads_ended_ = 0;
-  std::map<std::uint64_t, std::function<void(Contents)>> readers_;  ///< Not yet answered.
+  std::map<std::uint64_t, std::function<void(Contents)>> readers_;  ///< That a hang fails.
   Stragglers<Contents> reads_;
   Stragglers<std::optional<std::string>> writes_;
   Lifetime lifetime_;

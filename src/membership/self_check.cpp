@@ -1,15 +1,12 @@
 #include "membership/self_check.hpp"
 
-#include "store/copy.hpp"
-
 namespace adhex::membership {
 namespace {
 
 /// A save may fill a small disk until the one before it is freed.
 constexpr int times_until_full = 4;
 
-/// It is named as the input of hash 0, which never exists.
-std::string test_file() { return store::FileName().text(); }
+constexpr auto test_file = MeteredDisk::test_file;
 
 }  // namespace
 
@@ -31,6 +28,7 @@ std::optional<Defect> SelfCheck::check_disk() {
   };
   times_full_ =
       joiner_.offer().capacity.free_disk == 0 ? std::min(times_full_ + 1, times_until_full) : 0;
+  if (disk_.needs_test()) test_disk();
   if (disk_.hangs()) return failing("hangs");
   const std::optional<std::string>& error = disk_.error();
   if (error ? !disk_.is_writing() : cannot_read_ || disk_.last_read_failed()) test_disk();

@@ -24,11 +24,18 @@ class Stragglers {
 
   /// Whether an operation on this file has been given up, and has still not ended.
   bool is_stuck(const std::string& name) const {
-    return std::ranges::any_of(given_up_, [&](const auto& one) { return one.second == name; });
+    return std::ranges::any_of(given_up_, [&](const auto& one) {
+      return one.second.name == name && !one.second.replaced;
+    });
+  }
+
+  /// Another file has this name now.
+  void note_replaced(const std::string& name) {
+    for (auto& [number, one] : given_up_) one.replaced = one.replaced || one.name == name;
   }
 
   std::optional<std::string> first_stuck() const {
-    return given_up_.empty() ? std::nullopt : std::optional(given_up_.begin()->second);
+    return given_up_.empty() ? std::nullopt : std::optional(given_up_.begin()->second.name);
   }
 
   /// Those that were overtaken over `limit` ago get the `failure`.
@@ -36,12 +43,16 @@ class Stragglers {
     now_ += passed;
     while (!open_.empty() && now_ - open_.begin()->second.overtaken.value_or(now_) > limit) {
       const auto first = open_.extract(open_.begin());
-      given_up_[first.key()] = first.mapped().name;
+      given_up_[first.key()] = {first.mapped().name};
       first.mapped().done(failure);
     }
   }
 
  private:
+  struct GivenUp {
+    std::string name;
+    bool replaced = false;
+  };
   struct Open {
     std::string name;
     Done done;
@@ -66,7 +77,7 @@ class Stragglers {
   Duration now_{};
   std::uint64_t begun_ = 0;
   std::map<std::uint64_t, Open> open_;
-  std::map<std::uint64_t, std::string> given_up_;
+  std::map<std::uint64_t, GivenUp> given_up_;
 };
 
 }  // namespace adhex::membership

@@ -91,8 +91,11 @@ void RealDisk::enqueue(const std::string& name, Operation operation) {
 }
 
 void RealDisk::run_first(const std::string& name) {
-  const Callback ended = [this, name] {
-    asio::post(io_, [this, name] {
+  Operation& first = queues_[name].front();
+  first.number = ++operations_begun_;
+  const Callback ended = [this, name, number = first.number] {
+    asio::post(io_, [this, name, number] {
+      if (const auto late = abandoned_.extract(number)) return late.mapped()();
       std::deque<Operation>& queue = queues_[name];
       const Callback done = std::move(queue.front().done);
       queue.pop_front();
@@ -101,7 +104,6 @@ void RealDisk::run_first(const std::string& name) {
     });
   };
   // The thread owns the work, which may still be returning when the operation has ended.
-  Operation& first = queues_[name].front();
   asio::post(*first.threads, [work = std::move(first.work), ended] { work(ended); });
 }
 
@@ -134,6 +136,21 @@ void RealDisk::read(const std::string& name, std::function<void(Contents)> done)
     return {.missing = is_absence(error) && is_mounted()};
   };
   enqueue(readers_, name, work, std::move(done));
+}
+
+void RealDisk::abandon_reads(const std::string& name) {
+  auto waiting = queues_.extract(name);
+  if (!waiting) return;
+  for (Operation& operation : waiting.mapped()) {
+    if (operation.threads != &readers_) {
+      queues_[name].push_back(std::move(operation));
+    } else if (operation.number != 0) {
+      abandoned_[operation.number] = std::move(operation.done);
+    } else {
+      asio::post(io_, std::move(operation.done));
+    }
+  }
+  if (queues_.contains(name) && queues_[name].front().number == 0) run_first(name);
 }
 
 void RealDisk::evict(const std::string& name) {
@@ -215,11 +232,11 @@ std::uint64_t RealDisk::size() const {
 
 void RealDisk::stop() {
   retry_.cancel();
-  writers_.stop();
   readers_.stop();
-  writers_.join();
-  readers_.join();
+  writers_.end();
+  readers_.end();
   queues_.clear();
+  abandoned_.clear();
 }
 
 }  // namespace adhex::os

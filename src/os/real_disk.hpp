@@ -5,7 +5,6 @@
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 
 #include <deque>
 #include <filesystem>
@@ -13,6 +12,7 @@
 #include <set>
 
 #include "os/small_writes.hpp"
+#include "os/thread_pool.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -25,6 +25,7 @@ class RealDisk final : public Disk {
   void write(const std::string& name, std::vector<Bytes> parts,
              std::function<void(std::optional<std::string> error)> done) override;
   void read(const std::string& name, std::function<void(Contents)> done) override;
+  void abandon_reads(const std::string& name) override;
   void evict(const std::string& name) override;
   void remove(const std::string& name) override;
   void sync(const std::string& folder,
@@ -47,6 +48,7 @@ class RealDisk final : public Disk {
     /// On a background thread. It calls `ended` on one too, at once or later.
     std::function<void(const Callback& ended)> work;
     Callback done;
+    std::uint64_t number = 0;  ///< Once it runs.
   };
 
   /// Throws a Failure if `name` could lead out of the folder.
@@ -67,12 +69,14 @@ class RealDisk final : public Disk {
   std::function<std::uint64_t()> for_records_ = [] { return 0; };
   std::map<std::string, std::deque<Operation>> queues_;  ///< The first of each is running.
   std::map<std::string, std::uint64_t> removals_;  ///< The last of each name, until it succeeds.
+  std::map<std::uint64_t, Callback> abandoned_;    ///< Reads that still run, by number.
+  std::uint64_t operations_begun_ = 0;
   std::uint64_t removals_begun_ = 0;
   std::set<std::string> unremoved_;  ///< Those to try again.
   asio::steady_timer retry_{io_};
   SmallWrites small_writes_{writers_};
-  asio::thread_pool writers_;
-  asio::thread_pool readers_;
+  ThreadPool writers_;
+  ThreadPool readers_;
 };
 
 }  // namespace adhex::os

@@ -110,6 +110,8 @@ class Disk {
     bool missing = false;  ///< The disk says that there is no such file. An error says nothing.
   };
   virtual void read(const std::string& name, std::function<void(Contents)> done) = 0;
+  /// For a file whose read hangs: later operations no longer wait for it, and waiting reads fail.
+  virtual void abandon_reads(const std::string& /*name*/) {}
   /// Drops what is cached of the file, so that the next read shows what the disk itself holds.
   virtual void evict(const std::string& name) = 0;
   /// One that fails is tried again, until the name is written anew.

@@ -98,6 +98,18 @@ TEST_F(Defective, ADiskThatHangsHoldsNoJobForLong) {
   expect_back_after(25min);
 }
 
+TEST_F(Defective, OneFileThatHangsOnAQuietDiskIsNamedAndTheRestServes) {
+  world.run_for(30s);
+  const std::string file = disk().files.begin()->first;
+  disk().stuck = {file};
+  for (int look = 0; look < 600 && note().find("hangs") == std::string::npos; ++look)
+    world.run_for(1s);
+  EXPECT_THAT(note(), HasSubstr("hangs on " + file));
+  world.run_for(2min);
+  EXPECT_THAT(note(), HasSubstr("hangs on " + file));
+  EXPECT_FALSE(status().nodes.back().member.disk_fails);
+}
+
 TEST_F(Defective, ADiskThatFailsIsTestedUntilItWorks) {
   disk().writable = false;
   EXPECT_LT(run_job(), calm + 1);

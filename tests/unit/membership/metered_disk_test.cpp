@@ -44,6 +44,19 @@ TEST_F(BusyDisk, GivesUpOneReadThatNeverEnds) {
   }
 }
 
+TEST_F(BusyDisk, ReplacesAFileWhoseReadNeverEnds) {
+  disk.read("bad", [](const Disk::Contents&) {});
+  host.disk().stuck = {};
+  world.run_for(13s);
+  disk.write("bad", {bytes}, [](const auto& error) { EXPECT_FALSE(error); });
+  world.run_for(1s);
+  bool is_read = false;
+  disk.read("bad", [&](const Disk::Contents& read) { is_read = read.bytes.has_value(); });
+  world.run_for(1s);
+  EXPECT_TRUE(is_read);
+  EXPECT_EQ(disk.stuck_file(), "bad");
+}
+
 TEST_F(BusyDisk, GivesUpOneWriteThatNeverEnds) {
   for (const Duration within : {Duration(13s), Duration(1ms)}) {
     const auto failed = std::make_shared<bool>();

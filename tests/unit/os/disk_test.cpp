@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
@@ -69,6 +70,23 @@ TEST_F(DataFolder, OperationsOnOneNameKeepTheirOrder) {
   for (int i = 0; i < 20; ++i) {
     EXPECT_EQ(contents.take().value_or(Bytes()).view(), i % 2 == 0 ? "" : std::to_string(i));
   }
+}
+
+TEST_F(DataFolder, AWriteDoesNotWaitForAnAbandonedRead) {
+  write("f", {Bytes::copy("old")});
+  // Whoever opens the file waits for this lease. Its holder gets a signal that is ignored.
+  Descriptor lease(::open((node.folder() / "f").c_str(), O_RDONLY | O_CLOEXEC));
+  ::fcntl(lease.get(), F_SETSIG, SIGURG);
+  if (::fcntl(lease.get(), F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "there are no leases";
+  node.on_host([&](Host& host) {
+    for (int i = 0; i < 2; ++i) host.disk().read("f", [&](auto file) { contents.put(file.bytes); });
+    host.disk().abandon_reads("f");
+  });
+  EXPECT_FALSE(contents.take());
+  EXPECT_EQ(write("f", {Bytes::copy("new")}), std::nullopt);
+  EXPECT_EQ(read("f").value().view(), "new");
+  lease = {};
+  EXPECT_TRUE(contents.take());
 }
 
 TEST_F(DataFolder, NamesCannotLeadOutOfIt) {
