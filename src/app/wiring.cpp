@@ -166,6 +166,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
     spdlog::error("the last process of this node crashed in the code of job {}", *job);
     node.crash = {*job, host.random()};
   }
+  os::restart_after_notes("--listener");
   std::optional<os::MachineName> machine;
   if (!cluster.rehearsal) {
     node.machine =

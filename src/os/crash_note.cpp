@@ -1,22 +1,29 @@
 #include "os/crash_note.hpp"
 
 #include <fcntl.h>
+#include <semaphore.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <csignal>
 #include <fstream>
+#include <thread>
 #include <vector>
 
 namespace adhex::os {
 namespace {
 
 constexpr unsigned seconds_to_write_a_note = 3;
+constexpr unsigned seconds_to_restart = 30;
 
 thread_local volatile std::uint64_t job_of_thread = 0;
 std::array<char, PATH_MAX> note_file{};
 std::array<struct sigaction, NSIG> earlier_actions{};
+sem_t noted;
+std::atomic<bool> restarts = false;
 
 /// For the handler of a thread whose own stack has overflowed. A sanitizer brings its own.
 class SpareStack {
@@ -43,14 +50,48 @@ void on_crash(int number, siginfo_t* info, void* /*context*/) {
   if (job != 0 && (is_fault || info->si_pid == ::getpid())) {
     ::alarm(seconds_to_write_a_note);  // The disk may hang.
     const int file = ::open(note_file.data(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-    [[maybe_unused]] const auto written = ::write(file, &job, sizeof job);
+    const auto written = ::write(file, &job, sizeof job);
     ::alarm(0);
+    if (written == sizeof job && restarts) {
+      ::sem_post(&noted);
+      for (unsigned left = seconds_to_restart; left > 0;) left = ::sleep(left);
+    }
   }
   ::sigaction(number, &earlier_actions[number], nullptr);
   if (!is_fault) ::raise(number);  // A fault recurs by itself.
 }
 
+/// Other threads still use them, so they can't be closed yet.
+void close_descriptors_on_exec() {
+  constexpr int first = STDERR_FILENO + 1;
+  if (::close_range(first, UINT_MAX, CLOSE_RANGE_CLOEXEC) == 0) return;
+  const int end = std::min(::getdtablesize(), 1 << 20);
+  for (int number = first; number < end; ++number) ::fcntl(number, F_SETFD, FD_CLOEXEC);
+}
+
 }  // namespace
+
+/// A thread of its own does it, since the new process would keep a compute thread's low priority.
+/// It allocates nothing once the crash has come.
+void restart_after_notes(std::string_view inherited) {
+  while (::waitpid(-1, nullptr, WNOHANG) > 0) {
+    // The children from before a restart have died with it.
+  }
+  std::vector<std::string> words;
+  std::ifstream line("/proc/self/cmdline");
+  for (std::string word; std::getline(line, word, '\0');)
+    word == inherited ? void(std::getline(line, word, '\0')) : words.push_back(word);
+  ::sem_init(&noted, 0, 0);
+  std::thread([words, program = std::filesystem::read_symlink("/proc/self/exe")]() mutable {
+    std::vector<char*> arguments(words.size() + 1);
+    for (std::size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
+    TEMP_FAILURE_RETRY(::sem_wait(&noted));
+    close_descriptors_on_exec();
+    ::execv(program.c_str(), arguments.data());
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
+  restarts = true;
+}
 
 std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) {
   std::uint64_t job = 0;

@@ -11,6 +11,10 @@ namespace adhex::os {
 /// Returns the job that the last process's note names, and removes that note. Call it once.
 std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file);
 
+/// From now on, a process that has left a note becomes its program anew, with the same id and
+/// arguments. So no job takes a node away. The option `inherited` and its value are left out.
+void restart_after_notes(std::string_view inherited);
+
 /// While it lives, a crash of this thread is put down to `job`, unless that is 0.
 class InJob {
  public:

@@ -1,4 +1,4 @@
-"""A job whose own code crashes its nodes is refused, and the cluster goes on."""
+"""A job whose own code crashes its nodes is refused, and they go on with no service manager."""
 
 import json
 import subprocess
@@ -38,10 +38,6 @@ def test_it_is_refused_after_three_crashes(tmp_path: Path, monkeypatch: pytest.M
     with lasting_cluster(tmp_path / "cluster", nodes=3) as cluster:
 
         def refusal() -> Any:
-            """Starts the nodes that have ended, as a service manager would."""
-            for node in cluster.nodes:
-                if not Path(f"/proc/{cluster.pid(node)}/exe").exists():
-                    attempt("cluster", "restart-node", node, "--dir", cluster.folder)
             return attempt("status", 1, "--timeout=2", "--cluster", cluster.file).get("reason")
 
         with monkeypatch.context() as client:
