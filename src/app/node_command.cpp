@@ -43,8 +43,14 @@ void start_node(const NodeOptions& options) {
   const LastingNode own{
       memory, options.zone.value_or(""),
       std::chrono::ceil<Duration>(std::chrono::duration<double>(options.notice.value_or(0)))};
-  if (!temporary) return run_node(cluster, std::move(settings), own);
-  run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));
+  try {
+    if (!temporary) return run_node(cluster, std::move(settings), own);
+    run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) throw;
+    fail("cannot start a thread: {}. Raise `ulimit -u` or `ulimit -v`, or give fewer --threads",
+         error.what());
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 
 #include <exception>
 #include <string>
@@ -10,6 +9,7 @@
 #include <utility>
 
 #include "os/real_host.hpp"
+#include "os/thread_pool.hpp"
 
 namespace adhex::etcd {
 
@@ -38,7 +38,7 @@ class Background {
  private:
   os::RealHost& host_;
   Lifetime lifetime_;
-  asio::thread_pool pool_;  ///< Last, so that its threads end first.
+  os::ThreadPool pool_;  ///< Last, so that its threads end first.
 };
 
 }  // namespace adhex::etcd

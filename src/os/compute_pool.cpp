@@ -36,13 +36,20 @@ void yield_to_event_thread() {
 
 ComputePool::ComputePool(int threads, Finished finished)
     : finished_(std::move(finished)), size_(threads) {
-  for (int i = 0; i < threads; ++i) add_thread(i);
+  try {
+    for (int i = 0; i < threads; ++i) add_thread(i);
+  } catch (...) {
+    stop();
+    throw;
+  }
 }
 
 void ComputePool::add_thread(int number) {
-  Thread& added = threads_.emplace_back();
+  std::list<Thread> one(1);
+  Thread& added = one.front();
   added.number = number;
   added.thread = std::thread([this, &added] { work(added); });
+  threads_.splice(threads_.end(), one);
 }
 
 std::optional<ComputePool::Watch> ComputePool::Thread::exchange_watch(std::optional<Watch> next) {

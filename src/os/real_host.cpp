@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <unistd.h>
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 
@@ -39,10 +40,14 @@ Duration patience_with_peers(const ClusterConfig& cluster) {
 
 /// It logs nothing, since the log may be on the disk that hangs.
 void exit_after(Duration patience, int code) {
-  std::thread([=] {
-    std::this_thread::sleep_for(patience);
-    std::_Exit(code);
-  }).detach();
+  try {
+    std::thread([=] {
+      std::this_thread::sleep_for(patience);
+      std::_Exit(code);
+    }).detach();
+  } catch (const std::system_error&) {
+    ::alarm(std::chrono::ceil<std::chrono::seconds>(patience).count());
+  }
 }
 
 std::mt19937_64 seeded_generator() {

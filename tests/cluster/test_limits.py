@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import PATIENCE, PROGRAM, LastingCluster, finish, start
+from harness import PATIENCE, PROGRAM, LastingCluster, finish, lasting_cluster, start
 from tiny import tiny_job
 
 MEBIBYTE = 1 << 20
@@ -162,6 +162,33 @@ def test_a_job_is_planned_within_the_address_space(tmp_path: Path) -> None:
     time = {"dt": 0.05, "steps": 800, "dense": True}
     job = grid([96, 96, 48]) | {"kind": "gradient", "time": time, "accept": ["all"]}
     run_within(tmp_path, {resource.RLIMIT_AS: 768}, **job)
+
+
+FEW_THREADS = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+int pthread_create(void* thread, void* options, void* start, void* argument) {
+  static int made;
+  int (*create)(void*, void*, void*, void*) = dlsym(RTLD_NEXT, "pthread_create");
+  if (made++ >= atoi(getenv("MOST_THREADS"))) return EAGAIN;
+  return create(thread, options, start, argument);
+}
+"""
+
+
+def test_a_node_that_cannot_start_its_threads_says_so(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    words = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(tmp_path / "few.so")]
+    subprocess.run(words, input=FEW_THREADS, text=True, check=True)
+    with lasting_cluster(tmp_path / "cluster", 1) as cluster:
+        node = ["node", "--name", "n0", "--data", cluster.data("n0"), "--threads", 4]
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "few.so"))
+    for threads in range(18):
+        monkeypatch.setenv("MOST_THREADS", str(threads))
+        assert "cannot start a thread" in cluster.run(*node, code=1).stderr
 
 
 def test_threads_start_under_a_large_limit_on_the_stack(tmp_path: Path) -> None:
