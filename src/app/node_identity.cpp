@@ -10,6 +10,7 @@
 
 #include "client/discovery.hpp"
 #include "client/lasting_cluster.hpp"
+#include "client/link.hpp"
 #include "os/socket.hpp"
 
 namespace adhex::app {
@@ -80,6 +81,22 @@ std::string own_number(const os::ClusterConfig& cluster) {
   bad_input("this machine has no route to another node, so give its --address. {}", failure);
 }
 
+/// A later machine may get a listed node's address. But a new cluster would wait for that node.
+void check_stranger(const os::ClusterConfig& cluster, const os::HostSettings& settings) {
+  const NodeName listed = listed_name(cluster, settings.address);
+  if (cluster.find(settings.name) != nullptr || listed.empty() ||
+      std::filesystem::exists(settings.data / "identity"))
+    return;
+  try {
+    client::Link(cluster, {.timeout = client::brief_timeout}).call(jobs::GetView{});
+  } catch (const Failure& failure) {
+    bad_input(
+        "{} is the address of the node {}, so give --name {} or none. Another node may "
+        "take that address only in a running cluster: {}",
+        settings.address, listed, listed, failure.what());
+  }
+}
+
 }  // namespace
 
 void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings) {
@@ -88,7 +105,7 @@ void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings)
   if (settings.name.empty()) settings.name = listed_name(cluster, settings.address);
   if (settings.name.empty()) settings.name = new_name();
   os::check_name("node", settings.name);
-  if (!settings.address.empty()) return;
+  if (!settings.address.empty()) return check_stranger(cluster, settings);
   if (const os::ListedNode* listed = cluster.find(settings.name)) {
     settings.address = listed->address;
     return;

@@ -14,8 +14,8 @@ def start_node(tmp_path):
     """Starts a node with nothing but the cluster's file and a folder."""
     with ExitStack() as stack:
 
-        def start(file, folder):
-            command = [PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder]
+        def start(file, folder, *more):
+            command = [PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder, *more]
             log = stack.enter_context((tmp_path / f"{folder}.log").open("a"))
             process = stack.enter_context(
                 subprocess.Popen([*command, "--threads", "1"], stderr=log)
@@ -70,6 +70,22 @@ def test_a_listed_nodes_folder_gives_its_name_unless_that_is_damaged(cluster, st
     identity.unlink()
     start_node(cluster.file, "moved")
     wait_until(lambda: cluster.member("n2")["state"] == "up")
+
+
+def test_a_stranger_takes_a_listed_address_only_in_a_running_cluster(start_node, tmp_path):
+    with lasting_cluster(tmp_path / "running", 4) as cluster:
+        stranger = ["--name", "stranger", "--address", cluster.member("n0")["address"]]
+        cluster.signal("n0")
+        wait_until(lambda: cluster.member("n0")["state"] == "down")
+        process = start_node(cluster.file, "joins", *stranger)
+        wait_until(lambda: "stranger" in names_up(cluster))
+        process.terminate()
+        process.wait()
+    made = adhex_json("cluster", "init", "--hosts", stranger[-1], "--dir", tmp_path / "new")
+    data = tmp_path / "refused"
+    said = LastingCluster(tmp_path / "new").run("node", "--data", data, *stranger, code=2)
+    assert f"give --name {made['nodes'][0]}" in said.stderr
+    assert not data.exists()
 
 
 def test_an_operators_file_can_be_revoked_and_replaced(tmp_path):
