@@ -68,7 +68,8 @@ Member MemberTable::member(const NodeName& name, const MemberEntry& node) {
           node.disk_fails(),
           node.record.changes,
           offer.zone,
-          offer.has_notice && node.answers() && !node.record.draining};
+          offer.has_notice && node.answers() && !node.record.draining,
+          node.stalls};
 }
 
 std::vector<Member> MemberTable::members() const {
@@ -342,10 +343,11 @@ void MemberTable::change(const jobs::ChangeNode& change, bool was_keeper) {
 
 void MemberTable::publish_health() {
   for (auto& [name, node] : nodes_) {
-    const std::pair found(node.health.has_slow_disk(host_.now()),
-                          node.health.has_slow_link(host_.now()));
-    if (found == std::pair(node.slow_disk, node.slow_link)) continue;
-    std::tie(node.slow_disk, node.slow_link) = found;
+    const std::tuple found(node.health.has_slow_disk(host_.now()),
+                           node.health.has_slow_link(host_.now()), node.health.stalls(host_.now()));
+    auto published = std::tie(node.slow_disk, node.slow_link, node.stalls);
+    if (found == published) continue;
+    published = found;
     const std::string slowness = node.health.slowness(host_.now());
     spdlog::info("{} {}", name, slowness.empty() ? "is no longer taken to be slow" : slowness);
     publish(name, node);

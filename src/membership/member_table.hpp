@@ -18,6 +18,7 @@ struct MemberEntry {
   // As last published.
   bool slow_disk = false;
   bool slow_link = false;
+  bool stalls = false;
   std::optional<Defect> defect;
 
   /// The address of another process that has asked to join under this name, and when it last did.
@@ -73,7 +74,7 @@ class MemberTable {
   void judge_disk(const NodeName& name, std::optional<JobId> job_without_copy);
 
   NodeHealth& health(const NodeName& name) { return nodes_.at(name).health; }
-  /// Tells every node of the disks and links whose verdicts have changed.
+  /// Tells every node of the disks, links and stalls whose verdicts have changed.
   void publish_health();
 
   const std::map<NodeName, MemberEntry>& nodes() const { return nodes_; }

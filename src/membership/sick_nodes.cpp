@@ -30,10 +30,12 @@ SickNodes::SickNodes(Host& host, MemberTable& members, JobLoads loads)
 }
 
 void SickNodes::receive(const NodeName& from, const control::HealthReport& report) {
+  // Each stall may get it marked down, so that it never reports while it is up.
+  if (report.stalls && !members_.single_machine() && members_.find(from) != nullptr)
+    members_.health(from).blame_stalls(host_.now());
   if (!members_.answers(from)) return;
   heard_[from] = {host_.now(), report.slow_links};
   members_.set_defect(from, report.defect ? report.defect : own_finding(from));
-  if (report.stalls && !members_.single_machine()) members_.health(from).blame_stalls(host_.now());
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
 }
 

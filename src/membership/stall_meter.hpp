@@ -1,9 +1,8 @@
-// Whether this node's process keeps standing still, as on a machine that swaps. Each stall is too
-// short to get it marked down, but holds up every step of its jobs. One long pause does not count.
+// Whether this node's process keeps standing still, as on a machine that swaps. A stall may be too
+// short to get it marked down, but holds up all its jobs. One or two long pauses do not count.
 #pragma once
 
 #include <deque>
-#include <utility>
 
 #include "protocol/host.hpp"
 
@@ -16,10 +15,14 @@ class StallMeter {
   bool stalls() const;
 
  private:
+  struct Stall {
+    Duration end;
+    Duration length;
+  };
   void wait();
 
   Host& host_;
-  std::deque<std::pair<Duration, Duration>> stalls_;  ///< When each ended lately, and its length.
+  std::deque<Stall> stalls_;
   Lifetime lifetime_;
 };
 

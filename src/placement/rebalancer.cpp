@@ -130,14 +130,34 @@ double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
   return memory_is_wanted_ ? std::min(factor, 1.0) : factor;
 }
 
+/// A job that must leave may go to nodes that it avoids, as it would if its own were lost. The
+/// scheduler then takes back as few of them as it can.
+std::optional<Plan> Rebalancer::way_out(LiveJob& live, const Occupancy& occupancy,
+                                        bool must_leave) const {
+  std::optional<Plan> plan = placer_.mend(live, occupancy);
+  if (!plan) plan = placer_.plan(live, occupancy, Occupancy::Scope::up);
+  if (plan || !must_leave) return plan;
+  // It only has to wait for other jobs.
+  if (placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up))
+    return std::nullopt;
+  const Waiting before = live.waiting;
+  live.waiting.needs_avoided = live.run.avoided.size();
+  live.waiting.needs_doubtful = true;
+  plan = placer_.plan(live, occupancy, Occupancy::Scope::up);
+  live.waiting = before;
+  return plan;
+}
+
 bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
+  bool has_tried = false;
   for (const NodeName& node : live.run.placement.nodes) {
     const membership::MemberEntry& member = *members_.find(node);
     const bool stalls = member.health.stalls(host_.now());
-    if (member.state() != Member::State::draining && !stalls) continue;
-    std::optional<Plan> plan = placer_.mend(live, occupancy);
-    if (!plan) plan = placer_.plan(live, occupancy, Occupancy::Scope::up);
-    if (!plan) return false;
+    const bool drains = member.state() == Member::State::draining;
+    if (!drains && (!stalls || std::exchange(has_tried, true))) continue;
+    std::optional<Plan> plan = way_out(live, occupancy, drains);
+    if (!plan && drains) return false;
+    if (!plan) continue;
     const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
     move(live, fmt::format("{} {}", node, why), settle(live, std::move(*plan), occupancy),
          moves_.at_a_save);

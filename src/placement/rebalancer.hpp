@@ -44,6 +44,7 @@ class Rebalancer {
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
   double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
+  std::optional<Plan> way_out(LiveJob& live, const Occupancy& occupancy, bool must_leave) const;
   bool leave_unfit_node(LiveJob& live, const Occupancy& occupancy);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
   double gain_on_trial(const LiveJob& live, const Plan& plan, double present_seconds,

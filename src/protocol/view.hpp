@@ -44,15 +44,17 @@ struct Member {
   std::uint64_t changes = 0;  ///< How often the operator has drained, resumed or forgotten it.
   std::string zone;           ///< See protocol/zones.hpp.
   bool has_notice = false;    ///< It drains because its process will end, and by no one's order.
+  bool stalls = false;
   ADHEX_FIELDS(name, address, machine, state, incarnation, slow_disk, slow_link, defect, disk_fails,
-               changes, zone, has_notice)
+               changes, zone, has_notice, stalls)
 
   /// Whether copies belong on it.
   bool holds_copies() const { return state == State::up && !disk_fails; }
 
   /// Whether `node` does better to ask another member for pieces.
   bool is_slow_for(const NodeName& node) const {
-    return slow_disk || disk_fails || defect == Defect::Kind::disk || (slow_link && name != node);
+    return slow_disk || disk_fails || defect == Defect::Kind::disk ||
+           ((slow_link || stalls) && name != node);
   }
 };
 

@@ -72,9 +72,50 @@ TEST_F(HalfWorking, AJobOnOneNodeLeavesItWhenItKeepsStalling) {
               HasSubstr("stands still"));
 }
 
+TEST_F(HalfWorking, StallsOfSeveralSecondsAreFoundToo) {
+  for (const auto& [stands, runs] : {std::pair(3s, 300ms), {7s, 2000ms}}) {
+    const NodeName node = stands == 3s ? "n3" : "n4";
+    SCOPED_TRACE(node);
+    stutter(node, stands, runs, 45s);
+    EXPECT_THAT(ask(admin, jobs::GetCluster{}).nodes.at(node[1] - '0').note,
+                HasSubstr("stands still"));
+  }
+}
+
+TEST_F(HalfWorking, ANodeThatStallsIsTheLastToBeAskedForPieces) {
+  stutter("n4", 700ms, 30ms, 20s);
+  EXPECT_TRUE(view("n3").members.at(4).is_slow_for("n3"));
+  EXPECT_FALSE(view("n3").members.at(4).is_slow_for("n4"));
+  world.run_for(2min);
+  EXPECT_FALSE(view("n3").members.at(4).is_slow_for("n3"));
+}
+
+TEST_F(HalfWorking, TwoLongPausesAmongBriefOnesAreNoReasonToAvoidANode) {
+  for (int pause = 0; pause < 2; ++pause) {
+    stutter("n4", 20s, 1s, 1s);
+    stutter("n4", 200ms, 600ms, 4s);
+  }
+  EXPECT_EQ(ask(admin, jobs::GetCluster{}).nodes.at(4).note, "");
+}
+
 TEST_F(HalfWorking, OneLongPauseIsNoReasonToAvoidANode) {
   stutter("n4", 30s, 5s, 1s);
   EXPECT_EQ(ask(admin, jobs::GetCluster{}).nodes.at(4).note, "");
+}
+
+TEST_F(HalfWorking, ADrainMovesAJobEvenToNodesThatItAvoids) {
+  for (const char* node : {"n3", "n4"}) ask(admin, jobs::ChangeNode{node});
+  const JobId id = submit(alice, job_taking(1000, {1, 1, 1}));
+  for (const Epoch epoch : {1, 2}) {
+    const NodeName node = start_of(id, epoch).assignment.placement.nodes[0];
+    stage.short_of_memory = {node};
+  }
+  const NodeName last = start_of(id, 3).assignment.placement.nodes[0];
+  stage.short_of_memory = {};
+  ask(admin, jobs::ChangeNode{last});
+  world.run_for(30s);
+  EXPECT_THAT(last_nodes(id), Not(Contains(last)));
+  EXPECT_EQ(stage.starts[id].size(), 4U);
 }
 
 TEST_F(HalfWorking, AJobThatNeedsAStallingNodeRunsOnIt) {
