@@ -199,7 +199,7 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
     nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
                      occupancy.of(name).reserved, jobs[name], note_on(name, node, host_.now())});
     if (const std::string file = copy_watch_.stuck_file(name);
-        nodes.back().note.empty() && !file.empty()) {
+        !file.empty() && (nodes.back().note.empty() || nodes.back().note.starts_with("slow"))) {
       nodes.back().note = fmt::format("its disk hangs on {}, so that piece may lack a copy", file);
     }
     if (nodes.back().note.empty() && std::ranges::count(with_set_aside, name) > 0) {

@@ -65,7 +65,7 @@ MeteredDisk::Written MeteredDisk::time_write(double bytes, Written done) {
     written_ += bytes;
     if (unwritten_ == 0) backlog_ = {};
     writes_stalled_ = {};
-    error_ = error;
+    if (error != file_hangs) error_ = error;
     done(std::move(error));
   });
 }

@@ -46,7 +46,7 @@ class MeteredDisk final : public Disk {
   /// Whether only work on another file can tell if one file hangs, or the whole disk.
   bool needs_test() const;
   bool hangs() const { return writes_hang() || reads_hang() || listing_hangs(); }
-  /// That of the last write, if it failed.
+  /// That of the last write that ended, if it failed.
   const std::optional<std::string>& error() const { return error_; }
   bool last_read_failed() const { return last_read_failed_; }
   bool last_listing_failed() const { return last_listing_failed_; }
