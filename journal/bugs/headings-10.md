@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** [The rule for labels](../labels-rule.md) at first took those traces in order, which caused [labels-17](labels-17.md). The input is ambiguous, and is refused again.
+**Left.** [The rule for labels](../labels-rule.md) at first took those traces in order, which caused [labels-17](labels-17.md). The input is ambiguous, and is refused again. `headings/ids_in_labels_pass_for_poles` gives the same labels and ids with the traces in another order, so no reader can satisfy both cases.

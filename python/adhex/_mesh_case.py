@@ -55,7 +55,8 @@ def to_grid(options: Namespace) -> None:
         except _TooCoarseError as error:
             fault = f"at {spacing:g} mm, {error}"
     else:
-        raise BadInputError(f"{fault}; lower --spacing. If it is meant, give --accept thin-tissue")
+        cure = "--thickness" if "--thickness" in fault else "--spacing"
+        raise BadInputError(f"{fault}; lower {cure}. If it is meant, give --accept thin-tissue")
     print(*report, sep="\n")
     print(f"fibres: {fibres or 'none, so the tissue is isotropic'}")
     if bath := whole.bath(fibres).sum():
@@ -134,7 +135,7 @@ def _voxelise(mesh: Mesh, options: Namespace, spacing: float) -> tuple[Grid, Mas
         raise _TooCoarseError(
             f"{lost:.0%} of the mesh's nodes lie on walls under two cells thick, or beyond them"
         )
-    if options.thickness is None and (fault := find_fault(mesh, grid, tissue)):
+    if fault := find_fault(mesh, grid, tissue, options.thickness):
         raise _TooCoarseError(fault)
     return grid, tissue
 

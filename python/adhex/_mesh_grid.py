@@ -230,7 +230,7 @@ def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
         return np.asarray(np.isfinite(distances).reshape(grid.shape))
     surface = triangles_of(mesh)
     corners = vtk_to_numpy(surface.GetPoints().GetData())[corners_of(surface)].astype(float)
-    tree = spatial.KDTree(_points_on(corners * mesh.mm_per_unit, grid.spacing))
+    tree = spatial.KDTree(points_on(corners * mesh.mm_per_unit, grid.spacing))
     distances = tree.query(places, distance_upper_bound=half + grid.spacing)[0]
     inside = distances < half * (1 - 1e-6)
     unsure = np.isfinite(distances) & ~inside
@@ -241,7 +241,7 @@ def _wall(mesh: Mesh, grid: Grid, thickness: float) -> Mask:
     return np.asarray(inside.reshape(grid.shape))
 
 
-def _points_on(triangles: Array, reach: float) -> Array:
+def points_on(triangles: Array, reach: float) -> Array:
     """Such that no place on the triangles is farther than `reach` from all of them."""
     found = []
     while len(triangles):

@@ -11,15 +11,16 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import ndimage, sparse
+from scipy import ndimage, sparse, spatial
 from scipy.sparse import csgraph
 from vtkmodules.util.numpy_support import vtk_to_numpy
 
-from ._mesh_files import VOLUME, Mesh
-from ._mesh_grid import Grid, Mask, corners_of, elements_at, triangles_of
+from ._mesh_files import SURFACE, VOLUME, Mesh
+from ._mesh_grid import Grid, Mask, corners_of, elements_at, points_on, triangles_of
 from ._result import Array
 
 _DETOUR_MM = 4.0  # A shorter way round a gap is a rough wall.
+_CREASE = 3  # In thicknesses: how far apart along a surface the walls of a crease may meet.
 _SEARCHES = 10
 _LEAST_PART = 8  # A piece of fewer cells is a speck.
 _LEAST_SHARE_CUT_OFF = 0.01
@@ -34,9 +35,15 @@ class _Ways:
     slack: Array  # For each vertex, how far it may be from its cells.
 
 
-def find_fault(mesh: Mesh, grid: Grid, tissue: Mask) -> str:
-    """What is wrong with the grid of a volume or a closed surface, or ""."""
-    ways = (_through_elements if mesh.dimension == VOLUME else _through_cells)(mesh, grid, tissue)
+def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) -> str:
+    """What is wrong with the grid, or "". Mere points don't say which of them are joined."""
+    ways: _Ways | None
+    if mesh.dimension == VOLUME:
+        ways = _through_elements(mesh, grid)
+    elif thickness is None:
+        ways = _through_cells(mesh, grid, tissue)
+    else:
+        ways = _along_surface(mesh, grid, tissue) if mesh.dimension == SURFACE else None
     if ways is None:
         return ""
     active = np.ones(np.subtract(grid.shape, 1), bool)
@@ -50,11 +57,17 @@ def find_fault(mesh: Mesh, grid: Grid, tissue: Mask) -> str:
     if not active.any():
         return ""
     corners = corners[:, counted]
-    apart = np.where(np.ptp(pieces[corners], axis=0) > 0, np.inf, _spread(ways.graph, corners))
-    excess = apart - 2 * ways.slack[corners].max(axis=0) - 3 * grid.spacing
+    # Surfaces that are given a thickness can be joined in no other way.
+    between_pieces = np.inf if thickness is None else 0
+    is_between = np.ptp(pieces[corners], axis=0) > 0
+    apart = np.where(is_between, between_pieces, _spread(ways.graph, corners))
+    detour = apart - 3 * grid.spacing - _CREASE * (thickness or 0)
+    # Large elements' centres lie far apart without any gap, so half of it must be certain.
+    excess = np.minimum(detour, 2 * (detour - 2 * ways.slack[corners].max(axis=0)))
     if excess.max() > _DETOUR_MM:
         place = grid.positions(active)[excess.argmax()].round(1).tolist()
-        return f"the grid closes a gap that the mesh has at {place} mm"
+        cause = "the grid" if thickness is None else f"a --thickness of {thickness:g} mm"
+        return f"{cause} closes a gap that the mesh has at {place} mm"
     parts = ndimage.label(active, np.ones((3, 3, 3)))[0][active]
     _, first, counts = np.unique(parts, return_index=True, return_counts=True)
     large = pieces[corners[0, first[counts > _LEAST_SHARE_CUT_OFF * len(parts)]]]
@@ -79,7 +92,7 @@ def _graph(ends: Any, lengths: Array, vertices: int) -> Any:
     return sparse.csr_matrix((lengths, ends), shape=(vertices, vertices))
 
 
-def _through_elements(mesh: Mesh, grid: Grid, _tissue: Mask) -> _Ways:
+def _through_elements(mesh: Mesh, grid: Grid) -> _Ways:
     """From each element's centre to its nodes. Nodes at one place are one if they are of different
     pieces, as a partitioned mesh has them, or of a structured grid. Otherwise they are the two
     sides of a cut."""
@@ -96,6 +109,26 @@ def _through_elements(mesh: Mesh, grid: Grid, _tissue: Mask) -> _Ways:
     slack = np.zeros(count)
     np.maximum.at(slack, elements, lengths)
     return _Ways(graph, elements_at(mesh, grid), slack)
+
+
+def _along_surface(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways:
+    """Along the triangles' edges. A cell has the nearest corner of its nearest triangle."""
+    surface = triangles_of(mesh)
+    places = vtk_to_numpy(surface.GetPoints().GetData()).astype(float) * mesh.mm_per_unit
+    corners = corners_of(surface)
+    numbers = np.broadcast_to(np.arange(len(corners))[:, None], corners.shape)
+    points = points_on(np.dstack([places[corners], numbers]), grid.spacing)
+    cells = grid.positions(tissue)
+    own = corners[points[spatial.KDTree(points[:, :3]).query(cells)[1], 3].astype(int)]
+    nearest = np.linalg.norm(places[own] - cells[:, None], axis=-1).argmin(axis=1)
+    vertices = np.zeros(grid.shape, int)
+    vertices[tissue] = own[np.arange(len(own)), nearest]
+    edges = np.sort([corners.ravel(), np.roll(corners, 1, axis=1).ravel()], axis=0)
+    edges = np.unique(edges, axis=1)
+    lengths = np.linalg.norm(places[edges[0]] - places[edges[1]], axis=1)
+    slack = np.zeros(len(places))
+    np.maximum.at(slack, edges.ravel(), np.tile(lengths, 2))
+    return _Ways(_graph(tuple(edges), lengths, len(places)), vertices, slack)
 
 
 def _through_cells(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways | None:

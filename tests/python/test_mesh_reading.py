@@ -127,6 +127,29 @@ def test_a_slab_with_a_slit_keeps_its_volume_and_its_connections(name, seed, cap
     assert ndimage.label(cells[: int(14 / spacing)])[1] == 2
 
 
+def test_a_short_slit_is_a_gap_and_a_notch_is_none(capsys):
+    nodes, cubes = block(12, 9, 3)
+    x, y, _ = nodes[cubes[:, 0]].T
+    nodes[nodes[:, 1] > 4, 1] -= 0.98
+    for depth, code in (1, 0), (3, 2):
+        name = write("m.vtu", grid_of(nodes, tetrahedra(cubes[(y != 4) | (x >= depth)])))
+        assert to_grid(name + " --spacing 0.5", f"case{depth}") == code
+    assert "closes a gap" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["m.vtp", "m.stl"])
+@pytest.mark.parametrize(("radius", "step", "code"), [(0.9, 1, 2), (2, 1, 0), (2, 10, 0)])
+def test_a_thickness_does_not_join_the_leaves_of_a_fold(name, radius, step, code, capsys):
+    turn, leaf = np.linspace(0, np.pi, 7), np.arange(0, 20, step)
+    x = np.r_[leaf, 20 + radius * np.sin(turn), leaf[::-1] + step / 2]
+    z = np.r_[0 * leaf, radius * (1 - np.cos(turn)), 0 * leaf + 2 * radius]
+    nodes = np.array([[a, y, c] for a, c in zip(x, z, strict=True) for y in range(6)])
+    firsts = [6 * i + j for i in range(len(x) - 1) for j in range(5)]
+    triangles = np.add.outer(firsts, [[0, 6, 7], [0, 7, 1]]).reshape(-1, 3)
+    assert to_grid(write(name, grid_of(nodes, triangles)) + " --thickness 2") == code
+    assert ("lower --thickness" in capsys.readouterr().err) == bool(code)
+
+
 def test_a_partitioned_mesh_is_one_and_a_cut_is_not(capsys):
     nodes, cubes = block(20, 8, 3)
     x, y, _ = nodes[cubes[:, 0]].T

@@ -71,9 +71,6 @@ std::optional<Doubt> doubt_repolarisation_marks(const Pacing& pacing) {
 }
 
 std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing) {
-  // In ms. No action potential is as short as the first, in a run that needs as long as the second.
-  constexpr double shortest = 2;
-  constexpr double long_run = 20;
   const model::Beat& beat = pacing.beat;
   if (!beat.has_recorded_repolarisation()) return std::nullopt;
   const RepolarisationCutter& cutter = pacing.cutter.repolarisation().value();
@@ -86,12 +83,6 @@ std::optional<Doubt> doubt_recorded_repolarisation(const Pacing& pacing) {
                  fmt::format("{} has a value of {:g} ms, by which no cell can have repolarised",
                              cutter.name(), all.least),
                  "Write NaN where nothing was recorded"};
-  }
-  if (all.least - offset > 0 && all.most - offset < shortest && run > long_run) {
-    return Doubt{
-        "units",
-        fmt::format("{} looks like seconds: its largest value is {:.3g}", cutter.name(), all.most),
-        "Give it in ms"};
   }
   if (has_own_clock) return doubt_on_own_clock(pacing, run);
   const double usual = median(cutter.times().few()) - offset;

@@ -31,11 +31,13 @@ class Examination {
       raise(doubt_threshold(tissue_));
     }
     raise(doubt_anisotropy(file_, job_, survey_.tissue()));
+    raise(doubt_lead_positions(job_.problem, survey_));
     examine_gates();
     for (const Pacing& beat : beats_) {
       raise(doubt_radius(beat));
       raise(doubt_time_marks(beat));
       raise(doubt_recorded_units(beat));
+      raise(doubt_repolarisation_units(beat));
       raise(doubt_voltage(beat));
       raise(doubt_initial_states(beat));
     }
@@ -117,7 +119,7 @@ class Examination {
       if (job_.kind == JobKind::fit) raise(doubt_recorded_repolarisation(beat));
     }
     // The other doubts suppose that all fronts start at the stimuli, in tissue at rest.
-    if (!beat.spec.states.initial.empty()) return;
+    if (!beat.spec.states.initial.empty()) return raise(doubt_repeated_activation(beat));
     raise(doubt_weak_stimulus(beat));
     if (survey_.is_divided()) raise(doubt_cut_off_tissue(beat));
     raise(doubt_repeated_activation(beat));

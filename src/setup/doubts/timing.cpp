@@ -32,6 +32,28 @@ bool may_spread_from(const Site& later, const Pacing& pacing) {
   return pacing.arrivals.size() >= 8 && own > std::max(0.7, others + margin);
 }
 
+/// The name of a recording that may be of the wave of `later`, or nothing. Activation times say
+/// best which wave was recorded, and durations not at all.
+std::string recorded_from(const Site& later, const Pacing& pacing) {
+  const model::Beat& beat = pacing.beat;
+  const auto all_come_before = [&](const Spread& times) {
+    return !beat.fit_offset && times.most - beat.offset < later.start;
+  };
+  if (!pacing.arrivals.empty()) {
+    const auto is_late = [&](const Arrival& at) { return pacing.simulated(at) >= later.start; };
+    const bool early = !beat.fit_offset && share_of(pacing.arrivals, is_late) < 0.01;
+    return early && !may_spread_from(later, pacing) ? "" : pacing.cutter.observed_name();
+  }
+  // One value for all cells is a target, and no recording.
+  if (const Spread times = pacing.cutter.times(); times.least < times.most)
+    return all_come_before(times) ? "" : pacing.cutter.observed_name();
+  if (!beat.has_recorded_repolarisation()) return {};
+  const RepolarisationCutter& late = pacing.cutter.repolarisation().value();
+  const Spread times = late.times().fitted();
+  const bool early = beat.shifts_repolarisation() && all_come_before(times);
+  return early || times.least == times.most ? "" : late.name();
+}
+
 /// The recorded times that say most of the clock: those nearest to the sites, with no detour.
 std::vector<Arrival> nearest_arrivals(const Pacing& pacing) {
   if (pacing.at_sites.size() >= 3) return pacing.at_sites;
@@ -73,7 +95,9 @@ double least_advance(const Pacing& pacing, const std::vector<Arrival>& near) {
 }  // namespace
 
 std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
-  if (pacing.arrivals.empty()) return std::nullopt;
+  if (pacing.sites.size() < 2 || !pacing.tissue.conducts()) return std::nullopt;
+  if (pacing.cutter.times().count == 0 && !pacing.beat.has_recorded_repolarisation())
+    return std::nullopt;
   std::vector<Site> sites = pacing.sites;
   std::ranges::stable_sort(sites, {}, &Site::start);
   const double longest = sites.back().start - sites.front().start;
@@ -82,16 +106,15 @@ std::optional<Doubt> doubt_repeated_activation(const Pacing& pacing) {
     const auto first = std::ranges::find_if(
         sites, [&](const Site& site) { return activates_again(site, later, excited, pacing); });
     if (first == sites.end()) continue;
-    const auto is_late = [&](const Arrival& at) { return pacing.simulated(at) >= later.start; };
-    const bool early = !pacing.beat.fit_offset && share_of(pacing.arrivals, is_late) < 0.01;
-    if (early && !may_spread_from(later, pacing)) continue;
+    const std::string recording = recorded_from(later, pacing);
+    if (recording.empty()) continue;
     return Doubt{
         "repeated-activation",
         fmt::format("{} comes {:.4g} ms after {}, so cells activate more than once, but the times "
                     "in {} are compared with each cell's first activation",
-                    later.key, later.start - first->start, first->key,
-                    pacing.cutter.observed_name()),
-        "Give the recorded wave a [[beat]] with only its own stimuli, or fit traces"};
+                    later.key, later.start - first->start, first->key, recording),
+        "Give the recorded wave a [[beat]] with only its own stimuli, and the state that the "
+        "earlier ones leave as its initial_from; or fit traces"};
   }
   return std::nullopt;
 }

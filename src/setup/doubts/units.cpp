@@ -80,42 +80,70 @@ std::optional<Doubt> doubt_speed(const TypicalTissue& tissue) {
                            slow ? "S/cm or S/mm" : "mS/m or mS/cm")};
 }
 
-/// Whether the electrodes, with their positions times `factor`, would still lie in the grid.
-bool fit_when_scaled(const Pacing& pacing, double factor) {
-  const Grid& grid = pacing.problem.grid;
-  return pacing.beat.observation == model::Observation::electrodes &&
-         share_of(pacing.arrivals, [&](const Arrival& at) {
+/// Whether the points, with their positions times `factor`, would still lie in the grid.
+bool fit_when_scaled(const std::vector<Point>& points, const Grid& grid, double factor) {
+  return share_of(points, [&](const Point& at) {
            return std::ranges::all_of(Index{0, 1, 2}, [&](int axis) {
-             const double place = factor * at.position[axis] - grid.origin[axis];
+             const double place = factor * at[axis] - grid.origin[axis];
              const double length = grid.shape[axis] * grid.spacing[axis];
              return place > -0.1 * length - 1 && place < 1.1 * length + 1;
            });
          }) > 0.95;
 }
 
-/// mm across most of the recorded points.
-double width_of(const std::vector<Arrival>& arrivals) {
+/// mm across most of the points.
+double width_of(const std::vector<Point>& points) {
   Point sides{};
-  for (int axis = 0; axis < 3; ++axis) {
-    sides[axis] =
-        robust_span(values_of(arrivals, [&](const Arrival& at) { return at.position[axis]; }));
-  }
+  for (int axis = 0; axis < 3; ++axis)
+    sides[axis] = robust_span(values_of(points, [&](const Point& at) { return at[axis]; }));
   return distance_between(sides, {}, {});
+}
+
+/// The unit in which points that crowd round 0 would fill the grid, or null.
+const char* unit_of_crowd(const std::vector<Point>& points, const Grid& grid) {
+  constexpr std::size_t least_crowd = 4;
+  if (points.size() < least_crowd) return nullptr;
+  for (const auto& [factor, unit] : {std::pair{10.0, "cm"}, {1000.0, "metres"}}) {
+    if (fit_when_scaled(points, grid, factor) && 4 * factor * width_of(points) > diagonal_of(grid))
+      return unit;
+  }
+  return nullptr;
+}
+
+/// mm between the limbs' electrodes of a twelve-lead ECG, or nothing without such.
+std::optional<double> span_of_limbs(const model::Signals& signals) {
+  const auto lead = std::ranges::find(signals.leads, "aVR", &model::Lead::name);
+  if (lead == signals.leads.end() || lead->parts.size() != 3) return std::nullopt;
+  double span = 0;
+  for (const model::Lead::Part& one : lead->parts) {
+    for (const model::Lead::Part& other : lead->parts) {
+      if (std::max(one.electrode, other.electrode) >= std::ssize(signals.positions))
+        return std::nullopt;
+      span = std::max(span, distance_between(signals.positions[one.electrode],
+                                             signals.positions[other.electrode], {}));
+    }
+  }
+  return span;
 }
 
 /// The way that a front takes between the points can't be far longer than their cloud is wide.
 std::optional<Doubt> doubt_slow_recording(const Pacing& pacing) {
   const auto [first, last] = std::ranges::minmax(values_of(pacing.sites, &Site::start));
   const double span = robust_span(values_of(pacing.arrivals, &Arrival::time));
-  const double width = width_of(pacing.arrivals);
+  std::vector<Point> points;
+  std::ranges::transform(pacing.arrivals, std::back_inserter(points), &Arrival::position);
+  const auto fit_times = [&](double factor) {
+    return pacing.beat.observation == model::Observation::electrodes &&
+           fit_when_scaled(points, pacing.problem.grid, factor);
+  };
+  const double width = width_of(points);
   const double unexplained = span - (last - first) - 2 * pacing.tissue.upstroke();
   const double ratio = pacing.tissue.slowest() * unexplained / width;
-  const bool in_cm = ratio > 2 && fit_when_scaled(pacing, 10);
+  const bool in_cm = ratio > 2 && fit_times(10);
   if (width == 0 || !(in_cm || ratio * pacing.tissue.leeway()[0] > wild_ratio)) return std::nullopt;
   const char* suspect = "the times look like microseconds";
   if (in_cm && ratio < 8 * wild_ratio) suspect = "the positions look like cm";
-  if (ratio > wild_ratio && fit_when_scaled(pacing, 1000))
-    suspect = "the positions look like metres";
+  if (ratio > wild_ratio && fit_times(1000)) suspect = "the positions look like metres";
   return Doubt{
       "units",
       fmt::format("{}: {}: points within {:.3g} mm differ by {:.4g} ms, but a front "
@@ -344,6 +372,60 @@ std::optional<Doubt> doubt_recorded_units(const Pacing& pacing) {
                            pacing.cutter.observed_name(), times.most - times.least, speed,
                            tissue.quickest()),
                "Give the times in ms"};
+}
+
+std::optional<Doubt> doubt_repolarisation_units(const Pacing& pacing) {
+  // In ms. No action potential is as short as the first, in a run that needs as long as the second.
+  constexpr double shortest = 2;
+  constexpr double long_run = 20;
+  constexpr double longest = 10'000;
+  const model::Beat& beat = pacing.beat;
+  if (!beat.has_recorded_repolarisation()) return std::nullopt;
+  const RepolarisationCutter& cutter = pacing.cutter.repolarisation().value();
+  const double offset = beat.shifts_repolarisation() && !beat.fit_offset ? beat.offset : 0;
+  const Spread all = cutter.times().fitted();
+  const double run = pacing.problem.dt * pacing.problem.steps;
+  const bool in_seconds = all.least - offset > 0 && all.most - offset < shortest && run > long_run;
+  if (in_seconds || (!beat.shifts_repolarisation() && all.least > std::max(longest, run))) {
+    return Doubt{"units",
+                 fmt::format("{} looks like {}: its largest value is {:.3g}", cutter.name(),
+                             in_seconds ? "seconds" : "microseconds", all.most),
+                 "Give it in ms"};
+  }
+  const Grid& grid = pacing.problem.grid;
+  const char* unit = unit_of_crowd(cutter.moves().given, grid);
+  // Activation times at such places have been judged by their speed.
+  if (unit == nullptr || unit_of_crowd(pacing.cutter.electrodes().moves.given, grid) != nullptr)
+    return std::nullopt;
+  return Doubt{"units",
+               fmt::format("{}: the positions look like {}: most lie within {:.3g} mm of each "
+                           "other, near 0, in a grid that is {:.3g} mm across",
+                           cutter.name(), unit, width_of(cutter.moves().given), diagonal_of(grid)),
+               "Give positions in mm"};
+}
+
+std::optional<Doubt> doubt_lead_positions(const model::Problem& problem, const Survey& survey) {
+  constexpr double farthest_electrode = 2000;  // mm
+  if (!problem.signals || problem.signals->positions.empty()) return std::nullopt;
+  const model::Signals& signals = *problem.signals;
+  std::vector<Point> cells;
+  for (const auto& cell : survey.placed_tissue()) cells.push_back(cell.first);
+  const double nearest = std::ranges::min(values_of(
+      signals.positions, [&](const Point& at) { return distance_between(at, cells.front(), {}); }));
+  if (nearest > farthest_electrode + diagonal_of(problem.grid)) {
+    return Doubt{"units",
+                 fmt::format("signals.positions look like micrometres: the nearest is {:.3g} m "
+                             "from the tissue",
+                             nearest / 1000),
+                 "Give positions in mm"};
+  }
+  const double limbs = span_of_limbs(signals).value_or(INFINITY);
+  if (limbs >= width_of(cells)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("signals.positions look like cm or metres: the limbs' electrodes are "
+                           "{:.3g} mm apart, and the tissue is {:.3g} mm across",
+                           limbs, width_of(cells)),
+               "Give positions in mm"};
 }
 
 std::optional<Doubt> doubt_voltage(const Pacing& pacing) {

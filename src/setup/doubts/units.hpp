@@ -22,6 +22,12 @@ std::optional<Doubt> doubt_scales(const model::Problem& problem, const TimeSpec&
 /// Doubts recorded times and their positions against the tissue's speed.
 std::optional<Doubt> doubt_recorded_units(const Pacing& pacing);
 
+/// The same for repolarisation times and durations, which are judged by their size alone.
+std::optional<Doubt> doubt_repolarisation_units(const Pacing& pacing);
+
+/// Doubts the positions of [signals] against the tissue's place and size.
+std::optional<Doubt> doubt_lead_positions(const model::Problem& problem, const Survey& survey);
+
 /// Doubts recorded traces against the model's voltage.
 std::optional<Doubt> doubt_voltage(const Pacing& pacing);
 
