@@ -38,20 +38,21 @@ inline constexpr Kernels compiled_kernels{
 #include "model/monodomain.hpp"
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Model is a type.
-#define ADHEX_CELL_MODEL(Model)                                                              \
-  ADHEX_CELL_KERNELS(Model)                                                                  \
-  namespace avx2 {                                                                           \
-  extern const Kernels Model##_kernels;                                                      \
-  }                                                                                          \
-  namespace avx512 {                                                                         \
-  extern const Kernels Model##_kernels;                                                      \
-  }                                                                                          \
-  CompiledCell compiled_##Model() {                                                          \
-    return {Model::summary,                                                                  \
-            Model::states,                                                                   \
-            Model::parameters,                                                               \
-            OnScalars<Model>::cell(),                                                        \
-            {&portable::Model##_kernels, &avx2::Model##_kernels, &avx512::Model##_kernels}}; \
+#define ADHEX_CELL_MODEL(Model)                                                             \
+  ADHEX_CELL_KERNELS(Model)                                                                 \
+  namespace avx2 {                                                                          \
+  extern const Kernels Model##_kernels;                                                     \
+  }                                                                                         \
+  namespace avx512 {                                                                        \
+  extern const Kernels Model##_kernels;                                                     \
+  }                                                                                         \
+  CompiledCell compiled_##Model() {                                                         \
+    return {Model::summary,                                                                 \
+            Model::states,                                                                  \
+            Model::parameters,                                                              \
+            OnScalars<Model>::cell(),                                                       \
+            {&portable::Model##_kernels, &avx2::Model##_kernels, &avx512::Model##_kernels}, \
+            &built_tables};                                                                 \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 

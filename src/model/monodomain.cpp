@@ -46,9 +46,12 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   const Vectors vectors = usable_vectors();
   const Kernels& kernels = *cell_.kernels[static_cast<int>(vectors)];
   const bool uniform = suits_uniform_kernels(problem);
-  const KernelChoice choice{
-      uniform ? kernels.advance_uniform : kernels.advance, kernels.advance_tangent,
-      uniform ? kernels.reverse_uniform : kernels.reverse, rewinds(problem), vectors};
+  const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
+                            kernels.advance_tangent,
+                            uniform ? kernels.reverse_uniform : kernels.reverse,
+                            rewinds(problem),
+                            vectors,
+                            cell_.tables};
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
 }
 

@@ -7,6 +7,7 @@
 #include "model/cell_model.hpp"
 #include "model/equation.hpp"
 #include "model/kernel/slice.hpp"
+#include "model/numbers/built_tables.hpp"
 
 namespace adhex::model {
 
@@ -17,6 +18,7 @@ struct CompiledCell {
   std::span<const CellParameter> parameters;
   ScalarCell scalar;
   std::array<const Kernels*, 3> kernels;  ///< By Vectors.
+  const BuiltTables* tables;
 };
 
 class Monodomain final : public Equation {

@@ -387,6 +387,8 @@ Guarded MonodomainStepper::guarded_constants() const {
 }
 
 std::vector<Guarded> MonodomainStepper::guarded() const {
+  // These are shared, so another block may have repaired what this one has read.
+  if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
   std::vector<Guarded> all{state_.guarded(Vector::state),
                            tape_.guarded(),
                            guarded_coefficients(),

@@ -12,6 +12,7 @@
 #include "model/kernel/rates.hpp"
 #include "model/kernel/stimuli.hpp"
 #include "model/kernel/wavefront.hpp"
+#include "model/numbers/built_tables.hpp"
 #include "model/stepper.hpp"
 
 namespace adhex::model {
@@ -23,6 +24,7 @@ struct KernelChoice {
   ReverseKernel reverse;
   bool rewinds;
   Vectors vectors;
+  const BuiltTables* tables;
 };
 
 class MonodomainStepper final : public Stepper {
@@ -93,6 +95,7 @@ class MonodomainStepper final : public Stepper {
 
   const EquationInfo& info_;
   KernelChoice kernels_;
+  std::uint64_t earlier_repairs_ = repair(*kernels_.tables);
   const Problem& problem_;
   Rows rows_;
   Rates rates_;

@@ -15,8 +15,10 @@
 #include <array>
 #include <bit>
 #include <limits>
+#include <memory>
 #include <tuple>
 
+#include "model/numbers/built_tables.hpp"
 #include "model/numbers/dual.hpp"
 #include "model/numbers/polynomial.hpp"
 #include "model/numbers/transpose.hpp"
@@ -49,7 +51,13 @@ class Table {
   /// loop.
   template <class N>
   [[gnu::noinline, gnu::flatten, gnu::const]] static std::array<N, count> at(Lanes x) noexcept {
-    static const Table table;
+    static Table table;
+    static BuiltTable entry{&table, sizeof table, table.parity(), [] {
+                              // Others are reading it, so each word must change only to its true
+                              // value.
+                              table = *std::unique_ptr<Table>(new Table);
+                            }};
+    [[maybe_unused]] static const bool listed = list(entry);
     std::array<N, count> results;
     table.interpolate(x, results);
     if (!all_below(value_of(results[0]), infinity)) evaluate(x, results);
@@ -76,6 +84,21 @@ class Table {
       if (inside) fit(centre, pieces_[i]);
       if (!inside || !agrees(centre, pieces_[i])) pieces_[i][0][0] = widen<Lanes>(infinity);
     }
+  }
+
+  [[gnu::noinline, gnu::flatten]] Parity parity() const {
+    Parity all = 0;
+    for (const Piece& piece : pieces_) {
+      using Words = std::array<Parity, sizeof piece / sizeof(Parity)>;
+      for (const Parity word : std::bit_cast<Words>(piece)) all ^= word;
+    }
+    return all;
+  }
+
+  [[gnu::noinline, gnu::flatten]] static bool list(BuiltTable& entry) {
+    while (!built_tables.compare_exchange_weak(entry.next, &entry)) {
+    }
+    return true;
   }
 
   [[gnu::noinline, gnu::flatten]] static Groups sample(double x) {

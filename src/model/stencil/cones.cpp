@@ -74,7 +74,14 @@ Cones::Cones(const Problem& problem, int beat, const Layout& layout, int radius,
     // The last step's result is read by no receiver.
     life.end = std::max(life.end, problem.steps - 1 - steps_to(receivers));
   });
+  parity_ = guarded().actual_parity();
   count(owned);
+}
+
+Guarded Cones::guarded() const {
+  Guarded all{"cones", parity_};
+  all.add(lives_);
+  return all;
 }
 
 void Cones::count(std::span<const std::uint8_t> owned) {

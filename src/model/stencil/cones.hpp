@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "model/guarded.hpp"
 #include "model/stencil/layout.hpp"
 #include "model/stencil_equation.hpp"
 
@@ -30,12 +31,14 @@ class Cones {
   const Life* lives() const { return lives_.data(); }
   /// The simulated, owned cells that `step` computes.
   std::uint64_t awake_cells(int step) const { return awake_cells_[step]; }
+  Guarded guarded() const;
 
  private:
   void count(std::span<const std::uint8_t> owned);
 
   int beat_;
   std::vector<Life> lives_;
+  Parity parity_ = 0;  ///< Of the lives.
   std::vector<std::int64_t> awake_cells_;
 };
 

@@ -266,8 +266,11 @@ Guarded StencilStepper::guarded_parameters() const {
 }
 
 std::vector<Guarded> StencilStepper::guarded() const {
-  return {state_.guarded(Vector::state), tape_.guarded(), guarded_parameters(), sources_.guarded(),
-          receivers_.guarded(),          constants_};
+  std::vector<Guarded> all{state_.guarded(Vector::state), tape_.guarded(),
+                           guarded_parameters(),          sources_.guarded(),
+                           receivers_.guarded(),          constants_};
+  if (cones_) all.push_back(cones_->guarded());
+  return all;
 }
 
 }  // namespace adhex::model::stencil

@@ -6,6 +6,7 @@
 
 #include "base/planted.hpp"
 #include "halo/unsound.hpp"
+#include "model/numbers/built_tables.hpp"
 #include "model/vectors.hpp"
 #include "unit/model/cap_vectors.hpp"
 #include "unit/model/stepped_blocks.hpp"
@@ -195,6 +196,20 @@ TEST(FlippedBits, InAListAreStillFoundAfterTheMaskHasReplacedIt) {
   EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("lists"));
 }
 
+TEST(FlippedBits, InATableOfRatesAreFoundAndRepaired) {
+  for (const bool repaired_by_another : {false, true}) {
+    SteppedBlocks blocks(masked_case("ten-tusscher", false));
+    blocks.after_round = [&](bool /*reverse*/, int round, const Arrays& /*arrays*/) {
+      if (round != 0) return;
+      const BuiltTable& table = *built_tables;
+      static_cast<std::byte*>(const_cast<void*>(table.bytes))[table.size / 2] ^= std::byte{1};
+      if (repaired_by_another) repair(built_tables);
+    };
+    EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("tables of rates"));
+    EXPECT_NO_THROW(SteppedBlocks(masked_case("ten-tusscher", false)).forward());
+  }
+}
+
 /// One block of the acoustic model, with a source and a receiver.
 class Acoustic {
  public:
@@ -255,6 +270,7 @@ class Acoustic {
 };
 
 TEST(FlippedBits, AreFoundInAStencilModel) {
+  std::mt19937_64 of_cones(5);
   std::mt19937_64 random(4);
   for (const std::string_view vectors : vectors_names) {
     for (const int round_steps : {1, 2, 3}) {
@@ -263,6 +279,7 @@ TEST(FlippedBits, AreFoundInAStencilModel) {
       block.gradient([&](bool /*reverse*/, const Arrays& arrays) {
         for (const char* name : {"parameters", "stimuli", "receivers"})
           expect_found_at_once(arrays, name, random);
+        if (!block.is_dense()) expect_found_at_once(arrays, "cones", of_cones);
       });
       for (const std::string name : {"state", "tape", "adjoint", "accumulators"}) {
         const auto plant = [&](bool reverse, const Arrays& arrays) {
