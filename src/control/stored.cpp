@@ -76,6 +76,7 @@ Hash checksum_of(Job job) {
   job.lists.clear();
   // Nor is it another job for what a release decides.
   job.numerics = 0;
+  job.fit.fields_first = false;
   job.problem.upgraded = false;
   if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();
   for (model::BlockInfo& block : job.problem.blocks) block.stored = 0;

@@ -60,10 +60,12 @@ void add_rim(const sweep::MarkSite& site, sweep::Ops& ops) {
                          Map{Map::positive, patch_name}});
 }
 
-/// Of the fitted field and then of its guess: over all cells, and over the patch.
+/// Of the fitted field and then of its guess: over all cells, and of its fourth powers over the
+/// patch. In those, a scar on one side counts for little.
 void add_sums_of_factor(const Conductivity& field, sweep::Ops& ops) {
   for (const std::string& name : {sweep::fitted_name(field.name), fit::guess_name(field.name)}) {
     ops.insert(ops.end(), {sweep::Copy{name, spare_name}, fit::SumRegions{spare_name},
+                           Map{Map::square, spare_name}, Map{Map::square, spare_name},
                            fit::SumRegions{spare_name, 0, patch_name}});
   }
 }
@@ -72,7 +74,7 @@ void add_sums_of_factor(const Conductivity& field, sweep::Ops& ops) {
 /// on beyond the stimulus's reach was not made for its sake.
 double take_factor(std::span<const double>& sums) {
   const double of_whole = sums[4] > 0 ? sums[0] / sums[4] : 0;
-  const double of_rim = sums[6] > 0 ? sums[2] / sums[6] : of_whole;
+  const double of_rim = sums[6] > 0 ? std::sqrt(std::sqrt(sums[2] / sums[6])) : of_whole;
   sums = sums.subspan(8);
   return std::min(of_whole, of_rim);
 }

@@ -98,23 +98,25 @@ struct Settings {
   /// ms. The least smoothing of signals in each stage of the search but the last. See search.hpp.
   std::vector<double> smoothings;
   std::optional<double> tolerance;  ///< Of its trial steps, if it is not the default.
+  bool fields_first = false;        ///< Whether whole fields move before the sites' starts do.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance)
+               weighs_traces, smoothings, tolerance, fields_first)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
   std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (tolerance) return 0;
-    if (!smoothings.empty()) return 1;
-    if (weighs_traces) return 2;
-    if (!inside.empty()) return 3;
-    if (members > 0 || grain > 0) return 4;
-    if (!sources.empty()) return 6;
-    if (coarse || planted) return 7;
-    return staged || noise ? 9 : (fibre_weight ? 14 : 15);
+    if (fields_first) return 0;
+    if (tolerance) return 1;
+    if (!smoothings.empty()) return 2;
+    if (weighs_traces) return 3;
+    if (!inside.empty()) return 4;
+    if (members > 0 || grain > 0) return 5;
+    if (!sources.empty()) return 7;
+    if (coarse || planted) return 8;
+    return staged || noise ? 10 : (fibre_weight ? 15 : 16);
   }
 };
 

@@ -116,12 +116,6 @@ Values with_only_fields(const Settings& settings, Values all) {
   return all;
 }
 
-/// To smoothed signals, a late start looks like slow tissue. Unless times tell the two apart, the
-/// fields move first, or the starts would make up for a wrong guess.
-bool confuses_starts_with_speed(const Settings& settings) {
-  return settings.timed_beats == 0 && !settings.smoothings.empty() && has_free_start(settings);
-}
-
 int most_steps_of(const Settings& settings) {
   const bool fibres = std::ranges::any_of(settings.unknowns, &Unknown::is_fibre);
   return (fibres ? most_steps_with_fibres : most_steps) +
@@ -155,7 +149,7 @@ std::optional<Shift> WholeSearch::aim(const Settings& settings, const Whole& at,
   const Values all_slopes = slopes_of(settings.unknowns, at);
   // No step has led to the first guess. From there, fields move alone until they come to rest.
   const bool only_fields = steps_ == 0
-                               ? length == 0 && confuses_starts_with_speed(settings)
+                               ? length == 0 && settings.fields_first && has_free_start(settings)
                                : times_sources_ && step_ == with_only_fields(settings, step_);
   if (steps_++ == 0) {
     inverse_ = first_inverse(settings, at, slopes.size());

@@ -114,3 +114,20 @@ def test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes() 
     out = run(job, "--threads=1")
     assert read_result(out)["verdict"].startswith("Converged")
     assert np.median(np.load(out / "trust.npy")) > 0.5
+
+
+def test_a_scar_on_one_side_does_not_hide_a_weak_site() -> None:
+    def job(sigma: Any, amplitude: float, **beat: Any) -> Keys:
+        beat["stimulus"] = [
+            pace((3, 3, 0), radius=2, pinned=True),
+            pace((17.6, 6, 0), radius=0.6, amplitude=amplitude, pinned=True),
+        ]
+        grid, time = {"shape": x.shape, "spacing": 0.4}, {"duration": 90, "dt": 0.04}
+        return sheet(grid=grid, time=time, tissue=paced(sigma)["tissue"], beat=[beat])
+
+    x, y, _ = 0.4 * np.indices((48, 48, 1))
+    times = activation(job(save(np.where(np.hypot(x - 16.6, y - 1) < 3, 0.1, 0.4)), 1.5))
+    rows = np.stack([x, y, 0 * x, np.random.default_rng(0).normal(times, 0.3)], -1)[::3, ::3]
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 150}
+    weak = job(0.15, 0.45, observed=save(rows.reshape(-1, 4))) | {"kind": "fit", "fit": fit}
+    assert "Stimulus 1 of beat 0 is too weak" in read_result(run(weak, "--threads=1"))["verdict"]

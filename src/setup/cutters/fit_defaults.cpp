@@ -85,6 +85,12 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   settings.timed_beats = static_cast<int>(
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
   settings.staged = true;
+  // To smoothed signals, a lone site's late start looks like slow tissue, and would make up for a
+  // wrong guess. Where a beat has several sites, it is the fields that would make up for the
+  // starts.
+  settings.fields_first =
+      settings.timed_beats == 0 && !settings.smoothings.empty() &&
+      std::ranges::all_of(file.beats, [](const BeatSpec& beat) { return beat.stimuli.size() < 2; });
   const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
     return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals() ||
            beat.has_recorded_repolarisation();
