@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** By reading: a job with no origin that resamples a coarser `initial_from` at 0 tiles it, as any image. If `replace` drops that result, the origin goes back to 0, as in 0.4.0.
+**Later,** [notebooks-6](notebooks-6.md) gave the same rule to a result whose states are read, which was tiled as in 0.4.0.

@@ -1,5 +1,6 @@
 """What a job found."""
 
+import copy
 import json
 import logging
 import re
@@ -149,7 +150,7 @@ class Result:
 
         Another job takes this list as a beat's `stimulus`.
         """
-        return list(self.info["beats"][beat].get("sources", []))
+        return copy.deepcopy(list(self.info["beats"][beat].get("sources", [])))
 
     def gradient(self, parameter: str) -> Array:
         """The derivative of the loss with respect to the parameter's value in each cell.

@@ -71,6 +71,8 @@ struct StimulusSpec {
   std::optional<double> wavelet_interval;  ///< By default, dt.
   bool pinned = true;                      ///< If not, it is a source: see model/sources.hpp.
   bool pinned_given = false;
+  bool follows_fit_pinned =
+      false;  ///< Whether it is a source that `fit.pinned` holds in its place.
   bool unpinned_by_default = false;  ///< If so, it is pinned where too little was recorded.
   bool held = false;            ///< Whether it is a source that stays where an earlier fit left it.
   std::optional<double> speed;  ///< mm/ms, of a source's front outside the grid.

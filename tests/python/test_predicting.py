@@ -374,3 +374,24 @@ def test_another_step_or_element_takes_the_fitted_velocities(
         time=result.info["keys"]["time"] | {"duration": None},
     )
     np.testing.assert_array_equal(result.activation(), local.run(given).activation())
+
+
+def entering(speed: float, **keys: Any) -> dict[str, Any]:
+    return {"stimulus": [pace((-10, 4, 0), speed=speed)]} | keys
+
+
+@pytest.mark.usefixtures("doubting")
+def test_an_entering_fronts_own_map_has_the_right_clock(local: adhex.Cluster) -> None:
+    job = adhex.Job(sheet(beat=[entering(0.4)]))
+    beat = entering(0.4, observed=local.run(job).activation())
+    assert local.run(job.replace(kind="gradient", beat=[beat])).loss < 1e-12
+
+
+def test_an_entering_front_can_be_pinned_and_given_another_speed(local: adhex.Cluster) -> None:
+    job = adhex.Job(sheet(beat=[entering(0.3)]))
+    beat = entering(0.4, observed=local.run(job).activation())
+    job = job.replace(kind="fit", beat=[beat], fit=SCALE | {"pinned": True})
+    fit = local.run(job)
+    assert local.run(forward(job, fit, entering(0.2))).sources()[0]["speed"] == 0.2
+    fit.sources()[0].clear()
+    assert (fit.sources()[0]["speed"], *centres(fit)) == (0.4, [-10, 4, 0])

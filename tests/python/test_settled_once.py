@@ -139,7 +139,7 @@ def test_a_refined_job_stays_at_the_default_origin(local: adhex.Cluster, tmp_pat
     first = small(time={"dt": 0.01, "steps": 200}, beat=[PACED | {"final_state": True}])
     local.run(first).save(tmp_path / "coarse")
     second = first.replace(beat=[{"initial_from": tmp_path / "coarse"}])
-    beats = PACED, {"initial_from": tmp_path / "fine"}
+    beats = PACED, {"initial_from": tmp_path / "fine"}, {"initial_from": tmp_path / "coarse"}
     refined = [second.replace(grid=fine, beat=[beat]) for beat in beats]
     local.run(first.replace(grid=fine)).save(tmp_path / "fine")
     for job in refined:

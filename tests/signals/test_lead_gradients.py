@@ -150,6 +150,41 @@ def test_a_right_start_does_not_make_up_for_a_fast_guess():
     assert np.median(result["sigma_l"]) == pytest.approx(0.6 * 0.45, rel=0.05)
 
 
+def test_nor_does_the_field_make_up_for_two_early_starts():
+    def job(kind, start, **beat):
+        sites = [
+            STIMULUS | {"center": [x, y, 0], "radius": 2, "start": start}
+            for x, y in ((5, 5), (16, 14))
+        ]
+        return adhex.Job(
+            {
+                "kind": kind,
+                "grid": {"shape": [41, 41, 1], "spacing": 0.5},
+                "time": {"duration": 90, "trace_interval": 1},
+                "tissue": {"sigma_l": 0.6, "sigma_t": 0.4},
+                "signals": {"positions": [[0, 0, 10], [20, 20, 10], [0, 20, 10]]},
+                "beat": [{"stimulus": sites, **beat}],
+            }
+        )
+
+    clean = adhex.run(job("forward", 4)).signals()
+    seen = np.random.default_rng(2).normal(clean, 0.05 * clean.std())
+    fit = FIT | {"bounds": {"scale": [0.15, 2]}}
+    result = adhex.run(job("fit", 0, observed_signals=seen).replace(fit=fit))
+    assert np.median(result["sigma_l"]) == pytest.approx(0.6, rel=0.1)
+
+
+def test_signals_keep_their_gain_whether_or_not_their_beat_has_times():
+    truth = adhex.run(sheet())
+    ecg = {"observed_signals": 20 * truth.signals()}
+    both = ecg | {"observed": truth.activation()}
+    for fitted, scored in (ecg, both), (both, ecg):
+        fit = adhex.run(sheet("fit", **fitted).replace(fit=FIT | {"iterations": 1}))
+        score = adhex.run(sheet("gradient", **scored).replace(fit={"continue_from": fit}))
+        gains = [result.info["beats"][0]["signal_gain"] for result in (fit, score)]
+        assert gains[0] == gains[1] > 10
+
+
 def test_a_fit_goes_on_from_an_archive_to_the_same_bits(tmp_path):
     clean = adhex.run(sheet().replace(tissue={"sigma_l": 0.22})).signals()
     np.save(tmp_path / "ecg.npy", clean + 0.05 * clean.std() * COTANGENT)

@@ -62,6 +62,7 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
   }
   // One of a result's `sources` stays a source even if it is pinned, and is then held in its place.
   spec.held = spec.reported && pinned && pinned.boolean();
+  spec.follows_fit_pinned = spec.reported || (spec.speed && !pinned);
   spec.pinned_given = pinned || spec.speed || spec.reported;
   spec.pinned = !spec.reported && (pinned ? pinned.boolean() : !spec.speed);
   if (spec.pinned || spec.stimulus.shape == model::Stimulus::Shape::sphere) return;

@@ -148,7 +148,7 @@ void hold_earlier_sites(const Section& table, JobFile& job) {
   for (std::size_t beat = 0; beat < job.beats.size(); ++beat) {
     for (std::size_t number = 0; number < job.beats[beat].stimuli.size(); ++number) {
       StimulusSpec& spec = job.beats[beat].stimuli[number];
-      spec.held = spec.held || (spec.reported && all_pinned);
+      spec.held = spec.held || (spec.follows_fit_pinned && all_pinned);
       const auto earlier = job.fit.continued_sources.find({beat, number});
       if (!spec.pinned || earlier == job.fit.continued_sources.end()) continue;
       spec.pinned = false;

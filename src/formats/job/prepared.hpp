@@ -19,6 +19,7 @@ struct Prepared {
   std::vector<std::string> turned;  ///< Of those, the ones that plain arrays may be indexed as.
   std::map<std::string, std::string> hashes;  ///< Of those, once record() has seen them.
   /// What it takes from the fit that it continues: sources, and the fields that it does not fit.
+  /// Sources that a fit holds in their places count as taken.
   std::set<SourcePlace> continued_sources;
   std::vector<std::string> continued_fields;
 };

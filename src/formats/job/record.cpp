@@ -178,12 +178,13 @@ Hash hash_of_recording(const Arrays& arrays, const std::string& name) {
   });
 }
 
-std::string recording_of(const Entry& beat) {
+std::vector<FieldSpec> recordings_of(const Entry& beat) {
+  std::vector<FieldSpec> recordings;
   for (const char* key : {"observed", "electrodes", "observed_traces", "observed_signals",
                           "observed_repolarisation", "observed_apd"}) {
-    if (beat.peek(key).is_text()) return beat.peek(key).text();
+    if (beat.peek(key).is_text()) recordings.push_back({key, beat.peek(key).text()});
   }
-  return {};
+  return recordings;
 }
 
 void read_inputs(const Entry& entry, JobFile& job) {
@@ -225,10 +226,11 @@ void record(const JobFile& file, Prepared& prepared) {
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
   const Json beats = file.kind == JobKind::fit ? keys.value("beat", Json::array()) : Json::array();
   for (const Entry& beat : Entry(&beats, "beat").list(limits::beats)) {
-    if (const std::string name = recording_of(beat); prepared.hashes.contains(name))
-      keys["inputs"]["recordings"].push_back(hash_of_recording(file.arrays, name).hex());
-    else
-      keys["inputs"]["recordings"].push_back("");
+    Json& hashes = keys["inputs"]["recordings"].emplace_back(Json::object());
+    for (const FieldSpec& recording : recordings_of(beat)) {
+      if (prepared.hashes.contains(*recording.array()))
+        hashes[recording.key] = hash_of_recording(file.arrays, *recording.array()).hex();
+    }
   }
   const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
   if (hands_on) {

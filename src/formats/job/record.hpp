@@ -23,8 +23,8 @@ Hash hash_of(const Arrays& arrays, const std::string& name);
 /// order in memory.
 Hash hash_of_recording(const Arrays& arrays, const std::string& name);
 
-/// The name of the array by which a beat is known, if it has a recording.
-std::string recording_of(const Entry& beat);
+/// Each under its key within the beat. The first is the one that tells the beat best.
+std::vector<FieldSpec> recordings_of(const Entry& beat);
 
 /// The table [inputs].
 void read_inputs(const Entry& entry, JobFile& job);

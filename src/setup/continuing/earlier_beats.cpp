@@ -13,8 +13,12 @@ WrittenStimulus written_stimulus(const Entry& table) {
   const auto number = [&](const char* key) {
     return table.peek(key) ? std::optional(table.peek(key).number()) : std::nullopt;
   };
-  WrittenStimulus stimulus{
-      {}, number("start").value_or(0), number("radius"), number("duration"), number("amplitude")};
+  WrittenStimulus stimulus{{},
+                           number("start").value_or(0),
+                           number("radius"),
+                           number("duration"),
+                           number("amplitude"),
+                           number("speed")};
   for (const char* key : {"center", "lo", "hi"}) {
     if (table.peek(key))
       std::ranges::copy(table.peek(key).point(), std::back_inserter(stimulus.place));
@@ -51,17 +55,21 @@ Names marks_of(const Arrays& arrays, const std::string& name, std::string hash, 
 }
 
 bool has_recording_in_memory(const std::vector<WrittenBeat>& beats) {
-  return std::ranges::any_of(beats, is_in_memory, &WrittenBeat::recording);
+  return std::ranges::any_of(beats, [](const WrittenBeat& beat) {
+    return std::ranges::any_of(beat.recordings,
+                               [](const FieldSpec& one) { return is_in_memory(*one.array()); });
+  });
 }
 
 /// What tells one beat from another.
 struct Signs {
-  Names marks;
+  std::vector<Names> marks;              ///< Of each recording.
   std::vector<WrittenStimulus> stimuli;  ///< Sorted, since their order means nothing.
 };
 
-Signs signs_of(const WrittenBeat& beat, Names marks) {
-  Signs signs{std::move(marks), beat.stimuli};
+Signs signs_of(const WrittenBeat& beat, const std::function<Names(const FieldSpec&)>& mark) {
+  Signs signs{{}, beat.stimuli};
+  std::ranges::transform(beat.recordings, std::back_inserter(signs.marks), mark);
   std::ranges::sort(signs.stimuli);
   return signs;
 }
@@ -73,17 +81,29 @@ std::vector<Signs> earlier_signs(const EarlierResult& earlier,
   const Arrays arrays{.folder = folder.is_string() ? folder.get<std::string>() : ""};
   std::vector<Signs> signs;
   for (const WrittenBeat& beat : beats) {
-    const Entry hash = Entry(&hashes, "inputs.hashes").peek(beat.recording);
-    signs.push_back(signs_of(
-        beat, hash.is_text() ? marks_of(arrays, beat.recording, hash.text(), as_memory) : Names()));
-    const Json& values = earlier.at(fmt::format("/keys/inputs/recordings/{}", signs.size() - 1));
-    if (values.is_string() && !beat.recording.empty()) signs.back().marks.push_back(values);
+    const std::string of_beat = fmt::format("/keys/inputs/recordings/{}/", signs.size());
+    signs.push_back(signs_of(beat, [&](const FieldSpec& recording) {
+      const Entry hash = Entry(&hashes, "inputs.hashes").peek(*recording.array());
+      Names marks =
+          hash.is_text() ? marks_of(arrays, *recording.array(), hash.text(), as_memory) : Names();
+      if (const Json& values = earlier.at(of_beat + recording.key); values.is_string())
+        marks.push_back(values);
+      return marks;
+    }));
   }
   return signs;
 }
 
+bool has_recording(const Signs& beat, const Names& marks) {
+  return std::ranges::any_of(beat.marks, [&](const Names& own) {
+    return std::ranges::find_first_of(own, marks) != own.end();
+  });
+}
+
+/// Either may have gained or lost further ones.
 bool have_one_recording(const Signs& one, const Signs& other) {
-  return std::ranges::find_first_of(one.marks, other.marks) != one.marks.end();
+  return !one.marks.empty() && !other.marks.empty() &&
+         (has_recording(one, other.marks.front()) || has_recording(other, one.marks.front()));
 }
 
 bool have_equal_stimuli(const Signs& one, const Signs& other) {
@@ -159,7 +179,7 @@ std::vector<WrittenBeat> written_beats(const Json& keys) {
     WrittenBeat& beat = beats.emplace_back();
     for (const Entry& stimulus : table.peek("stimulus").list(limits::stimuli_per_beat))
       beat.stimuli.push_back(written_stimulus(stimulus));
-    beat.recording = recording_of(table);
+    beat.recordings = recordings_of(table);
     beat.gives_gain = static_cast<bool>(table.peek("gain"));
   }
   return beats;
@@ -172,8 +192,11 @@ std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
   const bool were_in_memory = has_recording_in_memory(before);
   std::vector<Signs> signs;
   signs.reserve(now.size());
-  for (const WrittenBeat& beat : now)
-    signs.push_back(signs_of(beat, marks_of(arrays, beat.recording, "", were_in_memory)));
+  for (const WrittenBeat& beat : now) {
+    signs.push_back(signs_of(beat, [&](const FieldSpec& recording) {
+      return marks_of(arrays, *recording.array(), "", were_in_memory);
+    }));
+  }
   const auto have_all_equal = [](const Signs& one, const Signs& other) {
     return have_one_recording(one, other) && have_equal_stimuli(one, other);
   };
@@ -185,6 +208,14 @@ std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
   match_by(have_one_recording, old_signs, signs, all, matches);
   match_by(have_equal_stimuli, old_signs, signs, unclaimed, matches);
   match_by(have_equal_places, old_signs, signs, unclaimed, matches);
+  for (std::size_t beat = 0; beat < now.size(); ++beat) {
+    BeatMatch& match = matches[beat];
+    for (std::size_t i = 0; match.same_recording && i < signs[beat].marks.size(); ++i) {
+      if (!has_recording(old_signs[match.in_order.value_or(match.candidates.front())],
+                         signs[beat].marks[i]))
+        match.other_recordings.push_back(now[beat].recordings[i].key);
+    }
+  }
   return matches;
 }
 

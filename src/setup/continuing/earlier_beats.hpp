@@ -16,12 +16,13 @@ struct WrittenStimulus {
   std::optional<double> radius;
   std::optional<double> duration;
   std::optional<double> amplitude;
+  std::optional<double> speed;
   auto operator<=>(const WrittenStimulus&) const = default;
 };
 
 struct WrittenBeat {
   std::vector<WrittenStimulus> stimuli;
-  std::string recording;  ///< Its array's name, if it has one.
+  std::vector<FieldSpec> recordings;
   bool gives_gain = false;
 };
 
@@ -32,6 +33,7 @@ struct BeatMatch {
   /// The earlier beats that it may be. Several means that there is no telling.
   std::vector<std::size_t> candidates;
   bool same_recording = false;
+  Names other_recordings;  ///< If so, the keys of any further ones that the earlier beat lacked.
   /// Among several: the one that has its place in their order, if both jobs have as many.
   std::optional<std::size_t> in_order;
 };

@@ -69,6 +69,8 @@ EarlierSource with_changes(EarlierSource source, const WrittenStimulus& before,
     source.numbers[model::source_radius] = now.stimulus.radius;
   if (differs(before.amplitude, now.stimulus.amplitude) && *before.amplitude != 0)
     source.amplitude = source.amplitude / *before.amplitude * now.stimulus.amplitude;
+  if (now.speed && differs(before.speed, *now.speed) && source.numbers.size() > model::source_speed)
+    source.numbers[model::source_speed] = *now.speed;
   source.duration = now.duration;
   return source;
 }
@@ -102,7 +104,8 @@ class BeatTaker {
     for (std::size_t beat = 0; beat < now_.size(); ++beat) {
       if (const auto own = own_beat(beat, matches[beat])) {
         take_sites(*own, beat, matches[beat].same_recording);
-        if (!job_.fits() && matches[beat].same_recording) take_clock_and_gain(*own, beat);
+        if (!job_.fits() && matches[beat].same_recording)
+          take_clock_and_gain(*own, beat, matches[beat].other_recordings);
       } else {
         take_known_stimuli(beat);
         if (job_.kind != JobKind::fit && job_.beats[beat].finds_sites) take_only_found_sites(beat);
@@ -128,7 +131,7 @@ class BeatTaker {
   std::optional<std::size_t> own_beat(std::size_t beat, const BeatMatch& match) const {
     if (match.candidates.size() == 1) return match.candidates.front();
     const auto has_no_sites = [&](std::size_t one) { return sources_of(one).empty(); };
-    const bool may_be_reordered = !now_[beat].recording.empty() && !match.same_recording;
+    const bool may_be_reordered = !now_[beat].recordings.empty() && !match.same_recording;
     if (match.in_order && !may_be_reordered) return match.in_order;
     if (will_move(job_.beats[beat])) return match.in_order;
     if (std::ranges::all_of(match.candidates, has_no_sites)) return std::nullopt;
@@ -196,7 +199,7 @@ class BeatTaker {
   }
 
   void take_found_sites(std::size_t own, std::size_t beat, bool same_recording) {
-    if (!same_recording && !now_[beat].recording.empty()) require_none_found(own, beat);
+    if (!same_recording && !now_[beat].recordings.empty()) require_none_found(own, beat);
     std::size_t next = job_.beats[beat].stimuli.size();
     for (const auto& [place, source] : sources_of(own)) {
       if (!source.found) continue;
@@ -212,7 +215,7 @@ class BeatTaker {
     for (const auto& [place, source] : sources_) {
       if (source.found) finders.insert(place.first);
     }
-    if (finders.size() > 1 && now_[beat].recording.empty()) {
+    if (finders.size() > 1 && now_[beat].recordings.empty()) {
       bad_input(
           "{}: that fit found sites in its beats {}, and there is no telling which {} wants. Give "
           "it that beat's recording; or give that beat's `sources` as its stimuli",
@@ -232,7 +235,7 @@ class BeatTaker {
         if (is_written && before_[place.first].stimuli[place.second].place == stimuli[number].place)
           known.push_back(place);
       }
-      if (known.size() == 1 && now_[beat].recording.empty()) {
+      if (known.size() == 1 && now_[beat].recordings.empty()) {
         take_site(known.front(), {beat, number});
       } else if (!known.empty()) {
         job_.fit.notes.push_back(fmt::format(
@@ -243,26 +246,36 @@ class BeatTaker {
   }
 
   /// A preview states neither. The best ones for its fields are those that its fit had.
-  void take_clock_and_gain(std::size_t own, std::size_t beat) {
+  /// The best are also taken for the recordings under `others`, which that fit did not see.
+  void take_clock_and_gain(std::size_t own, std::size_t beat, const Names& others) {
     BeatSpec& spec = job_.beats[beat];
-    const auto number_of = [&](const char* key) {
+    const auto number_of = [&](const char* key, const Names& recordings) -> std::optional<double> {
+      for (const FieldSpec& recording : now_[beat].recordings) {
+        if (std::ranges::count(recordings, recording.key) == 0) continue;
+        if (std::ranges::count(others, recording.key) > 0) return std::nullopt;
+        break;
+      }
       const Json& stated = earlier_.at(fmt::format("/beats/{}/{}", own, key));
       const Json& given = earlier_.at(fmt::format("/keys/beat/{}/{}", own, key));
       const Json& value = stated.is_number() ? stated : given;
       return value.is_number() ? std::optional(value.get<double>()) : std::nullopt;
     };
     if (spec.has_clock() && !spec.offset_given) {
-      spec.offset = number_of("offset").value_or(0);
-      spec.fit_offset = !number_of("offset");
+      const auto offset =
+          number_of("offset", {"observed", "electrodes", "observed_repolarisation"});
+      spec.offset = offset.value_or(0);
+      spec.fit_offset = !offset;
       spec.offset_taken = true;
     }
     if (spec.has_recorded_signals() && !spec.signal_gain_given) {
-      spec.signal_term.gain = number_of("signal_gain").value_or(1);
-      spec.signal_term.fit_gain = !number_of("signal_gain");
+      const auto gain = number_of("signal_gain", {"observed_signals"});
+      spec.signal_term.gain = gain.value_or(1);
+      spec.signal_term.fit_gain = !gain;
     }
     if (spec.observed_traces && !now_[beat].gives_gain) {
-      spec.gain = number_of("gain").value_or(1);
-      spec.fit_gain = !number_of("gain");
+      const auto gain = number_of("gain", {"observed_traces"});
+      spec.gain = gain.value_or(1);
+      spec.fit_gain = !gain;
     }
   }
 

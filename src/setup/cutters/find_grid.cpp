@@ -22,7 +22,7 @@ struct Witness {
   std::string name;
   ArrayPtr array;
   Index shape;
-  bool earlier = false;  ///< Whether it is of a continued fit, or of a result that is not read.
+  bool earlier = false;  ///< Whether it is an earlier result's.
   std::optional<ImageFrame> frame;
 };
 
@@ -82,11 +82,11 @@ std::deque<FieldSpec> replaced_images(const JobFile& file, ArrayShelf& shelf) {
 /// image that has been replaced is heard in its key's place, so a derived job has the same too.
 std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   std::vector<Witness> found;
-  const auto add = [&](const FieldSpec& spec, int components, bool of_result = false) {
+  const auto add = [&](const FieldSpec& spec, int components) {
     const ArrayPtr array = shelf.get(spec);
     const auto shape = array ? Volume::own_shape(*array, components) : std::nullopt;
     if (!shape || array->electrodes) return;
-    const bool earlier = of_result || file.fit.replaced.contains(*spec.array());
+    const bool earlier = spec.key.ends_with("_from") || file.fit.replaced.contains(*spec.array());
     Witness& witness = found.emplace_back(Witness{describe(spec), array, *shape, earlier});
     if (array->affine)
       blaming(witness.name, [&] { witness.frame.emplace(*array->affine, *shape); });
@@ -95,7 +95,7 @@ std::vector<Witness> witnesses(const JobFile& file, ArrayShelf& shelf) {
   const auto hear_replaced = [&](const auto& is_due) {
     for (; !replaced.empty() && is_due(replaced.front().key); replaced.pop_front()) {
       const FieldSpec& spec = replaced.front();
-      add(spec, use_of(spec, file).components(), spec.key.ends_with("_from"));
+      add(spec, use_of(spec, file).components());
     }
   };
   const auto hear = [&](const std::optional<FieldSpec>& spec, int components = 1) {

@@ -1,6 +1,8 @@
 // Recorded times that are not those of the first front on the simulation's clock.
 #include <cmath>
 
+#include "model/sources.hpp"
+#include "setup/cutters/distances.hpp"
 #include "setup/doubts/pacing.hpp"
 
 namespace adhex::setup {
@@ -77,6 +79,12 @@ double least_delay(const Pacing& pacing, const std::vector<Arrival>& near) {
                   0.25);
 }
 
+/// mm that an entering front has behind it at its start, which is when it reaches the grid.
+double head_start(const model::Stimulus& source, const Grid& grid) {
+  if (!model::enters(source)) return 0;
+  return distance_to_box(source.center, source.smooth.value().lo, source.smooth.value().hi, grid);
+}
+
 /// ms by which they are early, even if the way is twice as quick.
 double least_advance(const Pacing& pacing, const std::vector<Arrival>& near) {
   const double speed =
@@ -85,7 +93,9 @@ double least_advance(const Pacing& pacing, const std::vector<Arrival>& near) {
   return median(values_of(near, [&](const Arrival& at) {
     double earliest = INFINITY;
     for (const Site& site : pacing.sites) {
-      const double travel = site.distance(at.position, pacing.problem.grid) / (2 * speed);
+      const Grid& grid = pacing.problem.grid;
+      const double way = site.distance(at.position, grid) - head_start(site.stimulus, grid);
+      const double travel = std::max(way, 0.0) / (2 * speed);
       earliest = std::min(earliest, site.start + travel);
     }
     return earliest - pacing.simulated(at);

@@ -143,6 +143,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     const bool held = file.beats[number].stimuli[i].held;
     for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
       job.fit.sources.push_back(held ? held_at(range.first) : range);
+    if (held) continued.insert({number, i});
     if (earlier == nullptr) continue;
     continued.insert({number, i});
     still_enters = still_enters || source.smooth->entrance;
