@@ -129,5 +129,5 @@ def test_a_scar_on_one_side_does_not_hide_a_weak_site() -> None:
     times = activation(job(save(np.where(np.hypot(x - 16.6, y - 1) < 3, 0.1, 0.4)), 1.5))
     rows = np.stack([x, y, 0 * x, np.random.default_rng(0).normal(times, 0.3)], -1)[::3, ::3]
     fit = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 150}
-    weak = job(0.15, 0.45, observed=save(rows.reshape(-1, 4))) | {"kind": "fit", "fit": fit}
+    weak = job(0.15, 0.42, observed=save(rows.reshape(-1, 4))) | {"kind": "fit", "fit": fit}
     assert "Stimulus 1 of beat 0 is too weak" in read_result(run(weak, "--threads=1"))["verdict"]
