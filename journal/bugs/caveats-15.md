@@ -12,4 +12,4 @@
 
 **Cost.** Meshes with such slits get a finer spacing or are refused, as are folds whose leaves touch. On a human heart's surface at 0.8 mm, the check adds 1.5 s to 5.3 s.
 
-**Left.** A notch whose way round is under about 5 mm still passes as a rough wall. A table of points, or separate surfaces, do not say what is apart, so a thickness may join them.
+**Left.** A notch whose way round is under about 5 mm still passes as a rough wall. A table of points, or separate surfaces, do not say what is apart, so a thickness may join them: `caveats/thickness_joins_separate_sheets`.

@@ -12,4 +12,4 @@
 
 **Cost.** A harmless column of 0 and 1 under an unknown heading needs the doubt accepted.
 
-**Left.** Free text in a column of remarks is still judged by known words alone.
+**Left.** Free text in a column of remarks is still judged by known words alone: `caveats/remark_of_unknown_words_is_passed_over`.

@@ -12,4 +12,4 @@
 
 **Cost.** A title such as `amplifier 250 Hz` needs a stated rate beside it, or the doubt accepted.
 
-**Left.** Attributes are read only under the names that the manual lists.
+**Left.** Attributes are read only under the names that the manual lists: `public/rate_under_another_name_is_ignored`.
