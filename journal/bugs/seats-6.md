@@ -1,9 +1,13 @@
-# seats-6: two leaders take turns beside a link that is cut one way
+# seats-6: two leaders took turns for good
 
-**Open.** **Found** by a model that ran 832 new seeds of the simulator against its fixes. 0.4.0 has it too. Real nodes have not been tried.
+**Found** by the simulator, on seed 7300146 with three zones.
 
-**How it showed.** In `adhex_sim 7300146 --zones 3`, two leaders keep replacing each other. After 1,388 s the job is in its 57th epoch, and has not ended.
+**How it showed.** A link between two of five keepers was cut. Each led for 24 s, marked the other down and took over its job, which never ended.
 
-**Cause.** Not traced, and no fix has been tried.
+**Cause.** A leader resigned for a keeper that reached more nodes, but any keeper could then take the lead. The one that had not heard it for long was always first.
 
-**Test.** `seats/two_leaders_take_turns`, which fails. A change to the protocol can redraw that seed, so its passing would prove no fix.
+**Fix.** For ten minutes after it has given way, a keeper waits two leases before it claims, so every other keeper comes first.
+
+**Tests.** `HalfWorking.KeepersThatGiveWayDoNotHandTheLeadToEachOther`, and `seats/two_leaders_take_turns`.
+
+**Cost.** If only such keepers are left, a lost leader is replaced after two leases.

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration short_term = 30s;
 constexpr Duration long_term = 1min;
 constexpr Duration longest_grown_lease = 30s;
+constexpr Duration giving_way = 10min;
 
 }  // namespace
 
@@ -28,6 +29,8 @@ Election::Election(Host& host, Records& records, Site site, Duration lease, Even
 void Election::stand(Duration delay) {
   host_.after(delay, lifetime_.bind([this] { look(); }));
 }
+
+void Election::give_way() { gave_way_ = host_.now(); }
 
 void Election::look() {
   if (!records_.is_keeper()) {
@@ -101,6 +104,8 @@ Duration Election::lease() const {
 /// A leader that is silent as well gets half the time. Taking over in vain costs little, since jobs
 /// go on, but nothing starts while there is no leader.
 Duration Election::end_of_lease(const NodeName& holder) const {
+  if (gave_way_ && host_.now() - *gave_way_ < giving_way)
+    return seen_since_ + excused_ + 2 * lease();
   if (is_dead(holder)) return seen_since_;  // The present could be later than the caller's.
   const Duration full = seen_since_ + excused_ + lease();
   const std::optional<Duration> heard = host_.last_heard(holder);

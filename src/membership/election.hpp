@@ -32,6 +32,8 @@ class Election {
 
   /// It stands from the start, and until it wins. This has it stand again after `delay`.
   void stand(Duration delay);
+  /// For some minutes, every keeper that has not done so too comes first.
+  void give_way();
 
  private:
   void look();
@@ -51,6 +53,7 @@ class Election {
   std::int64_t seen_revision_ = 0;
   Duration seen_since_{};
   Duration excused_{};  ///< For how long the records have kept this node waiting since then.
+  std::optional<Duration> gave_way_;
   struct Term {
     NodeName holder;
     std::uint64_t number = 0;

@@ -118,7 +118,9 @@ void Agent::admit_to_losing_packets() {
 }
 
 void Agent::give_way(const NodeName& keeper) {
-  if (leader_) step_down(leader_->term(), keeper + " reaches more nodes than " + host_.name());
+  if (!leader_) return;
+  election_.give_way();
+  step_down(leader_->term(), keeper + " reaches more nodes than " + host_.name());
 }
 
 void Agent::pass_on(const NodeName& from, control::Review review) {
