@@ -195,13 +195,21 @@ struct Echo {
   ADHEX_FIELDS(mark, disk_seconds_per_byte, saving)
 };
 
+/// Grounds for a trial: see membership/link_trials.hpp.
+struct DoubtedLink {
+  NodeName peer;
+  Duration trip{};  ///< The mean of its ghosts' last ones.
+  ADHEX_FIELDS(peer, trip)
+};
+
 /// To the leader, twice a second while anything is amiss, and once more when nothing is.
 struct HealthReport {
   std::vector<NodeName> slow_links;  ///< Ghosts take far longer to these than to other peers.
   bool slow_disk = false;            ///< The sender's own.
   std::optional<Defect> defect;
-  bool stalls = false;  ///< The sender stands still for most of the time.
-  ADHEX_FIELDS(slow_links, slow_disk, defect, stalls)
+  bool stalls = false;                      ///< The sender stands still for most of the time.
+  std::optional<DoubtedLink> doubted_link;  ///< Only now and then.
+  ADHEX_FIELDS(slow_links, slow_disk, defect, stalls, doubted_link)
 };
 
 /// It climbs the tree to the leader, when it changes, and now and then.
@@ -219,7 +227,8 @@ struct SpeedReport {
   NodeName node;
   double seconds = 0;  ///< That the trial took on the mean thread.
   std::uint32_t hops = 0;
-  ADHEX_FIELDS(node, seconds, hops)
+  bool starved = false;  ///< The node has blocks, which mostly wait for a core.
+  ADHEX_FIELDS(node, seconds, hops, starved)
 };
 
 /// Another message, with the line of the leader that its sender follows.

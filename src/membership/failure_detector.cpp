@@ -18,8 +18,9 @@ constexpr Duration time_apart = 20s;
 constexpr Duration time_to_read = 20ms;
 constexpr int most_strikes = 3;
 constexpr int limits_to_remember = 15;
-/// In a larger cluster, cuts are found only by the jobs that they stop.
+/// In a larger cluster, only the ends of a few cuts have all their links tested.
 constexpr std::size_t most_nodes_surveyed = 64;
+constexpr std::size_t most_cuts_surveyed = 4;
 constexpr Duration memory_of_false_alarms = 3min;
 constexpr Duration memory_of_slow_answers = 30s;
 /// After a fault all of a job's nodes are probed. Repeats must leave time to read their answers.
@@ -37,7 +38,7 @@ FailureDetector::FailureDetector(Host& host, std::uint64_t term, Duration silenc
       members_(members),
       publisher_(publisher),
       events_(std::move(events)),
-      sick_nodes_(host, members, std::move(loads)),
+      sick_nodes_(host, term, members, std::move(loads)),
       last_tick_(host.now()) {
   lifetime_.repeat(host, silence / ticks_per_silence, [this] { tick(); });
 }
@@ -114,6 +115,7 @@ void FailureDetector::clear(const NodeName& node) {
 
 void FailureDetector::receive(const control::Probe& probe) {
   if (probe.stamp.term != term_) return;
+  if (LinkTrials::is_a_lap(probe)) return sick_nodes_.receive(probe);
   const NodeName& node = probe.route.front();
   const auto suspicion = suspicions_.find(node);
   if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened &&
@@ -206,6 +208,7 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
   if (!state.test && host_.now() < state.until) return true;
   if (!state.test && !state.cut) return false;
   if (!state.test) state = {.test = Suspicion{host_.now(), host_.now()}, .cut = true, .strikes = 1};
+  if (state.test->probes >= least_probes && awaits_path(*state.test)) return true;
   const bool has_had_time = !crowd::is_large(members_.nodes().size()) ||
                             host_.now() - state.test->opened >= time_to_answer();
   // Until both answer the leader, a lost probe says nothing about the link.
@@ -213,8 +216,7 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
       has_had_time) {
     if (!state.cut) {
       spdlog::warn("{} and {} can't reach each other, and are kept apart", a, b);
-      test_links_of(a);
-      test_links_of(b);
+      survey_around(link, state.holds_up_a_job);
     }
     end_test(link, state, false);
   } else {
@@ -224,11 +226,31 @@ bool FailureDetector::probe_link(const Link& link, LinkState& state) {
 }
 
 /// A cut seldom comes alone, and each that a job has to find costs it an epoch.
+/// Among many nodes a survey is dear, so it takes two cuts that no one machine explains.
+void FailureDetector::survey_around(const Link& cut, bool held_up_a_job) {
+  if (members_.nodes().size() > most_nodes_surveyed) {
+    if (!held_up_a_job) return;
+    const Link last = std::exchange(last_cut_, cut).value_or(cut);
+    const bool is_second = links_.contains(last) && links_.at(last).cut &&
+                           std::set{last.first, last.second, cut.first, cut.second}.size() == 4;
+    const auto is_in_a_survey = [](const auto& of) {
+      return of.second.test && !of.second.cut && !of.second.holds_up_a_job;
+    };
+    if (!is_second || std::ranges::any_of(links_, is_in_a_survey)) return;
+    surveyed_.push_back(cut);
+    if (surveyed_.size() > most_cuts_surveyed) surveyed_.pop_front();
+  }
+  test_links_of(cut.first);
+  test_links_of(cut.second);
+}
+
 void FailureDetector::test_links_of(const NodeName& node) {
-  if (members_.nodes().size() > most_nodes_surveyed) return;
+  const Suspicion test{.silent_since = host_.now(),
+                       .opened = host_.now(),
+                       .may_be_cold = crowd::is_large(members_.nodes().size())};
   for (const auto& [other, member] : members_.nodes()) {
     if (other == node || !member.answers()) continue;
-    links_.try_emplace(std::minmax(node, other), LinkState{Suspicion{host_.now(), host_.now()}});
+    links_.try_emplace(std::minmax(node, other), LinkState{test});
   }
 }
 
@@ -302,6 +324,19 @@ std::vector<Link> FailureDetector::cuts() const {
     if (state.cut) cuts.push_back(link);
   }
   return cuts;
+}
+
+std::vector<Split> FailureDetector::splits() const {
+  std::vector<Split> splits;
+  for (const Link& cut : surveyed_) {
+    if (!links_.contains(cut) || !links_.at(cut).cut) continue;
+    Split& split = splits.emplace_back();
+    for (const auto& [a, b] : cuts()) {
+      if (a == cut.first || b == cut.first) split[0].insert(a == cut.first ? b : a);
+      if (a == cut.second || b == cut.second) split[1].insert(a == cut.second ? b : a);
+    }
+  }
+  return splits;
 }
 
 bool FailureDetector::is_fresh(const control::Stamp& stamp) const {

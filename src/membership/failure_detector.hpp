@@ -3,6 +3,7 @@
 // probes the nodes that are named, and the links between them.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <utility>
@@ -13,6 +14,9 @@ namespace adhex::membership {
 
 /// Two nodes, the lesser name first.
 using Link = std::pair<NodeName, NodeName>;
+
+/// The nodes that each end of one cut can't reach. Neither group is likely to reach the other.
+using Split = std::array<std::set<NodeName>, 2>;
 
 class FailureDetector {
  public:
@@ -52,6 +56,8 @@ class FailureDetector {
   bool stalls(const NodeName& node) const;
   /// Pairs that both answer the leader, but should not share a job.
   std::vector<Link> cuts() const;
+  /// In a cluster that has too many links to test them all.
+  std::vector<Split> splits() const;
   /// The limit in force, which grows while false suspicions repeat.
   Duration silence() const { return silence_; }
   /// The limit without false suspicions. It grows with the cluster.
@@ -86,6 +92,7 @@ class FailureDetector {
   bool awaits_path(const Suspicion& suspicion) const;
   bool is_overdue(const NodeName& node, const Suspicion& suspicion) const;
   bool probe_link(const Link& link, LinkState& state);
+  void survey_around(const Link& cut, bool held_up_a_job);
   void test_links_of(const NodeName& node);
   void end_test(const Link& link, LinkState& state, bool passed);
   void false_alarm();
@@ -100,6 +107,8 @@ class FailureDetector {
   Events events_;
   std::map<NodeName, Suspicion> suspicions_;
   std::map<Link, LinkState> links_;
+  std::optional<Link> last_cut_;  ///< That held up a job.
+  std::deque<Link> surveyed_;     ///< The cuts that give the splits.
   std::deque<Duration> false_alarms_;
   /// The longest that a node has lately taken to answer, and when it did.
   std::pair<Duration, Duration> slowest_answer_;

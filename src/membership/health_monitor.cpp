@@ -11,7 +11,10 @@ namespace {
 constexpr Duration period = 500ms;
 constexpr std::size_t sends_kept = 64;
 /// A link is as quick as the best of its last trips, so that a lost packet or a pause is nothing.
-constexpr std::size_t trips_kept = 3;
+constexpr int trips_judged = 3;
+/// But blocks wait for every message, so a link is doubted by the mean of so many.
+constexpr std::size_t trips_kept = 16;
+constexpr Duration between_doubts = 3s;
 constexpr Duration trips_last = 5s;
 constexpr Duration peers_last = 2min;
 /// A message's latency is about that of sending this much more.
@@ -97,12 +100,15 @@ void HealthMonitor::receive(const NodeName& from, const control::Echo& echo) {
 void HealthMonitor::tick() {
   disk_.tick(period);
   std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
-  const control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run(),
-                                     stall_meter_.stalls()};
+  control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run(),
+                               stall_meter_.stalls()};
   const bool amiss =
       !report.slow_links.empty() || report.slow_disk || report.defect || report.stalls;
   if (++ticks_ % fewer_health_messages(joiner_.nodes()) != 0) return;
-  if (std::exchange(was_amiss_, amiss) || amiss)
+  if (now() >= next_doubt_) report.doubted_link = doubted_link();
+  if (report.doubted_link)
+    next_doubt_ = now() + between_doubts * fewer_health_messages(joiner_.nodes());
+  if (std::exchange(was_amiss_, amiss) || amiss || report.doubted_link)
     control::send(host_, joiner_.leader().name, report);
 }
 
@@ -110,8 +116,9 @@ std::vector<NodeName> HealthMonitor::slow_links() const {
   std::map<NodeName, Trip> best;
   std::vector<double> all;
   for (const auto& [name, peer] : peers_) {
-    if (peer.trips.size() < trips_kept || now() - peer.timed > trips_last) continue;
-    best[name] = std::ranges::min(peer.trips, {}, &Trip::seconds_per_byte);
+    if (peer.trips.size() < trips_judged || now() - peer.timed > trips_last) continue;
+    best[name] = *std::ranges::min_element(peer.trips.begin(), peer.trips.begin() + trips_judged,
+                                           {}, &Trip::seconds_per_byte);
     all.push_back(peer.trips.front().seconds_per_byte);
   }
   if (all.empty()) return {};
@@ -121,6 +128,21 @@ std::vector<NodeName> HealthMonitor::slow_links() const {
     if (trip.took > harmless_trip && trip.seconds_per_byte > slow * usual) names.push_back(name);
   }
   return names;
+}
+
+/// The worst link, if it stands out from the best or there is no other.
+std::optional<control::DoubtedLink> HealthMonitor::doubted_link() const {
+  std::vector<control::DoubtedLink> links;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.trips.size() < trips_judged || now() - peer.timed > trips_last) continue;
+    Duration sum{};
+    for (const Trip& trip : peer.trips) sum += trip.took;
+    links.push_back({name, sum / std::ssize(peer.trips)});
+  }
+  if (links.empty()) return std::nullopt;
+  const auto [best, worst] = std::ranges::minmax(links, {}, &control::DoubtedLink::trip);
+  const bool stands_out = links.size() == 1 || worst.trip > slow * best.trip;
+  return stands_out && worst.trip > quick_trip ? std::optional(worst) : std::nullopt;
 }
 
 bool HealthMonitor::has_slow_disk() const {

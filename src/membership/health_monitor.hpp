@@ -49,6 +49,7 @@ class HealthMonitor final : public ForwardingHost {
   void answer(const NodeName& from, Channel channel, const Bytes& message);
   void tick();
   std::vector<NodeName> slow_links() const;
+  std::optional<control::DoubtedLink> doubted_link() const;
   bool has_slow_disk() const;
 
   const Joiner& joiner_;
@@ -57,6 +58,7 @@ class HealthMonitor final : public ForwardingHost {
   StallMeter stall_meter_{host_};
   std::int64_t ticks_ = 0;
   bool was_amiss_ = false;
+  Duration next_doubt_{};
   std::map<NodeName, Peer> peers_;
   Lifetime lifetime_;
 };

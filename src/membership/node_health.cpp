@@ -55,6 +55,12 @@ void NodeHealth::take_trial(Duration now, double pace) {
   judge_threads(now);
 }
 
+void NodeHealth::blame_starving(Duration now, double pace) {
+  lately_ = pace;
+  starves_until_ = now + passing_spell;
+  judge_threads(now);
+}
+
 void NodeHealth::judge_threads(Duration now) {
   if (lately_ >= (threads_.holds(now) ? recovered : lagging_pace)) {
     if (threads_.holds(now) && usual_ < crippled_pace) restart_usual(1);

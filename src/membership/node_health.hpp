@@ -28,6 +28,8 @@ class NodeHealth {
   void measure(Duration now, double pace, double available);
   /// A trial is too short to show that a node lags, but it shows whether one still does.
   void take_trial(Duration now, double pace);
+  /// Other processes hold its threads to this pace.
+  void blame_starving(Duration now, double pace);
   void blame_disk(Duration now) { disk_.confirm(now); }
   void blame_stalls(Duration now) { stalls_.confirm(now); }
   /// The link holds the node's jobs to this pace.
@@ -39,6 +41,7 @@ class NodeHealth {
   /// 1, unless the node is usually far slower than its fellows, or its link holds it back.
   double lasting_pace(Duration now) const;
   bool has_slow_disk(Duration now) const { return disk_.holds(now); }
+  bool starves(Duration now) const { return now < starves_until_; }
   bool stalls(Duration now) const { return stalls_.holds(now); }
   bool is_link_blamed(Duration now) const { return link_.holds(now); }
   bool has_slow_link(Duration now) const { return is_link_blamed(now) && !has_slow_threads(now); }
@@ -63,6 +66,7 @@ class NodeHealth {
   double usual_ = 1;
   double measures_ = 0;
   double link_pace_ = 1;
+  Duration starves_until_{};
   Finding threads_;
   Finding link_;
   Finding disk_;

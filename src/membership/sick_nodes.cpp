@@ -19,13 +19,19 @@ constexpr double least_pace = 0.1;
 /// As an epoch begins, nodes touch fresh memory and open links, and so answer late. Among many,
 /// some would always be blamed for that.
 constexpr Duration wide_jobs_settle = 12s;
+constexpr Duration trials_last = 12s;
+constexpr std::size_t starved_trials = 3;
+constexpr double starving_pace = 1.0 / 3;
 
 }  // namespace
 
 int fewer_health_messages(std::size_t nodes) { return crowd::is_large(nodes) ? 4 : 1; }
 
-SickNodes::SickNodes(Host& host, MemberTable& members, JobLoads loads)
-    : host_(host), members_(members), loads_(std::move(loads)) {
+SickNodes::SickNodes(Host& host, std::uint64_t term, MemberTable& members, JobLoads loads)
+    : host_(host),
+      members_(members),
+      loads_(std::move(loads)),
+      link_trials_(host, term, members, loads_) {
   lifetime_.repeat(host, judging_period, [this] { tick(); });
 }
 
@@ -36,13 +42,38 @@ void SickNodes::receive(const NodeName& from, const control::HealthReport& repor
   if (!members_.answers(from)) return;
   heard_[from] = {host_.now(), report.slow_links};
   members_.set_defect(from, report.defect ? report.defect : own_finding(from));
+  if (report.doubted_link && !members_.single_machine()) link_trials_.doubt(*report.doubted_link);
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
 }
 
 void SickNodes::receive(const control::SpeedReport& report) {
   if (!members_.answers(report.node) || !(report.seconds > 0)) return;
-  trials_[report.node] = {1 / report.seconds /
-                          members_.find(report.node)->record.offer.capacity.speed};
+  Trial& trial = trials_[report.node];
+  trial.rate = 1 / report.seconds / members_.find(report.node)->record.offer.capacity.speed;
+  trial.time = host_.now();
+  trial.is_new = !report.starved;
+  if (!report.starved) return trial.starved_paces.clear();
+  trial.starved_paces.push_back(pace_beside_others(report.node, trial.rate));
+  if (trial.starved_paces.size() > starved_trials) trial.starved_paces.pop_front();
+  // Trials on busy cores scatter widely, so it takes several in a row that are far too slow.
+  const double best = std::ranges::max(trial.starved_paces);
+  if (trial.starved_paces.size() == starved_trials && best < starving_pace)
+    members_.health(report.node).blame_starving(host_.now(), best);
+}
+
+double SickNodes::pace_beside_others(const NodeName& node, double rate) const {
+  std::vector<double> rates;
+  for (const auto& [other, trial] : trials_) {
+    if (other != node && is_current(trial)) rates.push_back(trial.rate);
+  }
+  if (rates.empty()) return 1;
+  const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
+  std::ranges::nth_element(rates, median);
+  return rate / *median;
+}
+
+bool SickNodes::is_current(const Trial& trial) const {
+  return host_.now() - trial.time < trials_last * fewer_health_messages(members_.nodes().size());
 }
 
 /// A node that is busy now counts with its last trial, so that a lone spare has a yardstick.
@@ -59,10 +90,12 @@ void SickNodes::judge_trials() {
   }
 }
 
+/// A median node that starves is no yardstick.
 void SickNodes::measure(Rates rates) {
   if (rates.size() < 2) return;
   std::ranges::sort(rates);
-  const double median = rates[rates.size() / 2].first;
+  const auto [median, median_node] = rates[rates.size() / 2];
+  if (members_.health(*median_node).starves(host_.now())) return;
   for (const auto& [rate, node] : rates) {
     const control::Offer& offer = members_.find(*node)->record.offer;
     const double available = offer.keeper ? 1 - cost::keeper_threads / offer.capacity.threads : 1;
@@ -97,6 +130,7 @@ void SickNodes::tick() {
     return expired;
   });
   judge_trials();
+  link_trials_.tick();
   const std::set<NodeName> blamed = blamed_links();
   const auto was_blamed = [this](const auto& of) {
     return of.second.health.is_link_blamed(host_.now());
@@ -113,7 +147,7 @@ std::set<NodeName> SickNodes::blamed_links() const {
       continue;
     for (const NodeName& node : heard.slow_links) ++witnesses[node];
   }
-  std::set<NodeName> blamed;
+  std::set<NodeName> blamed = link_trials_.slow();
   for (const auto& [node, count] : witnesses) {
     if (count >= least_witnesses && members_.answers(node)) blamed.insert(node);
   }

@@ -1,23 +1,16 @@
 // The failure detector's verdicts on nodes that answer: which have a defect, and whose threads,
 // disk or link are slow. A node judges its own disk. It can't judge its own link, since all its
 // peers then look alike to it, so that takes two witnesses. Its threads are judged by its jobs'
-// rates, or by its speed trials while it has no job.
+// rates, or by its speed trials while it has no job or is starved of cores.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
-#include "membership/member_table.hpp"
+#include "membership/link_trials.hpp"
 
 namespace adhex::membership {
-
-/// What a job shows of its nodes' links.
-struct JobLoad {
-  std::vector<NodeName> nodes;
-  std::optional<Duration> running_since;
-  double busiest = 0;  ///< The part of its time for which the busiest of them computes.
-};
-using JobLoads = std::function<std::vector<JobLoad>()>;
 
 /// Of each node in one job: its speed, over the speed that it has offered.
 using Rates = std::vector<std::pair<double, const NodeName*>>;
@@ -28,10 +21,11 @@ int fewer_health_messages(std::size_t nodes);
 
 class SickNodes {
  public:
-  SickNodes(Host& host, MemberTable& members, JobLoads loads);
+  SickNodes(Host& host, std::uint64_t term, MemberTable& members, JobLoads loads);
 
   void receive(const NodeName& from, const control::HealthReport& report);
   void receive(const control::SpeedReport& report);
+  void receive(const control::Probe& probe) { link_trials_.receive(probe); }
   void measure(Rates rates);
   /// It holds for some minutes, or until the node is restarted.
   void blame_for_hang(const NodeName& node);
@@ -47,10 +41,15 @@ class SickNodes {
   };
   struct Trial {
     double rate = 0;  ///< Trials in a second, over the speed that the node has offered.
+    Duration time{};
     bool is_new = true;
+    /// How the last few compared with other nodes', if the node has been starved since.
+    std::deque<double> starved_paces;
   };
   void tick();
   void judge_trials();
+  bool is_current(const Trial& trial) const;
+  double pace_beside_others(const NodeName& node, double rate) const;
   std::optional<Defect> own_finding(const NodeName& node) const;
   std::set<NodeName> blamed_links() const;
   void judge_links(const std::set<NodeName>& blamed);
@@ -58,6 +57,7 @@ class SickNodes {
   Host& host_;
   MemberTable& members_;
   JobLoads loads_;
+  LinkTrials link_trials_;
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Hang> hangs_;
   std::map<NodeName, Trial> trials_;  ///< Each node's last.

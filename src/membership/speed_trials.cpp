@@ -23,6 +23,7 @@ constexpr double memory_of_stolen_time = 0.95;
 /// The system counts in hundredths of a second, so a share of less than this is chance.
 constexpr double least_wanted_seconds = 0.2;
 constexpr double most_stolen_share = 0.75;
+constexpr Duration between_looks = 4s;
 
 }  // namespace
 
@@ -67,10 +68,21 @@ double SpeedTrials::slowdown_by_host() const {
   return 1 / (left * left);
 }
 
+/// Whether its threads have had no core for most of the time for which they wanted one.
+bool SpeedTrials::has_been_starved() {
+  const std::optional<Usage> now = host_.usage();
+  const std::optional<Usage> last = std::exchange(at_last_look_, now);
+  if (!now || !last) return false;
+  const double denied =
+      now->run_delay - last->run_delay + (now->stolen - last->stolen) * host_.threads();
+  return denied > std::max(now->pool - last->pool, seconds(between_looks) / 4);
+}
+
 void SpeedTrials::report() {
   if (unreported_.empty() || !joiner_.admitted()) return;
   std::ranges::sort(unreported_);
-  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2] * slowdown_by_host()});
+  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2] * slowdown_by_host(), 0,
+         is_starved_});
   unreported_.clear();
   ++reports_;
 }
@@ -81,7 +93,16 @@ void SpeedTrials::tick() {
   if (!joiner_.admitted() || state.single_machine() || tree_.is_filling()) return;
   if (std::exchange(term_, state.leader().term) != state.leader().term) pauses_.reset();
   const Duration now = host_.now();
-  if (running_ > 0 || services_.has_blocks() || now < not_before_ || !pauses_.due(now)) return;
+  if (running_ > 0 || now < not_before_) return;
+  if (services_.has_blocks()) {
+    if (now < next_look_) return;
+    next_look_ = now + between_looks;
+    if (!has_been_starved()) return;
+  } else {
+    at_last_look_.reset();
+    if (!pauses_.due(now)) return;
+  }
+  is_starved_ = services_.has_blocks();
   not_before_ = now + std::ssize(state.nodes()) * between_any_trials /
                           (reports_ < early_reports ? early_reports : 1);
   run_trial();

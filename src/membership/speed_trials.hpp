@@ -1,6 +1,8 @@
 // A node that has no blocks times a short, fixed computation on all its threads now and then. So
 // the leader knows which machines are slow before it places a job, and learns when a machine that
-// it has relieved is quick again. A node that has blocks is measured by them.
+// it has relieved is quick again. A node that has blocks is measured by them. But they
+// compare it only with their job's other nodes, so while it is starved of cores it makes trials
+// too.
 //
 // A crowded host lets a virtual machine that has just woken run for as long as a trial takes. So a
 // trial is also weighed by the time that the host has lately stolen from the machine.
@@ -22,6 +24,7 @@ class SpeedTrials {
   void report();
   void tick();
   void run_trial();
+  bool has_been_starved();
   void read_stolen_time();
   double slowdown_by_host() const;
 
@@ -47,6 +50,9 @@ class SpeedTrials {
   };
   std::optional<CoreTime> last_read_;
   CoreTime lately_;
+  Duration next_look_{};
+  std::optional<Usage> at_last_look_;  ///< For starvation, while it has had blocks.
+  bool is_starved_ = false;            ///< As the present trial began.
   Lifetime lifetime_;
 };
 

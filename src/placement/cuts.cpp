@@ -28,6 +28,16 @@ std::optional<NodeName> most_cut(const Placement& placement,
       ->first;
 }
 
+void keep_to_one_side(const membership::Split& split, std::vector<Candidate>& candidates) {
+  const auto memory_of = [&](const std::set<NodeName>& side) {
+    std::uint64_t memory = 0;
+    for (const Candidate& node : candidates) memory += side.contains(node.name) ? node.memory : 0;
+    return memory;
+  };
+  const std::set<NodeName>& lesser = *std::ranges::min_element(split, {}, memory_of);
+  std::erase_if(candidates, [&](const Candidate& node) { return lesser.contains(node.name); });
+}
+
 std::optional<Plan> plan_around(
     const std::vector<membership::Link>& cuts, std::vector<Candidate> candidates,
     const std::function<std::optional<Plan>(const std::vector<Candidate>&)>& planner) {

@@ -12,6 +12,9 @@ namespace adhex::placement {
 std::optional<NodeName> most_cut(const Placement& placement,
                                  const std::vector<membership::Link>& cuts);
 
+/// Leaves out the side that has less of the candidates' memory.
+void keep_to_one_side(const membership::Split& split, std::vector<Candidate>& candidates);
+
 /// What `planner` makes of some of the candidates that all reach each other. It leaves out the node
 /// with most cuts, or if nothing fits then, all that this one can't reach.
 std::optional<Plan> plan_around(

@@ -60,6 +60,7 @@ std::vector<Candidate> Placer::fit_for(const LiveJob& live,
         detector_.stalls(node.name) || std::ranges::count(live.troubles.stuck_on, node.name) > 0;
     return live.avoids(node.name) || (doubtful && !live.waiting.needs_doubtful);
   });
+  for (const membership::Split& split : detector_.splits()) keep_to_one_side(split, candidates);
   return candidates;
 }
 

@@ -198,6 +198,15 @@ double Rebalancer::gain_on_trial(const LiveJob& live, const Plan& plan, double p
   return gain;
 }
 
+/// Then the typical node waits for nobody, and yet is held up.
+bool Rebalancer::is_mostly_starved(const LiveJob& live) const {
+  const std::vector<NodeName>& nodes = live.run.placement.nodes;
+  const auto starves = [this](const NodeName& node) {
+    return members_.find(node)->health.starves(host_.now());
+  };
+  return 2 * std::ranges::count_if(nodes, starves) > std::ssize(nodes);
+}
+
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
   ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
   if (leave_unfit_node(live, occupancy)) return;
@@ -222,7 +231,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair)
   bool at_once = false;
   if (!slow.empty()) {
     // What more memory wins does not depend on who waits for whom.
-    const double waiting = share_spent_waiting(live, slow, occupancy);
+    const double waiting = is_mostly_starved(live) ? 1 : share_spent_waiting(live, slow, occupancy);
     gain = std::min(gain, 1 - (1 - waiting) / std::max(roomier, 1.0));
     if (quicker > roomier)
       gain = std::min(gain, gain_on_trial(live, *plan, present_seconds, occupancy));

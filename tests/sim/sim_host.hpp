@@ -66,7 +66,9 @@ class SimHost final : public Host {
   double slowness = 1;
   /// If set, the machine wants a tenth of its core, and its host steals this share of that.
   std::optional<double> stolen_share;
+  bool is_starved = false;  ///< Its threads wait for a core for nine tenths of the time.
   std::optional<Usage> usage() override {
+    if (is_starved) return Usage{.pool = seconds(now()) * 0.1, .run_delay = seconds(now()) * 0.9};
     if (!stolen_share) return std::nullopt;
     const double wanted = seconds(now()) / 10;
     return Usage{.event_own = wanted * (1 - *stolen_share), .stolen = wanted * *stolen_share};

@@ -13,6 +13,18 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
 
+/// The notes of `status`, by node.
+std::map<NodeName, std::string> notes_of(SimCluster& cluster) {
+  const Answer answer = cluster.world().call_and_wait(
+      cluster.leader()->name(), Service::jobs, {"ann"}, jobs::encode_request(jobs::GetCluster{}));
+  const ClusterStatus status = jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
+  std::map<NodeName, std::string> notes;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.note.empty()) notes[node.member.name] = node.note;
+  }
+  return notes;
+}
+
 /// A gradient of 27 blocks on nine of ten machines. It takes 78 s, and the test begins in its
 /// reverse pass, when it has run too long to count as small.
 class Ward {
@@ -24,17 +36,7 @@ class Ward {
     patient = audit.placements().at(0).at(4);
   }
 
-  /// The notes of `status`, by node.
-  std::map<NodeName, std::string> notes() {
-    const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs, {"ann"},
-                                              jobs::encode_request(jobs::GetCluster{}));
-    const ClusterStatus status = jobs::read_reply<jobs::GetCluster>(answer.reply.value()).value();
-    std::map<NodeName, std::string> notes;
-    for (const NodeStatus& node : status.nodes) {
-      if (!node.note.empty()) notes[node.member.name] = node.note;
-    }
-    return notes;
-  }
+  std::map<NodeName, std::string> notes() { return notes_of(cluster); }
 
   void delay_link(Duration delay) {
     world.network.tap = [this, delay](const Message& message) {
@@ -146,6 +148,91 @@ TEST_F(Slowness, OfAllDisksLinksOrThreadsIsNobodysFault) {
   }
   finish_and_compare();
   EXPECT_THAT(errand.outcome().recoveries, IsEmpty());
+}
+
+/// A job of so many blocks, each on its own machine, beside two idle machines.
+class SmallWard {
+ public:
+  SmallWard(int blocks, int steps, double seconds)
+      : workload(row_workload(blocks, steps)),
+        cluster{world,
+                {.machines = blocks + 2,
+                 .slowness = blocks * seconds / estimated_seconds(workload.job),
+                 .tries_speeds = true}} {
+    spdlog::set_level(spdlog::level::off);
+    errand.start();
+    world.run_for(6s);
+    EXPECT_EQ(audit.placements().at(0).size(), blocks);
+    patient = audit.placements().at(0).back();
+  }
+
+  void delay_link(const std::function<Duration(const Message&)>& delay) {
+    world.network.tap = [this, delay](const Message& message) {
+      if ((message.from == patient) == (message.to == patient)) return true;
+      Duration& due = last_due[{message.from, message.to}];
+      due = std::max(due + 1us, world.now() + delay(message));
+      world.at(due, [this, message] { world.deliver(message); });
+      return false;
+    };
+  }
+
+  void expect_named_and_left(const std::string& note) {
+    const auto has_left = [this] {
+      const auto& jobs = audit.placements();
+      return !jobs.empty() && std::ranges::count(jobs[0], patient) == 0;
+    };
+    for (int look = 0; look < 40 && !has_left(); ++look) world.run_for(1s);
+    EXPECT_TRUE(has_left());
+    EXPECT_THAT(notes_of(cluster), ElementsAre(Pair(patient, HasSubstr(note))));
+  }
+
+  const Workload workload;
+  World world{1};
+  SimCluster cluster;
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  Errand errand{client, workload, {.token = "one", .job = workload.job}};
+  NodeName patient;
+  std::map<std::pair<NodeName, NodeName>, Duration> last_due;
+};
+
+TEST(SlowLink, OfOneOfAJobsTwoNodesIsFound) {
+  SmallWard ward(2, 2000, 60);
+  ward.delay_link([](const Message&) { return 150ms; });
+  ward.expect_named_and_left("slow link");
+}
+
+TEST(SlowLink, OfAFewMillisecondsIsFoundIfRoundsAreShorter) {
+  SmallWard ward(4, 8000, 20);
+  ward.delay_link([](const Message&) { return 15ms; });
+  ward.expect_named_and_left("slow link");
+}
+
+TEST(SlowLink, ThatLosesATenthOfItsPacketsIsFound) {
+  SmallWard ward(4, 4000, 30);
+  ward.delay_link([&](const Message& message) {
+    return message.to == ward.patient && ward.world.random.chance(0.1) ? 200'000us : 100us;
+  });
+  ward.expect_named_and_left("slow link");
+}
+
+TEST(Starvation, OfAJobsOnlyNodeIsFound) {
+  SmallWard ward(1, 1000, 100);
+  ward.world.host(ward.patient).slowness *= 10;
+  ward.world.host(ward.patient).is_starved = true;
+  ward.expect_named_and_left("of its speed");
+}
+
+TEST(Starvation, OfAllNodesIsNobodysFault) {
+  SmallWard ward(1, 1000, 100);
+  for (SimNode& node : ward.cluster.nodes()) {
+    node.host.slowness *= 10;
+    node.host.is_starved = true;
+  }
+  for (int look = 0; look < 120; ++look) {
+    ward.world.run_for(1s);
+    ASSERT_THAT(notes_of(ward.cluster), IsEmpty()) << look;
+  }
 }
 
 }  // namespace

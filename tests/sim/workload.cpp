@@ -177,6 +177,13 @@ Workload wide_workload(std::uint64_t seed, int side, int steps) {
                random);
 }
 
+Workload row_workload(int blocks, int steps) {
+  Random random(1);
+  return build(
+      {.shape = {3 * blocks, 4, 4}, .blocks = {blocks, 1, 1}, .steps = steps, .round_steps = 2},
+      random);
+}
+
 std::uint64_t tight_memory(const Job& job, std::size_t nodes, Random& random) {
   std::uint64_t block_memory = 0;
   const std::uint64_t slots = random.below(4);

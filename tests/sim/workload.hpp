@@ -22,6 +22,8 @@ Workload small_workload(std::uint64_t seed);
 Workload banded_workload(std::uint64_t seed);
 /// A gradient of `side` cubed blocks.
 Workload wide_workload(std::uint64_t seed, int side, int steps = 14);
+/// A gradient of so many blocks in a row.
+Workload row_workload(int blocks, int steps);
 
 /// With this much, each of so many nodes holds its share of the blocks with a few checkpoints.
 std::uint64_t tight_memory(const Job& job, std::size_t nodes, Random& random);

@@ -63,6 +63,32 @@ TEST_F(HalfWorking, KeepersThatReachAsManyDoNotTakeTurns) {
   EXPECT_EQ(view("n0").term, term);
 }
 
+TEST_F(HalfWorking, KeepersThatGiveWayDoNotHandTheLeadToEachOther) {
+  const NodeName first = leader();
+  const NodeName second = first == "n0" ? "n1" : "n0";
+  cut(first, second);
+  world.run_for(2min);
+  const View settled = view("n4");
+  EXPECT_THAT((std::vector{first, second}), Not(Contains(settled.leader)));
+  world.run_for(2min);
+  EXPECT_EQ(view("n4").term, settled.term);
+}
+
+TEST(CutBetweenRacks, OfALargeClusterIsNotCrossedAgainAndAgain) {
+  for (const int size : {70, 140}) {
+    FakeCluster cluster({.nodes = size});
+    const JobId id = cluster.submit(alice, job_taking(5000, {5, 5, 1}));
+    cluster.start_of(id);
+    std::array<std::vector<NodeName>, 2> racks;
+    for (int node = 5; node < size; ++node) racks[node % 2].push_back(FakeCluster::name(node));
+    for (const NodeName& a : racks[0]) {
+      for (const NodeName& b : racks[1]) cluster.world.network.cuts.insert({{a, b}, {b, a}});
+    }
+    cluster.world.run_for(90s);
+    EXPECT_THAT(cluster.stage.starts[id].size(), testing::AnyOf(2, 3, 4)) << size;
+  }
+}
+
 TEST_F(HalfWorking, AJobOnOneNodeLeavesItWhenItKeepsStalling) {
   const JobId id = submit(alice, job_taking(100, {1, 1, 1}));
   const NodeName node = start_of(id).assignment.placement.nodes[0];

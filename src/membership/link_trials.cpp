@@ -1,0 +1,150 @@
+#include "membership/link_trials.hpp"
+
+#include <algorithm>
+
+namespace adhex::membership {
+namespace {
+
+/// So many that the way from and to the leader hardly counts, and a lossy link spoils most laps.
+constexpr int trips_in_a_lap = 36;
+constexpr std::size_t laps_in_a_trial = 9;
+constexpr int times_as_long = 8;
+/// A probe may be lost, so the next does not wait for longer.
+constexpr Duration longest_lap = 2s;
+constexpr Duration between_trials = 3s;
+constexpr Duration between_a_nodes_trials = 15s;
+constexpr Duration verdicts_last = 30s;
+/// A job whose busiest node computes for more of the time is held back by no link.
+constexpr double unhindered = 0.7;
+
+}  // namespace
+
+LinkTrials::LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads)
+    : host_(host), term_(term), members_(members), loads_(std::move(loads)) {}
+
+void LinkTrials::doubt(const control::DoubtedLink& link) { doubts_[link.peer] += link.trip; }
+
+bool LinkTrials::is_a_lap(const control::Probe& probe) {
+  return probe.route.size() == 2 * trips_in_a_lap + 2;
+}
+
+void LinkTrials::receive(const control::Probe& probe) {
+  if (!trial_) return;
+  const auto track = trial_->tracks.find({probe.route[0], probe.route[1]});
+  if (track == trial_->tracks.end()) return;
+  const auto lap = track->second.find(probe.stamp.time);
+  if (lap != track->second.end() && !lap->second) lap->second = host_.now() - lap->first;
+}
+
+void LinkTrials::tick() {
+  const Duration now = host_.now();
+  std::erase_if(tried_, [&](const auto& of) { return now - of.second > between_a_nodes_trials; });
+  std::erase_if(failed_, [&](const auto& of) {
+    return now - of.second > verdicts_last || !members_.answers(of.first);
+  });
+  if (!trial_ && !doubts_.empty() && now >= next_choice_) choose_trial();
+  if (!trial_) return;
+  const auto has_lost_an_end = [this](const auto& track) {
+    return !members_.answers(track.first.first) || !members_.answers(track.first.second);
+  };
+  if (std::ranges::any_of(trial_->tracks, has_lost_an_end)) return trial_.reset();
+  if (is_slower(*trial_, trial_->suspect, trial_->fellow)) {
+    failed_[trial_->suspect] = now;
+  } else if (is_slower(*trial_, trial_->fellow, trial_->suspect)) {
+    failed_[trial_->fellow] = now;
+  } else if (run_laps(*trial_)) {
+    return;
+  }
+  tried_[trial_->suspect] = now;
+  next_choice_ = now + between_trials;
+  trial_.reset();
+}
+
+void LinkTrials::choose_trial() {
+  next_choice_ = host_.now() + between_trials;
+  const std::map<NodeName, Duration> doubts = std::exchange(doubts_, {});
+  const std::vector<JobLoad> jobs = loads_();
+  const NodeName* suspect = nullptr;
+  const JobLoad* held_back = nullptr;
+  for (const JobLoad& job : jobs) {
+    if (!job.running_since || job.busiest >= unhindered || job.nodes.size() < 2) continue;
+    for (const NodeName& node : job.nodes) {
+      if (!doubts.contains(node) || tried_.contains(node) || !members_.answers(node)) continue;
+      if (suspect != nullptr && doubts.at(node) <= doubts.at(*suspect)) continue;
+      suspect = &node;
+      held_back = &job;
+    }
+  }
+  if (suspect != nullptr) begin(*suspect, *held_back);
+}
+
+/// The fellow had best be as far from the witnesses, and as busy. The others take turns, so that no
+/// sick one spoils every trial.
+void LinkTrials::begin(const NodeName& suspect, const JobLoad& job) {
+  std::vector<NodeName> others;
+  for (const auto& [name, node] : members_.nodes()) {
+    if (name != suspect && node.answers() && !node.slow_link && !node.stalls)
+      others.push_back(name);
+  }
+  if (others.size() < 2) return;
+  std::ranges::rotate(others, others.begin() + static_cast<int>(++trials_ % others.size()));
+  const std::set<NodeName> in_job(job.nodes.begin(), job.nodes.end());
+  const auto zone = [this](const NodeName& node) { return members_.find(node)->record.offer.zone; };
+  std::ranges::stable_partition(others, [&](const auto& node) { return in_job.contains(node); });
+  std::ranges::stable_partition(others,
+                                [&](const auto& node) { return zone(node) == zone(suspect); });
+  Trial& trial = trial_.emplace(Trial{suspect, others[0]});
+  for (std::size_t witness = 1; witness < std::min<std::size_t>(3, others.size()); ++witness) {
+    for (const NodeName& end : {suspect, others[0]}) trial.tracks[{others[witness], end}] = {};
+  }
+}
+
+/// Returns whether any lap is awaited.
+bool LinkTrials::run_laps(Trial& trial) {
+  bool awaits = false;
+  for (auto& [ends, track] : trial.tracks) {
+    const bool is_under_way = !track.empty() && !track.rbegin()->second &&
+                              host_.now() - track.rbegin()->first < longest_lap;
+    awaits = awaits || is_under_way || track.size() < laps_in_a_trial;
+    if (is_under_way || track.size() == laps_in_a_trial) continue;
+    const control::Stamp stamp{term_, host_.now()};
+    track[stamp.time];
+    std::vector<NodeName> route{ends.first};
+    for (int trip = 0; trip < trips_in_a_lap; ++trip)
+      route.insert(route.end(), {ends.second, ends.first});
+    route.push_back(host_.name());
+    send(host_, ends.first, control::Probe{stamp, route});
+  }
+  return awaits;
+}
+
+std::pair<Duration, Duration> LinkTrials::median_lap(const Track& track) const {
+  std::vector<Duration> least;
+  std::vector<Duration> most;
+  for (const auto& [began, took] : track) {
+    least.push_back(took.value_or(host_.now() - began));
+    if (took) most.push_back(*took);
+  }
+  least.resize(laps_in_a_trial, Duration{});
+  most.resize(laps_in_a_trial, Duration::max());
+  std::ranges::sort(least);
+  std::ranges::sort(most);
+  return {least[laps_in_a_trial / 2], most[laps_in_a_trial / 2]};
+}
+
+bool LinkTrials::is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const {
+  return std::ranges::all_of(trial.tracks, [&](const auto& track) {
+    const NodeName& witness = track.first.first;
+    const Duration lap = median_lap(trial.tracks.at({witness, node})).first;
+    return lap > trips_in_a_lap * quick_trip &&
+           lap / times_as_long > median_lap(trial.tracks.at({witness, other})).second;
+  });
+}
+
+std::set<NodeName> LinkTrials::slow() const {
+  std::set<NodeName> nodes;
+  for (const auto& [node, time] : failed_) nodes.insert(node);
+  return nodes;
+}
+
+}  // namespace adhex::membership

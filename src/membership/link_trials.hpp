@@ -1,0 +1,61 @@
+// Finds a machine whose network holds a job back, whether by delay, loss or a low rate.
+//
+// Ghosts that come late are only grounds for a trial, since nodes differ in what they send, and a
+// job's only two nodes accuse each other. In a trial, a short probe runs laps between a witness and
+// the suspect, and another between that witness and a fellow of the suspect's. The suspect's link
+// is slow if its laps mostly take many times as long, for each of two witnesses. Busy cores and a
+// slow network delay all laps alike.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/job_load.hpp"
+#include "membership/member_table.hpp"
+
+namespace adhex::membership {
+
+/// No link is doubted or called slow for a round trip of this length.
+inline constexpr Duration quick_trip = std::chrono::milliseconds(5);
+
+class LinkTrials {
+ public:
+  LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads);
+
+  void doubt(const control::DoubtedLink& link);
+  static bool is_a_lap(const control::Probe& probe);
+  void receive(const control::Probe& probe);
+  /// Call it twice a second.
+  void tick();
+  /// Those that have lately failed a trial.
+  std::set<NodeName> slow() const;
+
+ private:
+  /// When each lap began, and how long it took if it has ended.
+  using Track = std::map<Duration, std::optional<Duration>>;
+  struct Trial {
+    NodeName suspect;
+    NodeName fellow;
+    std::map<std::pair<NodeName, NodeName>, Track> tracks;  ///< By the witness, and the other end.
+  };
+  void choose_trial();
+  void begin(const NodeName& suspect, const JobLoad& job);
+  bool run_laps(Trial& trial);
+  /// The least and the most that the median of all its laps can come to.
+  std::pair<Duration, Duration> median_lap(const Track& track) const;
+  bool is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const;
+
+  Host& host_;
+  std::uint64_t term_;
+  const MemberTable& members_;
+  JobLoads loads_;
+  std::map<NodeName, Duration> doubts_;  ///< The trips that were reported since the last choice.
+  Duration next_choice_{};
+  std::optional<Trial> trial_;
+  std::size_t trials_ = 0;
+  // When a node's last trial ended, and when it last failed one.
+  std::map<NodeName, Duration> tried_;
+  std::map<NodeName, Duration> failed_;
+};
+
+}  // namespace adhex::membership
