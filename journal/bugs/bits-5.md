@@ -1,4 +1,4 @@
-# ledger-5: a flipped bit in a wave's cones changed its gradient
+# bits-5: a flipped bit in a wave's cones changed its gradient
 
 **Found** by a model working as a tester.
 
@@ -8,6 +8,6 @@
 
 **Fix.** It is guarded with the stepper's other arrays.
 
-**Test.** `FlippedBits.AreFoundInAStencilModel`, and `ledger/flipped_cone_changes_a_wave`.
+**Test.** `FlippedBits.AreFoundInAStencilModel`, and `bits/flipped_cone_changes_a_wave`.
 
 **Cost.** Each check reads eight more bytes for each group of cells.
