@@ -33,8 +33,8 @@ class Margins {
     const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
     const bool takes_trials =
         job.kind == JobKind::fit && job.fit.trial_tolerance(problem_.tolerance);
-    lead_ = (takes_trials ? 12 : 30) * wider + across_tile;
-    lag_ = (takes_trials ? 8 : 18) * std::sqrt(wider);
+    lead_ = (takes_trials ? 16 : 30) * wider + across_tile;
+    lag_ = (takes_trials ? 11 : 18) * std::sqrt(wider);
     slack_ = across_tile;
     if (band_ && band_->peak) {
       const int periods = band::period_of(problem_.steps) + 1;

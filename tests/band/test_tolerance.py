@@ -50,3 +50,23 @@ def test_trial_steps_freeze_in_a_long_run_unless_it_is_paced_again(tmp_path):
         assert error(fit.arrays["sigma_l"], tight.arrays["sigma_l"]) < 1e-4
         steps.append(fit.info["effort"]["cell_steps"])
     assert steps[0] < steps[1] / 10
+
+
+@pytest.mark.parametrize("model", ["mitchell-schaeffer", "aliev-panfilov"])
+def test_a_trial_s_loss_keeps_it_in_a_long_run_near_a_fit(model, tmp_path):
+    beat = {"stimulus": [strip()["beat"][0]["stimulus"][0] | {"radius": 3}]}
+    grid = {"shape": [120, 4, 1], "spacing": 0.5, "blocks": [1, 1, 1]}
+    job = strip(grid=grid, time={"dt": 0.1, "steps": 3600}, model={"name": model}, accept=["all"])
+    truth = Run(tmp_path, job | {"kind": "forward", "beat": [beat]}).times
+    np.save(tmp_path / "times.npy", truth * (1 + 0.3 / truth.max()))
+    job |= {"kind": "fit", "beat": [beat | {"observed": "times.npy", "offset": 0}]}
+    table = {"parameters": ["scale"], "bounds": {"scale": [0.3, 1.5]}, "iterations": 1}
+    table |= {"coarse": False, "pinned": True}
+
+    def first_loss(keys, tolerance):
+        fit = keys | {"fit": table | {"tolerance": tolerance}}
+        return Run(tmp_path, fit).info["history"][0]["loss"]
+
+    right = first_loss(dense(job), 1e-12)
+    for tolerance in 1e-8, 1e-6, 1e-4:
+        assert abs(first_loss(job, tolerance) / right - 1) <= tolerance

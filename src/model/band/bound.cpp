@@ -14,8 +14,6 @@
 namespace adhex::model {
 namespace {
 
-/// ms. Below this residual, the bound against a dense run widens in proportion.
-constexpr double least_residual = 0.1;
 constexpr double last_bit = 0x1p-53;
 
 // The margins over a typical error. They were measured: see journal/dense-reruns.md.

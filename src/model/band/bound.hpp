@@ -16,6 +16,9 @@
 
 namespace adhex::model {
 
+/// ms. Below this residual, the bound against a dense run widens in proportion.
+inline constexpr double least_residual = 0.1;
+
 /// On the relative difference of a loss or a gradient from the dense run's. Near a perfect fit a
 /// time's last bit is more than 1e-12 of them, so it widens.
 double dense_bound(const Problem& problem, double loss);

@@ -175,7 +175,9 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
 }
 
 BandWidth width_for_trials(const Problem& problem, double tolerance) {
-  const double factor = tolerance / least_tolerance;
+  // The edges' drift adds up over the run, and the loss divides it by the residual.
+  const double of_times = tolerance * std::min(least_residual / (problem.steps * problem.dt), 1.0);
+  const double factor = std::max(of_times / least_tolerance, 1.0);
   const double share = log(factor) / log(most_tolerance / least_tolerance);
   BandWidth width{.floor = power_of(1e11, share),
                   .wait = std::lerp(1.0, 0.5, share),

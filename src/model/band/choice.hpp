@@ -17,8 +17,8 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue);
 /// Its BandWidth::horizon, if the run is long enough to need one and may have it.
 std::optional<double> horizon_of(const Problem& problem);
 
-/// For a fit's trial steps. Their gradients are usually within this tolerance, but nothing holds
-/// them to it.
+/// For a fit's trial steps. By a measured margin their loss is within this tolerance, as
+/// dense_bound() widens it.
 BandWidth width_for_trials(const Problem& problem, double tolerance);
 
 /// Whether a beat that has come to its BandWidth::far_step can bear the far edges. `sums` are the
