@@ -69,7 +69,6 @@ class Program {
   /// run's. If sleeping may have moved it further, all beats run again with more care.
   Routine evaluate_within_bound();
   /// Asks for another evaluation, with a wide adjoint, if the gradient's terms have cancelled.
-  Routine test_plain_adjoint();
   Routine gauge_beats(model::Gauges& gauges);
   Routine gauge_gradients(model::Gauges& gauges);
 

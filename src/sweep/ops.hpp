@@ -129,7 +129,7 @@ struct Reverse {
   std::string pull;
   /// The pull's size, by which the adjoint is rounded: see adjoint_grain.hpp. With 0 it is not.
   double scale = 0;
-  /// Whether a wide adjoint is to be plain. Maxima: each team's Stepper::largest_terms(), in turn.
+  /// Whether a wide adjoint is to be plain.
   bool plain = false;
   bool by_halves = false;         ///< Only if no block lacks its midpoints: see midpoints.hpp.
   double reach_of_kinks = 0;      ///< Unless it is 0, each team's BandTotals get the pull's kinks.
