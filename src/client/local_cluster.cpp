@@ -73,7 +73,7 @@ struct LocalCluster::Parts {
   void start_on_slurm(const LocalNodes& sized, const os::Address& leader,
                       const Patience& patience) {
     remover.emplace(remover_of(folder.root, lifeline.reading));
-    step = std::make_unique<slurm::Step>(sized, patience);
+    step = slurm::Step::start(sized, patience);
     config = temporary_cluster(leader, step->nodes());
     os::write_config(folder.config(), config);
     step->start_nodes(config);

@@ -46,5 +46,7 @@ struct Report {
 
 /// Follows the cluster's file in a task's input.
 inline constexpr char end_of_config = '\0';
+/// Ends that input, unless the command is killed or lost.
+inline constexpr char farewell = '\4';
 
 }  // namespace adhex::client::slurm

@@ -13,6 +13,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/fork.hpp"
@@ -23,9 +24,13 @@ namespace adhex::client::slurm {
 
 class Step {
  public:
-  /// Returns once the tasks listen, without any that fails or stays far behind the others. Throws a
-  /// Failure, with srun's words, if none does.
-  Step(const LocalNodes& nodes, const Patience& patience);
+  /// On the machines that the job still has. Returns once the tasks listen, without any that can't
+  /// be reached, fails or stays far behind the others. Throws a Failure, with srun's words, if none
+  /// does. It outlasts an outage of Slurm's controller.
+  static std::unique_ptr<Step> start(const LocalNodes& nodes, const Patience& patience);
+
+  /// One try, which waits for nothing. With no `machines`, on as many as the job began with.
+  Step(const LocalNodes& nodes, const std::vector<NodeName>& machines);
   ~Step();
   Step(const Step&) = delete;
   Step& operator=(const Step&) = delete;
@@ -38,10 +43,15 @@ class Step {
   void give_up(const NodeName& node);
 
  private:
-  void await_tasks(std::size_t count, const Patience& patience);
+  /// Gives up if `is_outdated` says so while no task has answered.
+  void await_tasks(const Patience& patience, const std::function<bool()>& is_outdated);
+  /// Takes the tasks that listen as the nodes. Returns srun's words if the try has failed.
+  std::optional<std::string> enlist_tasks();
+  std::set<NodeName> unreached();
   void read_output(const std::stop_token& stop);
   void hear(const std::string& line);
 
+  std::size_t count_;  ///< Of the tasks that srun is asked for.
   os::Pipe input_;
   std::optional<ParentOnly> our_input_{input_.writing.get()};
   os::Pipe output_;
@@ -52,6 +62,7 @@ class Step {
   std::map<NodeName, Report> tasks_;  ///< Each one's last report, but for a notice.
   /// What srun and the tasks have said until the start. Later lines go to stderr.
   std::optional<std::vector<std::string>> complaints_{std::in_place};
+  std::set<NodeName> unreached_;  ///< srun gives up all machines for one of these.
   bool has_notice_ = false;
   bool output_has_closed_ = false;
   std::jthread reader_;

@@ -1,7 +1,8 @@
-"""`run --slurm`, with a stand-in for srun. The cases in bugs/cases/slurm use a real Slurm."""
+"""`run --slurm`, with stand-ins for Slurm's commands. The cases in bugs/cases use real ones."""
 
 import os
 import re
+import select
 import signal
 import subprocess
 import sys
@@ -29,6 +30,7 @@ class Allocation:
     def __init__(self, folder: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         self.folder, self.set = folder, monkeypatch.setenv
         self.set("PATH", f"{Path(__file__).with_name('stand_in')}:{os.environ['PATH']}")
+        self.set("STAND_IN_SLURM", str(folder))
         self.set("SLURM_JOB_ID", "7")
         self.set("SLURM_CPUS_ON_NODE", "1")
         self.set("SLURMD_NODENAME", "127.0.0.1")
@@ -46,6 +48,14 @@ class Allocation:
         process = run.start("--slurm", nodes=None)
         run.wait_for(process, lambda entry: entry.evaluations >= 2)
         return process
+
+    def show(self, machines: list[int], state: str = "RUNNING", reason: str = "None") -> None:
+        """What squeue says from now on. Until then it fails."""
+        names = ",".join(f"127.0.0.{number}" for number in machines)
+        (self.folder / "shown").write_text(f"{state} 127.0.0.1 {names} {reason}\n")
+
+    def requeued(self) -> set[str]:
+        return {job for file in self.folder.glob("requeued") for job in file.read_text().split()}
 
     def scratch(self) -> list[Path]:
         return list(self.folder.glob("*/adhex-*"))
@@ -128,6 +138,73 @@ def test_a_machine_without_scratch_is_left_out(job, allocation, tmp_path):
     said = adhex("run", job, "--slurm", "--out", tmp_path / "out").stderr
     assert "127.0.0.2: cannot use the temporary folder" in said
     assert "only 2 of 3 machines" in said
+
+
+@pytest.mark.parametrize("slurm_knows", [True, False])
+def test_a_machine_that_was_lost_earlier_is_left_out(job, allocation, tmp_path, slurm_knows):
+    allocation.resize(3)
+    allocation.show([1, 3] if slurm_knows else [1, 2, 3])
+    (tmp_path / "127.0.0.2.off").touch()
+    assert "only 2 of 3 machines" in adhex("run", job, "--slurm", "--out", tmp_path / "out").stderr
+    assert not allocation.scratch()
+
+
+def test_it_fails_if_srun_reaches_no_machine(job, allocation, tmp_path):
+    allocation.resize(2)
+    allocation.show([1, 2])
+    for number in 1, 2:
+        (tmp_path / f"127.0.0.{number}.off").touch()
+    assert "No route" in adhex("run", job, "--slurm", "--out", tmp_path / "out", code=1).stderr
+
+
+def test_tasks_requeue_a_job_whose_script_has_fallen_silent(fit, allocation, tmp_path):
+    allocation.show([1, 2])
+    process = allocation.start(ArchivedRun(fit[0], tmp_path), 2)
+    try:
+        process.send_signal(signal.SIGSTOP)
+        allocation.show([2])
+        wait_until(lambda: allocation.requeued() == {"7"})
+    finally:
+        process.kill()
+        process.communicate()
+
+
+@pytest.mark.parametrize(
+    ("shown", "requeued"),
+    [
+        (([2], "COMPLETING", "JobLaunchFailure"), {"7"}),
+        (([2], "COMPLETING", "None"), set()),
+        (([1, 2], "COMPLETING", "JobLaunchFailure"), set()),
+        (([1, 2], "RUNNING", "None"), set()),
+    ],
+)
+def test_a_killed_script_is_requeued_only_for_its_machine(fit, allocation, shown, requeued):
+    process = allocation.start(ArchivedRun(fit[0], allocation.folder), 2)
+    tasks = [os.pidfd_open(task) for task in tasks_of(process)]
+    allocation.show(*shown)
+    process.kill()
+    process.communicate()
+    for task in tasks:
+        assert select.select([task], [], [], 60)[0]
+        os.close(task)
+    assert allocation.requeued() == requeued
+
+
+@pytest.mark.parametrize(
+    ("state", "task", "requeued"),
+    [("RUNNING", "", {"7"}), ("RUNNING", "0", {"7_0"}), ("COMPLETING", "", set())],
+)
+def test_the_manuals_script_requeues_only_itself_and_unless_cancelled(
+    allocation, state, task, requeued
+):
+    manual = (Path(__file__).parents[2] / "docs/slurm.md").read_text()
+    script = re.search(r"```sh\n(.*?)```", manual, re.DOTALL)[1]
+    allocation.show([1], state)
+    if task:
+        allocation.set("SLURM_ARRAY_JOB_ID", "7")
+        allocation.set("SLURM_ARRAY_TASK_ID", task)
+    subprocess.run(["bash", "-c", re.sub("adhex run .*", "(exit 143)", script)], check=False)
+    assert allocation.requeued() == requeued
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,80 @@
+#include "client/slurm_job.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <sstream>
+
+#include "os/process.hpp"
+
+namespace adhex::client::slurm {
+namespace {
+
+/// The plain id of an array's last task stands for the whole array.
+std::string own_job() {
+  const char* array = ::secure_getenv("SLURM_ARRAY_JOB_ID");
+  const char* task = ::secure_getenv("SLURM_ARRAY_TASK_ID");
+  if (array != nullptr && task != nullptr) return std::string(array) + "_" + task;
+  const char* job = ::secure_getenv("SLURM_JOB_ID");
+  return job != nullptr ? job : "";
+}
+
+/// What one of Slurm's commands prints, or nothing if it fails. It is repeated during an outage.
+std::string output_of(const std::string& name, const std::vector<std::string>& arguments,
+                      const Patience& patience) {
+  constexpr auto moment = std::chrono::milliseconds(100);
+  const std::optional<std::filesystem::path> program = os::find_program(name);
+  if (!program) return {};
+  for (Retry retry(patience);; retry.after("Slurm's controller can't be reached")) {
+    os::Pipe output;
+    os::Process process({.program = *program,
+                         .arguments = arguments,
+                         .withheld_prefix = "SQUEUE_",  // A user's filters could hide the job.
+                         .output = output.writing.get()});
+    output.writing = {};
+    std::string text;
+    while (os::read_from_pipe(output.reading.get(), text, moment)) patience.check();
+    while (!os::wait_until([&] { return process.exit_code().has_value(); }, moment))
+      patience.check();
+    if (process.exit_code() == 0) return text;
+    if (!tells_of_outage(text)) return {};
+  }
+}
+
+}  // namespace
+
+/// If Slurm can still reach the machine, it kills the script, and ends the job for that reason. A
+/// cancelled job is completing too, but for none.
+bool JobNow::has_lost_its_script() const {
+  const bool was_killed = state == "COMPLETING" && reason == "JobLaunchFailure";
+  return (state == "RUNNING" || was_killed) && std::ranges::count(machines, script_machine) == 0;
+}
+
+std::optional<JobNow> ask_about_job(const Patience& patience) {
+  const std::string mark = "adhex-job: ";  // Warnings may come first.
+  const std::string said = output_of(
+      "squeue", {"--noheader", "--jobs=" + own_job(), "--format=" + mark + "%T %B %N %r"},
+      patience);
+  const std::size_t start = said.find(mark);
+  if (start == std::string::npos) return std::nullopt;
+  JobNow job;
+  std::string ranges;
+  std::istringstream words(said.substr(start + mark.size()));
+  if (!(words >> job.state >> job.script_machine >> ranges >> job.reason)) return std::nullopt;
+  std::istringstream names(output_of("scontrol", {"show", "hostnames", ranges}, patience));
+  for (std::string line; std::getline(names, line);) {
+    if (!line.empty() && line.find(' ') == std::string::npos) job.machines.push_back(line);
+  }
+  if (job.machines.empty()) return std::nullopt;
+  return job;
+}
+
+void requeue_job(const Patience& patience) {
+  output_of("scontrol", {"requeue", own_job()}, patience);
+}
+
+bool tells_of_outage(const std::string& complaint) {
+  return complaint.find("Unable to contact slurm controller") != std::string::npos ||
+         complaint.find("Socket timed out") != std::string::npos;
+}
+
+}  // namespace adhex::client::slurm

@@ -1,0 +1,32 @@
+// What Slurm's controller says of this job now. Its variables tell only how the job began, and with
+// --no-kill it loses machines as it goes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/retry.hpp"
+
+namespace adhex::client::slurm {
+
+struct JobNow {
+  std::string state;
+  std::string reason;
+  NodeName script_machine;
+  std::vector<NodeName> machines;
+
+  /// Whether Slurm has taken away the machine of the batch script, and nobody has ended the job.
+  bool has_lost_its_script() const;
+};
+
+/// Waits while the controller can't be reached. Nothing if squeue is missing, or gives no answer.
+std::optional<JobNow> ask_about_job(const Patience& patience);
+
+/// Slurm refuses that under salloc, or if the job is not to be requeued.
+void requeue_job(const Patience& patience);
+
+/// Whether one of Slurm's commands says here that it could not reach the controller.
+bool tells_of_outage(const std::string& complaint);
+
+}  // namespace adhex::client::slurm
