@@ -162,6 +162,21 @@ def test_damage_that_a_checksum_covers_is_refused(tmp_path: Path, form: str) -> 
         assert form in refusal(write_slab(tmp_path, observed=form))
 
 
+@pytest.mark.parametrize("place", [0, 9, 16, 24, 25, 27, 31, 48, 49])
+@pytest.mark.parametrize("kept", ["unit", "scale"])
+def test_a_damaged_hdf5_heap_is_refused(tmp_path: Path, kept: str, place: int) -> None:
+    with h5py.File(tmp_path / "sigma.h5", "w", userblock_size=512) as file:
+        values = file.create_dataset("sigma", data=SIGMA)
+        if kept == "unit":
+            values.attrs["units"] = "S/m"
+        else:
+            values.dims[0].attach_scale(file.create_dataset("x", data=np.arange(len(SIGMA))))
+    damaged = bytearray((tmp_path / "sigma.h5").read_bytes())
+    damaged[damaged.index(b"GCOL") + place] ^= 64
+    (tmp_path / "sigma.h5").write_bytes(damaged)
+    assert "it is damaged" in refusal(write_slab(tmp_path, sigma_l="sigma.h5"))
+
+
 @pytest.mark.parametrize("dtype", ["c16", "U3", "O", "M8[s]", [("a", "f8")]], ids=str)
 def test_other_types_are_refused(tmp_path: Path, dtype: Any) -> None:
     np.save(tmp_path / "other.npy", np.zeros(SIGMA.shape, dtype))

@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "formats/arrays/conventions.hpp"
+#include "formats/arrays/hdf5_heap.hpp"
 #include "formats/arrays/hdf5_writer.hpp"
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/side_coordinates.hpp"
@@ -27,15 +28,17 @@ hssize_t entries_in(const Hdf5Id& attribute) {
   return attribute ? H5Sget_simple_extent_npoints(*Hdf5Id(H5Aget_space(*attribute))) : 0;
 }
 
-/// `read` fills a buffer with `count` strings of that type. Empty if it fails.
-std::vector<std::string> strings_by(const Hdf5Id& type, hssize_t count, const auto& read) {
+/// `read` fills a buffer with `count` strings of that type from `object`. Empty if it fails.
+std::vector<std::string> strings_by(const Hdf5Id& object, const Hdf5Id& type, hssize_t count,
+                                    const Hdf5Read& read) {
   const std::size_t length = H5Tget_size(*type);
   if (count <= 0 || H5Tget_class(*type) != H5T_STRING || length > most_text_bytes / count)
     return {};
   std::vector<std::string> found;
   if (H5Tis_variable_str(*type) > 0) {
+    require_sound_heaps(object, count, 1, read);
     std::vector<char*> starts(count);
-    if (read(static_cast<void*>(starts.data())) < 0) return {};
+    if (read(*type, static_cast<void*>(starts.data())) < 0) return {};
     for (char* start : starts) {
       found.emplace_back(start == nullptr ? "" : start);
       H5free_memory(start);
@@ -43,7 +46,7 @@ std::vector<std::string> strings_by(const Hdf5Id& type, hssize_t count, const au
     return found;
   }
   std::string all(count * length, '\0');
-  if (read(all.data()) < 0) return {};
+  if (read(*type, all.data()) < 0) return {};
   for (std::size_t at = 0; at < all.size(); at += length) {
     const std::string padded = all.substr(at, length);
     found.push_back(padded.substr(0, padded.find('\0')));
@@ -54,8 +57,8 @@ std::vector<std::string> strings_by(const Hdf5Id& type, hssize_t count, const au
 std::vector<std::string> texts(const Hdf5Id& object, const char* name) {
   const Hdf5Id attribute(H5Aopen(*object, name, H5P_DEFAULT));
   const Hdf5Id type(H5Aget_type(*attribute));
-  return strings_by(type, entries_in(attribute),
-                    [&](void* to) { return H5Aread(*attribute, *type, to); });
+  return strings_by(attribute, type, entries_in(attribute),
+                    [&](hid_t as, void* to) { return H5Aread(*attribute, as, to); });
 }
 
 std::string joined_texts(const Hdf5Id& object, const char* name) {
@@ -106,9 +109,9 @@ std::vector<std::string> rows_of_letters(const Hdf5Id& dataset) {
   const Hdf5Id type(H5Dget_type(*dataset));
   const Shape shape = extents_of(dataset);
   const hssize_t count = H5Sget_simple_extent_npoints(*Hdf5Id(H5Dget_space(*dataset)));
-  const std::vector<std::string> letters = strings_by(type, count, [&](void* to) {
-    return H5Dread(*dataset, *type, H5S_ALL, H5S_ALL, H5P_DEFAULT, to);
-  });
+  const std::vector<std::string> letters = strings_by(
+      dataset, type, count,
+      [&](hid_t as, void* to) { return H5Dread(*dataset, as, H5S_ALL, H5S_ALL, H5P_DEFAULT, to); });
   std::vector<std::string> rows(letters.empty() ? 0 : shape[0]);
   for (std::size_t i = 0; i < letters.size(); ++i) rows[i / shape[1]] += letters[i];
   return rows;
@@ -145,8 +148,7 @@ StoredAxis stored_axis(const Hdf5Id& scale, std::int64_t extent) {
     return H5Dread(*scale, type, *wanted, *all, H5P_DEFAULT, to);
   };
   const Hdf5Id type(H5Dget_type(*scale));
-  axis.labels = strings_by(type, std::min<hssize_t>(held, extent + 2),
-                           [&](void* to) { return read(*type, to); });
+  axis.labels = strings_by(scale, type, std::min<hssize_t>(held, extent + 2), read);
   axis.coordinates.resize(count);
   if (read(H5T_NATIVE_DOUBLE, axis.coordinates.data()) < 0) axis.coordinates.clear();
   return axis;
@@ -159,8 +161,13 @@ std::vector<StoredAxis> axes_of(const Hdf5Id& dataset, const Shape& shape,
   const Hdf5Id attribute(H5Aopen(*dataset, "DIMENSION_LIST", H5P_DEFAULT));
   const Hdf5Id type(H5Tvlen_create(H5T_STD_REF_OBJ));
   std::vector<hvl_t> scales(shape.size());
-  if (attribute && entries_in(attribute) == std::ssize(shape) &&
-      H5Aread(*attribute, *type, scales.data()) >= 0) {
+  const auto read = [&](hid_t as, void* to) { return H5Aread(*attribute, as, to); };
+  const bool has_scales = attribute && entries_in(attribute) == std::ssize(shape);
+  if (has_scales) {
+    const Hdf5Id element(H5Tget_super(*Hdf5Id(H5Aget_type(*attribute))));
+    require_sound_heaps(attribute, scales.size(), H5Tget_size(*element), read);
+  }
+  if (has_scales && read(*type, scales.data()) >= 0) {
     for (std::size_t i = 0; i < axes.size(); ++i) {
       const auto* first = static_cast<const hobj_ref_t*>(scales[i].p);
       const std::vector<hobj_ref_t> references(first, first + scales[i].len);
