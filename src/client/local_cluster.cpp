@@ -38,11 +38,13 @@ os::Command remover_of(const std::filesystem::path& folder, const Descriptor& li
 
 /// Destroyed from the bottom up: first the processes, and the folder once nothing writes to it.
 struct LocalCluster::Parts {
-  os::TemporaryFolder scratch;
-  ClusterFolder folder{scratch.path()};
+  ClusterFolder folder{os::TemporaryFolder::new_path()};
   os::ClusterConfig config;
   /// The nodes hold the reading end. Only this process holds the other, so they see it close.
   os::Pipe lifeline;
+  /// From before the folder exists, until a local node has started.
+  std::optional<os::Process> remover{remover_of(folder.root, lifeline.reading)};
+  os::TemporaryFolder scratch{folder.root};
   std::optional<os::RealHost> host;
   /// A forked child's copies would keep the nodes alive, and hide from clients that we have gone.
   ParentOnly our_lifeline{lifeline.writing.get()};
@@ -50,7 +52,6 @@ struct LocalCluster::Parts {
   std::vector<os::Process> nodes;
   std::mutex mutex;  ///< For `nodes`.
   // On Slurm, in place of `nodes`:
-  std::optional<os::Process> remover;
   std::unique_ptr<slurm::Step> step;
   std::unique_ptr<Absences> absences;
   std::shared_future<void> leading;
@@ -68,6 +69,7 @@ struct LocalCluster::Parts {
     for (int i = 0; i < sized.count; ++i)
       nodes.emplace_back(
           node_command(folder, listed[i].name, sized, listeners[i], lifeline.reading));
+    remover.reset();
   }
 
   void start_on_slurm(const LocalNodes& sized, const os::Address& leader,

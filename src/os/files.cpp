@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <mutex>
+#include <random>
 
 #include "base/fork.hpp"
 #include "os/own_folder.hpp"
@@ -230,7 +231,7 @@ bool is_in_memory(const fs::path& folder) {
          (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
 }
 
-TemporaryFolder::TemporaryFolder() {
+fs::path TemporaryFolder::new_path() {
   std::error_code error;
   fs::path parent = fs::temp_directory_path(error);
   if (error) fail("cannot use the temporary folder (TMPDIR): {}", error.message());
@@ -239,9 +240,13 @@ TemporaryFolder::TemporaryFolder() {
   if (!chosen && is_in_memory(parent) && !is_in_memory(lasting) && ::access(lasting, W_OK) == 0) {
     parent = lasting;
   }
-  std::string pattern = fs::absolute(parent) / "adhex-XXXXXX";
-  if (::mkdtemp(pattern.data()) == nullptr) fail_with_errno("make a folder in", parent.native());
-  path_ = pattern;
+  std::random_device random;
+  return fs::absolute(parent) / fmt::format("adhex-{:08x}{:08x}", random(), random());
+}
+
+TemporaryFolder::TemporaryFolder(fs::path path) : path_(std::move(path)) {
+  if (::mkdir(path_.c_str(), S_IRWXU) != 0)
+    fail_with_errno("make a folder in", path_.parent_path().native());
 }
 
 TemporaryFolder::~TemporaryFolder() {

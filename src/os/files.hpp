@@ -87,7 +87,11 @@ bool is_in_memory(const std::filesystem::path& folder);
 /// removed with all that it holds when this dies.
 class TemporaryFolder {
  public:
-  TemporaryFolder();
+  /// A name that nobody can guess, for a caller that must know it before the folder exists.
+  static std::filesystem::path new_path();
+
+  TemporaryFolder() : TemporaryFolder(new_path()) {}
+  explicit TemporaryFolder(std::filesystem::path path);
   ~TemporaryFolder();
   TemporaryFolder(const TemporaryFolder&) = delete;
   TemporaryFolder& operator=(const TemporaryFolder&) = delete;

@@ -199,3 +199,14 @@ def test_a_run_that_has_lost_too_many_nodes_is_refused(
         os.kill(pid, signal.SIGKILL)
     assert "node" in finish(process, 3).stderr
     assert not (tmp_path / "out").exists()
+
+
+def test_a_kill_before_any_node_has_started_leaves_no_folder(
+    tmp_path: Path, scratch: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job, library = write_endless_job(tmp_path / "job"), tmp_path / "killer.so"
+    source = Path(__file__).with_name("killed_at_its_folder.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    finish(start("run", job, "--out", tmp_path / "out", "--threads", 1), -signal.SIGKILL)
+    wait_until(lambda: not any(scratch.iterdir()))
