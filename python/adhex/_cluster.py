@@ -3,6 +3,7 @@
 import json
 import logging
 import re
+import threading
 import weakref
 from collections.abc import Collection
 from dataclasses import replace
@@ -51,14 +52,13 @@ class Cluster:
         threads: int | None = None,
         slurm: bool = False,
         archive: StrPath | None = None,
-        _only_machine: str = "",
     ) -> None:
         if slurm and (file is not None or nodes is not None):
             raise BadInputError("slurm starts a node on each machine, so give no file or nodes")
         self._archive = None if archive is None else _core.archive_location(archive)
         if file is None:
             count = 1 if nodes is None else nodes
-            self._connection = _core.Connection(_PROGRAM, count, threads or 0, slurm, _only_machine)
+            self._connection = _core.Connection(_PROGRAM, count, threads or 0, slurm, "")
         elif nodes is None and threads is None:
             self._connection = _core.Connection(Path(file))
         else:
@@ -66,6 +66,10 @@ class Cluster:
         self._notes: set[str] = set()
         self._unwanted = UnwantedJobs(self._connection)
         weakref.finalize(self, self._unwanted.remove_all)
+        self._slurm, self._threads = slurm, threads or 0
+        self._replacing = threading.Lock()
+        self._replaced: list[_core.Connection] = []
+        self._has_futures = False
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is another client of the same cluster, and does not keep a temporary one alive."""
@@ -82,11 +86,13 @@ class Cluster:
         try:
             self._unwanted.remove_all()
         finally:
-            self._connection.close()
+            for connection in self._connection, *self._replaced:
+                connection.close()
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
         submission, inputs = prepare(as_job(job), self._connection)
+        self._has_futures = True
         tie = Tie(attended=False)
         if self._archive is not None:
             use = _core.ArchiveUse(self._archive, _core.default_archive_seconds, submission)
@@ -111,9 +117,36 @@ class Cluster:
         With an `archive`, the same call goes on from where this one was ended: see adhex.run.
         """
         archive = self._archive if archive is None else archive
-        if archive is not None:
-            return self._run_archived(as_job(job), queue, archive, archive_every)
-        return self._run(as_job(job), queue, keep_result=True)
+        if archive is None:
+            return self._run(as_job(job), queue, keep_result=True)
+        while True:
+            connection = self._connection
+            try:
+                return self._run_archived(as_job(job), queue, archive, archive_every)
+            except Error:
+                if not self._slurm or not self._replace_nodes(connection):
+                    raise
+
+    def _replace_nodes(self, failed: _core.Connection) -> bool:
+        """Whether there are new nodes, because `failed` has too few left.
+
+        The others may only have been cut off for a while, so they get a second chance.
+        """
+        with self._replacing:
+            if failed is not self._connection:
+                return True
+            if not (survivor := failed.last_survivor()):
+                return False
+            only, where = (survivor, "there") if self._replaced else ("", "with new nodes")
+            _log.warning(
+                "only %s is left, so the job goes on %s, from its archive", survivor, where
+            )
+            if not self._has_futures:  # Or else the survivor may have their results.
+                failed.close()
+            self._connection = _core.Connection(_PROGRAM, 1, self._threads, True, only)
+            self._unwanted = UnwantedJobs(self._connection)
+            self._replaced.append(failed)
+            return True
 
     def _run_archived(self, job: Job, queue: str | None, folder: StrPath, seconds: float) -> Result:
         submission, inputs = prepare(job, self._connection)
@@ -225,7 +258,9 @@ class Cluster:
     ) -> Future:
         self._unwanted.remove_all()
         self._log_once(json.loads(submission.describe())["notes"])
-        return Future(self._connection, *self._connection.submit(submission, queue, key, tie))
+        future = Future(self._connection, *self._connection.submit(submission, queue, key, tie))
+        future._has_archive = tie.archive is not None
+        return future
 
     def _log_once(self, notes: list[str]) -> None:
         """An optimiser's evaluations repeat a note with other figures."""
@@ -254,15 +289,7 @@ def run(
     cluster = Cluster(nodes=nodes, threads=threads, slurm=slurm)
     if archive is not None:
         with cluster:
-            try:
-                return cluster.run(job, archive=archive, archive_every=archive_every)
-            except Error:
-                survivor = cluster._connection.last_survivor()
-                if not slurm or not survivor:
-                    raise
-        _log.warning("only %s is left, so the job goes on there, from its archive", survivor)
-        with Cluster(threads=threads, slurm=True, _only_machine=survivor) as alone:
-            return alone.run(job, archive=archive, archive_every=archive_every)
+            return cluster.run(job, archive=archive, archive_every=archive_every)
     try:
         return cluster._run(as_job(job), keep_result=True, closing=True)
     except BaseException:

@@ -25,6 +25,7 @@ class Future:
         self._connection = connection
         self._inputs = inputs or {}  # Those that were in memory, for its result.
         self._released = False
+        self._has_archive = False
         self._seal = seal  # See JobSeal. A typed id gets it with the first answer.
         self.id = sequence
 
@@ -80,6 +81,8 @@ class Future:
     ) -> None:
         """Waits, then writes the folder that `adhex result` does, without holding its arrays."""
         self.wait()
+        if self._has_archive and self._is_written_in(Path(folder), array_format, even_if_doubted):
+            return
         self._connection.write(self._ref, Path(folder), array_format, False, even_if_doubted)
 
     def write_timeline(self, file: StrPath) -> None:
@@ -103,6 +106,13 @@ class Future:
     def rerun(self, *, queue: str = "") -> "Future":
         """Submits a finished job again, with the inputs that the cluster keeps."""
         return Future(self._connection, *self._connection.rerun(self._ref, queue), self._inputs)
+
+    def _is_written_in(self, folder: Path, array_format: str, even_if_doubted: bool) -> bool:
+        if not self._fetch(even_if_doubted=even_if_doubted, arrays=())._is_described_in(folder):
+            return False
+        ending = {"nifti": "nii", "hdf5": "h5"}.get(array_format, array_format)
+        outputs = json.loads((folder / "result.json").read_bytes())["outputs"]
+        return all((folder / f"{output}.{ending}").exists() for output in outputs)
 
     def _wait(
         self,
@@ -131,7 +141,7 @@ class Future:
             if unknown := sorted(wanted - found.keys()):
                 raise BadInputError(f"the result of job {self.id} has no array {unknown[0]!r}")
             found = {name: values for name, values in found.items() if name in wanted}
-        return Result(json.loads(info), found, self._inputs, timeline)
+        return Result(json.loads(info), found, self._inputs, timeline, self._has_archive)
 
 
 def _reconnected(

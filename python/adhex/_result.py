@@ -30,6 +30,7 @@ class Result:
     arrays: dict[str, Array] = field(repr=False)
     inputs: dict[str, Input] = field(default_factory=dict, repr=False)
     _timeline: bytes = field(default=b"", repr=False)
+    _has_archive: bool = field(default=False, repr=False)
 
     @property
     def job(self) -> Job:
@@ -46,8 +47,12 @@ class Result:
         """Writes result.json, job.json and the arrays, and the inputs that were in memory.
 
         The folder must be new or empty. A new one appears whole or not at all.
+        If the job had an archive, a folder that has this very result stays as it is.
         """
         target = Path(folder).resolve()
+        if self._is_described_in(target) and self._has_arrays_in(target):
+            _log.warning("%s has this result already, and stays as it is", folder)
+            return
 
         def fill(draft: Path) -> None:
             for name, values in self.arrays.items():
@@ -65,6 +70,23 @@ class Result:
     def write_timeline(self, file: StrPath) -> None:
         """Writes where each node's time went to a new file, which Perfetto opens."""
         _core.write_timeline(Path(file), self._timeline)
+
+    def _is_described_in(self, folder: Path) -> bool:
+        """A program with an archive is run again, and then meets what it has saved itself."""
+        try:
+            found = json.loads((folder / "result.json").read_bytes()) if self._has_archive else {}
+            return all(found[key] == self.info[key] for key in ("digest", "job_hash"))
+        except (OSError, ValueError, KeyError, TypeError):
+            return False
+
+    def _has_arrays_in(self, folder: Path) -> bool:
+        try:
+            return all(
+                np.array_equal(np.load(folder / f"{name}.npy", "r"), values, equal_nan=True)
+                for name, values in self.arrays.items()
+            )
+        except (OSError, ValueError, EOFError, TypeError):
+            return False
 
     def _save_inputs(self, draft: Path, target: Path) -> dict[str, str]:
         for name in self._lacking():

@@ -109,18 +109,20 @@ formats::Result run_session(const RunOptions& options, client::Submission& submi
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
   client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
-  RunOptions alone = options;
-  try {
-    return run_session(options, submission);
-  } catch (const client::TooFewNodes& loss) {
-    if (!outlives_its_nodes(options)) throw;
-    if (has_notice() || loss.survivor().empty())
-      fail("{}. The same command goes on from the archive", loss.what());
-    alone.only_machine = loss.survivor();
+  RunOptions next = options;
+  // The others may only have been cut off for a while, so they get a second chance.
+  for (bool is_first = true;; is_first = false) {
+    try {
+      return run_session(next, submission);
+    } catch (const client::TooFewNodes& loss) {
+      if (!outlives_its_nodes(options)) throw;
+      if (has_notice() || loss.survivor().empty())
+        fail("{}. The same command goes on from the archive", loss.what());
+      if (!is_first) next.only_machine = loss.survivor();
+      print_note(fmt::format("only {} is left, so the job goes on {}, from its archive",
+                             loss.survivor(), is_first ? "with new nodes" : "there"));
+    }
   }
-  print_note(fmt::format("only {} is left, so the job goes on there, from its archive",
-                         alone.only_machine));
-  return run_session(alone, submission);
 }
 
 formats::Result run_reference(const RunOptions& options, const formats::JobFile& file) {
@@ -157,6 +159,9 @@ void run(const RunOptions& options) {
   const formats::Result result = runner(options, file);
   if (options.archive) require_arrays(result, options.output);
   present(result, options);
+  // Slurm gives one notice, so the script must not start its next command.
+  if (options.archive && has_notice())
+    throw Reported(FailureKind::other, "told to end; the same command finds this result written");
 }
 
 Table size_rows(const formats::Prepared& prepared) {

@@ -69,27 +69,40 @@ Session::Session(const SessionOptions& options, const client::Submission& submis
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
       client_(connect_to(local_.get(), options)),
       display_(progress_display()),
-      has_archive_(archive.has_value()) {
+      // If this process is killed, the same command goes on from the archive, in another job.
+      tie_{.attended = archive && !local_, .archive = archive} {
   if (local_) client_.await_nodes(config_.nodes.size() - 1);
-  // If this process is killed, the same command goes on from the archive, in another job.
-  const jobs::Tie tie{.attended = archive && !local_, .archive = archive};
-  job_ = client_.submit(submission, local_ ? "" : client::private_queue(), {}, tie).job();
+  submit();
+}
+
+void Session::submit() {
+  job_ = client_.submit(submission_, local_ ? "" : client::private_queue(), {}, tie_).job();
 }
 
 Session::~Session() {
   if (local_) return;
   try {
     // client_ may have been interrupted.
-    if (client::Client(config_, {.timeout = std::chrono::seconds(5)}).end(job_, !delivered_)) {
+    client::Client fresh(config_, {.timeout = std::chrono::seconds(5)});
+    if (fresh.end(job_, !delivered_)) {
       print_note(
           fmt::format("the result is kept on the cluster: `adhex result {} --out DIR`", job_.id));
     }
+    for (const client::JobRef job : abandoned_) fresh.end(job, !delivered_);
   } catch (const std::exception& error) {
     print_note(fmt::format("job {} is left on the cluster: {}", job_.id, error.what()));
   }
 }
 
-void Session::wait() { client_.wait(job_, display_, &submission_); }
+void Session::wait() {
+  while (client_.wait(job_, display_, &submission_).abandoned) {
+    print_note(fmt::format(
+        "job {} was cancelled while this command was away, and goes on from its archive", job_.id));
+    abandoned_.push_back(job_);
+    display_ = progress_display();
+    submit();
+  }
+}
 
 formats::Result Session::result() {
   formats::Result found;
@@ -107,13 +120,13 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
           client_.write_result(job_, place, {.format = format, .even_if_doubted = even_if_doubted});
     } catch (const formats::Unwritable&) {
       // A command with an archive may have been given twice at once.
-      const auto found = has_archive_ && !even_if_doubted ? result_in(place) : std::nullopt;
+      const auto found = tie_.archive && !even_if_doubted ? result_in(place) : std::nullopt;
       if (!found) throw;
       written = *found;
     }
   };
   delivered_ = false;
-  const auto news = local_ && has_archive_ ? client_.status(job_).archive : std::nullopt;
+  const auto news = local_ && tie_.archive ? client_.status(job_).archive : std::nullopt;
   local_ ? deliver_examined(folder, write, news && news->has == "the result")
          : write(folder, false);
   delivered_ = true;

@@ -39,7 +39,7 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  /// Waits, with progress.
+  /// Waits, with progress. A job that was cancelled while this process was away is submitted again.
   void wait();
   /// These throw a refused Failure if the job gives no result.
   formats::Result result();
@@ -56,13 +56,16 @@ class Session {
   std::string write_preview(const std::filesystem::path& folder, formats::ArrayFormat format);
 
  private:
+  void submit();
+
   const client::Submission& submission_;
   std::unique_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
   client::Client client_;
   client::JobRef job_;
+  std::vector<client::JobRef> abandoned_;  ///< They may have iterations that the archive lacks.
   client::Client::Watcher display_;
-  bool has_archive_;
+  jobs::Tie tie_;
   bool delivered_ = false;
 };
 

@@ -3,6 +3,7 @@
 //
 // Under --no-kill, Slurm does not requeue a job that has lost the machine with its script. Only the
 // tasks are left to do so, and they look when the command falls silent or goes without a farewell.
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -52,7 +53,9 @@ void requeue_if_script_is_lost(const std::function<bool()>& gives_up) {
 bool owner_answers(const os::ClusterConfig& cluster) {
   try {
     const std::string& leader = cluster.nodes.front().address;
-    return os::Caller(cluster).reach({&leader, 1}, std::chrono::seconds(1), true).address.has_value();
+    return os::Caller(cluster)
+        .reach({&leader, 1}, std::chrono::seconds(1), true)
+        .address.has_value();
   } catch (const std::exception&) {
     return false;
   }

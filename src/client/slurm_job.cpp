@@ -51,9 +51,9 @@ bool JobNow::has_lost_its_script() const {
 
 std::optional<JobNow> ask_about_job(const Patience& patience) {
   const std::string mark = "adhex-job: ";  // Warnings may come first.
-  const std::string said = output_of(
-      "squeue", {"--noheader", "--jobs=" + own_job(), "--format=" + mark + "%T %B %N %r"},
-      patience);
+  const std::string said =
+      output_of("squeue", {"--noheader", "--jobs=" + own_job(), "--format=" + mark + "%T %B %N %r"},
+                patience);
   const std::size_t start = said.find(mark);
   if (start == std::string::npos) return std::nullopt;
   JobNow job;

@@ -105,7 +105,8 @@ Step::Step(const LocalNodes& nodes, const std::vector<NodeName>& machines)
 std::optional<std::string> Step::enlist_tasks() {
   const std::scoped_lock lock(mutex_);
   for (const auto& [machine, report] : tasks_) {
-    if (report.kind == Report::Kind::listens && unreached_.empty()) nodes_.push_back({machine, report.text});
+    if (report.kind == Report::Kind::listens && unreached_.empty())
+      nodes_.push_back({machine, report.text});
   }
   std::vector<std::string> complaints = std::exchange(complaints_, std::nullopt).value();
   if (nodes_.empty() || output_has_closed_) {

@@ -12,7 +12,17 @@ from pathlib import Path
 import numpy as np
 import pytest
 from archives import ArchivedRun, kill_all
-from harness import PROGRAM, adhex, adhex_json, finish, read_result, write_job, write_long_fit
+from harness import (
+    PROGRAM,
+    adhex,
+    adhex_json,
+    finish,
+    read_result,
+    wait_until,
+    write_endless_job,
+    write_job,
+    write_long_fit,
+)
 
 
 @pytest.mark.parametrize(("before", "after"), [(4, 2), (1, 3)])
@@ -176,6 +186,23 @@ def test_an_archive_within_the_results_folder_is_refused(job, tmp_path):
     adhex("run", job, "--out", out, "--archive", tmp_path / "out-archive")
 
 
+def test_a_command_that_was_suspended_submits_its_job_again(cluster, tmp_path):
+    def states():
+        return sorted(job["state"] for job in cluster.json("status")["jobs"])
+
+    run = ArchivedRun(write_endless_job(tmp_path / "endless"), tmp_path)
+    process = run.start("--cluster", cluster.file, nodes=None)
+    try:
+        wait_until(lambda: states() == ["running"])
+        process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "running" not in states())
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: "running" in states() or process.poll() is not None)
+        assert process.poll() is None
+    finally:
+        kill_all(process)
+
+
 def test_a_fit_outlives_a_lasting_cluster(fit, cluster, tmp_path):
     job, undisturbed = fit
     run = ArchivedRun(job, tmp_path)
@@ -250,3 +277,16 @@ def test_a_result_with_other_labels_is_not_taken_for_its_own(tmp_path):
     assert run(["LA", "RA"], "first") == run(["RA", "LA"], "second")
     run(["RA", "LA"], "first", code=2)
     run(["RA", "LA"], "second")
+
+
+def test_a_repeated_python_program_leaves_the_result_that_it_has_saved(job, tmp_path):
+    package = pytest.importorskip("adhex")
+    for _ in range(2):
+        with package.Cluster(threads=1, archive=tmp_path / "archive") as cluster:
+            (result := cluster.run(job)).save(tmp_path / "saved")
+            (future := cluster.submit(job)).write(tmp_path / "written", "hdf5")
+            with pytest.raises(package.BadInputError, match="already exists"):
+                future.write(tmp_path / "written")
+    next(iter(result.arrays.values())).fill(7)
+    with pytest.raises(package.BadInputError, match="already exists"):
+        result.save(tmp_path / "saved")

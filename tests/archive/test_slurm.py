@@ -1,5 +1,6 @@
 """`run --slurm`, with stand-ins for Slurm's commands. The cases in bugs/cases use real ones."""
 
+import fcntl
 import os
 import re
 import select
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from archives import ArchivedRun
-from harness import adhex, finish, read_result, wait_until
+from harness import PROGRAM, adhex, finish, read_result, wait_until
 
 
 def children(pid: int) -> list[int]:
@@ -97,13 +98,8 @@ def test_it_outlives_a_node(fit, allocation, tmp_path, machines):
 def test_python_outlives_a_machine_that_falls_silent(fit, allocation, tmp_path):
     run = ArchivedRun(fit[0], tmp_path)
     allocation.resize(2)
-    code = f"import adhex; adhex.run('{run.job}', slurm=True, archive='{run.archive}')"
-    process = subprocess.Popen(
-        [sys.executable, "-c", f"{code}.save('{run.out}')"],
-        cwd=Path(pytest.importorskip("adhex").__file__).parents[1],
-        stderr=subprocess.PIPE,
-        text=True,
-    )
+    code = f"adhex.run('{run.job}', slurm=True, archive='{run.archive}')"
+    process = start_python(f"{code}.save('{run.out}')")
     run.wait_for(process, lambda entry: entry.evaluations >= 2)
     task = tasks_of(process)[1]
     silent = [*children(task), task]
@@ -147,6 +143,48 @@ def test_a_machine_that_was_lost_earlier_is_left_out(job, allocation, tmp_path, 
     (tmp_path / "127.0.0.2.off").touch()
     assert "only 2 of 3 machines" in adhex("run", job, "--slurm", "--out", tmp_path / "out").stderr
     assert not allocation.scratch()
+
+
+def start_python(code: str) -> "subprocess.Popen[str]":
+    return subprocess.Popen(
+        [sys.executable, "-c", f"import adhex; {code}"],
+        cwd=Path(pytest.importorskip("adhex").__file__).parents[1],
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+
+
+@pytest.mark.parametrize("caller", ["command", "Cluster"])
+def test_new_nodes_start_after_an_outage_and_then_only_the_survivor(fit, allocation, caller):
+    run = ArchivedRun(fit[0], allocation.folder)
+    allocation.resize(2)
+    allocation.show([1, 2])
+    call = f"adhex.Cluster(slurm=True, archive='{run.archive}').run('{run.job}').save('{run.out}')"
+    process = start_python(call) if caller == "Cluster" else run.start("--slurm", nodes=None)
+    run.wait_for(process, lambda entry: entry.evaluations >= 1)
+    (outage := allocation.folder / "outage").touch()
+    os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
+    wait_until(lambda: not outage.exists() or process.poll() is not None)
+    reached = run.entries()[-1].evaluations
+    run.wait_for(process, lambda entry: entry.evaluations > reached)
+    os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
+    assert "only 127.0.0.1 is left, so the job goes on there" in finish(process).stderr
+    assert read_result(run.out)["digest"] == fit[1]["digest"]
+
+
+def test_a_notice_that_comes_as_the_result_is_printed_is_passed_on(job, allocation, tmp_path):
+    allocation.resize(1)
+    words = "run", job, "--slurm", "--archive", tmp_path / "archive", "--out", tmp_path / "out"
+    reading, writing = os.pipe()
+    os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))  # Printing has to wait.
+    with subprocess.Popen([PROGRAM, *words], stdout=writing) as process:
+        os.close(writing)
+        with os.fdopen(reading, "rb") as printed:
+            wait_until((tmp_path / "out/result.json").exists)
+            process.terminate()
+            printed.read()
+    assert process.returncode == 143
+    assert "has this result already" in adhex(*words).stderr
 
 
 def test_it_fails_if_srun_reaches_no_machine(job, allocation, tmp_path):
