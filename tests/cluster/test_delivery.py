@@ -95,7 +95,14 @@ def test_one_interrupt_loses_nothing_that_is_put_aside(
         Path("job.json").write_text(json.dumps(NO_CAPTURE))
         process = start("run", "job.json", "--out", "out", "--threads", 1)
     children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
-    wait_until(lambda: children.read_text() or process.poll() is not None)
+
+    def has_node() -> bool:
+        with suppress(OSError):  # The folder's remover comes first, and soon goes.
+            lines = [Path(f"/proc/{pid}/cmdline") for pid in children.read_text().split()]
+            return any("\0node\0" in line.read_text() for line in lines)
+        return False
+
+    wait_until(lambda: has_node() or process.poll() is not None)
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     with suppress(ProcessLookupError):  # The short job may have ended.
         resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (1, limits[1]))
