@@ -13,3 +13,5 @@
 **Cost.** Three fields in orders and reports. If a connection is reset under large totals, they come again after 0.4 s, and a second more for each 5 MB.
 
 **Wrong guess.** A later report without the totals would prove their loss, with no timer. But short messages overtake long ones.
+
+**Left.** With over 2^21 electrodes times samples, a quarter of the limit, a job still stands idle at the end of its forward pass, even on one node (`tracks/long_vest_never_ends`). By reading, `decode` takes no longer list, and `share_totals` and `TakeTotals::totals` are such lists. They should travel as `Bytes`.

@@ -8,11 +8,11 @@ namespace {
 /// So many that the way from and to the leader hardly counts, and a lossy link spoils most laps.
 constexpr int trips_in_a_lap = 36;
 constexpr std::size_t laps_in_a_trial = 9;
-constexpr int times_as_long = 8;
+constexpr int times_as_long = 5;
 /// A probe may be lost, so the next does not wait for longer.
 constexpr Duration longest_lap = 2s;
 constexpr Duration between_trials = 3s;
-constexpr Duration between_a_nodes_trials = 15s;
+constexpr Duration between_a_nodes_trials = 5s;
 constexpr Duration verdicts_last = 30s;
 /// A job whose busiest node computes for more of the time is held back by no link.
 constexpr double unhindered = 0.7;
