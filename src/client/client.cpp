@@ -1,8 +1,10 @@
 #include "client/client.hpp"
 
 #include <algorithm>
+#include <condition_variable>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "client/estimate.hpp"
 #include "client/glances.hpp"
@@ -18,6 +20,25 @@ using namespace std::chrono_literals;
 
 /// A job that needs less memory is read within about a second, and is left to the leader to judge.
 constexpr std::uint64_t large_job = std::uint64_t{4} << 30;
+
+/// The leader keeps room for the inputs only while it hears from their sender, and a new leader
+/// knows nothing of them. So the submission is repeated for as long as they take.
+std::uint64_t upload_for(const jobs::Submit& request, Link& link, const Submission& submission,
+                         const std::vector<Hash>& missing) {
+  const std::jthread repeater([&](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any woken;
+    while (!woken.wait_for(lock, stop, 10s, [&] { return stop.stop_requested(); })) {
+      try {
+        link.call(request);
+      } catch (const std::exception&) {
+        return;  // The upload, or the call after it, meets the same.
+      }
+    }
+  });
+  return upload(link, submission, missing);
+}
 
 PieceId output_piece(const Outcome& outcome, const std::string& name, std::uint32_t block) {
   const auto output = std::ranges::find(outcome.outputs, name, &Output::name);
@@ -123,7 +144,7 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
   }
   for (Retry retry(link_.patience()); accepted.id == 0;) {
     if (accepted.removed != 0) request.after = accepted.removed;
-    accepted.uploaded_bytes += upload(link_, submission, accepted.missing);
+    accepted.uploaded_bytes += upload_for(request, link_, submission, accepted.missing);
     static_cast<jobs::Submitted&>(accepted) = send();
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
   }

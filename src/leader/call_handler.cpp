@@ -270,13 +270,13 @@ const JobRecord* CallHandler::resume(const User& user, const jobs::Submit& call)
 /// Jobs before it may wait for the caller of one that can pause.
 jobs::Reply CallHandler::ask_for_inputs(const jobs::Submit& call, const std::string& queue,
                                         std::vector<Hash> missing) {
-  if (!call.tie.pauses && call.tie.resumes == 0) {
-    if (context_.specs.awaits_any_of(queue, context_.job_table.last_id()))
-      return jobs::Unavailable{"the new leader is still reading the jobs of this queue"};
-    const placement::Occupancy idle(context_.members, context_.host.name());
-    if (auto wait = queues::admit_inputs(context_.job_table, call.job, queue, missing, idle))
-      return jobs::Unavailable{std::move(*wait)};
-  }
+  const bool heeds_queue = !call.tie.pauses && call.tie.resumes == 0;
+  if (heeds_queue && context_.specs.awaits_any_of(queue, context_.job_table.last_id()))
+    return jobs::Unavailable{"the new leader is still reading the jobs of this queue"};
+  const placement::Occupancy idle(context_.members, context_.host.name());
+  const auto heeded = heeds_queue ? std::optional(queue) : std::nullopt;
+  if (auto wait = queues::admit_inputs(context_.job_table, call.job, heeded, missing, idle))
+    return jobs::Unavailable{std::move(*wait)};
   return jobs::Submitted{.missing = std::move(missing)};
 }
 

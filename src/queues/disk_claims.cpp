@@ -1,6 +1,7 @@
 #include "queues/disk_claims.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "base/sizes.hpp"
@@ -98,6 +99,32 @@ bool crowds_other_uploads(JobTable& job_table, const Job& job, std::uint64_t inp
          at_least(room);
 }
 
+/// This keeps half the margin of at_least(). So a sweep that has had to stop in its own queue still
+/// leaves room for the small inputs of other queues.
+bool crowds_running_jobs(JobTable& job_table, std::uint64_t inputs, std::uint64_t room) {
+  const std::uint64_t running = results_of_running(job_table);
+  return running > 0 &&
+         inputs + job_table.fresh_bytes().sum() + running > std::midpoint(at_least(room), room);
+}
+
+/// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
+/// that run or have room to, or that could never end beside them.
+bool crowds_its_queue(JobTable& job_table, const std::string& name, const Job& job,
+                      std::uint64_t inputs, std::uint64_t room, std::optional<std::uint64_t> size) {
+  const auto found = job_table.queues().find(name);
+  if (!size || found == job_table.queues().end() || found->second.live.empty()) return false;
+  const JobTable::Queue& queue = found->second;
+  const std::uint64_t sure = at_least(room);
+  const std::uint64_t next = largest_before(job_table, queue, job_table.last_id() + 1,
+                                            std::not_fn(placement::holds_nodes));
+  const std::uint64_t running = results_of_running(job_table);
+  const std::uint64_t coming = inputs + job_table.fresh_bytes().sum();
+  const std::uint64_t claimed = running + largest_with_room(job_table, queue, room);
+  const bool is_short = coming + running + next > sure;
+  const bool harms = claimed > 0 && coming + claimed > sure;
+  return harms || (is_short && locks_out(job_table, queue, job, *size));
+}
+
 }  // namespace
 
 bool is_behind_others(const JobTable& job_table, const LiveJob& live) {
@@ -138,39 +165,32 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& l
   return lack(" beside those of the running jobs and of those before it in its queue");
 }
 
-/// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
-/// that run or have room to, or that could never end beside them.
 std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
-                                        const std::string& queue, std::span<const Hash> missing,
+                                        const std::optional<std::string>& queue,
+                                        std::span<const Hash> missing,
                                         const placement::Occupancy& occupancy) {
   std::set<Hash> left(missing.begin(), missing.end());
   const std::uint64_t own =
       input_bytes(job, [&](const Hash& content) { return left.erase(content) > 0; });
   count_work(missing.size() * 400ns);
-  const auto found = job_table.queues().find(queue);
-  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
-  const std::optional<std::uint64_t> size = room_after_removals(occupancy);
   FreshBytes& fresh = job_table.fresh_bytes();
-  fresh.end_upload(job);
-  if (own > 0 && room && crowds_other_uploads(job_table, job, own, *room)) {
-    return fmt::format(
-        "the disks have no room for its inputs of {} beside those that are being uploaded",
-        format_bytes(own));
-  }
-  if (own > 0 && room && size && found != job_table.queues().end() && !found->second.live.empty()) {
-    const std::uint64_t sure = at_least(*room);
-    const std::uint64_t next = largest_before(job_table, found->second, job_table.last_id() + 1,
-                                              std::not_fn(placement::holds_nodes));
-    const std::uint64_t running = results_of_running(job_table);
-    const std::uint64_t coming = own + fresh.sum();
-    const std::uint64_t claimed = running + largest_with_room(job_table, found->second, *room);
-    const bool is_short = coming + running + next > sure;
-    const bool harms = claimed > 0 && coming + claimed > sure;
-    if (harms || (is_short && locks_out(job_table, found->second, job, *size))) {
-      return fmt::format(
-          "the disks have no room for its inputs of {} beside the results of the jobs before it; "
-          "it is taken once those have ended, or once results are removed",
-          format_bytes(own));
+  const std::uint64_t granted = fresh.end_upload(job);
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  if (own <= granted) {
+    fresh.add(granted - own);  // So much has come since.
+  } else if (room) {
+    const auto lack = [&](std::string_view beside) {
+      return fmt::format("the disks have no room for its inputs of {} beside {}", format_bytes(own),
+                         beside);
+    };
+    if (queue && crowds_other_uploads(job_table, job, own, *room))
+      return lack("those that are being uploaded");
+    if (crowds_running_jobs(job_table, own, *room) ||
+        (queue &&
+         crowds_its_queue(job_table, *queue, job, own, *room, room_after_removals(occupancy)))) {
+      return lack(
+          "the results of the jobs before it; it is taken once those have ended, or once results "
+          "are removed");
     }
   }
   if (own > 0) fresh.begin_upload(job, own);

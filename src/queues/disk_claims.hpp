@@ -17,9 +17,11 @@ bool is_behind_others(const JobTable& job_table, const placement::LiveJob& live)
 std::optional<std::string> start_waits_for(JobTable& job_table, const placement::LiveJob& live,
                                            const placement::Occupancy& occupancy);
 
-/// Counts the `missing` inputs of a new job as coming, or else says why they must wait.
+/// Counts the `missing` inputs of a new job as coming, or else says why they must wait. They
+/// leave room for all running jobs, and for those that wait in `queue`, if one is given.
 std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
-                                        const std::string& queue, std::span<const Hash> missing,
+                                        const std::optional<std::string>& queue,
+                                        std::span<const Hash> missing,
                                         const placement::Occupancy& occupancy);
 
 /// Counts inputs of a job that is not yet known as coming, unless the room might become short.

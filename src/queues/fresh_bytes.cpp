@@ -39,6 +39,7 @@ void FreshBytes::begin_upload(const Job& job, std::uint64_t bytes) {
 }
 
 std::uint64_t FreshBytes::end_upload(const Job& job) {
+  forget_old();
   if (uploads_.empty()) return 0;
   const auto upload = uploads_.extract(checksum_of_inputs(job));
   return upload ? upload.mapped().bytes : 0;

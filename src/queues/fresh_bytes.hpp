@@ -17,7 +17,7 @@ class FreshBytes {
 
   void add(std::uint64_t bytes);
   /// A submission has been asked for so many bytes of inputs. They count until its job is made, or
-  /// until its caller has probably gone.
+  /// until its caller, who repeats the submission while it uploads, has probably gone.
   void begin_upload(const Job& job, std::uint64_t bytes);
   /// Returns the bytes that it was asked for, which no longer count.
   std::uint64_t end_upload(const Job& job);

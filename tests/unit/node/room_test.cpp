@@ -257,12 +257,12 @@ class FillingDisks : public ::testing::Test, public FakeCluster {
     pass(90s);
   }
   /// Whether a job with an input of its own, of 2 MiB, is asked for it.
-  bool brings_input(const std::string& queue = {}) {
+  bool brings_input(const std::string& queue = {}, const jobs::Tie& tie = {}) {
     Job job = with_result_of(2, 1000);
     const Hash content{world.random.next(), 1};
     job.inputs["x"] = {content};
     stage.missing_inputs = {content};
-    if (!ask_once("n0", alice, jobs::Submit{"key", queue, job})) return false;
+    if (!ask_once("n0", alice, jobs::Submit{"key", queue, job, {}, tie})) return false;
     stage.missing_inputs.clear();
     submit(alice, job, queue);
     inputs_ += 2;
@@ -307,6 +307,39 @@ TEST_F(FillingDisks, LaterInputsLeaveItToo) {
   }
   EXPECT_THAT(inputs_, AllOf(Ge(12), Le(32)));
   EXPECT_TRUE(brings_input("/other"));
+}
+
+TEST_F(FillingDisks, InputsOfManyQueuesLeaveItToo) {
+  start_of(submit(bob, with_result_of(64, 1000)));
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    if (!brings_input(fmt::format("/{}", attempt))) pass(5s);
+  }
+  EXPECT_THAT(inputs_, AllOf(Ge(12), Le(30)));
+}
+
+TEST_F(FillingDisks, InputsOfJobsThatPauseLeaveItToo) {
+  start_of(submit(bob, with_result_of(64, 1000)));
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    if (!brings_input({}, {.pauses = true})) pass(5s);
+  }
+  EXPECT_THAT(inputs_, AllOf(Ge(12), Le(30)));
+}
+
+TEST_F(FillingDisks, AnUploadKeepsItsRoomForAsLongAsItsCallIsRepeated) {
+  const auto is_asked_for_input = [&](std::uint64_t number) {
+    Job job = with_result_of(84);
+    job.inputs["x"] = {{number, 1}};
+    stage.missing_inputs.insert({number, 1});
+    return ask_once("n0", alice, jobs::Submit{std::to_string(number), "", job}).has_value();
+  };
+  ASSERT_TRUE(is_asked_for_input(1));
+  const JobId meanwhile = submit(alice, with_result_of(90, 1000));
+  for (int time = 0; time < 6; ++time) {
+    pass(10s);
+    EXPECT_TRUE(is_asked_for_input(1));
+  }
+  ask(alice, jobs::ChangeJob{meanwhile, jobs::ChangeJob::Action::cancel});
+  EXPECT_FALSE(is_asked_for_input(2));
 }
 
 TEST_F(FillingDisks, InputsThatComeSideBySideLeaveRoomForTheFirstResult) {
