@@ -1,6 +1,7 @@
 // How much of a job is done. Moves are judged by it, so it must grow in every long stretch of work,
 // and stay below 1 while one is left.
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "driver/program.hpp"
@@ -30,10 +31,11 @@ double Program::fraction_of_search(double run) const {
 double Program::fraction_of_fit(double run) const {
   const fit::Settings& settings = assignment_.job.fit;
   const double trust = fit::probes_after(settings.iterations) / (settings.iterations + 1.0);
-  const auto starts = static_cast<double>(std::min<std::size_t>(settings.inside.size(), 2) + 1);
+  const double starts = fit::searches_counted(settings, INFINITY);
   const double whole = starts + trust + settings.members;
   const auto tried = static_cast<double>(state_.contest ? state_.contest->tried.size() : 0);
-  if (!state_.ending) return (tried + fraction_of_search(run)) / whole;
+  if (!state_.ending)
+    return fit::searches_counted(settings, tried + fraction_of_search(run)) / whole;
   if (ending().has_trust)
     return (starts + trust + ending().members + (optimiser_ ? fraction_of_search(run) : 0)) / whole;
   const double probe = stages_.position.evaluation == state_.evaluations ? run : 0;

@@ -82,6 +82,13 @@ std::optional<InsideBeats> next_start(const Settings& settings, std::span<const 
   return std::nullopt;
 }
 
+double searches_counted(const Settings& settings, double searches) {
+  constexpr double usual = 3;
+  const auto in_doubt = static_cast<double>(settings.inside.size());
+  if (in_doubt < 2) return std::min(searches, in_doubt + 1);
+  return searches <= usual ? searches : usual + 1 - 1 / (1 + searches - usual);
+}
+
 double score(const Settings& settings, const InsideBeats& start, double loss) {
   const auto entering = static_cast<double>(settings.inside.size() - start.size());
   const double beats = std::max<double>(settings.timed_beats, std::max(entering, 1.0));

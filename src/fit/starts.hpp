@@ -46,6 +46,10 @@ void add_rival(const Settings& settings, const Tried& best, Tried last, std::vec
 /// beat inside, and with one less, for as long as that pays.
 std::optional<InsideBeats> next_start(const Settings& settings, std::span<const Tried> tried);
 
+/// What so many searches count for in a fit's progress. Nobody knows how many will follow the
+/// third, so each of those adds less than the last.
+double searches_counted(const Settings& settings, double searches);
+
 /// The lower wins. An entering front has more freedom, so it must gain more than a little.
 double score(const Settings& settings, const InsideBeats& start, double loss);
 

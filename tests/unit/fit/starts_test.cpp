@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace adhex::fit {
 namespace {
 
@@ -28,6 +30,16 @@ TEST(Starts, AFrontEntersOnlyIfThatGainsMoreThanALittle) {
   };
   EXPECT_EQ(best_with(0.99), (InsideBeats{0, 1, 2}));
   EXPECT_EQ(best_with(0.95), InsideBeats());
+}
+
+TEST(Starts, EverySearchAddsToTheProgressAndNoneCompletesItEarly) {
+  const Settings settings{.timed_beats = 3, .inside = {{0}, {1}, {2}}};
+  for (int halves = 0; halves < 16; ++halves) {
+    const double next = searches_counted(settings, (halves + 1) / 2.0);
+    EXPECT_LT(searches_counted(settings, halves / 2.0), next);
+    EXPECT_LT(next, searches_counted(settings, INFINITY));
+  }
+  EXPECT_EQ(searches_counted({}, INFINITY), 1);
 }
 
 TEST(Starts, EachRivalIsJudgedOnThePointsThatItSharesWithTheBest) {
