@@ -7,7 +7,6 @@
 #include "placement/disk_room.hpp"
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
-#include "placement/shortage.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/crowd.hpp"
 #include "queues/disk_claims.hpp"
@@ -40,6 +39,8 @@ constexpr Duration time_to_bring_a_model = 30s;
 constexpr Duration time_to_return = 30s;
 /// No job is made to give up memory that others will free sooner than this.
 constexpr double worth_waiting_seconds = 20;
+/// For a job to reach the save at which it takes back its memory.
+constexpr Duration time_to_take_memory = 60s;
 
 /// How long a job of so many seconds can be expected to wait for memory.
 double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
@@ -51,6 +52,16 @@ bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes;
 bool awaits_its_turn(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
   const std::optional<double> wait = seconds_until_unshared(plan, occupancy);
   return live.run.epoch == 0 && wait && *wait < patience(expected_seconds(live, plan, occupancy));
+}
+
+/// One on the plan's nodes that is about to get back the memory that it gave up.
+std::optional<JobId> job_owed_memory(const Plan& plan, const Occupancy& occupancy, Duration now) {
+  for (const NodeName& node : plan.placement.nodes) {
+    for (const auto& [id, use] : occupancy.of(node).jobs) {
+      if (now < use.live->waiting.gets_memory_until) return id;
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
@@ -126,7 +137,10 @@ void Scheduler::go_on() {
     pass_ = {std::move(occupancy), fair};
   }
   const Slice slice;
-  if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) pass_.reset();
+  if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
+    give_memory_back(*pass_);
+    pass_.reset();
+  }
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
     job_table_.drop(id, JobState::refused, reason);
   }
@@ -152,8 +166,12 @@ bool Scheduler::admit_all(Pass& pass, const Slice& slice) {
   for (std::deque<JobId>& line = *pass.line; !line.empty(); line.pop_front()) {
     if (slice.is_over()) return false;
     count_work(500ns);
-    const auto live = job_table_.live().find(line.front());
-    if (live != job_table_.live().end()) admit_in_lane(live->second, pass);
+    const auto found = job_table_.live().find(line.front());
+    if (found == job_table_.live().end()) continue;
+    LiveJob& live = found->second;
+    admit_in_lane(live, pass);
+    if (!live.run.active && pass.waiting_users.insert(live.user).second)
+      live.waiting.first_since = std::min(live.waiting.first_since, host_.now());
   }
   return true;
 }
@@ -217,9 +235,10 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
   while (!fits_with(taken_back)) ++taken_back;
 }
 
-/// Once one of a user's jobs has to wait, so do their later ones of its size, unless it waits for
-/// more nodes. Thousands may do that for days, so a pass gives those behind the first only a
-/// slice, and they are planned again in a tenth of the leader's time.
+/// Once one of a user's jobs has to wait for its turn, so do their later ones of its size. One that
+/// lacks memory holds back only those in its queue, and one that lacks nodes none. Thousands may
+/// wait so for days, so a pass gives those behind the first only a slice, and they are planned
+/// again in a tenth of the leader's time.
 void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   ADHEX_CHECK(live.state() == LiveJob::State::queued);
   if (live.archiving.holds_job) {
@@ -228,29 +247,42 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   }
   if (awaits_reading(live, pass)) return;
   const Lane lane(live.user, is_small(live));
-  const auto stop_at = [&](JobId id) { pass.stopped[lane] = fmt::format("job {} to start", id); };
+  const std::pair queue(lane, job_table_.kept().at(live.id).summary.queue);
+  const auto start_of = [](JobId id) { return fmt::format("job {} to start", id); };
+  const auto hold_queue = [&] {
+    if (!wants_nodes(live)) pass.short_of_memory.emplace(queue, live.id);
+  };
   const bool is_behind = pass.passed_over.contains(lane);
-  if (is_behind && wants_nodes(live) && host_.now() < live.waiting.wants_nodes_until) return;
-  if (is_behind && pass.work_behind_those >= Slice::length && !pass.stopped.contains(lane)) {
+  const bool is_held = pass.stopped.contains(lane) || pass.short_of_memory.contains(queue);
+  if (is_behind && host_.now() < live.waiting.planned_until) return hold_queue();
+  if (is_behind && pass.work_behind_those >= Slice::length && !is_held) {
     wanted_again_ = true;
-    if (wants_nodes(live)) return;
-    stop_at(pass.passed_over.at(lane));
+    if (wants_nodes(live) || live.waiting.planned_until > Duration{}) return hold_queue();
+    pass.stopped[lane] = start_of(pass.passed_over.at(lane));
   }
   forget_wants(live);
+  if (const auto first = pass.short_of_memory.find(queue); first != pass.short_of_memory.end()) {
+    live.waiting.reason = start_of(first->second);
+    return;
+  }
   if (const auto stopped = pass.stopped.find(lane); stopped != pass.stopped.end()) {
     live.waiting.reason = stopped->second;
     return;
   }
   if (awaits_disks(live, pass)) return;
   const Slice planning;
-  admit(live, pass);
+  const bool had_its_turn = admit(live, pass);
   if (live.run.active || refusals_.contains(live.id)) return;
-  if (!wants_nodes(live)) return stop_at(live.id);
+  if (!had_its_turn) {
+    pass.stopped[lane] = start_of(live.id);
+    return;
+  }
+  hold_queue();
   pass.passed_over.emplace(lane, live.id);
   if (!is_behind) return;
   pass.work_behind_those += planning.work();
   last_recheck_ = std::max(last_recheck_, host_.now() + 1s) + 10 * planning.work();
-  live.waiting.wants_nodes_until = last_recheck_;
+  live.waiting.planned_until = last_recheck_;
 }
 
 /// A job must leave room on the disks for those before it in its queue, so it waits until a new
@@ -263,17 +295,23 @@ bool Scheduler::awaits_reading(LiveJob& live, Pass& pass) {
   return true;
 }
 
-void Scheduler::admit(LiveJob& live, Pass& pass) {
+/// Returns whether it was the job's turn.
+bool Scheduler::admit(LiveJob& live, Pass& pass) {
   if (!is_due(live, pass)) {
-    if (fill_gaps(live, pass)) return;
-    live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
-  } else if (!may_pass(live, pass)) {
-    live.waiting.reason = fmt::format("job {}, which waits for memory", pass.blocked->first);
+    if (!fill_gaps(live, pass))
+      live.waiting.reason =
+          fmt::format("its turn: {} holds a fair share of the threads", live.user);
+    return false;
+  }
+  if (!may_pass(live, pass)) {
+    if (!takes_spare_memory(live, pass))
+      live.waiting.reason = fmt::format("job {}, which waits for memory", pass.blocked->waiting());
   } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
     hold(live, pass);
-  } else if (!holds_out(live, *plan, pass)) {
+  } else if (!leaves_memory_to_owner(live, *plan, pass) && !holds_out(live, *plan, pass)) {
     place(live, std::move(plan), pass);
   }
+  return true;
 }
 
 /// It holds back only its own queue, whose later results could not be removed before its own. The
@@ -306,10 +344,33 @@ bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
          idle > tolerated_idleness * pass.occupancy.threads();
 }
 
-/// A job passes one that waits for memory only if it should be over before that one can start.
 bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
   const double threads = std::clamp<double>(pass.fair, 1, live.demand.blocks.size());
-  return !pass.blocked || live.demand.core_seconds / threads < pass.blocked->second;
+  return !pass.blocked || pass.blocked->has_time_for(live, threads);
+}
+
+/// A job of any length starts in memory for which the waiting one has no use.
+bool Scheduler::takes_spare_memory(LiveJob& live, Pass& pass) {
+  const placement::Leeway& leeway = pass.blocked.value();
+  if (!leeway.may_have_memory_for(live)) return false;
+  std::optional<Plan> plan = placer_.best(live, pass.occupancy, pass.fair);
+  return plan &&
+         leeway.has_memory_for(plan->placement, pass.occupancy.shares(live, *plan, wanted_)) &&
+         shortage_of(live, *plan, pass.occupancy, wanted_).lost == 0 &&
+         !leaves_memory_to_owner(live, *plan, pass) && place(live, std::move(plan), pass);
+}
+
+/// Makes it the job that is to get memory next, unless there is one.
+void Scheduler::block(LiveJob& live, Pass& pass) {
+  if (pass.blocked) return;
+  if (std::set<JobId>& found = live.waiting.found_running; found.empty()) {
+    for (const auto& [id, other] : pass.occupancy.jobs()) found.insert(id);
+  }
+  pass.blocked.emplace(live, pass.occupancy, [&](const Occupancy& others) {
+    std::optional<Plan> plan = placer_.best(live, others, pass.fair);
+    if (plan && live.run.epoch == 0 && shortage_on(live, *plan, others).wait > 0) plan.reset();
+    return plan;
+  });
 }
 
 /// A job on several nodes leaves them idle while it waits for ghosts, or for its most crowded node.
@@ -321,7 +382,8 @@ bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
   std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
   // It is out of turn, so it leaves memory for the jobs whose turn will come.
   const auto wanted = plan ? halves_for(*plan, wanted_) : wanted_;
-  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0) {
+  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0 ||
+      leaves_memory_to_owner(live, *plan, pass)) {
     blocks_held_ += live.demand.blocks.size();
     return false;
   }
@@ -344,7 +406,11 @@ bool Scheduler::joins_own_job(LiveJob& live, Pass& pass) {
 bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
   if (!plan) return false;
   if (live.id == wanted_by_) wanted_.clear();
-  begin(live, std::move(*plan), wanted_, pass);
+  // Of several jobs that get memory back, the first leaves some for the others.
+  const bool shares = host_.now() < live.waiting.gets_memory_until &&
+                      job_owed_memory(*plan, pass.occupancy, host_.now());
+  const auto wanted = shares ? halves_for(*plan, wanted_) : wanted_;
+  begin(live, std::move(*plan), wanted, pass);
   return true;
 }
 
@@ -355,6 +421,7 @@ void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::ui
   std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);
+  if (pass.blocked) pass.blocked->add(live);
   count_work(job_table_.kept().at(live.id).bytes * 10ns);  // For its assignment.
 }
 
@@ -398,11 +465,7 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   live.waiting.reason = "memory that other jobs hold";
   live.waiting.want = Want::memory;
   if (pass.blocked) return;
-  double longest = 0;
-  for (const LiveJob& other : job_table_.started()) {
-    if (other.run.active && !is_small(other)) longest = std::max(longest, other.seconds_left());
-  }
-  pass.blocked = {live.id, longest};
+  block(live, pass);
   if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
     make_room(live, *plan, pass.occupancy);
   }
@@ -480,11 +543,17 @@ double Scheduler::wait_for_other_nodes(const LiveJob& live, const Plan& plan,
   return end * cost::worth_waiting < expected_seconds(live, plan, occupancy) * slower ? wait : 0;
 }
 
+placement::Shortage Scheduler::shortage_on(const LiveJob& live, const Plan& plan,
+                                           const Occupancy& occupancy) const {
+  placement::Shortage shortage = shortage_of(live, plan, occupancy);
+  if (shortage.wait == 0) shortage.wait = wait_for_other_nodes(live, plan, occupancy);
+  return shortage;
+}
+
 /// A job that fits, but would recompute much, waits if it then ends sooner. If neither is good, it
 /// takes half of what a long job has to spare.
 bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
-  placement::Shortage shortage = shortage_of(live, plan, pass.occupancy);
-  if (shortage.wait == 0) shortage.wait = wait_for_other_nodes(live, plan, pass.occupancy);
+  const placement::Shortage shortage = shortage_on(live, plan, pass.occupancy);
   bool squeezes = false;
   if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
       gains_by_half(live, plan, pass.occupancy) && !awaits_its_turn(live, plan, pass.occupancy)) {
@@ -500,7 +569,7 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
   live.waiting.reason = "more memory, with which it will end sooner";
   live.waiting.want = Want::memory;
-  if (!pass.blocked) pass.blocked = {live.id, shortage.wait};
+  block(live, pass);
   return true;
 }
 
@@ -520,6 +589,7 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
       if (spare == kept.end() || run.shares[node].memory <= weights[node].least() + spare->second)
         continue;
       any = true;
+      other.waiting.gave_memory_to = live.id;
       if (!other.move.is_ordered())
         epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
     }
@@ -530,6 +600,37 @@ bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
     wanted_[plan.placement.nodes[node]] = plan.weights[node].least();
   }
   return any;
+}
+
+/// The rebalancer gives memory back only after a while, and only if no job wants it. That will not
+/// do for a job that computes twice as much or more for what it gave up.
+void Scheduler::give_memory_back(Pass& pass) {
+  for (LiveJob& live : job_table_.started()) {
+    if (live.waiting.gave_memory_to == 0 || !live.can_yield() || live.paused()) continue;
+    const auto taker = job_table_.live().find(live.waiting.gave_memory_to);
+    if (taker != job_table_.live().end() && taker->second.waiting.want == Want::memory) continue;
+    Occupancy others = pass.occupancy;
+    others.subtract(live);
+    const std::optional<Plan> plan = placer_.at(live.run.placement, live, others);
+    if (!plan) continue;
+    const double with_more =
+        placement::slowdown(live.demand, plan->weights, others.shares(live, *plan, wanted_));
+    const double as_it_is = placement::slowdown(
+        live.demand, placement::weights_of(live.demand, live.run.placement), live.run.shares);
+    if (as_it_is < cost::worth_waiting_for_a_node * with_more) continue;
+    live.waiting.gave_memory_to = 0;
+    live.waiting.gets_memory_until = host_.now() + time_to_take_memory;
+    epochs_.yield(live, "it gets more memory", plan->placement);
+  }
+}
+
+bool Scheduler::leaves_memory_to_owner(LiveJob& live, const Plan& plan, Pass& pass) {
+  if (is_small(live)) return false;
+  give_memory_back(pass);
+  const std::optional<JobId> owner = job_owed_memory(plan, pass.occupancy, host_.now());
+  if (owner)
+    live.waiting.reason = fmt::format("job {} to take back the memory that it gave up", *owner);
+  return owner.has_value();
 }
 
 }  // namespace adhex::leader

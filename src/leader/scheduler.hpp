@@ -7,7 +7,9 @@
 #include <set>
 
 #include "control/node_settings.hpp"
+#include "placement/leeway.hpp"
 #include "placement/placer.hpp"
+#include "placement/shortage.hpp"
 #include "protocol/work_meter.hpp"
 #include "queues/spec_reader.hpp"
 #include "recovery/epochs.hpp"
@@ -31,12 +33,14 @@ class Scheduler {
   struct Pass {
     placement::Occupancy occupancy;  ///< It is made anew for each slice.
     double fair = 0;
-    /// If a job waits for memory: which, and in how many seconds it should have it.
-    std::optional<std::pair<JobId, double>> blocked;
-    std::set<JobId> held;                   ///< The started jobs that it has found no place for.
-    std::optional<std::deque<JobId>> line;  ///< The new jobs that it has yet to look at.
-    std::map<Lane, std::string> stopped;    ///< What each lane's later jobs wait for.
-    std::map<Lane, JobId> passed_over;      ///< Each lane's first job that wants more nodes.
+    std::optional<placement::Leeway> blocked;  ///< That of the first job that waits for memory.
+    std::set<JobId> held;                      ///< The started jobs that it has found no place for.
+    std::optional<std::deque<JobId>> line;     ///< The new jobs that it has yet to look at.
+    std::set<std::string> waiting_users;
+    std::map<Lane, std::string> stopped;  ///< What each lane's later jobs wait for.
+    std::map<Lane, JobId> passed_over;    ///< Each lane's first job that lacks nodes or memory.
+    /// The same for memory alone, in each queue of a lane.
+    std::map<std::pair<Lane, std::string>, JobId> short_of_memory;
     Duration work_behind_those{};
     std::map<std::string, JobId> short_of_disks;  ///< The first job of each queue that is.
   };
@@ -50,11 +54,13 @@ class Scheduler {
   bool awaits_lost_node(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   void avoid_all_it_can(placement::LiveJob& live);
   void admit_in_lane(placement::LiveJob& live, Pass& pass);
-  void admit(placement::LiveJob& live, Pass& pass);
+  bool admit(placement::LiveJob& live, Pass& pass);
   bool awaits_reading(placement::LiveJob& live, Pass& pass);
   bool awaits_disks(placement::LiveJob& live, Pass& pass);
   bool is_due(const placement::LiveJob& live, const Pass& pass) const;
   bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
+  bool takes_spare_memory(placement::LiveJob& live, Pass& pass);
+  void block(placement::LiveJob& live, Pass& pass);
   bool fill_gaps(placement::LiveJob& live, Pass& pass);
   bool joins_own_job(placement::LiveJob& live, Pass& pass);
   bool place(placement::LiveJob& live, std::optional<placement::Plan> plan, Pass& pass);
@@ -70,9 +76,13 @@ class Scheduler {
                  const placement::Occupancy& occupancy);
   double wait_for_other_nodes(const placement::LiveJob& live, const placement::Plan& plan,
                               const placement::Occupancy& occupancy) const;
+  placement::Shortage shortage_on(const placement::LiveJob& live, const placement::Plan& plan,
+                                  const placement::Occupancy& occupancy) const;
   bool holds_out(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   bool squeeze(const placement::LiveJob& live, const placement::Plan& plan,
                const std::map<NodeName, std::uint64_t>& kept, double longest);
+  void give_memory_back(Pass& pass);
+  bool leaves_memory_to_owner(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
 
   Host& host_;
   const control::NodeSettings& settings_;
@@ -86,7 +96,7 @@ class Scheduler {
   std::optional<Pass> pass_;
   bool busy_ = false;          ///< With a slice, or the rest after one.
   bool wanted_again_ = false;  ///< Something has changed since the last pass began.
-  Duration last_recheck_{};    ///< The latest `wants_nodes_until`.
+  Duration last_recheck_{};    ///< The latest `planned_until`.
   std::size_t blocks_held_ = 0;
   /// The memory that the first job to wait for some needs on each node, and that job.
   std::map<NodeName, std::uint64_t> wanted_;

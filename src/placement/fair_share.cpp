@@ -24,18 +24,18 @@ double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
 std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::map<std::string, double> holdings = occupancy.holdings();
   const double threads = occupancy.threads();
-  std::vector<std::pair<double, JobId>> turns;
+  std::vector<std::tuple<double, Duration, JobId>> turns;
   for (const auto& [id, live] : live_jobs) {
     if (live.run.epoch > 0) continue;
     double& holding = holdings[live.user];
-    turns.emplace_back(holding, id);
+    turns.emplace_back(holding, live.waiting.first_since, id);
     holding += threads_it_can_use(live.demand, threads);
   }
   count_walk(live_jobs, 3);
   std::ranges::sort(turns);
   std::vector<JobId> line;
   line.reserve(turns.size());
-  for (const auto& [holding, id] : turns) line.push_back(id);
+  for (const auto& [holding, since, id] : turns) line.push_back(id);
   return line;
 }
 

@@ -1,5 +1,5 @@
-// The order in which waiting jobs get nodes: users take turns, the one who holds least first, and
-// each user's jobs go in the order of submission.
+// The order in which waiting jobs get nodes: users take turns, the one who holds least first, or
+// else the one who has waited longest. Each user's jobs go in the order of submission.
 #pragma once
 
 #include <map>

@@ -16,6 +16,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/record_parts.hpp"
@@ -79,12 +80,16 @@ struct Waiting {
   std::optional<std::string> reason;  ///< What it waits for, in words that follow "waits for".
   Want want = Want::nothing;
   Duration wants_nodes_since{};
-  Duration wants_nodes_until{};  ///< Behind another such job, it is not planned again before this.
+  Duration planned_until{};  ///< Behind a job that was passed over, it is not planned before this.
+  Duration first_since = Duration::max();  ///< Of its user's jobs that wait to start.
+  std::set<JobId> found_running;  ///< When it was first the next to get memory. See Leeway.
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
   /// It needs the first so many of the nodes that it avoids. A change of that list resets this.
   std::size_t needs_avoided = 0;
-  bool needs_doubtful = false;  ///< It does not fit without the nodes that stall or were stuck.
-  bool cramped = false;         ///< A fault has left it with far less memory than it had.
+  bool needs_doubtful = false;   ///< It does not fit without the nodes that stall or were stuck.
+  bool cramped = false;          ///< A fault has left it with far less memory than it had.
+  JobId gave_memory_to = 0;      ///< The last job that it did, unless it was then given it back.
+  Duration gets_memory_until{};  ///< It is to get that back, and until then large jobs leave it.
 };
 
 /// What a job's archive asks of the rest of the leader. Its ArchivedJob writes it.

@@ -10,7 +10,6 @@
 namespace adhex::placement {
 namespace {
 
-constexpr double small_core_seconds = 30;
 /// Large jobs leave this part of a node's memory, unless they need it, for small ones to start in.
 constexpr std::uint64_t headroom_divisor = 10;
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.

@@ -11,6 +11,8 @@
 
 namespace adhex::placement {
 
+inline constexpr double small_core_seconds = 30;
+
 /// It is over so soon that it may start beside any other, unless it has shown otherwise.
 bool is_small(const LiveJob& live);
 

@@ -43,15 +43,21 @@ std::optional<double> lateness_of(const LiveJob& live, const Occupancy& occupanc
 
 }  // namespace
 
-double expected_seconds(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+double lateness(const std::vector<const LiveJob*>& jobs, const Occupancy& occupancy) {
   // A job that is later still has stalled, and says nothing of the machines.
   constexpr double most_lateness = 4;
   std::optional<double> least;
-  for (const auto& [end, other] : ends_on(plan, occupancy)) {
-    if (const auto lateness = lateness_of(*other, occupancy))
-      least = std::min(least.value_or(most_lateness), *lateness);
+  for (const LiveJob* job : jobs) {
+    if (const auto factor = lateness_of(*job, occupancy))
+      least = std::min(least.value_or(most_lateness), *factor);
   }
-  return plan.seconds * evaluations(live.job) * std::max(least.value_or(1), 1.0);
+  return std::max(least.value_or(1), 1.0);
+}
+
+double expected_seconds(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  std::vector<const LiveJob*> others;
+  for (const auto& [end, other] : ends_on(plan, occupancy)) others.push_back(other);
+  return plan.seconds * evaluations(live.job) * lateness(others, occupancy);
 }
 
 std::optional<double> seconds_until_unshared(const Plan& plan, const Occupancy& occupancy) {

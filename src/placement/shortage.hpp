@@ -12,6 +12,10 @@ struct Shortage {
   double lost = 0;   ///< By how much that end is later than `alone` from now.
 };
 
+/// The factor, from 1, by which these running jobs show the machines to be slower than the cost
+/// model's.
+double lateness(const std::vector<const LiveJob*>& jobs, const Occupancy& occupancy);
+
 /// The seconds that the job would take with ample memory. The cost model's machines may be quicker
 /// than these, which the jobs that run on the plan's nodes show.
 double expected_seconds(const LiveJob& live, const Plan& plan, const Occupancy& occupancy);

@@ -133,6 +133,7 @@ void Audit::committed(const Transaction& transaction) {
     jobs_[id].job = from_record<control::SpecRecord>(put).job;
     check_saved(inputs_of(jobs_[id].job), "a submission");
     check_zones(inputs_of(jobs_[id].job), "a submission");
+    sharing_.submit(id, jobs_[id].job);
   });
   for_each(keys::reserve, [&](JobId id, const Record& put) {
     const Progress& held = jobs_[id].held.emplace(from_record<Progress>(put));
@@ -157,6 +158,7 @@ void Audit::committed(const Transaction& transaction) {
            [&](JobId id, auto& put) { check_run(id, from_record<control::RunRecord>(put)); });
   for (const std::string& key : transaction.erases) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
+    if (key.starts_with(keys::job)) sharing_.remove(keys::id_in(key));
     if (key == keys::of(keys::reserve, keys::id_in(key))) jobs_[keys::id_in(key)].held.reset();
   }
   for_each(keys::run, [&](JobId id, auto& /*put*/) { check_shown(id); });
@@ -164,7 +166,9 @@ void Audit::committed(const Transaction& transaction) {
     if (!put.key.starts_with(keys::node)) continue;
     const NodeName name = put.key.substr(std::string_view(keys::node).size());
     recorded_down_.erase(name);
-    if (from_record<control::NodeRecord>(put).down) recorded_down_.insert(name);
+    const auto node = from_record<control::NodeRecord>(put);
+    if (node.down) recorded_down_.insert(name);
+    sharing_.set_disk(name, node.offer.capacity.disk);
   }
 }
 
@@ -179,6 +183,7 @@ void Audit::check_job(const control::JobRecord& record) {
   expect(!has_ended(old.summary.state) || old.summary.state == record.summary.state,
          "job {} changed after it had ended", id);
   if (has_ended(record.summary.state) && !has_ended(old.summary.state)) {
+    sharing_.end(id);
     last_advance_ = cluster_.world().now();
   }
   const std::optional<Progress>& save = jobs_[id].last_save;
@@ -198,6 +203,7 @@ void Audit::check_run(JobId id, const control::RunRecord& run) {
   if (!causes.empty() && causes != last.failed_checks.causes)
     jobs_[id].last_failed_check = run.epoch;
   if (run.epoch == last.epoch) return;
+  if (last.epoch == 0 && !has_ended(jobs_[id].record.summary.state)) sharing_.start(id);
   work_.begin_epoch({id, run.epoch, jobs_[id].job, run.placement, run.shares, jobs_[id].last_save});
   const std::size_t blocks = jobs_[id].job.problem.blocks.size();
   if (run.placement.teams(blocks) > 1) ++team_epochs_;
@@ -351,6 +357,9 @@ void Audit::saw_submitted(const std::string& token, JobId id) {
 void Audit::saw_status(const JobStatus& status, Duration asked) {
   const JobId id = status.summary.id;
   if (status.released) check_released(status.summary);
+  if (status.place_in_line == 1U && status.waits_for.starts_with("memory") &&
+      jobs_[id].run.epoch == 0 && !has_ended(jobs_[id].record.summary.state))
+    sharing_.wait_for_memory(id);
   const std::optional<Position>& saved = status.standing.saved;
   const History& history = jobs_[id];
   if (!saved || has_ended(history.record.summary.state)) return;

@@ -7,6 +7,7 @@
 
 #include "control/saves.hpp"
 #include "protocol/job_calls.hpp"
+#include "sim/sharing_audit.hpp"
 #include "sim/sim_cluster.hpp"
 #include "sim/work_audit.hpp"
 
@@ -115,6 +116,7 @@ class Audit {
   std::size_t regroupings_ = 0;
   WorkAudit work_{[this](const std::string& violation) { expect(false, "{}", violation); },
                   [this](JobId id, Epoch epoch) { saw_round(id, epoch); }};
+  SharingAudit sharing_{[this](const std::string& violation) { expect(false, "{}", violation); }};
   std::optional<Duration> had_one_zone_at_;  ///< When a node's view last showed only one as up.
 };
 

@@ -113,7 +113,11 @@ void FakeServices::release_threads(const Run& run) {
 
 std::vector<RunningJob> FakeServices::running() const {
   std::vector<RunningJob> running;
-  for (const auto& [job, run] : runs_) running.push_back({job, run.assignment.epoch, run.standing});
+  for (const auto& [job, run] : runs_) {
+    Standing standing = run.standing;
+    if (stage_.seem_done.contains(job)) standing.fraction_done = 1;
+    running.push_back({job, run.assignment.epoch, standing});
+  }
   return running;
 }
 

@@ -27,6 +27,7 @@ struct Stage {
   std::map<NodeName, Wants> wants;
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
+  std::set<JobId> seem_done;          ///< They show 100% all along.
   std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
   std::set<ItemId> items_on_one_machine;
   std::size_t their_copies = 1;

@@ -75,6 +75,115 @@ TEST(Sharing, ALargeJobThatWaitsForMemoryIsNotStarvedBySmallerOnes) {
   cluster.start_of(id, 1, 10s);
 }
 
+/// Its memory is fixed, so it has none to give up.
+Job forward_run(double block_seconds, int blocks) {
+  Job job = job_of({blocks, 1, 1});
+  job.kind = JobKind::forward;
+  job.problem.steps *= block_seconds / estimated_seconds(job, job.problem.blocks.front());
+  return job;
+}
+
+/// Three nodes, of which `wide_` needs all the memory but for `spare` blocks on each.
+class Passing : public ::testing::Test {
+ protected:
+  Layout layout(double spare = 0, std::uint64_t seed = 1) const {
+    return {.nodes = 3, .memory = room_for(4.1 + spare, wide_), .seed = seed};
+  }
+  const Job wide_ = forward_run(0.1, 12);
+  const Job tiny_ = forward_run(0.1, 1);
+};
+
+TEST_F(Passing, EndsHoweverWrongTheEstimatesAre) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    FakeCluster cluster(layout(0, seed));
+    const int estimate = 20 + static_cast<int>(cluster.world.random.below(20));
+    const int slowness = 2 + static_cast<int>(cluster.world.random.below(3));
+    for (const char* node : {"n0", "n1", "n2"}) cluster.world.host(node).slowness = slowness;
+    const Duration each = estimate * slowness * 1s;
+    for (int job = 0; job < 3; ++job) {
+      cluster.submit(bob, forward_run(estimate, 1));
+      cluster.world.run_for(each / 4);
+    }
+    const JobId id = cluster.submit(alice, wide_);
+    for (int job = 0; job < 30; ++job)
+      cluster.submit(bob, forward_run(estimate, 1), fmt::format("/{}", job % seed));
+    EXPECT_NO_THROW(cluster.start_of(id, 1, 3 * each)) << seed;
+  }
+}
+
+TEST_F(Passing, EndsForASweepThatWasSubmittedFirst) {
+  FakeCluster cluster(layout());
+  for (const char* node : {"n0", "n1", "n2"}) cluster.world.host(node).slowness = 8;
+  for (int job = 0; job < 40; ++job) cluster.submit(bob, forward_run(35 + 7 * job % 20, 1));
+  cluster.world.run_for(8 * 60s);
+  cluster.start_of(cluster.submit(alice, wide_), 1, 2 * 8 * 55s);
+}
+
+TEST_F(Passing, IsNotProlongedByALongJobThatIsNotInTheWay) {
+  FakeCluster cluster(layout());
+  cluster.start_of(cluster.submit({"cy"}, forward_run(5000, 1)));
+  for (int job = 0; job < 2; ++job) {
+    cluster.start_of(cluster.submit(bob, forward_run(40, 1)));
+    cluster.world.run_for(15s);
+  }
+  const JobId id = cluster.submit(alice, forward_run(0.1, 11));
+  for (int job = 0; job < 30; ++job) cluster.submit(bob, forward_run(40, 1));
+  cluster.start_of(id, 1, 80s);
+}
+
+TEST_F(Passing, IsOpenToTheUsersOtherQueues) {
+  for (const double seconds : {0.1, 40.0}) {
+    FakeCluster cluster(layout());
+    cluster.start_of(cluster.submit(alice, forward_run(5000, 1)));
+    cluster.submit(bob, forward_run(seconds, 12), "/wide");
+    const JobId behind = cluster.submit(bob, forward_run(seconds, 1), "/wide");
+    cluster.start_of(cluster.submit(bob, forward_run(seconds, 1), "/narrow"), 1, 1s);
+    EXPECT_EQ(cluster.status(behind).waits_for, "job 2 to start");
+  }
+}
+
+TEST_F(Passing, IsOpenToSmallJobsWhileALargeOneOnlySeemsToBeDone) {
+  FakeCluster cluster(layout());
+  cluster.stage.seem_done = {cluster.submit(alice, forward_run(5000, 1))};
+  cluster.submit(bob, wide_);
+  cluster.world.run_for(10s);
+  cluster.start_of(cluster.submit({"cy"}, tiny_), 1, 1s);
+}
+
+TEST_F(Passing, IsOpenToLongJobsAsFarAsTheyLeaveTheWaitingOneItsMemory) {
+  FakeCluster cluster(layout());
+  cluster.memories["small"] = room_for(1.02, tiny_);  // Too little for a block with ghosts.
+  cluster.start_of(cluster.submit(alice, forward_run(100, 3)));
+  cluster.add("small");
+  cluster.world.run_for(5s);
+  const JobId id = cluster.submit(bob, wide_);
+  const JobId harmless = cluster.submit({"cy"}, forward_run(5000, 1));
+  cluster.submit({"dee"}, forward_run(5000, 1));
+  cluster.start_of(harmless, 1, 1s);
+  cluster.start_of(id, 1, 100s);
+}
+
+TEST(Sharing, JobsThatGaveUpNearlyAllMemoryGetItBackBeforeALargeJobStarts) {
+  const Job fit = as_fit(job_taking(2, {3, 1, 1}), 3000);
+  const Job gradient = job_taking(1, {18, 1, 1});
+  FakeCluster cluster({.nodes = 3, .memory = room_for(2.05, fit) + room_for(6, gradient)});
+  const auto memory_of = [&](JobId id) {
+    return std::ranges::min(cluster.stage.starts[id].back().assignment.shares, {}, &Share::memory)
+        .memory;
+  };
+  Job modest = fit;
+  modest.resources.memory_per_node = room_for(2.5, fit);
+  const std::array ids{cluster.submit(alice, modest), cluster.submit(bob, modest)};
+  cluster.start_of(ids[1]);
+  const JobId brief = cluster.submit({"cy"}, gradient);
+  cluster.start_of(brief);
+  for (const JobId id : ids) ASSERT_LT(memory_of(id), room_for(1.1, fit));
+  cluster.submit({"cy"}, fit);
+  cluster.wait(brief);
+  cluster.world.run_for(1min);
+  for (const JobId id : ids) EXPECT_GT(memory_of(id), room_for(1.3, fit)) << id;
+}
+
 TEST(Sharing, ALongJobGivesUpSpareMemoryForOneThatThenEndsSooner) {
   const Job job = job_taking(1000, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(3, job)});
