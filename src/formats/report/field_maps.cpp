@@ -71,12 +71,13 @@ class FieldMaps {
   /// `map` has its title and unit. `parameter` is the one whose bounds hold it.
   void add_field(const std::string& name, Map map, const std::string& parameter) {
     map.values = picture(name);
+    map.title += remark_on(parameter);
     map.trust = trust_of(parameter);
     map.scale = scale_of_trusted(map.values, map.trust);
     map.hatched = on_bound(parameter);
     map.hatching = "within 1% of a bound";
     map.on_surface = true;
-    map.summarised = true;
+    map.summarised = !is_held(parameter);
     maps_.push_back(map);
     if (!canvases_.contains(name + "_low") || !canvases_.contains(name + "_high")) return;
     Picture width = picture(name + "_high");
@@ -94,7 +95,18 @@ class FieldMaps {
     return unknown == unknowns.end() ? nullptr : &*unknown;
   }
 
+  /// Whether it is an earlier fit's, and only written out again. This fit's trust is not its own.
+  bool is_held(const std::string& parameter) const {
+    return !result_.job.fit.unknowns.empty() && canvases_.contains(parameter) &&
+           unknown_of(parameter) == nullptr;
+  }
+
+  std::string remark_on(const std::string& parameter) const {
+    return is_held(parameter) ? " (held from an earlier fit, whose report has its trust)" : "";
+  }
+
   Picture trust_of(const std::string& parameter) const {
+    if (is_held(parameter)) return {};
     const fit::Unknown* unknown = unknown_of(parameter);
     if (unknown == nullptr) return trust_;
     const std::string own = fit::trust_name_of(result_.job.fit, *unknown);
@@ -146,7 +158,7 @@ class FieldMaps {
         angles[i] = std::atan(parts[up][i] / parts[across][i]) * 180 / std::numbers::pi;
       }
     }
-    maps_.push_back({.title = "The fibres' angle in each plane",
+    maps_.push_back({.title = "The fibres' angle in each plane" + remark_on(fibre_names[0]),
                      .unit = "degrees",
                      .values = angles,
                      .scale = Scale::about_zero(angles),

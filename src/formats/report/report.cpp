@@ -41,14 +41,24 @@ std::string cautions(const Result& result) {
   return table({}, rows);
 }
 
+bool has_recorded_times(const model::Beat& beat) {
+  return beat.of_times() != model::Observation::none &&
+         beat.of_times() != model::Observation::cotangent;
+}
+
 std::string beats_tables(const Result& result) {
   TextRows times;
   TextRows traces;
   TextRows signals;
+  TextRows repolarisation;
   for (const BeatOutcome& beat : result.outcome.beats) {
     const std::string name = std::to_string(times.size());
-    times.push_back({name, number(beat.rms), number(beat.held_out_rms), number(beat.offset),
+    const bool has_times = has_recorded_times(result.job.problem.beats[times.size()]);
+    times.push_back({name, number(has_times ? std::optional(beat.rms) : std::nullopt),
+                     number(beat.held_out_rms), number(beat.offset),
                      std::to_string(beat.unactivated)});
+    if (const auto& late = beat.repolarisation; late && late->rms)
+      repolarisation.push_back({name, number(late->rms), number(late->held_out_rms)});
     if (beat.signal_rms) {
       signals.push_back({name, number(beat.signal_rms), number(beat.held_out_signal_rms),
                          number(beat.signal_gain)});
@@ -64,6 +74,8 @@ std::string beats_tables(const Result& result) {
     html = table(
         {"beat", "RMS residual, ms", "held out, ms", "offset, ms", "cells never activated"}, times);
   }
+  if (!repolarisation.empty())
+    html += table({"beat", "repolarisation's RMS residual, ms", "held out, ms"}, repolarisation);
   if (!signals.empty())
     html += table({"beat", "signals' relative RMS residual", "held out", "gain"}, signals);
   if (traces.empty()) return html;
@@ -77,13 +89,12 @@ std::string history_chart(const std::string& title, std::vector<Curve> curves) {
 }
 
 std::string history_charts(const Result& result) {
-  const bool of_times = std::ranges::any_of(result.job.problem.beats, [](const model::Beat& beat) {
-    return beat.of_times() != model::Observation::none;
-  });
+  const bool of_times = std::ranges::any_of(result.job.problem.beats, has_recorded_times);
   std::vector<Curve> losses{{"with the regulariser"}, {"misfit alone"}};
   std::vector<Curve> times{{"fitted"}, {"held out"}};
   std::vector<Curve> traces = times;
   std::vector<Curve> signals = times;
+  std::vector<Curve> repolarisation = times;
   const auto add = [](std::vector<Curve>& curves, double first, std::optional<double> second) {
     curves[0].values.push_back(first);
     if (second) curves[1].values.push_back(*second);
@@ -92,12 +103,14 @@ std::string history_charts(const Result& result) {
     const fit::Evaluated& found = iteration.evaluated;
     add(losses, iteration.loss, found.misfit);
     if (found.signal_rms) add(signals, *found.signal_rms, found.held_out_signal_rms);
-    if (found.signal_rms && !of_times && !found.trace_rms) continue;
+    if (const auto& late = found.repolarisation) add(repolarisation, late->rms, late->held_out_rms);
+    if ((found.signal_rms || found.repolarisation) && !of_times && !found.trace_rms) continue;
     add(of_times ? times : traces, found.rms, found.held_out_rms);
     if (of_times && found.trace_rms) add(traces, *found.trace_rms, found.held_out_trace_rms);
   }
   return history_chart("Loss by iteration", losses) +
          history_chart("RMS residual by iteration, ms", times) +
+         history_chart("Repolarisation's RMS residual by iteration, ms", repolarisation) +
          history_chart("Traces' relative RMS residual by iteration", traces) +
          history_chart("Signals' relative RMS residual by iteration", signals);
 }
