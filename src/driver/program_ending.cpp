@@ -129,6 +129,11 @@ Routine Program::begin_ending() {
                     fit::ended_early(history, optimiser_->converged(), settings.iterations)};
   evidence.weak_site =
       weak_site(std::exchange(state_.lost_site, std::nullopt), iterations_done(), beats_);
+  for (const model::Beat& beat : problem_.beats) {
+    if (!beat.has_recorded_repolarisation()) continue;
+    evidence.repolarisation_noise =
+        std::max(evidence.repolarisation_noise, 1 / std::sqrt(beat.repolarisation.value().weight));
+  }
   saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
   ending.has_weak_site = evidence.weak_site && evidence.weak_site->fires;
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();

@@ -27,6 +27,9 @@ constexpr double negligible = 0.005;
 constexpr double negligible_in_traces = 0.02;
 /// A residual above this share leaves the recording unexplained, whatever its pattern.
 constexpr double unexplained = 0.5;
+/// Durations may be the same everywhere, so that their spread is all noise. A residual under this
+/// share of them hides no field that matters.
+constexpr double negligible_in_durations = 0.03;
 constexpr double most_over_noise = 1.5;
 constexpr double most_suspects = 0.1;
 constexpr double most_held_out_over_fitted = 1.5;
@@ -46,7 +49,39 @@ using Test = std::function<std::string(const BeatOutcome&, const fit::Findings&)
 struct Fault {
   Test test;
   std::string cure;
+  std::string cure_in_repolarisation;  ///< If it is another.
 };
+
+const std::string in_repolarisation = "in the repolarisation, ";
+
+/// One kind of a beat's recorded points.
+struct Points {
+  fit::Findings found;
+  std::optional<double> noise;  ///< ms, if the job gives theirs.
+  double negligible = 0;        ///< ms. A residual up to this is not judged.
+  double harmless = 0;          ///< ms. One up to this may be as large as their spread.
+  bool may_be_few = false;
+
+  bool matters() const { return found.rms > negligible; }
+};
+
+/// Makes it for each kind. fit.noise is that of the activation times, unless the job has none.
+Test on_points(std::string (*test)(const Points&), const Evidence& evidence) {
+  const bool is_timed = std::ranges::any_of(evidence.beats, [](const BeatOutcome& beat) {
+    return beat.findings && beat.findings->points > 0;
+  });
+  return [=, &evidence](const BeatOutcome& beat, const fit::Findings& of_times) {
+    const std::optional<double> noise = evidence.noise;
+    std::string clause = test({of_times, noise, negligible, 0, noise.has_value()});
+    if (!clause.empty() || !beat.repolarisation || !beat.repolarisation->findings) return clause;
+    clause = test({*beat.repolarisation->findings, is_timed ? std::nullopt : noise,
+                   fit::least_repolarisation_noise,
+                   std::max(negligible_in_durations * beat.repolarisation->usual,
+                            most_over_noise * noise.value_or(0) * evidence.repolarisation_noise),
+                   noise.has_value()});
+    return clause.empty() ? clause : in_repolarisation + clause;
+  };
+}
 
 std::string unreached(const BeatOutcome& beat, const fit::Findings& /*found*/) {
   if (beat.unreached <= most_unreached) return {};
@@ -62,36 +97,36 @@ std::string not_captured(const BeatOutcome& beat, const fit::Findings& found) {
   return beat.unreached > nearly_all ? unreached(beat, found) : "";
 }
 
-std::string many_suspects(const BeatOutcome& /*beat*/, const fit::Findings& found) {
-  const auto suspects = static_cast<double>(found.suspects);
-  if (suspects <= most_suspects * (found.fitted() + suspects)) return {};
-  return fmt::format("{} recorded points disagree with their neighbours", found.suspects);
+std::string many_suspects(const Points& points) {
+  const auto suspects = static_cast<double>(points.found.suspects);
+  if (suspects <= most_suspects * (points.found.fitted() + suspects)) return {};
+  return fmt::format("{} recorded points disagree with their neighbours", points.found.suspects);
 }
 
-bool matters(const fit::Findings& found) { return found.rms > negligible; }
-
-std::string too_large(const fit::Findings& found, std::optional<double> noise) {
-  if (found.points == 0 || !matters(found)) return {};
-  if (noise && found.rms > most_over_noise * *noise) {
+std::string too_large(const Points& points) {
+  const fit::Findings& found = points.found;
+  if (found.points == 0 || !points.matters()) return {};
+  if (points.noise && found.rms > most_over_noise * *points.noise) {
     return fmt::format("the residual is {:.3g} ms, and fit.noise only {:.3g} ms", found.rms,
-                       *noise);
+                       *points.noise);
   }
-  if (noise || found.rms <= unexplained * found.spread) return {};
+  if (points.noise || found.rms <= std::max(unexplained * found.spread, points.harmless)) return {};
   return fmt::format("the residual is {:.3g} ms, and the recorded times spread by only {:.3g} ms",
                      found.rms, found.spread);
 }
 
-std::string patterned(const BeatOutcome& /*beat*/, const fit::Findings& found) {
-  if (!matters(found) || !found.correlation) return {};
+std::string patterned(const Points& points) {
+  const fit::Findings& found = points.found;
+  if (!points.matters() || !found.correlation) return {};
   if (*found.correlation <= most_correlation + correlation_by_chance / std::sqrt(found.points))
     return {};
   return fmt::format("the residual of {:.3g} ms has a pattern (neighbours correlate by {:.2f})",
                      found.rms, *found.correlation);
 }
 
-std::string uneven(const BeatOutcome& /*beat*/, const fit::Findings& found) {
-  if (!matters(found) || found.unevenness <= most_unevenness) return {};
-  return fmt::format("a few points hold most of the residual of {:.3g} ms", found.rms);
+std::string uneven(const Points& points) {
+  if (!points.matters() || points.found.unevenness <= most_unevenness) return {};
+  return fmt::format("a few points hold most of the residual of {:.3g} ms", points.found.rms);
 }
 
 std::string patterned_waveforms(std::string_view name, std::optional<double> rms,
@@ -107,7 +142,7 @@ std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found
       patterned_waveforms("traces", beat.trace_rms, found.trace_correlation);
   return !of_traces.empty()
              ? of_traces
-             : patterned_waveforms("signals", beat.signal_rms, found.signals.correlation);
+             : patterned_waveforms("signals", beat.signal_rms, found.signal_correlation());
 }
 
 std::string unrepolarised(const BeatOutcome& beat, const fit::Findings& /*found*/) {
@@ -116,28 +151,23 @@ std::string unrepolarised(const BeatOutcome& beat, const fit::Findings& /*found*
                      100 * beat.repolarisation->unreached);
 }
 
-std::string patterned_repolarisation(const BeatOutcome& beat, const fit::Findings& /*of_times*/) {
-  if (!beat.repolarisation || !beat.repolarisation->findings) return {};
-  const fit::Findings& found = *beat.repolarisation->findings;
-  if (found.rms <= fit::least_repolarisation_noise) return {};
-  std::string clause = patterned(beat, found);
-  if (clause.empty()) clause = uneven(beat, found);
-  return clause.empty() ? "" : "in the repolarisation, " + clause;
-}
-
-std::string too_few(const fit::Findings& found, std::optional<double> noise) {
-  if (found.points == 0 || noise) return {};
-  if (found.fitted() >= fit::fewest_screened && (found.correlation || !matters(found))) return {};
+std::string too_few(const Points& points) {
+  const fit::Findings& found = points.found;
+  if (found.points == 0 || points.may_be_few) return {};
+  if (found.fitted() >= fit::fewest_screened && (found.correlation || !points.matters())) return {};
   return fmt::format("there are too few points to tell a residual of {:.3g} ms from noise",
                      found.rms);
 }
 
+std::string missed(const Points& points) {
+  return too_large(points) + patterned(points) + uneven(points);
+}
+
 /// The residuals are too large for fit.noise, but are noise by every other test.
-std::string noisier_than_given(const BeatOutcome& beat, const fit::Findings& found,
-                               std::optional<double> noise) {
-  const std::string other =
-      too_large(found, std::nullopt) + patterned(beat, found) + uneven(beat, found);
-  return found.correlation && other.empty() ? too_large(found, noise) : "";
+std::string noisier_than_given(const Points& points) {
+  Points untold = points;
+  untold.noise.reset();
+  return points.found.correlation && missed(untold).empty() ? too_large(points) : "";
 }
 
 /// For residuals that the fields have left unexplained. The model is blamed, with `of_model`, only
@@ -156,8 +186,12 @@ std::string cure_of_misfit(const Evidence& evidence, std::string_view of_model) 
 }
 
 std::vector<Fault> faults(const Evidence& evidence) {
-  const std::optional<double> noise = evidence.noise;
   const auto cure = std::bind_front(cure_of_misfit, std::cref(evidence));
+  const auto of_points = [&](auto test, std::string of_times, std::string of_repolarisation = {}) {
+    return Fault{on_points(test, evidence), std::move(of_times), std::move(of_repolarisation)};
+  };
+  const std::string check_repolarisation =
+      "Check the annotations, model.repolarisation_threshold, the fitted fields and their bounds.";
   return {
       {cut_off, fmt::format("A front was still travelling at the end: lengthen the run{}.",
                             evidence.on_bound > most_on_bound ? ", and widen fit.bounds" : "")},
@@ -168,21 +202,22 @@ std::vector<Fault> faults(const Evidence& evidence) {
        "The front was blocked: check the mask, the scar and the spacing, or write NaN for those "
        "times."},
       {unrepolarised, "Lengthen the run, or write NaN for those that no front reaches."},
-      {many_suspects, "Check the annotations."},
-      {[=](const auto& beat, const auto& found) { return noisier_than_given(beat, found, noise); },
-       cure("It looks like noise all the same: leave fit.noise out.")},
-      {[=](const auto&, const auto& found) { return too_large(found, noise); },
-       cure("Check the pacing sites, the bounds and the annotations.")},
-      {patterned,
-       cure("The model misses something, or the noise is correlated, so the fields may have false "
-            "detail: check the pacing sites, the fibres and the bounds.")},
-      {uneven,
-       cure("See where they lie: the model misses something there, or they need less weight.")},
-      {patterned_repolarisation,
-       cure("Check the annotations, model.repolarisation_threshold, the fitted fields and their "
-            "bounds.")},
+      of_points(many_suspects, "Check the annotations."),
+      of_points(noisier_than_given, cure("It looks like noise all the same: leave fit.noise out.")),
+      of_points(too_large, cure("Check the pacing sites, the bounds and the annotations."),
+                cure(check_repolarisation + " If it is all noise, give fit.noise, and beside "
+                                            "activation times also repolarisation_weight.")),
+      of_points(patterned,
+                cure("The model misses something, or the noise is correlated, so the fields may "
+                     "have false "
+                     "detail: check the pacing sites, the fibres and the bounds."),
+                cure(check_repolarisation)),
+      of_points(
+          uneven,
+          cure("See where they lie: the model misses something there, or they need less weight."),
+          cure(check_repolarisation)),
       {patterned_traces, cure("Check the first guess, the stimuli and the bounds.")},
-      {[=](const auto&, const auto& found) { return too_few(found, noise); }, "Give fit.noise."}};
+      of_points(too_few, "Give fit.noise.")};
 }
 
 /// Names the first beat with each fault, and counts the others.
@@ -191,16 +226,20 @@ std::string unlike_noise(const Evidence& evidence) {
   std::vector<bool> named(evidence.beats.size());
   for (const Fault& fault : faults(evidence)) {
     std::string first;
+    std::string_view cure = fault.cure;
     int count = 0;
     for (std::size_t number = 0; number < named.size(); ++number) {
       const BeatOutcome& beat = evidence.beats[number];
       const std::string clause = fault.test(beat, beat.findings.value_or(fit::Findings()));
       if (named[number] || clause.empty()) continue;
       named[number] = true;
-      if (count++ == 0) first = fmt::format(" In beat {}, {}", number, clause);
+      if (count++ > 0) continue;
+      first = fmt::format(" In beat {}, {}", number, clause);
+      if (clause.starts_with(in_repolarisation) && !fault.cure_in_repolarisation.empty())
+        cure = fault.cure_in_repolarisation;
     }
     if (count > 1) first += fmt::format("; likewise in {} more", count - 1);
-    if (count > 0) text += fmt::format("{}. {}", first, fault.cure);
+    if (count > 0) text += fmt::format("{}. {}", first, cure);
   }
   return text;
 }
@@ -209,8 +248,14 @@ bool predicts_worse(const BeatOutcome& beat) {
   const auto exceeds = [](std::optional<double> held_out, std::optional<double> fitted) {
     return held_out && fitted && *held_out > most_held_out_over_fitted * *fitted;
   };
-  return exceeds(beat.held_out_rms, beat.rms) || exceeds(beat.held_out_trace_rms, beat.trace_rms) ||
-         exceeds(beat.held_out_signal_rms, beat.signal_rms) ||
+  // Their residuals are relative, and the same noise is a larger share of a weak waveform.
+  const auto also_in_size = [](const fit::RawWaveforms& raw) {
+    return !raw.held_out_ratio || raw.held_out_ratio > most_held_out_over_fitted;
+  };
+  const fit::Findings found = beat.findings.value_or(fit::Findings());
+  return exceeds(beat.held_out_rms, beat.rms) ||
+         (exceeds(beat.held_out_trace_rms, beat.trace_rms) && also_in_size(found.raw_traces)) ||
+         (exceeds(beat.held_out_signal_rms, beat.signal_rms) && also_in_size(found.raw_signals)) ||
          (beat.repolarisation &&
           exceeds(beat.repolarisation->held_out_rms, beat.repolarisation->rms));
 }
@@ -313,9 +358,8 @@ std::string cure_of_site(const WeakSite& site) {
 bool misses_the_recordings(const Evidence& evidence) {
   return std::ranges::any_of(evidence.beats, [&](const BeatOutcome& beat) {
     const fit::Findings found = beat.findings.value_or(fit::Findings());
-    return !(unreached(beat, found) + too_large(found, evidence.noise) + patterned(beat, found) +
-             uneven(beat, found) + patterned_traces(beat, found) +
-             patterned_repolarisation(beat, found))
+    return !(unreached(beat, found) + unrepolarised(beat, found) +
+             on_points(missed, evidence)(beat, found) + patterned_traces(beat, found))
                 .empty();
   });
 }

@@ -49,6 +49,8 @@ struct Evidence {
   bool still_gaining = false;   ///< Whether more iterations would lower the loss much further.
   Stiffness stiffness = Stiffness::as_default;
   std::optional<WeakSite> weak_site;
+  /// Over that of the activation times, as the least repolarisation_weight implies.
+  double repolarisation_noise = 1;
 };
 
 std::string verdict(const Evidence& evidence);

@@ -194,7 +194,10 @@ void Screening::measure_sizes(std::span<const Residual> points) {
     weight += point.weight;
   }
   for (const Residual& point : points) {
-    const double z = std::sqrt(point.weight) * (point.value() - sum / weight);
+    const double plain = point.value() - sum / weight;
+    const double z = std::sqrt(point.weight) * plain;
+    sums_[plain_size].add(std::abs(plain));
+    sums_[plain_size_square].add(plain * plain);
     sums_[sized].add(1);
     sums_[size].add(std::abs(z));
     sums_[size_square].add(z * z);
@@ -203,14 +206,16 @@ void Screening::measure_sizes(std::span<const Residual> points) {
 
 void Screening::add_waveform_value(const model::TraceValue& value, model::Output kind) {
   ExactSum* const own = &sums_[kind == model::Output::traces ? of_traces : of_signals];
-  const auto [values, stretch, squares, products] = std::tie(own[0], own[1], own[2], own[3]);
-  values.add(1);
-  stretch.add(value.stretch * value.stretch);
+  own[value.held_out ? held_out_values : values].add(1);
+  if (!value.held_out) own[stretch].add(value.stretch * value.stretch);
   if (!value.residual_before) return;
-  const double before = *value.residual_before;
-  const double now = value.residual;
-  squares.add((before * before + now * now) / 2);
-  products.add(before * now);
+  const auto mean_square = [](double one, double other) { return (one * one + other * other) / 2; };
+  own[value.held_out ? held_out_squares : raw_squares].add(
+      mean_square(value.raw_before, value.raw));
+  if (value.held_out) return;
+  own[raw_products].add(value.raw_before * value.raw);
+  own[squares].add(mean_square(*value.residual_before, value.residual));
+  own[products].add(*value.residual_before * value.residual);
 }
 
 void Screening::keep_oddest() {
@@ -244,15 +249,21 @@ Findings Screening::findings(double shift) const {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
   };
   Findings found{.set_aside = set_aside(), .suspects = suspects_, .count = sum(count)};
-  const auto of_waveforms = [&](std::size_t first) {
-    const double squares = sums_[first + 2].value();
-    WaveformFindings own{sums_[first].value(), sums_[first + 1].value()};
-    if (squares > 0) own.correlation = sums_[first + 3].value() / squares;
+  const auto of_waveforms = [&](std::size_t first, RawWaveforms& raw) {
+    const auto of = [&](WaveformSum which) { return sums_[first + which].value(); };
+    WaveformFindings own{of(values), of(stretch)};
+    if (of(squares) > 0) own.correlation = of(products) / of(squares);
+    if (of(raw_squares) == 0) return own;
+    raw.correlation = of(raw_products) / of(raw_squares);
+    if (of(held_out_values) > 0) {
+      raw.held_out_ratio =
+          std::sqrt(of(held_out_squares) / of(held_out_values) * of(values) / of(raw_squares));
+    }
     return own;
   };
   std::tie(found.trace_values, found.trace_stretch, found.trace_correlation) =
-      of_waveforms(of_traces).fields();
-  found.signals = of_waveforms(of_signals);
+      of_waveforms(of_traces, found.raw_traces).fields();
+  found.signals = of_waveforms(of_signals, found.raw_signals);
   if (sum(ww) == 0) return found;
   found.points = sum(w) * sum(w) / sum(ww);
   found.rms = std::sqrt(std::max(shifted(wrr, wr, wr, w) / sum(w), 0.0));
@@ -260,8 +271,12 @@ Findings Screening::findings(double shift) const {
   if (const double square = shifted(near_wrr, near_wr, near_wr, near_w); square > 0) {
     found.correlation = shifted(near_wrm, near_wr, near_wm, near_w) / square;
   }
+  const auto unevenness = [&](Sum sizes, Sum squared) {
+    return std::sqrt(2 / std::numbers::pi * sum(sized) * sum(squared)) / sum(sizes);
+  };
   if (sum(size) > 0) {
-    found.unevenness = std::sqrt(2 / std::numbers::pi * sum(sized) * sum(size_square)) / sum(size);
+    found.unevenness =
+        std::min(unevenness(size, size_square), unevenness(plain_size, plain_size_square));
   }
   return found;
 }

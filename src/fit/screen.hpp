@@ -53,6 +53,15 @@ struct WaveformFindings {
   bool operator==(const WaveformFindings&) const = default;
 };
 
+/// The same residuals before any smoothing, and in the recording's own units.
+struct RawWaveforms {
+  std::optional<double> correlation;
+  std::optional<double>
+      held_out_ratio;  ///< Their RMS in the held-out rows, over that in the others.
+  ADHEX_FIELDS(correlation, held_out_ratio)
+  bool operator==(const RawWaveforms&) const = default;
+};
+
 /// What a beat's residuals look like.
 struct Findings {
   std::vector<std::uint64_t> set_aside;  ///< Sorted values of Residual::point.
@@ -67,14 +76,21 @@ struct Findings {
   /// The same for the traces' residuals, from one step to the next.
   std::optional<double> trace_correlation;
   /// Their deviation over the one that their mean size implies. It is 1 for normal noise, and more
-  /// where a few points hold most of the residual.
+  /// where a few points hold most of the residual. A weight need not be an inverse variance, so it
+  /// is the less of two: with the weights and without.
   std::optional<double> unevenness;
   double count = 0;         ///< Of the fitted points, whatever their weights. 0 in a save of 0.2.0.
   double trace_values = 0;  ///< How many values of traces are fitted.
   double trace_stretch = 0;  ///< The sum of the squares of their model::TraceValue::stretch.
   WaveformFindings signals;
+  RawWaveforms raw_traces;  ///< These two are empty in a save of 0.4.0.
+  RawWaveforms raw_signals;
   ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
-               count, trace_values, trace_stretch, signals)
+               count, trace_values, trace_stretch, signals, raw_traces, raw_signals)
+  /// Smoothing would make white noise correlate.
+  std::optional<double> signal_correlation() const {
+    return raw_signals.correlation ? raw_signals.correlation : signals.correlation;
+  }
   WaveformFindings traces() const { return {trace_values, trace_stretch, trace_correlation}; }
   double fitted() const { return count > 0 ? count : points; }
   bool operator==(const Findings&) const = default;
@@ -115,6 +131,18 @@ class Screening {
     std::uint64_t point = 0;
     ADHEX_FIELDS(oddness, point)
   };
+  /// Squares and products are those of pairs of successive residuals.
+  enum WaveformSum : std::uint8_t {
+    values,
+    stretch,
+    squares,
+    products,
+    raw_squares,
+    raw_products,
+    held_out_values,
+    held_out_squares,
+    waveform_sums
+  };
   /// With r a residual, m its neighbours' mean, and t a recorded time.
   enum Sum : std::uint8_t {
     w,
@@ -131,13 +159,15 @@ class Screening {
     sized,  ///< These three are over z = sqrt(w) (r - the mean r of the points screened together).
     size,
     size_square,
+    plain_size,  ///< These two lack the sqrt(w).
+    plain_size_square,
     count,
     tiled,  ///< The points that were screened in their tiles, and the sum of their tiles' usual
             ///< reach.
     tiled_reach,
-    of_traces,  ///< Four each: the values, their stretch, and the squares and products of pairs.
-    of_signals = of_traces + 4,
-    sums = of_signals + 4
+    of_traces,  ///< Each has the sums of a WaveformSum.
+    of_signals = of_traces + waveform_sums,
+    sums = of_signals + waveform_sums
   };
 
   struct Comparison;

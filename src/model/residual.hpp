@@ -29,13 +29,16 @@ struct Residual {
 /// the order in which they come.
 void join_pixels(std::vector<Residual>& residuals);
 
-/// One fitted value of a trace.
+/// One recorded value of a trace.
 struct TraceValue {
   double residual = 0;
   std::optional<double> residual_before;  ///< That of the trace's last recorded value.
   /// The simulated value's derivative by the logarithm of the time since the last stimulus began.
   /// That is how much it would change if all waves were faster by a factor of e.
   double stretch = 0;
+  double raw = 0;  ///< These two are those residuals before any smoothing.
+  double raw_before = 0;
+  bool held_out = false;
 };
 
 }  // namespace adhex::model

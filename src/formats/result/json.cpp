@@ -172,7 +172,7 @@ Json beats_json(const Result& result) {
     list[i]["unevenness"] = json_of(beat.findings->unevenness);
     if (beat.trace_rms) list[i]["trace_correlation"] = json_of(beat.findings->trace_correlation);
     if (beat.signal_rms)
-      list[i]["signal_correlation"] = json_of(beat.findings->signals.correlation);
+      list[i]["signal_correlation"] = json_of(beat.findings->signal_correlation());
     list[i]["set_aside"] =
         points_json(problem, problem.beats[i].observation, beat.findings->set_aside);
     if (!beat.repolarisation || !beat.repolarisation->findings) continue;

@@ -48,7 +48,7 @@ class Loss {
   /// `total_weight` is the LossSums::weight of all blocks.
   virtual Values pull(const Values& values, const Alignment& alignment,
                       double total_weight) const = 0;
-  /// Visits the recorded values of waveforms that are not held out.
+  /// Visits the recorded values of waveforms.
   virtual void for_each_value(const Values& /*values*/, const Alignment& /*alignment*/,
                               const std::function<void(const TraceValue&)>& /*visit*/) const {}
 };

@@ -116,7 +116,6 @@ void WaveformLoss::for_each_value(const Values& values, const Alignment& alignme
   const int stride = of_.table(problem_, beat_).value().stride;
   const std::vector<int> since = steps_since_stimulus(beat_, problem_.steps);
   for_each_row(values, alignment, [&](const Row& row) {
-    if (row.held_out) return;
     const double* const simulated = &values[row.first];  // Also between the recorded columns.
     Values stretches(row.simulated.size());
     for (const std::size_t i : row.counted) {
@@ -125,9 +124,12 @@ void WaveformLoss::for_each_value(const Values& values, const Alignment& alignme
     }
     smooth_row(stretches, smoothing_width(alignment));
     std::optional<double> before;  // Recorded values may be several columns apart.
+    double raw_before = 0;
     for (const std::size_t i : row.counted) {
       const double residual = gain * row.simulated[i] - row.recorded[i];
-      visit({residual, std::exchange(before, residual), stretches[i]});
+      const double raw = gain * simulated[i] - (*observed_)[row.first + i];
+      visit({residual, std::exchange(before, residual), stretches[i], raw,
+             std::exchange(raw_before, raw), row.held_out});
     }
   });
 }

@@ -57,6 +57,38 @@ TEST(Verdict, AResidualInAFewPointsHasNot) {
               stops_for("a few points hold most"));
 }
 
+BeatOutcome with_durations(const fit::Findings& found) {
+  return {.repolarisation =
+              RepolarisationOutcome{.rms = found.rms, .findings = found, .usual = 250}};
+}
+
+TEST(Verdict, EachCheckOfPointsIsMadeForRepolarisationToo) {
+  const std::vector<std::pair<BeatOutcome, std::string>> faults{
+      {changed([](auto& found) { found.rms = 15; }), "spread by"},
+      {changed([](auto& found) { found.count = 3; }), "too few points"},
+      {changed([](auto& found) { found.suspects = 90; }), "disagree with their neighbours"},
+      {changed([](auto& found) { found.correlation = 0.5; }), "has a pattern"},
+      {changed([](auto& found) { found.unevenness = 2; }), "a few points hold most"}};
+  for (const auto& [beat, cause] : faults) {
+    EXPECT_THAT(with_second(beat), stops_for(cause));
+    EXPECT_THAT(with_second(with_durations(beat.findings.value())),
+                AllOf(stops_for(cause), HasSubstr("in the repolarisation")));
+  }
+  EXPECT_EQ(with_second(with_durations(noise)), converged);
+}
+
+TEST(Verdict, DurationsMayBeUniformAndHaveANoiseOfTheirOwn) {
+  fit::Findings uniform = noise;
+  uniform.rms = uniform.spread = 5;
+  EXPECT_EQ(with_second(with_durations(uniform)), converged);
+  EXPECT_EQ(with_second(with_durations(uniform), 0.5), converged);
+  uniform.rms = uniform.spread = 12;
+  const std::array alone{with_durations(uniform)};
+  EXPECT_TRUE(misses_the_recordings({converged, true, alone}));
+  EXPECT_EQ(verdict({converged, true, alone, 12}), converged);
+  EXPECT_THAT(verdict({converged, true, alone, 2}), HasSubstr("fit.noise only 2 ms"));
+}
+
 TEST(Verdict, AnUnreachedBeatHasNot) {
   EXPECT_THAT(with_second({.unreached = 0.7, .findings = noise}),
               stops_for("no front reached 70% of the observations"));
