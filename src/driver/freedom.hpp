@@ -13,6 +13,8 @@ inline constexpr double values_in_trace = 8;
 
 struct Freedom {
   double points = 0;
+  /// The same, but a trace has only a value for each field: it tells no regions apart.
+  double placed = 0;
   /// The clocks, the sites' numbers and the regions' values. A field without regions counts as one
   /// region, since its regulariser decides how much more it takes.
   double unknowns = 0;

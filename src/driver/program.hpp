@@ -5,6 +5,7 @@
 
 #include "driver/coarse_plan.hpp"
 #include "driver/evaluator.hpp"
+#include "driver/recordings.hpp"
 #include "driver/register_names.hpp"
 #include "fit/objective.hpp"
 #include "model/band/bound.hpp"
@@ -68,7 +69,6 @@ class Program {
   /// An evaluation whose gradient is handed out, so that it must be within its bound of the dense
   /// run's. If sleeping may have moved it further, all beats run again with more care.
   Routine evaluate_within_bound();
-  /// Asks for another evaluation, with a wide adjoint, if the gradient's terms have cancelled.
   Routine gauge_beats(model::Gauges& gauges);
   Routine gauge_gradients(model::Gauges& gauges);
 
@@ -128,7 +128,10 @@ class Program {
   // In program_trust.cpp.
   Routine find_trust(bool restored);
   fit::Probes probes() const;
+  std::vector<Recording> all_recordings() const;
   fit::Trust trust() const;
+  /// That of the grid on which the probes run, once that has been made.
+  const model::Problem& probed() const;
   sweep::Rerecord probing(int beat, double total_weight) const;
   Routine probe_exactly(bool restored);
   /// The kept registers with the sums over the finished probes.
@@ -138,22 +141,27 @@ class Program {
   Routine sum_over_regions(std::string name, Ops& ops);
   Routine add_probe(Ops& ops);
   bool is_heart() const;
-  /// Whether its recordings show tissue that is far from them, as waves and leads do. So does
-  /// repolarisation, which the currents between cells smooth over some mm.
-  bool sees_from_afar() const;
+  /// Whether the probes must tell which fields can stand in for each other, since fronts can't.
+  bool probes_products() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;
-  /// Of a beat's times, in ms.
-  double time_noise(int beat) const;
-  void add_density(int beat, Ops& ops) const;
-  void add_signatures(Ops& ops) const;
-  /// Writes the products of each two unknowns' slopes, as a fit::Marginalise needs them.
-  Routine finish_products(Ops& ops);
-  Routine add_nearness(Ops& ops);
-  Routine limit_trust_of_regions(Ops& ops);
   /// Multiplies every trust by a register, and drops that.
   void add_trust_only_in(const std::string& name, Ops& ops) const;
   void add_trust_only_if_activated(Ops& ops) const;
+
+  // In program_nearness.cpp.
+  Routine count_electrodes(int beat, std::string into, Ops& ops);
+  sweep::Weigh weighing(const Recording& of, const std::string& into) const;
+  Routine add_density(Recording of, double worth, bool coarse, Ops& ops);
+  Routine add_signatures(fit::AddSignatures op, Ops& ops);
+  /// The fields that only conduct, if the probes would wrongly tell them apart by one front.
+  std::vector<fit::Unknown> rivals() const;
+  /// Writes the products of each two unknowns' slopes, as a fit::Marginalise needs them.
+  Routine finish_products(Ops& ops);
+  Routine add_nearness(fit::Phase phase, Ops& ops);
+  Routine turn_density_to_nearness(Ops& ops);
+  Routine require_crossing_fronts(Ops& ops);
+  Routine limit_trust_of_regions(fit::Phase phase, Ops& ops);
 
   // In program_weak_sites.cpp.
   std::map<saves::SiteNumber, sweep::MarkSite> given_sites() const;
@@ -164,12 +172,17 @@ class Program {
   // In program_rims.cpp.
   Routine check_rims();
 
+  // In program_walls.cpp.
+  /// If the recorded fronts go on where the simulated ones meet a wall, it takes the trust near
+  /// those walls away, and sets `found`.
+  Routine doubt_walls(bool& found);
+
   // In program_error_bars.cpp.
   /// Adds to the result's `outputs`.
   Routine find_error_bars(bool restored, sweep::Names& outputs);
   std::vector<fit::ErrorBar> error_bars();
   std::vector<sweep::Rerecord> member_recordings() const;
-  double member_noise(int beat) const;
+  double member_noise(const Recording& of) const;
   Routine measure_textures();
   Routine plant_member(bool restored);
   Routine fit_member(bool restored);

@@ -29,26 +29,27 @@ std::vector<fit::ErrorBar> Program::error_bars() {
 
 /// Of a time of weight 1. A fit shrinks its residuals, and most of all at the points that count
 /// most, so they are pooled.
-double Program::member_noise(int beat) const {
-  const BeatState& fitted = ending().beats[beat];
-  const model::Beat& given = problem_.beats[beat];
-  const double points = fitted.outcome.findings.value_or(fit::Findings()).fitted();
+double Program::member_noise(const Recording& of) const {
+  const BeatOutcome& fitted = ending().beats[of.beat].outcome;
+  const model::Beat& given = problem_.beats[of.beat];
+  const bool is_late = of.kind == model::Output::repolarisation;
   // An earlier release's pixel is many residuals, with a weight each.
   const bool by_cell = problem_.upgraded && given.recording && given.recording->pixelated;
-  if (points == 0 || by_cell) return 0;
+  if (of.is_waveform() || by_cell) return 0;
+  const auto& found = is_late ? fitted.repolarisation.value().findings : fitted.findings;
+  const double rms = is_late ? fitted.repolarisation.value().rms.value_or(0) : fitted.rms;
   const Freedom freedom = freedom_of(problem_, started_settings(), ending().beats);
-  const double rms = fitted.outcome.rms;
-  const double noise = assignment_.job.fit.noise.value_or(
-      rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0)));
-  return std::max(noise, rms) * std::sqrt(fitted.weight / points);
+  const double guessed = rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0));
+  const double noise = of.is_noise_given ? of.noise : guessed;
+  return std::max(noise, rms) * std::sqrt(of.weight / found.value().fitted());
 }
 
 std::vector<sweep::Rerecord> Program::member_recordings() const {
   std::vector<sweep::Rerecord> recordings;
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
     recordings.push_back(rerecording(beat, fmt::format("member.{}", ending().members)));
-    recordings.back().noise = member_noise(beat);
-  }
+  for (const Recording& of : all_recordings())
+    recordings[of.beat].noise[of.kind] = member_noise(of);
   return recordings;
 }
 

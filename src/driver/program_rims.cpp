@@ -150,7 +150,7 @@ std::vector<Edge> edges_of(const Grid& grid, const Values& walls) {
 
 Routine Program::check_rims() {
   const fit::Settings& settings = assignment_.job.fit;
-  if (!is_heart() || settings.regions > 0) co_return;
+  if (!is_heart()) co_return;
   Values walls;
   co_await add_up(counting_of_walls(problem_.grid), walls);
   Ops withdrawal;
@@ -159,7 +159,7 @@ Routine Program::check_rims() {
   for (const Edge& edge : edges_of(problem_.grid, walls)) {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
-      if (quickening(unknown) == 0) continue;
+      if (quickening(unknown) == 0 || settings.regions > 0) continue;  // Regions may differ.
       Values sums;
       co_await add_up(comparison(edge, settings, unknown), sums);
       own = std::max(own, slowness_of(edge, sums));
@@ -170,7 +170,16 @@ Routine Program::check_rims() {
     edge.add_beyond(edge.cells_in(rim_width) + edge.cells_in(further_in), mark_name, withdrawal);
     add_trust_only_in(mark_name, withdrawal);
   }
-  if (slowness < 2) co_return;
+  if (slowness < 2) {
+    bool goes_on = false;
+    co_await doubt_walls(goes_on);
+    if (!goes_on) co_return;
+    ending().verdict = with_fault(ending().verdict,
+                                  "The recorded fronts don't speed up before the tissue's edge as "
+                                  "the simulated ones do, so the rim has no trust. " +
+                                      cure_of_rim(Stiffness::as_default));
+    co_return;
+  }
   Values none;
   co_await add_up(std::move(withdrawal), none);
   const Stiffness stiffness = stiffness_of(settings, ending().history, ending().radius);

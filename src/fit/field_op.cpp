@@ -7,6 +7,7 @@
 #include "base/numerics.hpp"
 #include "fit/fibre.hpp"
 #include "fit/memory.hpp"
+#include "fit/neighbours.hpp"
 #include "fit/registers.hpp"
 #include "fit/regulariser.hpp"
 #include "fit/signatures.hpp"
@@ -270,6 +271,39 @@ class Block {
     return {};
   }
 
+  Sums operator()(const SquareLeadSlopes& op) {
+    Values& squares = write(op.into);
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      if (op.field) {
+        const Point slope = slope_at(cell, padded_.at(*op.field), cells_);
+        squares[i] = dot(slope, slope);
+        return;
+      }
+      const double square =
+          squared_gap(cells_.grid().position(cell), op.position) + op.radius * op.radius;
+      squares[i] = 1 / (square * square);
+    });
+    return {};
+  }
+
+  Sums operator()(const TakeSlopes& op) {
+    const Values& padded = padded_.at(op.name);
+    Values& slopes = write(op.into);
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      slopes[i] = slope_at(cell, padded, cells_).at(op.axis);
+    });
+    return {};
+  }
+
+  Sums operator()(const CountKnown& op) const {
+    const Values& table = registers_.read(op.name);
+    Sums sums(op.rows);
+    for (std::size_t i = 0; i < table.size(); ++i) {
+      if (!std::isnan(table[i])) sums.at(i * sums.size() / table.size()).add(1);
+    }
+    return sums;
+  }
+
  private:
   /// The cells in the order of their regions, and where each region's end. No regions are one.
   std::array<std::vector<std::uint32_t>, 2> by_region(int regions) const {
@@ -360,6 +394,9 @@ class Block {
 std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   if (std::holds_alternative<Sweep>(op)) return {solution_name};
   if (const auto* signatures = std::get_if<AddSignatures>(&op)) return {signatures->times};
+  if (const auto* lead = std::get_if<SquareLeadSlopes>(&op); lead != nullptr && lead->field)
+    return {*lead->field};
+  if (const auto* slopes = std::get_if<TakeSlopes>(&op)) return {slopes->name};
   if (const auto* stiffen = std::get_if<Stiffen>(&op)) return level_names(stiffen->unknown);
   const auto regularised = [](const Unknown& unknown) {
     return unknown.is_fibre() ? unknown.targets : level_names(unknown);

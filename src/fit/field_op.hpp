@@ -262,14 +262,39 @@ struct AddSignatures {
   std::vector<Unknown> unknowns;
   std::map<std::string, double> uniform;  ///< The parameters that are no registers.
   std::vector<std::string> products;      ///< As in a Marginalise.
-  ADHEX_FIELDS(times, weights, has_traces, unknowns, uniform, products)
+  bool of_directions = false;  ///< Whether a lone fibre takes the front's direction instead.
+  ADHEX_FIELDS(times, weights, has_traces, unknowns, uniform, products, of_directions)
 };
 
-using FieldOp =
-    std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
-                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
-                 StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
-                 Appraise, Write, SumEntries, Subtract, AddSignatures>;
+/// Writes the square of the slope of an electrode's lead field, but for a factor.
+struct SquareLeadSlopes {
+  std::string into;
+  std::optional<std::string> field;  ///< The register that has it, unless it is that of a point.
+  Point position{};
+  double radius = 0;
+  ADHEX_FIELDS(into, field, position, radius)
+};
+
+/// Writes a register's slope along an axis, from those neighbours that are not NaN.
+struct TakeSlopes {
+  std::string name;
+  int axis = 0;
+  std::string into;
+  ADHEX_FIELDS(name, axis, into)
+};
+
+/// Sums, for each row of a table that one block holds, the values that are not NaN.
+struct CountKnown {
+  std::string name;
+  int rows = 0;
+  ADHEX_FIELDS(name, rows)
+};
+
+using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
+                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
+                             SetBlur, Sweep, StepProducts, SumTorque, Rotate, CountCrossed,
+                             TurnLevels, TurnTargets, Displace, Appraise, Write, SumEntries,
+                             Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes, CountKnown>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

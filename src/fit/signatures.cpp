@@ -25,32 +25,6 @@ class Lookup {
   double uniform_;
 };
 
-/// The times' gradient, from those neighbours that a front has reached.
-Point slowness_at(Index cell, const Values& times, const Cells& cells) {
-  const double here = times[cells.padded_index(cell)];
-  Point slowness{};
-  for (int axis = 0; axis < 3; ++axis) {
-    int sides = 0;
-    for (const int side : {-1, 1}) {
-      Index next = cell;
-      next[axis] += side;
-      if (cells.grid().thin(axis) || !cells.simulated(next)) continue;
-      const double rise = side * (times[cells.padded_index(next)] - here);
-      if (std::isnan(rise)) continue;
-      slowness[axis] += rise / cells.grid().spacing[axis];
-      ++sides;
-    }
-    if (sides > 0) slowness[axis] /= sides;
-  }
-  return slowness;
-}
-
-/// Any other parameter is the cell model's own, and shapes its action potential.
-bool only_conducts(const Unknown& unknown) {
-  return unknown.is_factor() || unknown.is_fibre() || unknown.name == "sigma_l" ||
-         unknown.name == "sigma_t" || unknown.name == "chi" || unknown.name == "cm";
-}
-
 /// The derivatives of the logarithm of the conductivity in the front's direction. It is empty where
 /// there is no front.
 void find_signature(const std::vector<Unknown>& unknowns, double sigma_l, double sigma_t,
@@ -74,6 +48,30 @@ void find_signature(const std::vector<Unknown>& unknowns, double sigma_l, double
 
 }  // namespace
 
+Point slope_at(Index cell, const Values& padded, const Cells& cells) {
+  const double here = padded[cells.padded_index(cell)];
+  Point slope{};
+  for (int axis = 0; axis < 3; ++axis) {
+    int sides = 0;
+    for (const int side : {-1, 1}) {
+      Index next = cell;
+      next[axis] += side;
+      if (cells.grid().thin(axis) || !cells.simulated(next)) continue;
+      const double rise = side * (padded[cells.padded_index(next)] - here);
+      if (std::isnan(rise)) continue;
+      slope[axis] += rise / cells.grid().spacing[axis];
+      ++sides;
+    }
+    if (sides > 0) slope[axis] /= sides;
+  }
+  return slope;
+}
+
+bool only_conducts(const Unknown& unknown) {
+  return unknown.is_factor() || unknown.is_fibre() || unknown.name == "sigma_l" ||
+         unknown.name == "sigma_t" || unknown.name == "chi" || unknown.name == "cm";
+}
+
 void add_signatures(const AddSignatures& op, const Values& times, const Cells& cells,
                     Registers& registers) {
   const auto lookup = [&](const char* name) { return Lookup(op, registers, name); };
@@ -90,8 +88,11 @@ void add_signatures(const AddSignatures& op, const Values& times, const Cells& c
   }
   Values signature;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    const Point slowness = slope_at(cell, times, cells);
     find_signature(op.unknowns, sigma_l[i], sigma_t[i], {fibre[0][i], fibre[1][i], fibre[2][i]},
-                   slowness_at(cell, times, cells), signature);
+                   slowness, signature);
+    for (std::size_t axis = 0; op.of_directions && axis < signature.size(); ++axis)
+      signature[axis] = slowness.at(axis) / std::sqrt(dot(slowness, slowness));
     const double weight = std::max(weights[i], 0.0);
     for (std::size_t row = 0; row < signature.size(); ++row) {
       for (std::size_t column = 0; column <= row; ++column)

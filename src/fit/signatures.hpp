@@ -12,6 +12,12 @@ namespace adhex::fit {
 
 class Registers;
 
+/// Any other parameter is the cell model's own, and shapes its action potential.
+bool only_conducts(const Unknown& unknown);
+
+/// The gradient of a padded vector, from those neighbours that are not NaN.
+Point slope_at(Index cell, const Values& padded, const Cells& cells);
+
 /// `times` are the op's, padded.
 void add_signatures(const AddSignatures& op, const Values& times, const Cells& cells,
                     Registers& registers);

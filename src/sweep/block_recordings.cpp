@@ -30,7 +30,7 @@ Routine Block::rerecord_times(const Rerecord& op, model::Output kind) {
     loss.rerecorded(times, [&](const Recorded& at) {
       constexpr double most_by_noise = 4;  // A wrong annotation stays one, and so does a misfit.
       const double residual = at.simulated + offset - at.observed;
-      const double noise = at.weight > 0 ? op.noise / std::sqrt(at.weight) : 0;
+      const double noise = at.weight > 0 ? op.noise[kind] / std::sqrt(at.weight) : 0;
       const double size = std::abs(residual) > most_by_noise * noise ? residual : noise;
       return errors.emplace_back(fit::seeded_sign(seed, at.point) * size);
     });
@@ -111,14 +111,22 @@ Routine Block::run(const MeasureShared& op) {
   add_sums(model::BeatSums{{.times = loss.sums(times, {op.offset})}}.list());
 }
 
-// The pull is the weight times the residual, so one millisecond more adds the weight to it.
 Routine Block::run(const Weigh& op) {
-  ghosts_->set_beat(op.of.beat);
-  std::array<Values, 2> pulls;
-  for (int later = 0; later < 2; ++later)
-    co_await pull_on_cells(op.of, op.of.offset + later, pulls[later]);
-  std::ranges::transform(pulls[1], pulls[0], pulls[1].begin(), std::minus());
-  registers_[op.into] = std::move(pulls[1]);
+  const int beat = op.of.beat;
+  ghosts_->set_beat(beat);
+  model::TimeLoss loss(*problem_, beat, *cells_, outputs_->inputs(beat), op.kind);
+  loss.set_aside(op.of.set_aside);
+  const Names names = model::observable(op.kind).compared_names(problem_->beats[beat], beat);
+  Values times;
+  co_await outputs_->read_all_for(loss, names, times);
+  Values weights =
+      loss.weights_by_place(times, op.by_residual ? std::optional(op.of.offset) : std::nullopt);
+  for (double& weight : weights) weight /= op.of.total_weight;
+  if (loss.reads_ghosts()) {
+    co_await ghosts_->scatter_add(names.front(), weights);
+    weights = cells_->unpad(weights);
+  }
+  registers_[op.into] = std::move(weights);
 }
 
 Routine Block::run(const CountReceivers& op) {

@@ -250,11 +250,13 @@ struct Restrict {
   ADHEX_FIELDS(name)
 };
 
-/// Writes each cell's share of the weight of a beat's recorded times that a front has reached.
+/// Writes each cell's share of the weight of a beat's fitted points of one kind, if it has a time.
 struct Weigh {
   Anchor of;
   std::string into;
-  ADHEX_FIELDS(of, into)
+  model::Output kind = model::Output::times;
+  bool by_residual = false;  ///< Whether each point's is multiplied by its residual.
+  ADHEX_FIELDS(of, into, kind, by_residual)
 };
 
 /// Adds to a register each cell's share of a beat's receivers whose recorded traces are fitted.
@@ -294,7 +296,7 @@ struct Rerecord {
   model::ByOutput<std::string> into;  ///< Empty for none.
   std::optional<model::ByOutput<double>> sizes;
   /// Without `sizes`: the error of a time of weight 1, unless its residual is far greater.
-  double noise = 0;
+  model::ByOutput<double> noise;
   ADHEX_FIELDS(beat, seed, alignment, into, sizes, noise)
 };
 

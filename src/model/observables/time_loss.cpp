@@ -258,6 +258,20 @@ Values TimeLoss::pull(const Values& times, const Alignment& alignment, double to
   return pull;
 }
 
+Values TimeLoss::weights_by_place(const Values& times, std::optional<double> offset) const {
+  Values weights(times.size() / (is_of_durations() ? 2 : 1));
+  for_each_term(times, cells_.owned(), [&](const Reading& term) {
+    if (term.held_out || is_set_aside(term)) return;
+    const double factor = offset ? term.time + *offset - term.observed : 1;
+    for (std::size_t i = 0; i < term.places.size(); ++i) {
+      const std::size_t place = term.places[i];
+      if (!std::isnan(times[place]))
+        weights[place] += factor * term.weight * term.shares[i] * term.gain;
+    }
+  });
+  return weights;
+}
+
 Values TimeLoss::rerecorded(const Values& times,
                             const std::function<double(const Recorded&)>& record) const {
   Values map = observed_ == nullptr ? Values() : *observed_;

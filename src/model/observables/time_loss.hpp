@@ -35,6 +35,10 @@ class TimeLoss final : public Loss {
   /// Of the recorded points in `box`, those set aside included. Each pixel has its cells in it.
   std::vector<Residual> residuals(const Values& times, double offset, const Box& box) const;
 
+  /// The weight of the fitted points that reads each place, laid out as a pull is. With an
+  /// `offset`, each point's is multiplied by its residual.
+  Values weights_by_place(const Values& times, std::optional<double> offset) const;
+
   /// The Residual::point of each one with a weight, sorted.
   std::vector<std::uint64_t> weighed_points(const Values& times) const;
 
