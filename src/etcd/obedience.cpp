@@ -121,6 +121,10 @@ Obedience::Step Obedience::ask(const Scene& scene) {
 
 Obedience::Step Obedience::end(const Scene& scene) {
   const Roster& known = scene.own().holding.known;
+  // A second vote adds a mark, and may have been under way.
+  if (!known.marks.empty() && known.marks.back() == replaced_.growth() &&
+      known.past.founder == replaced_.past.founder)
+    replaced_ = known;
   if (known.marks != replaced_.marks || known.position.generation != replaced_.position.generation)
     fail("the records have been restarted meanwhile");
   for (const auto& [node, report] : scene.reports) {
