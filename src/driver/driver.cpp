@@ -24,6 +24,9 @@ constexpr Duration opening_patience = std::chrono::seconds(15);
 constexpr Duration timely = std::chrono::seconds(4);
 /// Long enough for what the last record has freed to be deleted.
 constexpr Duration wait_for_room = std::chrono::seconds(4);
+/// Frames that take the saved step's room cost the forward pass again, even without a crash.
+constexpr Duration least_wait_of_frames = std::chrono::minutes(5);
+constexpr const char* frames_took_step = "its frames needed the room of its saved step";
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
@@ -185,6 +188,8 @@ void Driver::advance() {
   } else if (dispatch == nullptr) {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
+    if (must_film_again((*dispatch)->stage))
+      return recording_ ? void() : end_epoch({frames_took_step});
     (*dispatch)->totals = report_.totals;
     log_.stage_ended(host_.now(), (*dispatch)->stage);
     if (!loaded_) {
@@ -200,7 +205,7 @@ void Driver::advance() {
 
 /// A job that waits for room may have taken it itself, with saves that only a later record frees.
 /// Its saved step goes last. Others may free some room meanwhile, so it first waits as it would
-/// for a missing piece. Frames never take the step, since the rest of their beat would go unsaved.
+/// for a missing piece.
 void Driver::make_room() {
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   const bool films = dispatch != nullptr && has_pass((*dispatch)->stage, &sweep::Forward::films);
@@ -211,14 +216,24 @@ void Driver::make_room() {
   const Duration waited = host_.now() - *crowded_since_;
   if (waited < wait_for_room) return;
   std::optional<Progress> progress = work_->saves.drop_checkpoints(films);
-  if (!progress && !films && (has_waited_for_room_ || seconds(waited) >= seconds_worth_waiting())) {
+  const double patience =
+      std::max(seconds_worth_waiting(), films ? seconds(least_wait_of_frames) : 0);
+  if (!progress && (has_waited_for_room_ || seconds(waited) >= patience)) {
     has_waited_for_room_ = true;
-    progress = work_->saves.give_up_step();
+    progress = work_->saves.give_up_step(films);
     // The blocks' schedule rests on the checkpoints that this frees.
-    if (progress && work_->saves.is_in_resumed_beat())
-      return end_with(std::move(*progress), "its maps needed the room of its saved step");
+    if (progress && films && work_->saves.is_in_resumed_beat())
+      return end_with(std::move(*progress), frames_took_step);
   }
   if (progress) record(std::move(*progress), [] {});
+}
+
+/// A beat that has given up its step can save no other, so it begins again. It does that only once,
+/// since the disks may never hold both.
+bool Driver::must_film_again(const Stage& done) const {
+  return work_->plan.saves() && work_->saves.has_given_up_beat() &&
+         has_pass(done, &sweep::Forward::films) && work_->saves.reverses() &&
+         std::ranges::count(work_->recoveries.all(), frames_took_step, &Recovery::cause) == 0;
 }
 
 void Driver::pause(AwaitCotangents& need) {
@@ -229,10 +244,19 @@ void Driver::pause(AwaitCotangents& need) {
   leadership_.show(assignment_.id, epoch(), need.shown,
                    lifetime_.bind([this, &need](Inputs cotangents) {
                      if (state_ != State::paused) return;
-                     state_ = State::running;
                      need.cotangents = std::move(cotangents);
-                     guarded([this] { run_program(); });
+                     guarded([this] { end_pause(); });
                    }));
+}
+
+/// A beat that has given up its step can save no other, and a resumed one lacks its checkpoints.
+/// The next epoch has the cotangents, so it needs no room for the maps.
+void Driver::end_pause() {
+  state_ = State::running;
+  const saves::SaveTracker& saves = work_->saves;
+  if (saves.has_given_up_beat() && (work_->plan.saves() || saves.is_in_resumed_beat()))
+    return end_epoch({"its maps needed the room of its saved step"});
+  run_program();
 }
 
 void Driver::run_program() {

@@ -58,6 +58,8 @@ class Driver {
   void advance();
   void make_room();
   void pause(AwaitCotangents& need);
+  void end_pause();
+  bool must_film_again(const Stage& done) const;
   void run_program();
   void finish();
   void dismiss();

@@ -406,8 +406,8 @@ std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
 }
 
 /// The beat goes first, and then the beats before it.
-std::optional<Progress> SaveTracker::give_up_step() {
-  const std::optional<std::uint32_t> waiting = first_waiting(false);
+std::optional<Progress> SaveTracker::give_up_step(bool for_frames) {
+  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
   if (!waiting) return std::nullopt;
   for (const auto go_back : {before_beat, before_evaluation}) {
     Progress next = renumbered(go_back(last_.value_or(Progress())), *waiting - 1);

@@ -91,7 +91,7 @@ class SaveTracker {
   // record that frees something, if there is one. It may have the number of the last.
   /// The saved step stays, but a recovery would have to compute its checkpoints again.
   std::optional<Progress> drop_checkpoints(bool for_frames);
-  std::optional<Progress> give_up_step();
+  std::optional<Progress> give_up_step(bool for_frames);
   /// If so, none of the open beat's further saves can be recorded.
   bool has_given_up_beat() const { return beat_ && (beat_->is_given_up || has_skipped_keep_); }
 

@@ -85,6 +85,25 @@ TEST(Pause, AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore) {
   EXPECT_EQ(rig.troubles[0].cause, "its maps needed the room of its saved step");
 }
 
+TEST(Pause, TheReversePassIsSavedThoughTheMapsTookTheRoomOfTheSavedStep) {
+  const Scene scene{.blocks = {3, 1, 1}, .resources = {.save_every = 20}};
+  Rig alone(seeded(scene), 3);
+  alone.run();
+  Rig rig(unseeded(scene), 3);
+  rig.pause = Pause::wanted;
+  rig.run([&] { return rig.progress && rig.progress->position.step > 20; });
+  const Duration filled = rig.world.now();
+  rig.turns_away = [&](const PieceId&) { return rig.world.now() < filled + 55s; };
+  rig.run([&] { return rig.shown.has_value(); });
+  rig.job = alone.job;
+  rig.pause = Pause::over;
+  rig.resume(cotangents_of(rig.job));
+  rig.run([&] { return rig.progress->position.phase == Phase::reverse; });
+  EXPECT_FALSE(rig.outcome);
+  rig.run();
+  EXPECT_EQ(rig.outcome.value().digest, alone.outcome.value().digest);
+}
+
 class Pausing : public ::testing::TestWithParam<int> {
  protected:
   Pausing() {

@@ -36,7 +36,9 @@ void Rig::restart(std::size_t node) {
 void Rig::assign(std::vector<std::uint32_t> node_of_block) {
   if (epoch_ > 0) {
     const Standing heard = has_new_leader ? Standing() : standing();
-    interruptions_.push_back({.cause = "the test", .standing = heard, .epoch = epoch_});
+    const std::string cause =
+        tells_causes && !troubles.empty() ? troubles.back().cause : "the test";
+    interruptions_.push_back({.cause = cause, .standing = heard, .epoch = epoch_});
   }
   Assignment assignment{.id = 1,
                         .epoch = ++epoch_,

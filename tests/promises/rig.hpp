@@ -70,6 +70,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::optional<std::string> refusal;
   std::vector<Trouble> troubles;
   Awake awake;
+  bool tells_causes = false;     ///< An interruption has that of the last trouble.
   std::optional<Outcome> shown;  ///< At the last pause, which `resume` ends.
   std::function<void(Inputs)> resume;
 
@@ -82,7 +83,9 @@ class Rig : driver::Leadership, store::Pieces {
   void show(JobId /*job*/, Epoch /*epoch*/, const Outcome& maps,
             std::function<void(Inputs)> resumed) override {
     shown = maps;
-    resume = std::move(resumed);
+    resume = [this, resumed](const Inputs& given) {
+      world.after({}, std::bind_front(resumed, given));
+    };
   }
   void give_up(JobId /*job*/, Epoch /*epoch*/, const std::string& why) override { refusal = why; }
   void report(JobId /*job*/, Epoch /*epoch*/, const Trouble& trouble) override;

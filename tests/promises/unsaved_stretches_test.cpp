@@ -347,11 +347,32 @@ TEST_F(FullDisks, FramesTakeTheRoomOfCheckpointsAndTheSavesGoOn) {
   rig->assign();
 }
 
-TEST_F(FullDisks, FramesLeaveTheSavedStepAndTheSavesGoOnHoweverLongTheyWait) {
+TEST_F(FullDisks, FramesLeaveTheSavedStepForMinutesAndTheSavesGoOn) {
   start({100, 207, 230});
   run_to_save(Phase::forward, 200);
   fill_disks_for(2min);
   EXPECT_EQ(rig->progress.value().position.step, 200);
+  run_to_save(Phase::reverse, 100);
+  rig->assign();
+}
+
+TEST_F(FullDisks, FramesTakeTheSavedStepsRoomAsTheLastResort) {
+  start({100, 207, 230});
+  rig->tells_causes = true;
+  rig->turns_away = [this](const PieceId& id) {
+    return id.item.name == "voltage_1_0001" && rig->progress->position.step > 0;
+  };
+  run_to_save(Phase::forward, 150);
+  rig->assign();
+  rig->run([&] { return rig->progress->position.step == 0 || rig->world.now() > 20min; });
+  run_for(10min);
+}
+
+TEST_F(FullDisks, ABeatWhoseFramesTookItsStepIsSavedAgainOnceThereIsRoom) {
+  start({100, 207, 230});
+  run_to_save(Phase::forward, 200);
+  fill_disks_for(6min);
+  EXPECT_EQ(rig->progress.value().position.step, 0);
   run_to_save(Phase::reverse, 100);
   rig->assign();
 }
