@@ -12,8 +12,6 @@ namespace {
 
 /// For a mark, and for a job that is ending, which can't wait out a rest.
 constexpr Duration between_last_tries = 500ms;
-/// For another node to show that only one machine's mount hangs.
-constexpr Duration wait_for_stand_in = 2s;
 
 Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
@@ -80,6 +78,7 @@ void ArchivedJob::look() {
   LiveJob* live = find_live();
   if (live == nullptr || !is_restored_) return;
   pace_.hear(live->standing.effort);
+  if (const auto hang = couriers_.hang(); hang && is_busy_) warn_of_failure(hang->error);
   write_mark(*live);
   if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live);
   is_busy_ ? give_up_if_overdue(*live) : go_on(*live);
@@ -129,10 +128,7 @@ void ArchivedJob::go_on(LiveJob& live) {
   const bool is_stopped = around_.job_table.kept().at(id_).stop;
   is_ending_ = parks_ || live.outcome().has_value();
   const bool writes = !is_stopped && !has_result_ && (!is_ending_ || is_worth_trying());
-  if (!writes && live.outcome()) {
-    live.archiving.holds_result = false;
-    return around_.epochs.show_if_copied(id_);
-  }
+  if (!writes && live.outcome()) return let_result_go(live);
   const Duration now = around_.host.now();
   if (is_ending_ && writes && failing_since_ && now - failed_ < between_last_tries) return;
   if (!writer_ && !is_ending_ && !pace_.rests(now)) return start_writer();
@@ -185,20 +181,29 @@ void ArchivedJob::go_on_parking(LiveJob& live) {
                   error_ ? error_->reason : "the fit had been stopped", has));
 }
 
-/// A write to an archive that hangs can outlast a preemption's notice of 30 s. A fit that is
-/// refused before then still gives its user the last iteration.
+/// A write to an archive that hangs can outlast a preemption's notice of 30 s. Before then a result
+/// goes to its user, and so does the last iteration of a fit that is refused.
 void ArchivedJob::give_up_if_overdue(LiveJob& live) {
   const Duration now = around_.host.now();
   if (!parks_ || now - parks_since_ < longest_passing_error) return;
-  if (live.job.kind != JobKind::fit || !live.progress || live.outcome()) return;
-  const Rank rank = rank_of(*live.progress, live.job);
-  if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
-  const std::optional<Couriers::Outage>& outage = couriers_.outage();
-  if (!error_ && outage && now - outage->noticed >= wait_for_stand_in)
+  if (!live.outcome()) {
+    if (live.job.kind != JobKind::fit || !live.progress) return;
+    const Rank rank = rank_of(*live.progress, live.job);
+    if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
+  }
+  if (!error_ || failed_ < couriers_.last_carried()) {
+    const auto outage = couriers_.outage();
+    if (!outage) return;
     note_failure(outage->error, outage->began);
-  if (error_ && error_->kind == ArchiveError::Kind::unusable &&
+  }
+  if (error_.value().kind == ArchiveError::Kind::unusable &&
       now - failing_since_.value_or(now) >= longest_passing_error)
-    go_on_parking(live);
+    live.outcome() ? let_result_go(live) : go_on_parking(live);
+}
+
+void ArchivedJob::let_result_go(LiveJob& live) const {
+  live.archiving.holds_result = false;
+  around_.epochs.show_if_copied(id_);
 }
 
 bool ArchivedJob::is_new(const Progress& save) const {
@@ -298,7 +303,9 @@ void ArchivedJob::vouch_for(const Writer::Written& written,
   };
   shelf_.archive->list([this, judged](std::vector<std::string> names, const auto& error) {
     if (error) return judged(error);
-    witness_search_ = couriers_.seek_witness(shelf_.place(), std::move(names), judged);
+    witness_search_ =
+        couriers_.seek_witness({shelf_.place(), std::move(names)},
+                               [judged](const auto& verdict) { judged(verdict.error); });
   });
 }
 
@@ -308,7 +315,11 @@ void ArchivedJob::note_failure(const ArchiveError& error, Duration try_began) {
   failing_since_ = failing_since_.value_or(try_began);
   failed_ = around_.host.now();
   if (is_ending_) ++failures_in_ending_;
-  if (pace_.is_news(error) && !std::exchange(has_warned_, true))
+  if (pace_.is_news(error)) warn_of_failure(error);
+}
+
+void ArchivedJob::warn_of_failure(const ArchiveError& error) {
+  if (!std::exchange(has_warned_, true))
     warn("the archive can't be written, and the job goes on without it meanwhile: " + error.reason);
 }
 

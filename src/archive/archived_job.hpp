@@ -34,6 +34,7 @@ class ArchivedJob {
   void go_on(placement::LiveJob& live);
   void go_on_parking(placement::LiveJob& live);
   void give_up_if_overdue(placement::LiveJob& live);
+  void let_result_go(placement::LiveJob& live) const;
   std::optional<Progress> due_save(const placement::LiveJob& live) const;
   bool is_new(const Progress& save) const;
   void write(placement::LiveJob& live, State state);
@@ -41,6 +42,7 @@ class ArchivedJob {
   void vouch_for(const Writer::Written& written,
                  const std::function<void(const Writer::Written&)>& done);
   void note_failure(const ArchiveError& error, Duration try_began);
+  void warn_of_failure(const ArchiveError& error);
   /// Whether the job's end should wait for another try.
   bool is_worth_trying() const;
   void warn(const std::string& warning) const;

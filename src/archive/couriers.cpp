@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "archive/witness.hpp"
 #include "base/codec.hpp"
 #include "control/timing.hpp"
 
@@ -15,6 +14,9 @@ constexpr Duration longest_tries = 30s;
 /// A node with so many lapses is spared its errands for a while.
 constexpr int lapses_until_shunned = 2;
 constexpr Duration shunned_for = 1min;
+/// For another node to show that only one machine's mount hangs.
+constexpr Duration wait_for_stand_in = 2s;
+constexpr Duration shortest_hang = 10s;
 constexpr Duration wait_for_landmark = 5s;
 constexpr Duration between_looks_for_landmark = 50ms;
 
@@ -106,6 +108,7 @@ class Couriers::Round {
   void note_success(const Open& errand, const NodeName& node) {
     proven_.insert(node);
     couriers_.outage_.reset();
+    if (purpose_ == For::pieces) couriers_.last_carried_ = couriers_.host_.now();
     couriers_.lapses_.erase(node);
     if (purpose_ != For::pieces && landmark_.has_value() == couriers_.landmark_.has_value())
       couriers_.lister_ = node;
@@ -207,16 +210,21 @@ bool Couriers::needs_witness(const std::string& location) const {
   return !has_shrunk;
 }
 
-std::shared_ptr<void> Couriers::seek_witness(const Place& place, std::vector<std::string> names,
-                                             Archive::Done done,
-                                             std::function<bool(const std::string&)> is_recent) {
+std::shared_ptr<void> Couriers::seek_witness(WitnessSearch::Claim claim, WitnessSearch::Done done) {
   const auto ended = [this, done = std::move(done)](const WitnessSearch::Verdict& verdict) {
     if (verdict.dissenter) lister_ = *verdict.dissenter;
-    done(verdict.error);
+    done(verdict);
   };
-  return std::make_shared<WitnessSearch>(
-      host_, members_, dispatch_,
-      WitnessSearch::Claim{lister_, place, std::move(names), std::move(is_recent)}, ended);
+  claim.node = lister_;
+  return std::make_shared<WitnessSearch>(host_, members_, dispatch_, std::move(claim), ended);
+}
+
+std::optional<Couriers::Outage> Couriers::outage() const {
+  return outage_ && host_.now() - outage_->noticed >= wait_for_stand_in ? outage_ : std::nullopt;
+}
+
+std::optional<Couriers::Outage> Couriers::hang() const {
+  return outage_ && outage_->noticed - outage_->began >= shortest_hang ? outage() : std::nullopt;
 }
 
 bool Couriers::is_shunned(const NodeName& node) const {

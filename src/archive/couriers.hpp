@@ -12,7 +12,7 @@
 
 #include <set>
 
-#include "archive/dispatch.hpp"
+#include "archive/witness.hpp"
 
 namespace adhex::archive {
 
@@ -37,11 +37,10 @@ class Couriers {
 
   /// Whether another machine could see another folder at this location.
   bool needs_witness(const std::string& location) const;
-  /// `done` gets an error unless a witness sees one of `names`, which the lister has listed. A node
-  /// that sees another folder then becomes the lister. Destroying what this returns gives it up.
-  [[nodiscard]] std::shared_ptr<void> seek_witness(
-      const Place& place, std::vector<std::string> names, Archive::Done done,
-      std::function<bool(const std::string&)> is_recent = {});
+  /// The claim is the lister's. If it fails, a node that sees another folder becomes the lister.
+  /// Destroying what this returns gives it up.
+  [[nodiscard]] std::shared_ptr<void> seek_witness(WitnessSearch::Claim claim,
+                                                   WitnessSearch::Done done);
 
   /// As in an Errand. With none, the folder is not known yet: only the lister reaches a key's first
   /// folder, and errands for the folders below it wait a little, and then fail.
@@ -57,8 +56,13 @@ class Couriers {
     Duration began{};
     Duration noticed{};
   };
-  /// The first since any errand went well. Other nodes may still be trying.
-  const std::optional<Outage>& outage() const { return outage_; }
+  /// The first since any errand went well, once a stand-in has had a moment. It may still be
+  /// trying.
+  std::optional<Outage> outage() const;
+  /// Such an outage, if the errand hung. Its stand-in may take as long again to fail.
+  std::optional<Outage> hang() const;
+  /// When a node last moved pieces.
+  Duration last_carried() const { return last_carried_; }
 
  private:
   class Round;
@@ -77,6 +81,7 @@ class Couriers {
   std::optional<std::string> landmark_ = "";
   std::map<NodeName, Lapses> lapses_;
   std::optional<Outage> outage_;
+  Duration last_carried_{};
 };
 
 }  // namespace adhex::archive

@@ -14,6 +14,9 @@ namespace {
 
 /// A node that is lost meanwhile is left out of the next try.
 constexpr int most_cluster_failures = 30;
+/// A read may have gone well for long before it broke off, so its error is a new one. But an
+/// archive that answers only listings must not hold the job for ever.
+constexpr int most_broken_reads = 3;
 constexpr Duration pause_after_failure = 1s;
 /// Another run may replace its entries faster than they can be read. This one then starts afresh.
 constexpr std::size_t most_rejected = 50;
@@ -140,6 +143,8 @@ void Restorer::send_out(Plan plan) {
 }
 
 void Restorer::handle(const ArchiveError& error) {
+  if (error.kind <= ArchiveError::Kind::elsewhere && ++broken_reads_ <= most_broken_reads)
+    failing_since_ = shelf_.host.now();
   if (!error.is_of_object()) return try_again(error);
   rejected_[candidate_] = error;
   look();

@@ -59,6 +59,7 @@ class Restorer {
   Duration try_began_{};
   std::optional<Duration> failing_since_;
   int cluster_failures_ = 0;
+  int broken_reads_ = 0;
   std::shared_ptr<void> errands_;
   Lifetime lifetime_;
 };

@@ -25,6 +25,7 @@ WitnessSearch::WitnessSearch(Host& host, const membership::MemberTable& members,
       claim_(std::move(claim)),
       done_(std::move(done)) {
   note(claimed_, claim_.node, claim_.names);
+  answered_ = claimed_.machines;
   ask(wait_for_second_machine);
 }
 
@@ -48,10 +49,9 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
   const auto is_folder = [](const std::string& name) {
     return name.find('.') == std::string::npos;
   };
-  if (std::ranges::any_of(names, is_folder)) {
-    const bool is_recent = claim_.is_recent && std::ranges::any_of(names, claim_.is_recent);
-    sight.has = std::max(sight.has, is_recent ? Sight::Has::recent_jobs : Sight::Has::jobs);
-  }
+  sight.has_jobs |= std::ranges::any_of(names, is_folder);
+  if (claim_.recorded_term)
+    sight.recorded_term = std::max(sight.recorded_term, claim_.recorded_term(names));
   sight.node = node;
   if (const membership::MemberEntry* member = members_.find(node))
     sight.machines.insert(member->record.offer.machine);
@@ -59,7 +59,7 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
 
 void WitnessSearch::ask(Duration patience) {
   std::vector<NodeName> nodes = candidates();
-  for (; !nodes.empty() && asked_.size() < most_asked; nodes.pop_back()) {
+  for (; !nodes.empty() && (claim_.recorded_term || asked_.size() < most_asked); nodes.pop_back()) {
     nodes.back().swap(nodes[host_.random() % nodes.size()]);
     const NodeName& node = nodes.back();
     asked_[node] = dispatch_.send(node, {.place = claim_.place, .work = encode(Work(List()))},
@@ -84,24 +84,27 @@ void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>
     dissenters_.push_back(node);
     if (!result->names.empty()) note(others_[std::ranges::min(result->names)], node, result->names);
   }
+  if (const membership::MemberEntry* member = members_.find(node); member != nullptr && result)
+    answered_.insert(member->record.offer.machine);
   asked_.erase(node);
   heard_.insert(node);
   if (!asked_.empty()) return;
   claimed_.machines.size() > 1 || heard_.size() >= most_heard ? end() : ask({});
 }
 
-/// No count of machines tells a folder with jobs from its copy.
+/// One that a single machine sees may be a leftover on its own disk, unless it has both.
 bool WitnessSearch::Sight::stands_against(const Sight& claimed) const {
-  if (machines.size() < 2) return has == Has::recent_jobs && claimed.has < has;
-  if (has != claimed.has) return has > claimed.has;
-  return has != Has::no_jobs || machines.size() >= claimed.machines.size();
+  const auto weight = std::tie(recorded_term, has_jobs);
+  const auto claimed_weight = std::tie(claimed.recorded_term, claimed.has_jobs);
+  if (machines.size() > 1) return weight >= claimed_weight;
+  return recorded_term > 0 && has_jobs && weight > claimed_weight;
 }
 
 void WitnessSearch::end() {
   if (!done_) return;
   const bool has_witness = claimed_.machines.size() > 1;
   asked_.clear();
-  Verdict verdict;
+  Verdict verdict{.heard = std::move(answered_)};
   if (!has_witness && objection_.empty()) {
     verdict.error = {ArchiveError::Kind::cluster,
                      fmt::format("no machine answers that could confirm what {} sees in {}",

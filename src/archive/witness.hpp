@@ -1,7 +1,9 @@
 // Finds out whether a second machine sees the folder that one node sees. If none does, it may be on
 // that node's own disk, and would go with the machine.
 //
-// Several machines may share a wrong folder too. So no other that is seen may stand against it.
+// Several machines may share a wrong folder too, so machines are never counted. A folder with the
+// recorded head outweighs one without, and then one with jobs outweighs one without. If two are of
+// equal weight, and each has a witness, neither counts.
 #pragma once
 
 #include <set>
@@ -14,15 +16,17 @@ class WitnessSearch {
  public:
   /// `node` has listed `names`, and another folder would have none of them.
   struct Claim {
-    NodeName node;
     Place place;
     std::vector<std::string> names;
-    /// Whether a name shows that this cluster has lately used its folder. It may be empty.
-    std::function<bool(const std::string&)> is_recent;
+    /// For a lasting cluster's folder: the term of a listing's recorded head, or 0 without one. All
+    /// machines are then asked, and otherwise only a few.
+    std::function<std::uint64_t(const std::vector<std::string>&)> recorded_term;
+    NodeName node;
   };
   struct Verdict {
     std::optional<ArchiveError> error;  ///< Unless there is a witness.
     std::optional<NodeName> dissenter;  ///< With an error, any node that sees another folder.
+    std::set<std::string> heard;        ///< The machines that have answered.
   };
   using Done = std::function<void(const Verdict&)>;
   /// It starts at once. `done` runs later, and may destroy it.
@@ -32,8 +36,8 @@ class WitnessSearch {
  private:
   /// A folder that some nodes see.
   struct Sight {
-    enum class Has : std::uint8_t { no_jobs, jobs, recent_jobs };
-    Has has = Has::no_jobs;
+    std::uint64_t recorded_term = 0;
+    bool has_jobs = false;
     std::set<std::string> machines;
     NodeName node;  ///< One of them.
 
@@ -52,6 +56,7 @@ class WitnessSearch {
   Done done_;
   std::map<NodeName, std::shared_ptr<void>> asked_;
   std::set<NodeName> heard_;
+  std::set<std::string> answered_;  ///< As Verdict::heard.
   Sight claimed_;
   std::map<std::string, Sight> others_;  ///< By their first names. Empty ones are left out.
   std::vector<NodeName> dissenters_;

@@ -34,10 +34,13 @@ void Writer::write(State state, double job_seconds, std::function<void(const Wri
   list_then(&Writer::begin);
 }
 
-void Writer::begin(const Catalogue& before) {
+std::optional<Stamp> Writer::rival_in(const Catalogue& listed) const {
   const Rank& rank = attempt_.value().entry->stamp.rank;
-  const std::optional<Stamp> rival =
-      rank.stage == Rank::Stage::inputs ? before.inputs() : before.rival(id_, rank);
+  return rank.stage == Rank::Stage::inputs ? listed.inputs() : listed.rival(id_, rank);
+}
+
+void Writer::begin(const Catalogue& before) {
+  const std::optional<Stamp> rival = attempt_.value().rival = rival_in(before);
   if (!rival) return pack(before);
   if (rival == sound_rival_) return rely_on_rival(before);
   read_back(*rival, [this, before, stamp = *rival](const std::optional<ArchiveError>& error) {
@@ -124,7 +127,7 @@ void Writer::pack(const Catalogue& before) {
         shelf_.place(), std::move(errands),
         [this, dealt = std::move(dealt)](const Couriers::Results& results, const auto& error) {
           attempt_.value().written.error = error;
-          if (error) return list_then(&Writer::free_and_end);
+          if (error) return list_then(&Writer::conclude);
           take_extents(dealt, results);
           put_entry();
         });
@@ -154,7 +157,7 @@ void Writer::put_entry() {
   const auto was_put = [this](const std::optional<ArchiveError>& error) {
     unconfirmed_ = {attempt_.value().entry, attempt_.value().base};
     attempt_.value().written.error = error;
-    list_then(&Writer::free_and_end);
+    list_then(&Writer::conclude);
   };
   const auto put = [this, entry, was_put](std::vector<Bytes> object) {
     Written& written = attempt_.value().written;
@@ -218,6 +221,19 @@ void Writer::keep(const Entry& entry) {
   if (stage == Rank::Stage::result)
     std::erase_if(kept_, [](const Kept& kept) { return kept.stamp.rank.is_step(); });
   kept_.push_back({entry.stamp, entry.pack_stamps()});
+}
+
+/// A rival that has overtaken this write removes its drafts, and so makes it fail.
+void Writer::conclude(const Catalogue& after) {
+  Attempt& attempt = attempt_.value();
+  const std::optional<Stamp> rival = rival_in(after);
+  if (!attempt.written.error || !rival || rival->writer == id_ || rival == attempt.rival)
+    return free_and_end(after);
+  auto again = std::make_shared<Entry>(*attempt.entry);
+  again->stamp.serial = ++serial_;
+  again->items.clear();
+  attempt = {std::move(again), std::move(attempt.done)};
+  begin(after);
 }
 
 /// What can't be removed now is removed after a later entry. A full archive may have room for the

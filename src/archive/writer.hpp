@@ -38,6 +38,7 @@ class Writer {
     std::optional<Stamp> base;  ///< The entry whose packs it uses, if any.
     Written written;
     std::shared_ptr<void> errands;
+    std::optional<Stamp> rival;  ///< As it began.
   };
   /// An entry that may have been put. It counts once a later listing has shown it to be sound.
   struct Unconfirmed {
@@ -51,6 +52,7 @@ class Writer {
     std::map<NodeName, std::vector<std::pair<std::size_t, std::size_t>>> places;
   };
 
+  std::optional<Stamp> rival_in(const Catalogue& listed) const;
   void begin(const Catalogue& before);
   void read_back(const Stamp& stamp, const Archive::Done& done);
   void rely_on_rival(const Catalogue& before);
@@ -63,6 +65,7 @@ class Writer {
   bool confirm(const Unconfirmed& last, const Catalogue& after);
   void forget_unsafe_bases(const Catalogue& listed);
   void keep(const Entry& entry);
+  void conclude(const Catalogue& after);
   void free_and_end(const Catalogue& listed);
   void end(const std::optional<ArchiveError>& error);
 

@@ -150,12 +150,14 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
     if (key.starts_with(setback_prefix) && !value.empty()) {
       auto unseen = from_record<ForgottenRecord>({key, value});  // By any leader.
       setback.naming.merge(unseen.naming);
+      setback.shared_term = std::max(setback.shared_term, unseen.shared_term);
       setback.revived.merge(unseen.revived);
     }
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.naming.merge(forgotten.naming);
   setback.revived.merge(forgotten.revived);
+  setback.shared_term = std::max(setback.shared_term, forgotten.shared_term);
   for (const auto& [key, value] : restored) {
     if (!key.starts_with(keys::spec)) continue;
     const JobId id = keys::id_in(key);

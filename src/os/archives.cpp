@@ -18,6 +18,8 @@ constexpr std::uint64_t slowest_bytes_per_second = 256 << 10;
 constexpr int impatience = 10;
 /// Each holds a thread, and perhaps a pack's memory.
 constexpr int most_hung = 4;
+/// Of those that others have overtaken, as on a mount that has been replaced.
+constexpr int most_overtaken = 256;
 
 /// The objects of one key.
 struct Place {
@@ -77,12 +79,13 @@ class Operations {
            Archive::Done done) {
     const std::string& folder = place.folder;
     const std::uint64_t number = ++begun_;
-    const auto hung = std::ranges::count_if(running_, [&](const auto& other) {
-      return !other.second.done && other.second.folder == folder;
-    });
+    const int hung = hung_before(folder, bytes);
     const auto has_advanced = std::make_shared<std::atomic<bool>>();
-    running_[number] = {folder, std::move(done), has_advanced};
-    if (hung >= most_hung) return end_soon(number, silence_of(folder));
+    running_[number] = {folder, std::move(done), has_advanced, bytes};
+    // They may hang for ever, so another tries now and then.
+    if (hung >= most_hung && host_.now() - last_tried_[folder] < patience_ * hung / most_hung)
+      return end_soon(number, silence_of(folder));
+    if (hung > 0) last_tried_[folder] = host_.now();
     const Duration patience = patience_ / (hung > 0 ? impatience : 1) +
                               std::chrono::seconds(bytes / slowest_bytes_per_second);
     time_out(number, patience / time_out_steps, time_out_steps);
@@ -102,12 +105,27 @@ class Operations {
     std::string folder;
     Archive::Done done;  ///< Empty once it has timed out.
     std::shared_ptr<std::atomic<bool>> has_advanced;
+    std::uint64_t bytes = 0;
+    /// Operations below about this size have gone well since it timed out.
+    std::uint64_t overtaken_below = 0;
   };
   /// So a pause of the whole process counts for one step, and not for the archive's silence.
   static constexpr int time_out_steps = 4;
 
   static ArchiveError silence_of(const std::string& folder) {
     return {.reason = fmt::format("{} does not answer", folder)};
+  }
+
+  /// Those that are a reason to expect a new one of this size to hang too.
+  int hung_before(const std::string& folder, std::uint64_t bytes) const {
+    int all = 0;
+    int overtaken = 0;
+    for (const auto& [number, other] : running_) {
+      if (other.done || other.folder != folder) continue;
+      ++all;
+      if (bytes < other.overtaken_below) ++overtaken;
+    }
+    return all - std::min(overtaken, most_overtaken);
   }
 
   void time_out(std::uint64_t number, Duration step, int steps_left) {
@@ -117,13 +135,20 @@ class Operations {
       if (running->second.has_advanced->exchange(false))
         return time_out(number, step, time_out_steps);
       if (steps_left > 1) return time_out(number, step, steps_left - 1);
+      last_tried_[running->second.folder] = host_.now();
       std::exchange(running->second.done, {})(silence_of(running->second.folder));
     }));
   }
 
   void end(std::uint64_t number, const std::optional<ArchiveError>& error) {
-    const Archive::Done done = std::move(running_.extract(number).mapped().done);
-    if (done) done(error);
+    const Running ended = std::move(running_.extract(number).mapped());
+    for (auto& [earlier, other] : running_) {
+      if (!error && earlier < number && !other.done && other.folder == ended.folder)
+        other.overtaken_below =
+            std::max(other.overtaken_below, 2 * ended.bytes + slowest_bytes_per_second);
+    }
+    if (running_.empty()) last_tried_.clear();
+    if (ended.done) ended.done(error);
   }
 
   void end_soon(std::uint64_t number, const ArchiveError& error) {
@@ -135,6 +160,7 @@ class Operations {
   std::shared_ptr<WayBack> way_back_;
   std::uint64_t begun_ = 0;
   std::map<std::uint64_t, Running> running_;
+  std::map<std::string, Duration> last_tried_;  ///< By folder, while some hang.
   Lifetime lifetime_;
 };
 

@@ -43,6 +43,7 @@ Record Forgotten::add(const Record& setback, JobId known,
   if (!setback.value.empty()) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
+    recorded_.shared_term = std::max(recorded_.shared_term, replaced.shared_term);
     for (const auto& [id, epoch] : replaced.revived) {
       if (!kept.contains(id) || kept.at(id).summary.state != JobState::done)
         recorded_.revived[id] = std::min(epoch, recorded_.skipped);

@@ -292,6 +292,44 @@ TEST_F(Archives, AFolderThatOnlyOneMachineSeesIsNotSaidToHaveTheJob) {
   }
 }
 
+TEST_F(Archives, ADraftThatARunAheadRemovesIsNoFailure) {
+  const Fingerprint bits = sit().finish();
+  const SimArchive::Objects ahead = inspector.objects();
+  for (const std::string stage : {"inputs", "progress"}) {
+    inspector.objects().clear();
+    archive.loses_draft = [&](const std::string& name) {
+      if (name.starts_with(stage)) inspector.objects().insert(ahead.begin(), ahead.end());
+      return name.starts_with(stage);
+    };
+    Sitting behind = sit({.machines = 1});
+    EXPECT_EQ(behind.finish(), bits);
+    EXPECT_THAT(behind.news().warnings, IsEmpty()) << stage;
+  }
+}
+
+TEST_F(Archives, ErrorsFarApartInALongRestoreRefuseNoJob) {
+  run_to(after(2));
+  archive.delay = 15s;
+  for (const Duration sound_for : {25s, 35s, 45s}) {
+    SimArchive slow = archive;
+    Sitting sitting(++seed, workload, &slow, {.machines = 1});
+    sitting.run_for(sound_for - 10s);
+    slow.failing = 1;
+    sitting.run_for(10s);
+    slow.failing = 0;
+    EXPECT_TRUE(sitting.run_until([&] { return !sitting.news().taken_up.empty(); }));
+  }
+}
+
+TEST_F(Archives, OneThatHangsIsNamedWhileOtherNodesStillTry) {
+  Sitting sitting = sit({.seconds = 300});
+  ASSERT_TRUE(sitting.run_until([&] { return !sitting.news().has.empty(); }));
+  archive.changed = [this] { archive.hangs = true; };
+  ASSERT_TRUE(sitting.run_until([&] { return archive.hangs; }));
+  sitting.run_for(25s);
+  EXPECT_THAT(sitting.news().warnings, Contains(HasSubstr("it hangs")));
+}
+
 TEST_F(Archives, AMissingPackIsKnownByTheListing) {
   run_to(after(3));
   const archive::Entry last = inspector.entry(inspector.catalogue().entries().front());
@@ -379,6 +417,31 @@ TEST_F(Archives, AFitWhoseArchiveFailsAsItIsParkedKeepsAPreview) {
   sitting.errand.allow_refusal();
   EXPECT_EQ(sitting.park().state, JobState::refused);
   EXPECT_TRUE(sitting.errand.status().has_outcome);
+}
+
+TEST_F(Archives, OneThatIsSlowAfterAnErrorIsNotGivenUpAtANotice) {
+  Sitting sitting = sit();
+  ASSERT_TRUE(sitting.run_until([&] { return inspector.furthest() >= after(1); }));
+  archive.is_read_only = true;
+  ASSERT_TRUE(sitting.run_until([&] { return !sitting.news().warnings.empty(); }));
+  const Rank reached = inspector.furthest();
+  ASSERT_TRUE(
+      sitting.run_until([&] { return sitting.errand.status().standing.position.evaluation > 3; }));
+  archive.is_read_only = false;
+  archive.delay = 7s;
+  EXPECT_EQ(sitting.park().state, JobState::cancelled);
+  EXPECT_GT(inspector.furthest(), reached);
+}
+
+TEST_F(Archives, OneThatHangsDoesNotHoldAResultBeyondANotice) {
+  Sitting sitting = sit({.seconds = 3});
+  archive.changed = [&] {
+    archive.hangs = inspector.objects().rbegin()->first.starts_with("result");
+  };
+  ASSERT_TRUE(sitting.run_until([&] { return archive.hangs; }));
+  const Duration told = sitting.world.now();
+  EXPECT_EQ(sitting.park().state, JobState::done);
+  EXPECT_LT(sitting.world.now() - told, 25s);
 }
 
 TEST_F(Archives, OnlyTheOperatorCanNameAnArchive) {

@@ -327,6 +327,54 @@ TEST_F(ClusterArchives, NodesThatShareAWrongFolderDoNotOutvoteTheArchive) {
   }
 }
 
+TEST_F(ClusterArchives, AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack) {
+  for (const int machines : {4, 5}) {
+    SimArchive shared;
+    SimArchive wrong;
+    Fleet fleet(1, shared, machines);
+    fleet.finish(fleet.submit(JobKind::forward, "first"));
+    fleet.catch_up();
+    for (const NodeName& node : fleet.cluster.quorum().keepers) shared.unmounted[node] = &wrong;
+    for (SimNode& node : fleet.cluster.nodes()) fleet.cluster.kill(node);
+    for (const bool is_blind : {true, false}) {
+      for (SimNode& node : fleet.cluster.nodes()) {
+        if (shared.unmounted.contains(node.name()) == is_blind) fleet.cluster.start(node);
+      }
+      if (is_blind) fleet.finish(fleet.submit(JobKind::gradient, "second"));
+      fleet.world.run_for(2min);
+    }
+    const bool has_witness = machines == 5;
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, has_witness ? 2U : 1U);
+    EXPECT_EQ(fleet.has(fleet.errands.back().status().summary.id), has_witness ? "the result" : "");
+  }
+}
+
+TEST_F(ClusterArchives, TheLastMachineKnowsItAfterRestoringAnOldBackup) {
+  Fleet fleet(1, archive, 2);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  const std::vector<Record> backup = fleet.back_up();
+  fleet.lose_all_copies("no file's name");
+  fleet.world.run_for(2min);
+  fleet.set_back(backup);
+  fleet.cluster.kill(fleet.cluster.nodes().back());
+  fleet.catch_up();
+}
+
+TEST_F(ClusterArchives, OneThatHangsIsNamedWhileOtherNodesStillTry) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  fleet.world.run_for(5s);
+  archive.hangs = true;
+  fleet.submit(JobKind::forward, "second");
+  fleet.world.run_for(24s);
+  EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("it hangs")));
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+  archive.hangs = false;
+  fleet.catch_up();
+}
+
 TEST_F(ClusterArchives, AnotherClustersFolderOnOneNodeStopsNothing) {
   lose_a_fleet();
   SimArchive shared;
@@ -355,6 +403,24 @@ TEST_F(ClusterArchives, AStaleCopyDoesNotOutvoteTheArchive) {
     EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, is_of_last_term ? 1U : 2U);
     EXPECT_EQ(fleet.status().archive.value().jobs_behind > 0, is_of_last_term);
   }
+}
+
+TEST_F(ClusterArchives, AStaleCopyIsNotUsedByRecordsThatNameNoHead) {
+  SimArchive copy;
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  copy.folders = archive.folders;
+  fleet.lose_all_copies("no file's name");
+  fleet.world.run_for(1min);
+  std::vector<Record> records = fleet.back_up();
+  std::erase_if(records, [](const Record& one) { return one.key == control::keys::forgotten; });
+  fleet.set_back(records, false);
+  for (const int node : {1, 2}) archive.unmounted[fleet.cluster.nodes()[node].name()] = &copy;
+  fleet.submit(JobKind::forward, "second");
+  fleet.world.run_for(2min);
+  EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
 }
 
 TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {
@@ -691,6 +757,25 @@ TEST_F(ClusterArchives, OnlyAJobsOwnRemovalFreesItsFolder) {
     EXPECT_EQ(head.forgotten.contains(1), is_removed_unseen);
     EXPECT_EQ(fleet.status().warnings.size(), is_removed_unseen ? 0U : 1U);
   }
+}
+
+TEST_F(ClusterArchives, AFirstHeadIsNoProofOfARemoval) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.catch_up();
+  fleet.world.run_for(10s);
+  const auto before = objects(1);
+  std::vector<Record> records = fleet.back_up();
+  records.erase(std::ranges::find(records, control::keys::of(control::keys::job, 1), &Record::key));
+  fleet.set_back(records, false);
+  archive.folders[archive::cluster_key].clear();
+  archive.changed = [this] { archive.hangs = true; };
+  ASSERT_TRUE(fleet.world.run_until([this] { return archive.hangs; }, 1min));
+  fleet.lose_all_copies("no file's name");
+  archive.changed = [] {};
+  archive.hangs = false;
+  fleet.world.run_for(2min);
+  EXPECT_EQ(objects(1), before);
 }
 
 TEST_F(ClusterArchives, ALaterLeaderFreesWhatWasRemovedWhileItHung) {

@@ -24,6 +24,7 @@ class OpenedArchive final : public Archive {
       if (archive.is_read_only) return ArchiveError{Kind::unusable, "it is read-only"};
       if (archive.size() + whole.size() > archive.capacity)
         return ArchiveError{Kind::full, "it is full"};
+      if (archive.loses_draft(name)) return ArchiveError{Kind::unusable, "can't rename " + name};
       objects[fails ? name + "~" : name] =
           Bytes::copy(whole.substr(0, whole.size() >> (fails ? 1 : 0)));
       archive.changed();

@@ -25,6 +25,8 @@ struct SimArchive : ArchiveContents {
   std::map<NodeName, SimArchive*> unmounted;
   /// A missing object is answered as a forbidden one is.
   bool hides_absence = false;
+  /// Whether another writer removes the draft of this object before it is renamed.
+  std::function<bool(const std::string&)> loses_draft = [](const std::string&) { return false; };
   /// Runs after each change of its objects.
   Callback changed = [] {};
 

@@ -130,7 +130,8 @@ Backup read_backup(const ArchiveContents& archive, const ForEach& for_each) {
               cluster_key);
   }
   const std::optional<Head> sound = latest_head(archive);
-  const Head head = sound.value_or(Head{{heads.front().life}});
+  Head head = sound.value_or(Head{{heads.front().life}});
+  head.forgotten.shared_term = heads.front().term;
   Backup backup{head.life, highest_term(names)};
   if (!sound) backup.warnings.emplace_back("no head is sound, so jobs may be lacking unnoticed");
 

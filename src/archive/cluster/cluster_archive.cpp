@@ -30,6 +30,7 @@ void ClusterArchive::tick() {
   const Duration now = context_.host.now();
   recaller_.look();
   copier_.look(has_begun_ && heads_.owner() == Heads::Owner::this_leader);
+  if (context_.couriers.hang()) latest_round_ = now;
   if (!is_in_round_ && now >= earliest_round_ && (now >= latest_round_ || gist() != gist_))
     begin_round();
   context_.host.after(std::max(look_period, 20 * slice.work()), lifetime_.bind([this] { tick(); }));
@@ -71,8 +72,10 @@ void ClusterArchive::take_in(const Head& head, const std::vector<std::string>& r
   });
 }
 
-/// The jobs' folders are out of reach until a second machine has seen a head.
+/// The jobs' folders are out of reach until a second machine has seen a head. So this one can't
+/// tell which of them were removed.
 void ClusterArchive::write_first(Head head) {
+  head.last_id = 0;
   head.complete = {};
   head.ends = {};
   copier_.begin([](JobId /*id*/) { return false; });
@@ -99,10 +102,14 @@ void ClusterArchive::begin_from(const Head& found) {
   has_begun_ = true;
 }
 
+void ClusterArchive::disown_copies() {
+  if (std::exchange(has_begun_, false)) copier_.begin([](JobId /*id*/) { return false; });
+}
+
 /// The archive's owner may free anything in it, so it counts as having none of our jobs. Its
 /// folders still tell which ids are taken.
 void ClusterArchive::stand_back() {
-  if (std::exchange(has_begun_, false)) copier_.begin([](JobId /*id*/) { return false; });
+  disown_copies();
   if (context_.host.now() < next_listing_) return end_round({});
   list_then([this] { end_round({}); });
 }
@@ -120,7 +127,9 @@ void ClusterArchive::list_then(Callback listed) {
 void ClusterArchive::end_round(const std::optional<ArchiveError>& error) {
   if (error && !error_) spdlog::warn("the archive fails: {}", error->reason);
   error_ = error;
-  is_unreadable_since_ = is_unreadable_since_.value_or(context_.host.now());
+  if (error && !heads_.has_read()) disown_copies();
+  const auto hang = context_.couriers.hang();
+  is_unreadable_since_ = is_unreadable_since_.value_or(hang ? hang->noticed : context_.host.now());
   if (heads_.owner() != Heads::Owner::unknown) is_unreadable_since_.reset();
   awaited_until_ = {};
   is_in_round_ = false;
@@ -201,8 +210,9 @@ std::optional<std::string> ClusterArchive::trouble() const {
         "have been restored from it. If none uses it now, remove its files {}/*.head",
         location, cluster_key);
   }
-  if (error_) return fmt::format("the archive {} fails: {}", location, error_->reason);
-  return std::nullopt;
+  const auto hang = context_.couriers.hang();
+  if (!error_ && !hang) return std::nullopt;
+  return fmt::format("the archive {} fails: {}", location, (error_ ? *error_ : hang->error).reason);
 }
 
 std::optional<std::string> ClusterArchive::obstacle() const {
@@ -239,7 +249,8 @@ void ClusterArchive::describe(ClusterStatus& status) {
     behind.jobs_behind = note_removed().size();
     behind.seconds_behind = std::max(0.0, seconds(now - has_removed_since_.value_or(now)));
   }
-  const auto lag = copier_.describe(behind, is_unreadable_since_);
+  const auto hang = is_unreadable_since_ ? std::nullopt : context_.couriers.hang();
+  const auto lag = copier_.describe(behind, hang ? hang->noticed : is_unreadable_since_);
   if (const auto failure = trouble()) {
     status.warnings.push_back(obstacle().value_or(*failure));
   } else if (lag) {

@@ -41,6 +41,7 @@ class ClusterArchive {
   void take_in(const Head& head, const std::vector<std::string>& removed);
   void write_first(Head head);
   void begin_from(const Head& found);
+  void disown_copies();
   void stand_back();
   void list_then(Callback listed);
   void end_round(const std::optional<ArchiveError>& error);

@@ -4,6 +4,7 @@ namespace adhex::archive {
 
 Heads::Heads(const ClusterContext& context, std::uint64_t term)
     : job_table_(context.job_table),
+      members_(context.members),
       couriers_(context.couriers),
       location_(context.location),
       archive_(context.open(context.location, cluster_key)),
@@ -31,33 +32,65 @@ void Heads::look(Archive::Done done) {
     listed_ = std::move(names);
     if (!couriers_.needs_witness(location_)) return settle("", {});
     const std::vector<HeadName> heads = heads_among(listed_);
-    if (heads.empty()) return settle(std::nullopt, {});
-    const std::optional<HeadName> known = HeadName::parse(couriers_.landmark().value_or(""));
-    if (known && known->term == heads.front().term) return settle(heads.front().text(), {});
-    const auto is_recent = [this](const std::string& name) {
-      const std::optional<HeadName> head = HeadName::parse(name);
-      return head && head->life == last_.life &&
-             head->term >= job_table_.forgotten().recorded().shared_term;
+    if (heads.empty()) {
+      is_stand_in_ = true;
+      return settle(std::nullopt, {});
+    }
+    const auto judged = [this, settle,
+                         latest = heads.front()](std::optional<ArchiveError> failure) {
+      failure ? forget() : record(latest);
+      settle(latest.text(), failure);
     };
+    const std::optional<HeadName> known = HeadName::parse(couriers_.landmark().value_or(""));
+    const auto answers = [this](const NodeName& node) { return members_.answers(node); };
+    const bool can_hear_more = is_stand_in_ && std::ranges::any_of(unheard(), answers);
+    if (known && known->term == heads.front().term && !can_hear_more) return judged({});
     witness_search_ = couriers_.seek_witness(
-        {location_, cluster_key}, {heads.front().text()},
-        [this, settle, latest = heads.front()](std::optional<ArchiveError> failure) {
-          const bool is_alone = failure && failure->kind == ArchiveError::Kind::cluster;
-          if (is_alone && was_shared()) failure.reset();
-          if (failure) forget();
-          if (!failure && latest.life == last_.life)
-            job_table_.forgotten().note_shared_term(latest.term);
-          settle(latest.text(), failure);
-        },
-        is_recent);
+        {{location_, cluster_key},
+         {heads.front().text()},
+         std::bind_front(&Heads::recorded_term, this)},
+        [this, judged](const WitnessSearch::Verdict& verdict) { judged(take(verdict)); });
   });
 }
 
 /// A later term's head proves nothing, since a leader writes its first to any folder that it finds.
-bool Heads::was_shared() const {
-  return std::ranges::any_of(heads_among(listed_), [this](const HeadName& head) {
+bool Heads::has_recorded_head(const std::vector<std::string>& names) const {
+  return std::ranges::any_of(heads_among(names), [this](const HeadName& head) {
     return head.life == last_.life && head.term == job_table_.forgotten().recorded().shared_term;
   });
+}
+
+/// Release 0.4.0 recorded none. The last head before this term then counts, beside our jobs.
+std::uint64_t Heads::recorded_term(const std::vector<std::string>& names) const {
+  if (const std::uint64_t term = job_table_.forgotten().recorded().shared_term)
+    return has_recorded_head(names) ? term : 0;
+  if (std::ranges::count(names, jobs_key(last_.life).substr(cluster_key.size() + 1)) == 0) return 0;
+  for (const HeadName& head : heads_among(names)) {
+    if (head.life == last_.life && head.term < last_.term) return head.term;
+  }
+  return 0;
+}
+
+/// If no other machine answers, it is enough that one had seen the folder before.
+std::optional<ArchiveError> Heads::take(const WitnessSearch::Verdict& verdict) {
+  heard_ = verdict.heard;
+  is_stand_in_ = !verdict.error && (is_stand_in_ || recorded_term(listed_) == 0);
+  const bool is_alone = verdict.error && verdict.error->kind == ArchiveError::Kind::cluster;
+  return is_alone && has_recorded_head(listed_) ? std::nullopt : verdict.error;
+}
+
+std::vector<NodeName> Heads::unheard() const {
+  std::vector<NodeName> nodes;
+  for (const auto& [name, node] : members_.nodes()) {
+    if (!node.record.left && !heard_.contains(node.record.offer.machine)) nodes.push_back(name);
+  }
+  return nodes;
+}
+
+void Heads::record(const HeadName& witnessed) {
+  queues::Forgotten& forgotten = job_table_.forgotten();
+  is_stand_in_ = is_stand_in_ && forgotten.recorded().shared_term != 0 && !unheard().empty();
+  if (!is_stand_in_ && witnessed.life == last_.life) forgotten.note_shared_term(witnessed.term);
 }
 
 void Heads::forget() {

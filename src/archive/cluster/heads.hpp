@@ -5,8 +5,9 @@
 // changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back,
 // unless it has taken jobs of its own since. It then skips the archive's ids and keeps their jobs.
 //
-// The latest head is the landmark of all errands, once a second machine has seen its folder.
-// If no other machine answers, it is enough that one had seen it before.
+// The archive is the folder with the *recorded* head, whose term the records keep. Another that two
+// machines share stands in for it while no machine sees that head, and takes its place in the
+// records once every machine has been heard. The latest head is the landmark of all errands.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -25,6 +26,8 @@ class Heads {
   /// Whether the last look has found a folder that other machines see too. One without a head
   /// can't be told from a node's own.
   bool is_shared() const { return couriers_.landmark().has_value(); }
+  /// If not, take_found() will give another head.
+  bool has_read() const { return has_read_; }
   /// Gives a head once at the start, and again if the archive has been emptied or replaced. All
   /// that was known of the archive is void then. The head is blank if none is sound.
   std::optional<Head> take_found() { return std::exchange(found_, std::nullopt); }
@@ -34,7 +37,12 @@ class Heads {
   void write(const Head& head, Archive::Done done);
 
  private:
-  bool was_shared() const;
+  bool has_recorded_head(const std::vector<std::string>& names) const;
+  std::uint64_t recorded_term(const std::vector<std::string>& names) const;
+  /// Of the machines that the last search for a witness did not hear.
+  std::vector<NodeName> unheard() const;
+  std::optional<ArchiveError> take(const WitnessSearch::Verdict& verdict);
+  void record(const HeadName& witnessed);
   void forget();
   void take_listing(const Archive::Done& done);
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);
@@ -43,11 +51,14 @@ class Heads {
   void take_over(const Head& latest);
 
   queues::JobTable& job_table_;
+  const membership::MemberTable& members_;
   Couriers& couriers_;
   std::string location_;
   std::unique_ptr<Archive> archive_;
   std::shared_ptr<void> witness_search_;
-  HeadName last_;  ///< That it has tried to write.
+  std::set<std::string> heard_;
+  bool is_stand_in_ = false;  ///< The listed folder is not the recorded one.
+  HeadName last_;             ///< That it has tried to write.
   std::optional<HeadName> established_;
   Owner owner_ = Owner::unknown;
   std::vector<std::string> listed_;
