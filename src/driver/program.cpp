@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/fingerprint.hpp"
+#include "base/planted.hpp"
 #include "halo/exchange.hpp"
 #include "model/observables/names.hpp"
 #include "model/readout.hpp"
@@ -16,8 +17,16 @@ Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveT
       plan_(plan),
       saves_(saves),
       state_(saves::decode_state(assignment.progress ? assignment.progress->state : Bytes())),
-      stages_(plan.teams(), {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
-              [this] { check_copies(); }),
+      stages_(
+          plan.teams(), {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
+          [this] { check_copies(); },
+          [this] {
+            const Fingerprint seal = fingerprint(state_, verified_before_, beats_, outcome_,
+                                                 optimiser_ ? optimiser_->state() : Bytes());
+            for (BeatState& beat : state_.evaluation.beats)
+              plant_flip("flip-in-a-finished-beat", {&beat.outcome.misfit, 1});
+            return seal;
+          }),
       evaluator_(assignment, plan, saves, state_, stages_, [this] { return point(); }) {
   const JobKind kind = assignment.job.kind;
   evaluator_.plan_ahead(kind == JobKind::fit ? starts_with_gradient() : kind != JobKind::forward);

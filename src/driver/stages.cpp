@@ -25,6 +25,14 @@ bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::Ta
 
 }  // namespace
 
+const Need* SealedPort::resume() {
+  if (seal_ && *seal_ != of_state_())
+    throw halo::Corrupted("the memory of the job's state has changed by itself");
+  const Need* need = Port::resume();
+  seal_ = of_state_();
+  return need;
+}
+
 /// The others hand over empty saves, since one is complete only when every team has.
 TeamOps Stages::for_first_team(Ops ops) const {
   Ops others;

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/fingerprint.hpp"
 #include "base/routine.hpp"
 #include "protocol/orders.hpp"
 
@@ -28,11 +29,25 @@ struct AwaitCotangents {
 };
 using Need = std::variant<Dispatch*, AwaitKept, AwaitSaved, AwaitCotangents*>;
 
+/// Finds a bit that flips in a program's state while the program waits.
+class SealedPort : public Port<Need> {
+ public:
+  explicit SealedPort(std::function<Fingerprint()> of_state) : of_state_(std::move(of_state)) {}
+
+  /// Throws halo::Corrupted if the state is not as the last call left it.
+  const Need* resume();
+
+ private:
+  std::function<Fingerprint()> of_state_;
+  std::optional<Fingerprint> seal_;
+};
+
 class Stages {
  public:
   /// `check` is called after each stage, before its totals are used.
-  Stages(int teams, Position start, std::function<void()> check)
-      : position(start), teams_(teams), check_(std::move(check)) {}
+  Stages(int teams, Position start, std::function<void()> check,
+         std::function<Fingerprint()> of_state)
+      : port(std::move(of_state)), position(start), teams_(teams), check_(std::move(check)) {}
 
   /// The sums of the coarse grid's ops come before the others. Throws a Failure if the simulation
   /// has blown up, and halo::Unsound if the ledgers disagree.
@@ -46,7 +61,7 @@ class Stages {
   TeamOps for_first_team(Ops ops) const;
   int teams() const { return teams_; }
 
-  Port<Need> port;
+  SealedPort port;
   Position position;  ///< Each stage carries it.
 
  private:

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -95,13 +96,16 @@ class Cells {
   Values pad(const Values& owned) const;
   Values unpad(const Values& padded) const;
 
-  /// Calls visit(array) for each of its arrays, none of which ever changes.
+  /// Calls visit(array) for each of its arrays and bounds, none of which ever changes.
   void for_each_array(const auto& visit) const {
     visit(flags_);
     for (const Rows* rows : {&owned_rows_, &padded_rows_}) {
       visit(rows->starts);
       visit(rows->spans);
+      visit(std::span(&rows->count, 1));
     }
+    for (const Box* box : {&owned_, &padded_}) visit(std::span(box, 1));
+    visit(std::span(&depth_, 1));
   }
 
  private:

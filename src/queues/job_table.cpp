@@ -130,13 +130,29 @@ void JobTable::index(const JobRecord& record) {
   tokens_[{summary.user, record.token}] = summary.id;
   queues_[summary.queue].kept.insert(summary.id);
   room_.add(record);
-  if (has_ended(summary.state)) return;
+  if (has_ended(summary.state)) return seal(record);
   queues_[summary.queue].live.insert(summary.id);
   LiveJob& live = live_[summary.id];
   live.id = summary.id;
   live.user = summary.user;
   live.aged = host_.now();
   live.contact = placement::Contact(host_.now());
+}
+
+void JobTable::seal(const JobRecord& ended) {
+  seals_[ended.summary.id] = fingerprint(ended.outputs, ended.epoch);
+}
+
+bool JobTable::check_outputs(JobId id) {
+  const auto record = kept_.find(id);
+  const auto sealed = seals_.find(id);
+  if (sealed == seals_.end() ||
+      (record != kept_.end() &&
+       sealed->second == fingerprint(record->second.outputs, record->second.epoch)))
+    return true;
+  spdlog::error("job {}: {}", id, changed_job_message);
+  recorder_.resign();
+  return false;
 }
 
 void JobTable::specify(LiveJob& live, SpecRecord spec) {
@@ -399,6 +415,7 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   record.position = live_.at(id).standing.position;
   record.bytes = result ? result->value.size() : 0;
   room_.add(record);
+  seal(record);
   queues_.at(record.summary.queue).live.erase(id);
   started_.erase(id);
   count_work(50us);
@@ -410,10 +427,12 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   if (result) change.puts.push_back(std::move(*result));
   recorder_.change(std::move(change));
   publisher_.tell(notice(id));
+  if (planted("flip-in-a-results-items")) record.outputs.at(0).name.front() ^= 1;
   changed_();
 }
 
 void JobTable::remove(JobId id) {
+  seals_.erase(id);
   const JobRecord record = std::move(kept_.extract(id).mapped());
   ++gone_;
   Queue& queue = queues_.at(record.summary.queue);
@@ -491,7 +510,7 @@ control::JobNotice JobTable::notice(JobId id) const {
 }
 
 /// A movie's notice names thousands of items, so each job's is made and sorted once.
-std::vector<ItemId> JobTable::garbage_among(std::vector<ItemId> items) const {
+std::vector<ItemId> JobTable::garbage_among(std::vector<ItemId> items) {
   std::map<JobId, control::JobNotice> notices;
   std::erase_if(items, [&](const ItemId& item) {
     if (!notices.contains(item.job)) std::ranges::sort((notices[item.job] = notice(item.job)).keep);
@@ -499,6 +518,9 @@ std::vector<ItemId> JobTable::garbage_among(std::vector<ItemId> items) const {
     return std::pair(item.epoch, item.save) > std::pair(of_job.epoch, of_job.save) ||
            std::ranges::binary_search(of_job.keep, item) || item.is_spared(of_job.spared);
   });
+  std::set<JobId> losers;
+  for (const ItemId& item : items) losers.insert(item.job);
+  if (!std::ranges::all_of(losers, std::bind_front(&JobTable::check_outputs, this))) return {};
   return items;
 }
 

@@ -120,8 +120,9 @@ class JobTable {
 
   /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
   control::JobNotice notice(JobId id) const;
-  /// Those of `items` that their jobs' notices call garbage.
-  std::vector<ItemId> garbage_among(std::vector<ItemId> items) const;
+  /// Those of `items` that their jobs' notices call garbage. If a bit has flipped in an ended job's
+  /// list of outputs, it gives none, and the leader resigns.
+  std::vector<ItemId> garbage_among(std::vector<ItemId> items);
 
   /// Returns false if a bit has flipped in its copy of the job. The leader then resigns, and
   /// records nothing more. The next one reads the job from the records.
@@ -131,6 +132,8 @@ class JobTable {
   void load_setback(const Record& setback);
   control::SpecRecord spec_of(const std::string& user, const Job& job);
   void index(const control::JobRecord& record);
+  void seal(const control::JobRecord& ended);
+  bool check_outputs(JobId id);
   static void specify(placement::LiveJob& live, control::SpecRecord spec);
   bool refuse_if_too_large(JobId id, const Record& record);
   void spend(const control::Token& token, JobId id);
@@ -154,6 +157,7 @@ class JobTable {
   Callback changed_;
   JobId last_id_ = 0;
   std::map<JobId, control::JobRecord> kept_;
+  std::map<JobId, std::uint64_t> seals_;  ///< The fingerprints of the ended jobs' outputs.
   placement::LiveJobs live_;
   std::set<JobId> started_;
   std::set<JobId> unread_;

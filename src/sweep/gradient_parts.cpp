@@ -51,7 +51,14 @@ std::uint64_t bytes_of(const GradientParts::Change& change) {
 
 const halo::Route& GradientParts::route() {
   const auto layout = [this](Index cell) { return cells_.padded_index(cell); };
-  return route_ ? *route_ : route_.emplace(cells_, cells_.padded(), layout, problem_.sleeps);
+  if (route_) return *route_;
+  route_.emplace(cells_, cells_.padded(), layout, problem_.sleeps);
+  route_tables_.add(route_->runs());
+  route_tables_.add(route_->parts());
+  route_tables_.parity = route_tables_.actual_parity();
+  if (planted("flip-in-the-gradients-route"))
+    const_cast<halo::Route::Runs&>(route_->parts().front()).key ^= 1;
+  return *route_;
 }
 
 halo::Selection GradientParts::tiles_of(int first, int end) const {
@@ -68,6 +75,7 @@ void GradientParts::for_each_run(const halo::Selection& tiles, const auto& visit
       place += run.count;
     }
   }
+  route_tables_.check();
 }
 
 void GradientParts::begin_beat() {

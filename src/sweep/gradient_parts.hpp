@@ -57,6 +57,7 @@ class GradientParts {
   const Band& band_;
   std::optional<halo::Route> route_;  ///< Made when it is first needed.
   Fields base_;                       ///< Empty while it is zero.
+  model::Guarded route_tables_{"routes"};
   Parity base_parity_ = 0;
   int base_round_ = problem_.rounds();
   std::uint64_t chain_bytes_ = 0;

@@ -135,6 +135,19 @@ TEST(Parities, FindAFlipInTheGradientThatASaveIsCodedAgainst) {
                           "saved gradient");
 }
 
+TEST(Parities, FindAFlipInTheGradientsRoute) {
+  const PlantBug plant("flip-in-the-gradients-route");
+  Rig rig(cut(rod(JobKind::gradient, 64)), 3);
+  rig.most_troubles = 1;
+  rig.run();
+  EXPECT_THAT(rig.refusal.value_or(""), HasSubstr("routes"));
+}
+
+TEST(Parities, FindAFlipInTheDriversState) {
+  expect_found_in_transit({.blocks = {3, 1, 1}, .beats = 2}, "flip-in-a-finished-beat", 1,
+                          "the job's state");
+}
+
 TEST(Parities, FindAFlipBetweenThePasses) {
   Scene scene{
       .grid = {{10, 8, 6}, {0.25, 0.27, 0.23}},

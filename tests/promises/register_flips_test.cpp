@@ -53,6 +53,19 @@ TEST(RegisterFlips, AreCaughtInTheTablesOfCells) {
   EXPECT_TRUE(rig.outcome);
 }
 
+TEST(RegisterFlips, AreCaughtInTheBoxOfABlocksCells) {
+  Rig rig(two_beats(JobKind::forward), 1);
+  bool flipped = false;
+  sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+    if (!std::exchange(flipped, true)) const_cast<Box&>(round.cells.owned()).hi[2] ^= 2;
+  };
+  rig.run();
+  sweep::round_observer() = {};
+  ASSERT_EQ(rig.troubles.size(), 1U);
+  EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr("tables of cells"));
+  EXPECT_TRUE(rig.outcome);
+}
+
 TEST(RegisterFlips, AreCaughtInAForwardJob) {
   EXPECT_THAT(flip_registers(two_beats(JobKind::forward), 100),
               IsSupersetOf({"activation_0", "activation_1"}));

@@ -405,6 +405,25 @@ TEST_F(ClusterArchives, AStaleCopyDoesNotOutvoteTheArchive) {
   }
 }
 
+TEST_F(ClusterArchives, AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  const auto copy = archive.folders;
+  fleet.lose_all_copies("no file's name");
+  fleet.world.run_for(1min);
+  fleet.set_back(fleet.back_up(), false);
+  fleet.cluster.kill(fleet.cluster.nodes().back());
+  for (auto& [key, objects] : archive.folders)
+    objects = copy.contains(key) ? copy.at(key) : SimArchive::Objects();
+  fleet.submit(JobKind::forward, "second");
+  fleet.world.run_for(2min);
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 1U);
+  fleet.cluster.start(fleet.cluster.nodes().back());
+  fleet.catch_up();
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 2U);
+}
+
 TEST_F(ClusterArchives, AStaleCopyIsNotUsedByRecordsThatNameNoHead) {
   SimArchive copy;
   Fleet fleet(1, archive);

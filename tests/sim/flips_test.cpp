@@ -296,5 +296,25 @@ TEST(Flips, DISABLED_AnywhereInMemorySeldomGiveAWrongResult) {
   EXPECT_GE(all.repaired, 0.97 * (all.repaired + all.wrong));
 }
 
+TEST(LeaderFlips, InAResultsItemsDeleteNothing) {
+  spdlog::set_level(spdlog::level::off);
+  const PlantBug plant("flip-in-a-results-items");
+  const Workload workload = small_workload(0);
+  World world(1);
+  SimCluster cluster(world, {.machines = 3});
+  Audit audit(cluster);
+  SimClient client(cluster, audit, {"ann"});
+  std::deque<Errand> errands;
+  for (int fetches = 0; fetches < 2; ++fetches) {
+    Errand& errand =
+        errands.emplace_back(client, workload, jobs::Submit{.token = "job", .job = workload.job});
+    errand.start();
+    ASSERT_TRUE(world.run_until([&] { return errand.finished(); }, std::chrono::minutes(10)));
+    world.run_for(std::chrono::minutes(5));
+  }
+  EXPECT_EQ(errands[0].fingerprint(), errands[1].fingerprint());
+  EXPECT_EQ(audit.violation(), "");
+}
+
 }  // namespace
 }  // namespace adhex::sim

@@ -75,6 +75,17 @@ std::uint64_t Heads::recorded_term(const std::vector<std::string>& names) const 
 std::optional<ArchiveError> Heads::take(const WitnessSearch::Verdict& verdict) {
   heard_ = verdict.heard;
   is_stand_in_ = !verdict.error && (is_stand_in_ || recorded_term(listed_) == 0);
+  // An emptied archive may stand in, but an old copy shows that there has been a later folder.
+  const HeadName latest = heads_among(listed_).front();
+  if (const std::vector<NodeName> silent = unheard();
+      is_stand_in_ && !silent.empty() && latest.life == last_.life &&
+      latest.term < job_table_.forgotten().recorded().shared_term) {
+    is_stand_in_ = false;
+    return ArchiveError{.reason =
+                            fmt::format("it is an old copy, and {} may see the true one; do all "
+                                        "nodes share the folder? Start that node, or forget it",
+                                        silent.front())};
+  }
   const bool is_alone = verdict.error && verdict.error->kind == ArchiveError::Kind::cluster;
   return is_alone && has_recorded_head(listed_) ? std::nullopt : verdict.error;
 }
