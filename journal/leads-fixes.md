@@ -7,11 +7,8 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Once: a job that 0.4.0 removed just before the upgrade is listed as forgotten, is not freed, and comes back at `restore --archive`. It follows from the fix of [suspects-5](bugs/suspects-5.md).
 - Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job, and did not list it as forgotten.
 - A cluster of one machine needs no second view of its archive, so [vault-6](bugs/vault-6.md) stands there.
-- After the heads' files are removed, `write_first` writes one before `Sweeper::begin_from` has named the unexplained folders. If that leader dies between, the next frees them.
-- `LostResults` looks for no input but the mask. `most_hung` counts by first folder, so four operations that hang on one file stop a node's archiving.
-- `Restorer::failing_since_` is never reset, so one error late in a long restore may refuse the job.
+- `LostResults` looks for no input but the mask.
 - A leader whose process has had no view yet asks for no witness. One in the smaller zone counts its own member as a witness.
-- A paused gradient whose maps find no room for 30 s gives up its saved step, and its reverse pass is then unsaved. Frames that need the saved step's room still wait for it.
 - `Cluster(archive=).submit` with `future.result()` parks nothing on SIGTERM. A notice between two `srun` steps reaches nobody.
 
 ## Answers
@@ -58,8 +55,4 @@ They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as e
 
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 
-`test_several_runs_at_once` failed once, at a load of 130, on a warning that a pack could not be renamed. By reading, a run that is ahead removes the draft of one that is behind, and `Writer` should take that as "another run has come further".
-
-`test_a_new_cluster_that_lost_its_keepers_can_still_restore[True]` failed once, at a load over 100: its restore said "the records have been restarted meanwhile". That was not traced.
-
-A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s. By reading, the stand-ins of [outside-4](bugs/outside-4.md) cause that.
+A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s: [leads-3](bugs/leads-3.md).

@@ -11,9 +11,11 @@ A frame may have the very next number after the last record's, so a record that 
 
 **Test.** `FullDisks.*` in `tests/promises`, and `passes/frames_wait_behind_own_checkpoints`.
 
-**Cost.** None while the disks have room.
+**The saved step's room.** At first frames took that too after 30 s, which caused [steps-2](steps-2.md) and [steps-3](steps-3.md). They now take it after 5 minutes, or as long as the evaluation has run, and then that of the earlier beats.
+A resumed beat ends its epoch with that record. A gradient repeats its forward pass once, so that it is saved again if the room has come back.
 
-**Left.** Frames still wait for other files to go if they need the room of the saved step itself, of the earlier beats, or of checkpoints from before a recovery.
-At first they took those too, which caused [steps-2](steps-2.md) and [steps-3](steps-3.md).
+**Cost.** None while the disks have room. Disks that stay full for 5 minutes cost a job with frames its saved step.
+
+**Left.** The rest of that forward pass is unsaved, and so is the reverse pass if it happens to a job twice.
 
 **Rejected.** Ending the epoch to free everything. The next epoch would write the same checkpoints, and stop at the same frame.

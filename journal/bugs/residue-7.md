@@ -15,3 +15,5 @@ It does not, and the job returned wrong gradients and frames: [steps-1](steps-1.
 - Each save checks everything that a pass reads, including the block's tables of cells and the boxes in `Cells`.
 - Trust is granted check by check, and not by the exception's type. The parity of the padded vectors can fail at a pass's end from any earlier misplaced write, so it says nothing of when the flip came.
 - A test flips bits all over a block's memory, lets a save be recorded before the flip is found, and compares the result's bits.
+
+**No second attempt.** Flips were since found in more memory that no check read: [wardens-7](wardens-7.md) and [wardens-8](wardens-8.md). So the first of those needs is still not shown to be met.

@@ -12,4 +12,4 @@
 
 **Cost.** Each save reads the tables once more. That was not timed.
 
-**Left,** by reading: no save checks `Cells::owned_`, `Cells::padded_` or `GradientParts::route_`.
+**Since.** [wardens-7](wardens-7.md) and [wardens-8](wardens-8.md) were in what it left unchecked.

@@ -6,12 +6,16 @@
 
 **Cause.** The search for a witness ended at the first machine that agreed. The two then stood in for the sound nodes.
 
-**Fix.** It hears the others too, for up to half a second more. A folder must outweigh any other that is seen: one with jobs beats one without, and then more machines win. A tie is an error.
+**First fix.** It heard a few others too, and counted machines. That caused [ballots-1](ballots-1.md) and [ballots-2](ballots-2.md), and the wrong folder still won if the sound nodes started later.
 
-**Test.** `ClusterArchives.NodesThatShareAWrongFolderDoNotOutvoteTheArchive`, and `shelves/two_blind_nodes_outvote_the_archive`.
+**Fix.** The archive is the folder with the head that the records name. Another that two machines share stands in for it, and takes its place in the records only once every machine has been heard. Each is asked as soon as it answers.
+Machines are no longer counted. A folder that loses this way is no longer said to have any job.
 
-**Cost.** Up to a second for a new leader, if a node is silent.
+**Test.** `ClusterArchives.NodesThatShareAWrongFolderDoNotOutvoteTheArchive` and `AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack`, `shelves/two_blind_nodes_outvote_the_archive` and `shelves/blind_nodes_start_first`.
 
-**Left.** The wrong folder still wins if no sound node is among the eight that are asked, or none answers in time, as when they start later: `shelves/blind_nodes_start_first`.
+**Cost.** Every node lists the heads twice in each term. A new leader waits up to a second more if one is silent.
 
-**Since.** [ballots-1](ballots-1.md) and [ballots-2](ballots-2.md), which this fix caused, changed the weighing.
+**Left.** While no machine that is up sees the archive, a shared empty folder can't be told from an archive that was emptied. Jobs are shown as archived there until a sound node is back.
+
+**Rejected.** Writing nothing until every machine has answered. One dead node would keep an emptied archive empty.
+Dropping the second witness for a folder with the recorded head. A copy on one node's own disk has that head too.

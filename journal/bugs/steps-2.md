@@ -8,11 +8,9 @@
 
 **Fix.** That part of the fix is undone. Frames take checkpoints, but never the saved step, and the saves go on once there is room.
 
-**Test.** `FullDisks.FramesLeaveTheSavedStepAndTheSavesGoOnHoweverLongTheyWait`, and `steps/movie_is_unsaved_after_full_disks`.
+**Test.** `FullDisks.FramesLeaveTheSavedStepForMinutesAndTheSavesGoOn`, and `steps/movie_is_unsaved_after_full_disks`.
 
-**Cost.** Frames that would fit only without the saved step wait for room, as in 0.4.0.
-
-**Left.** The maps of a gradient that pauses for its cotangent still take the saved step as a last resort, like a result. Its reverse pass is then not saved.
+**Since.** Frames take the step after 5 minutes: see [passes-2](passes-2.md). For a paused gradient's maps, see [retries-2](retries-2.md).
 
 **Rejected.** Ending the epoch once the frame is written. On disks that hold either the step or the frames, the beat would start again for ever.
 Not tried: having the blocks write the beat's items again under new numbers. All of them would have to change over at the same save.
