@@ -5,7 +5,7 @@ Models left these, working as testers and fixers. None has a case or is settled.
 ## Lost data or work
 
 - Once: a job that 0.4.0 removed just before the upgrade is listed as forgotten, is not freed, and comes back at `restore --archive`. It follows from the fix of [suspects-5](bugs/suspects-5.md).
-- Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job, and did not list it as forgotten.
+- Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job. It now lists that job: [leads-4](bugs/leads-4.md).
 - A cluster of one machine needs no second view of its archive, so [vault-6](bugs/vault-6.md) stands there.
 - `LostResults` looks for no input but the mask.
 - A leader whose process has had no view yet asks for no witness. One in the smaller zone counts its own member as a witness.

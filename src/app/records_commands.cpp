@@ -26,12 +26,13 @@ void back_up(const RecordsOptions& options) {
   print_line(fmt::format("Wrote {} records to {}", count, options.file));
 }
 
-std::map<JobId, JobSummary> jobs_in(const etcd::Copy& copy) {
-  std::map<JobId, JobSummary> jobs;
+/// By id and token, since disks that were rolled back may have given an id again.
+std::map<std::pair<JobId, std::string>, JobSummary> jobs_in(const etcd::Copy& copy) {
+  std::map<std::pair<JobId, std::string>, JobSummary> jobs;
   for (const auto& [key, value] : copy.records) {
     if (!key.starts_with(control::keys::job)) continue;
-    jobs[control::keys::id_in(key)] =
-        control::from_record<control::JobRecord>({key, value}).summary;
+    const auto record = control::from_record<control::JobRecord>({key, value});
+    jobs[{control::keys::id_in(key), record.token}] = record.summary;
   }
   return jobs;
 }

@@ -198,6 +198,17 @@ def test_old_disks_give_no_id_twice_while_the_archive_fails(job, tmp_path):
             assert cluster.result(made, tmp_path / f"back{made}")["digest"] == digest
 
 
+def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_path):
+    later, _ = roll_back_past_a_job(job, tmp_path)
+    file = tmp_path / "c/cluster.toml"
+    text = file.read_text()
+    file.write_text(text.replace("archive = ", "# archive = "))
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        assert cluster.submit(write_job(tmp_path / "other", seed=3)) == later
+        file.write_text(text)
+        assert [job["id"] for job in restore(cluster)["forgotten"]] == [later]
+
+
 def test_an_id_that_was_given_again_without_the_archive_keeps_its_last_job(job, tmp_path):
     later, _ = roll_back_past_a_job(job, tmp_path)
     file = tmp_path / "c/cluster.toml"
