@@ -71,11 +71,16 @@ void WitnessSearch::ask(Duration patience) {
               lifetime_.bind([this, patience] { ask(patience - between_looks_for_machine); }));
 }
 
+/// The archive may still have the last head of an old copy, beside the recorded one.
+bool WitnessSearch::agrees(const std::vector<std::string>& names) const {
+  return std::ranges::find_first_of(names, claim_.names) != names.end() &&
+         (!claim_.recorded_term || claim_.recorded_term(names) <= claim_.own_term);
+}
+
 void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>& result) {
   if (result && result->error) {
     objection_ = fmt::format("{}: {}", node, result->error->reason);
-  } else if (result &&
-             std::ranges::find_first_of(result->names, claim_.names) != result->names.end()) {
+  } else if (result && agrees(result->names)) {
     note(claimed_, node, result->names);
     if (claimed_.machines.size() > 1)
       host_.after(wait_for_dissent, lifetime_.bind([this] { end(); }));

@@ -21,6 +21,7 @@ class WitnessSearch {
     /// For a lasting cluster's folder: the term of a listing's recorded head, or 0 without one. All
     /// machines are then asked, and otherwise only a few.
     std::function<std::uint64_t(const std::vector<std::string>&)> recorded_term;
+    std::uint64_t own_term = 0;  ///< That, of the listing of `node`.
     NodeName node;
   };
   struct Verdict {
@@ -45,6 +46,7 @@ class WitnessSearch {
   };
   std::vector<NodeName> candidates() const;
   void ask(Duration patience);
+  bool agrees(const std::vector<std::string>& names) const;
   void hear(const NodeName& node, const std::optional<ErrandResult>& result);
   void note(Sight& sight, const NodeName& node, const std::vector<std::string>& names) const;
   void end();

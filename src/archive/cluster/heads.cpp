@@ -48,7 +48,8 @@ void Heads::look(Archive::Done done) {
     witness_search_ = couriers_.seek_witness(
         {{location_, cluster_key},
          {heads.front().text()},
-         std::bind_front(&Heads::recorded_term, this)},
+         std::bind_front(&Heads::recorded_term, this),
+         recorded_term(listed_)},
         [this, judged](const WitnessSearch::Verdict& verdict) { judged(take(verdict)); });
   });
 }
