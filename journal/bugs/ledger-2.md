@@ -1,15 +1,13 @@
-# ledger-2: a flipped bit in the driver changed a loss or a fit
+# ledger-2: pieces on a first machine that could not read counted as copied
 
-**Found** by a model working as a tester, with ledger-3, which has the same cause.
+**Found** by a model that tested the core against its promises.
 
-**How it showed.** A bit flipped in a finished beat's misfit, and the loss was 64.73562 for 64.73367. One in a fitted site left `sigma_l` 2.1% off.
+**How it showed.** A lone machine's disk failed its reads, and two machines were added. Every warning went, and a fit showed as saved with its state on that disk alone.
 
-**Cause.** Nothing checked the driver's state or its optimiser's.
+**Cause.** Repair forgot a piece that its failing disk could not read, since "any other holder will offer it". There was none.
 
-**Fix.** `SealedPort` takes their fingerprint whenever the program waits, and compares before it goes on.
+**Fix.** A lack of a second copy stays until a survey has found that copy. The fit's step now also follows [its own pieces](ledger-1.md).
 
-**Test.** `Parities.FindAFlipInTheDriversState`, `ledger/flipped_loss_of_a_finished_beat` and `ledger/flipped_site_in_a_fits_history`.
+**Test.** `OneMachine.WhoseDiskCannotReadIsWarnedOfUntilItCan`, and the case `unreadable_first_disk_counts_as_copied`.
 
-**Cost.** The optimiser's state is encoded twice for each stage. That was not timed.
-
-**Left.** By reading, the routines' own variables are not covered, such as a beat's sums during its reverse pass. Nor is the copy of the state that waits in `SaveTracker` for the beat's records.
+**Cost.** After a disk has died, the warning may outlast the repair by 10 s.

@@ -1,9 +1,13 @@
-# ledger-6: in two zones, one cut link stops every request about jobs
+# ledger-6: one cut link held a drain
 
-**Open.** **Found** by a model working as a tester. The fix of [witness-1](witness-1.md) caused it, and stays, since it prevents a loss.
+**Found** by a model that tested the core against its promises. Another had seen the warning stay beside a cut link.
 
-**Cause,** by reading. The second zone's only keeper can't reach etcd's leader, so it can witness nothing. The cluster's lead moves to the node that reaches both, but etcd's does not.
+**How it showed.** A node that could not reach one of three others was never drained, though all three had its pieces. `status` said that they lacked copies.
 
-**Not tried.** Moving etcd's lead to the keeper that reaches most others.
+**Cause.** Repair believed only the confirmations that it got itself.
 
-**Test.** `ledger/cut_link_between_two_zones_stops_all_jobs`, which still fails.
+**Fix.** If a member is silent, one that did confirm is asked to get all the confirmations in its place. They are the same offers, so a surplus copy still goes only after three others were read. A third copy no longer waits for a member that has just been silent. Ending the drain at two copies would have been simpler, but would have left the warning.
+
+**Test.** `Copies.OneCutLinkHoldsNeitherADrainNorAWarning`, and the case `cut_link_holds_a_drain`.
+
+**Cost.** One more call for each such piece.

@@ -65,12 +65,11 @@ Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, 
   sweep::PackedTotals packed;
   co_await run_packed(std::move(ops), packed, first_tick);
   if (!later.front().empty()) {
-    const SharedList<double> all = std::exchange(packed.share_totals, {});
-    const std::ptrdiff_t each = std::ssize(all) / teams_;
-    ADHEX_CHECK(each > 0 && each * teams_ == std::ssize(all));
+    const Bytes all = std::exchange(packed.share_totals, {});
+    const std::size_t each = all.size() / teams_;
+    ADHEX_CHECK(each > 0 && each * teams_ == all.size());
     for (int team = 0; team < teams_; ++team) {
-      std::get<sweep::TakeTotals>(later[team].at(0))
-          .totals.assign(all.begin() + team * each, all.begin() + (team + 1) * each);
+      std::get<sweep::TakeTotals>(later[team].at(0)).totals = all.slice(team * each, each);
     }
     sweep::PackedTotals more;
     co_await run_packed(std::move(later), more, later_tick);

@@ -351,7 +351,7 @@ struct SortArrivals {
 /// they make the outputs that are summed. After a Pull they are the rest of its register, `pull`.
 struct TakeTotals {
   std::string pull;
-  Values totals;
+  Bytes totals;  ///< Doubles. There may be more than a list in a message can hold.
   ADHEX_FIELDS(pull, totals)
 };
 
@@ -443,14 +443,13 @@ struct TotalsOf {
   /// As `screenings`, for recorded repolarisation. The last teams may have none.
   std::vector<fit::Screening> repolarisation_screenings;
   std::map<std::string, Digest> digests;  ///< The parts of `digest`, by array.
-  /// The values of all blocks' `shares`, which the driver gets in their place.
-  SharedList<double> share_totals;
+  /// The doubles of all blocks' `shares`, which the driver gets in their place.
+  Bytes share_totals;
   ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares,
                repolarisation_screenings, digests, share_totals)
 
   std::size_t bytes_of_sums() const {
-    return sums.bytes() + coarse_sums.bytes() + shares.bytes() +
-           share_totals.size() * sizeof(double);
+    return sums.bytes() + coarse_sums.bytes() + shares.bytes() + share_totals.size();
   }
 
   void add_digest(const std::string& array, const Digest& part) {

@@ -91,16 +91,17 @@ bool Outputs::holds(const Observable& summed) const {
 }
 
 void Outputs::take(const TakeTotals& op) {
+  const Values totals = op.totals.to_vector<double>();
   if (!op.pull.empty()) {
     Values& pull = registers_.at(op.pull);
-    pull.insert(pull.end(), op.totals.begin(), op.totals.end());
+    pull.insert(pull.end(), totals.begin(), totals.end());
     return;
   }
-  auto next = op.totals.begin();
+  auto next = totals.begin();
   for (const Observable& output : observables_of(beat())) {
     if (!output.traits().is_summed) continue;
     const auto size = static_cast<std::ptrdiff_t>(readout_.value().sampler(output.kind()).size());
-    ADHEX_CHECK(op.totals.end() - next >= size);
+    ADHEX_CHECK(totals.end() - next >= size);
     put(output.output_name(passes_.beat()),
         holds(output) ? output.from_totals(problem_, Values(next, next + size)) : Values());
     next += size;

@@ -22,7 +22,7 @@ void StageTotals::add(sweep::PackedTotals part) {
 void StageTotals::round_shares() {
   if (std::exchange(is_rounded_, true)) return;
   enqueue({[](sweep::PackedTotals& sum) {
-    sum.share_totals = std::exchange(sum.shares, {}).values();
+    sum.share_totals = Bytes::adopt(std::exchange(sum.shares, {}).values());
   }});
 }
 

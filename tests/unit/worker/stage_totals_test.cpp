@@ -23,8 +23,19 @@ TEST(StageTotals, AreExactAndOnlySmallOnesAreAddedOnTheEventThread) {
     EXPECT_EQ(totals.is_settled(), count == 10);
     world.run_for(std::chrono::minutes(1));
     EXPECT_EQ(settled, count == 10 ? 0 : 1);
-    EXPECT_TRUE(totals.sum().share_totals == std::vector(count, 0.25));
+    EXPECT_TRUE(totals.sum().share_totals.to_vector<double>() == std::vector(count, 0.25));
   }
+}
+
+TEST(StageTotals, ReachTheDriverHoweverManySamplesThereAre) {
+  constexpr std::size_t count = (1 << 21) + 1;
+  sim::World world(1);
+  StageTotals totals(world.add("n0", 4), 1, [] {});
+  totals.add(shares_of(count, 0));
+  totals.round_shares();
+  world.run_for(std::chrono::minutes(1));
+  EXPECT_GE(decode<sweep::PackedTotals>(encode(totals.sum())).bytes_of_sums(),
+            count * sizeof(double));
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ with lab(mounts=True, program=old_program("829d7477") if UPGRADE else ADHEX) as 
     promised, status = [id for id in ids if c.status(id)["archive"]["has"]], c.status()
     print(status["leader"], status["warnings"], c.bring_back())
     lost = [id for id in promised if c.result(id, limit=20) != before[id]]
-seen = f"refused at first: {refused}; {promised} were shown as archived, with {status['archive']['jobs_behind']} behind"
+behind = status["archive"]["jobs_behind"]
+seen = f"refused at first: {refused}; {promised} were shown as archived, with {behind} behind"
 print(f"wardens-6 {'FAILS' if lost else 'holds'}: {seen}, and {lost} are lost")
 sys.exit(bool(lost))

@@ -1,4 +1,4 @@
-# leads-4: a restore dropped a job and did not list it
+# hunches-4: a restore dropped a job and did not list it
 
 **Found** by a model working as a tester.
 

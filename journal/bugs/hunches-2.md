@@ -1,4 +1,4 @@
-# leads-2: one error late in a long restore refused the job
+# hunches-2: one error late in a long restore refused the job
 
 **Found** by a model, from reading. The simulator then showed it.
 

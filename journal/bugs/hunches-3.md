@@ -1,4 +1,4 @@
-# leads-3: a hung archive was named after 50 s, and not 20
+# hunches-3: a hung archive was named after 50 s, and not 20
 
 **Found** by a model that checked a load against the promises. The fix of [outside-4](outside-4.md) caused it.
 
