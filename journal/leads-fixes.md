@@ -5,7 +5,7 @@ Models left these, working as testers and fixers. None has a case or is settled.
 ## Lost data or work
 
 - Once: a job that 0.4.0 removed just before the upgrade is listed as forgotten, is not freed, and comes back at `restore --archive`. It follows from the fix of [suspects-5](bugs/suspects-5.md).
-- Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job. It now lists that job: [leads-4](bugs/leads-4.md).
+- Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job. It now lists that job: [hunches-4](bugs/hunches-4.md).
 - A cluster of one machine needs no second view of its archive, so [vault-6](bugs/vault-6.md) stands there.
 - `LostResults` looks for no input but the mask.
 - A leader whose process has had no view yet asks for no witness. One in the smaller zone counts its own member as a witness.
@@ -55,4 +55,4 @@ They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as e
 
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 
-A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s: [leads-3](bugs/leads-3.md).
+A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s: [hunches-3](bugs/hunches-3.md).

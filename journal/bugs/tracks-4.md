@@ -14,4 +14,4 @@
 
 **Wrong guess.** A later report without the totals would prove their loss, with no timer. But short messages overtake long ones.
 
-**Left.** With over 2^21 electrodes times samples, a quarter of the limit, a job still stands idle at the end of its forward pass, even on one node (`tracks/long_vest_never_ends`). By reading, `decode` takes no longer list, and `share_totals` and `TakeTotals::totals` are such lists. They should travel as `Bytes`.
+**A second cause.** With over 2^21 electrodes times samples, a job still stood idle, even on one node (`tracks/long_vest_never_ends`). `decode` takes no longer list, so the totals now travel as bytes. Its test is `StageTotals.ReachTheDriverHoweverManySamplesThereAre`.
