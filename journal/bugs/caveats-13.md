@@ -6,8 +6,8 @@
 
 **Cause.** Only another spacing made a job take the fitted velocity in place of the conductivity.
 
-**Fix.** Another `quadrature` does too, and so does another step. The step is compared once it is settled, and not as the job gives it, or a job and its own `job.json` would differ.
+**Fix.** With another step or `quadrature`, the fitted conductivities are scaled as the job's own conversion is. The step is compared once it is settled, or a job and its own `job.json` would differ. A first fix took the fitted velocities, and caused [columns-3](columns-3.md).
 
-**Test.** `test_another_step_or_element_takes_the_fitted_velocities`.
+**Test.** `test_another_step_keeps_the_fitted_velocities`.
 
-**Cost.** Such predictions change by the step's error. They read one more array of the fit.
+**Cost.** Such predictions change by the step's error. The conversion runs twice.

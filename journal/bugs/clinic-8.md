@@ -6,10 +6,12 @@
 
 **Cause.** The conversion tried only the model's own initial state.
 
-**Fix.** It starts from each beat's typical state: of some hundred cells that are not excited, the one at the median distance from rest. The old rule then applies. If the speed is steady, the conversion is for that state; if not, velocities are refused and a fit writes none. A job that goes on from one in m/s keeps the rested conversion, since it must equal one long run. A fit never does.
+**Fix.** A front is also tried in each beat's typical state: of some hundred cells that are not excited, the one at the median distance from rest. If its speed differs by over 2.2%, a job in m/s raises the doubt `rested-velocity`, and a fit in S/m writes no velocity. A job whose `initial_from` names one in m/s gets a note instead, since it must equal one long run.
 
-**Test.** `test_a_velocity_is_that_of_the_beats_own_initial_state`.
+**Test.** `test_tired_cells_are_doubted_and_change_no_conductivity`.
 
-**Cost.** A job in m/s that starts in tissue which is still recovering is refused, and told its conductivities.
+**Cost.** A job in m/s that starts in tissue which is still recovering must accept that doubt.
 
-**Left.** A refractory patch that is under half of the unexcited tissue is not seen. Trying every cell would refuse any stimulus given as a smooth initial voltage.
+**Failed attempt.** Converting for the beat's own state hid restitution, and made a fit and its prediction differ: see [columns-4](columns-4.md).
+
+**Left.** A refractory patch that is under half of the unexcited tissue is not seen. Trying every cell would doubt any stimulus given as a smooth initial voltage.

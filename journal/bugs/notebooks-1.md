@@ -11,3 +11,5 @@
 **Test.** `test_nor_does_the_field_make_up_for_two_early_starts`.
 
 **Cost.** A fit's record has one more field.
+
+**Left.** As in 0.4.0, two rightly given sites with a guess twice too high are still 21% off after 50 iterations, and the verdict names that limit (columns-10). Each order suits one kind of error.

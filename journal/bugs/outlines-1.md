@@ -6,7 +6,7 @@
 
 **Cause.** A parameter's zeros were taken for the tissue's outside, though a conductance may be 0.
 
-**Fix.** Empty cells orient an array in two ways only. It lies within an image that must fill the tissue, or it shares an image's whole outline. A parameter whose sign allows 0, and `fit.regions`, are empty only where they are missing, as states are.
+**Fix.** Empty cells orient an array in two ways only. It lies within an image that must fill the tissue, or it traces the tissue's whole outline. A parameter whose sign allows 0, and `fit.regions`, are empty only where they are missing, as states are.
 
 **Test.** `test_a_parameters_zeros_mirror_nothing`.
 

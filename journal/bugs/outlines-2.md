@@ -6,7 +6,7 @@
 
 **Cause.** Tissue was expected to lie within a recording.
 
-**Fix.** Empty cells orient an array in two ways only. It lies within an image that must fill the tissue, or it shares an image's whole outline. Only weights are still expected within a recording.
+**Fix.** Empty cells orient an array in two ways only. It lies within an image that must fill the tissue, or it traces the tissue's whole outline. Only weights are still expected within a recording.
 
 **Test.** `test_nor_does_a_gap_in_a_recording`.
 

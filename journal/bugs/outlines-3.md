@@ -6,7 +6,7 @@
 
 **Cause.** An outline counted only beside a mask or a parameter.
 
-**Fix.** Empty cells orient an array in two ways only. It lies within an image that must fill the tissue, or it shares an image's whole outline. An outline of missing cells always counts. One of zeros counts beside a mask, a positive parameter or a recording, but not between two patches, which may mirror each other by design.
+**Fix.** An array's outline is compared with the placed mask. A first fix compared it with any image, and caused [columns-7](columns-7.md).
 
 **Test.** `test_a_map_may_share_its_outline_with_a_lead_field`.
 

@@ -25,11 +25,12 @@ def with_conductivities(job: Job, settling: Job, parameters: Sequence[str]) -> J
     held = [name for name in tables if CONDUCTIVITY_OF[name] not in parameters]
     accepted = job.keys.get("accept") or []
     accept = [accepted] if isinstance(accepted, str) else list(accepted)
-    # No evaluation could tell that one sigma_t gives two speeds.
+    # No evaluation could tell that one sigma_t gives two speeds, or that tired cells give another.
     accept += [
         name
         for name in _core.doubt_names()
-        if name not in {"all", *accept} and (name != "coarse-grid" or "velocity_t" not in held)
+        if name not in {"all", "rested-velocity", *accept}
+        and (name != "coarse-grid" or "velocity_t" not in held)
     ]
     at_its_step = settling.replace(time=job.keys["time"] | {"duration": None}, accept=accept)
     tuned = prepare(at_its_step)[0] if held else None

@@ -49,6 +49,7 @@ struct FieldSpec {
   std::shared_ptr<const SpeedCurve> tuning;
   /// Set if that curve holds only for typical cells, since the front feels both conductivities.
   std::shared_ptr<const PairedTuning> pair;
+  double factor = 1;  ///< On an array of fitted conductivities, which keeps their velocities.
 
   const double* number() const { return std::get_if<double>(&value); }
   const std::string* array() const { return std::get_if<std::string>(&value); }
@@ -231,9 +232,8 @@ struct FitSpec {
   bool keeps_ratio = false;  ///< Whether sigma_t follows that sigma_l in the first guess's ratio.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
-  /// Its velocities, for those of its conductivities that this job gives in m/s and does not fit.
-  std::map<std::string, FieldSpec> earlier_velocities;
-  double earlier_step = 0;  ///< At any other, those take their conductivities' place.
+  std::optional<double> earlier_step;  ///< That fit's.
+  model::Quadrature earlier_quadrature = model::Quadrature::gauss;
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.

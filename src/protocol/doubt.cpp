@@ -20,6 +20,7 @@ const std::vector<std::string>& doubt_names() {
       "no-capture",
       "orientation",
       "repeated-activation",
+      "rested-velocity",
       "sample-marks",
       "table-rows",
       "thin-tissue",

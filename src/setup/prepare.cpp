@@ -14,7 +14,6 @@
 #include "protocol/piece.hpp"
 #include "protocol/piece_calls.hpp"
 #include "setup/content_hashes.hpp"
-#include "setup/continuing/earlier_fields.hpp"
 #include "setup/cutters/beats.hpp"
 #include "setup/cutters/find_grid.hpp"
 #include "setup/cutters/fit_coarse.hpp"
@@ -142,7 +141,6 @@ class Preparation {
   void open_parameters() {
     if (file_.grid.mask) mask_.emplace(*file_.grid.mask, shelf_, job_.problem.grid);
     if (has_velocities(file_)) {
-      keep_velocities_at_step(job_.problem.dt, file_);
       tuning_ = tune_conductivities(file_, shelf_, job_.problem, threads_);
       if (!file_.time.steps) file_.time.dt = job_.problem.dt;
     }

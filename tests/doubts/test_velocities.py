@@ -376,15 +376,18 @@ def test_nor_can_it_serve_the_axes_and_the_diagonals_of_coarse_cubes() -> None:
     check(block(0.2))
 
 
-def test_a_velocity_is_that_of_the_beats_own_initial_state() -> None:
+def test_tired_cells_are_doubted_and_change_no_conductivity() -> None:
     tissue = {"velocity_l": 0.5, "velocity_t": 0.3}
     tired = {"initial": {"h": 0.7}}
-    times = activation(strip(tissue | {"tau_open": 1e6}, beat=tired, accept=["all"]))
-    assert 8 / (times[70, 0, 0] - times[38, 0, 0]) == pytest.approx(0.5, rel=0.01)
-    recovering = write(strip(tissue, beat=tired))
-    assert "do not start at rest" in adhex("check", recovering, code=2).stderr
+    assert "rested cells" in refusal(strip(tissue, beat=tired), "rested-velocity")
+    notes = check(strip(tissue, beat=tired, accept=["rested-velocity"]))["notes"]
+    assert set(check(strip(tissue))["notes"]) < set(notes)
     excited_end = save(1.0 * (np.indices((96, 4, 1))[0] < 60))
-    check(strip(tissue, beat={"initial": {"v": excited_end}}, accept=["all"]))
+    check(strip(tissue, beat={"initial": {"v": excited_end}}))
+    fit = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.1, 0.7]}, "iterations": 0}
+    job = strip_fit({"sigma_l": 0.25, "sigma_t": 0.2}, fit)
+    job["beat"][0] |= tired
+    assert "velocity_l" not in read_result(run(job, "--threads=1"))["outputs"]
 
 
 @pytest.mark.parametrize(("model", "first", "second"), [(TEN_TUSSCHER, 6, 10), ({}, 330, 70)])

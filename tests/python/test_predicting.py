@@ -360,20 +360,33 @@ def test_a_recording_keeps_its_clock_however_it_is_stored(
         assert local.run(scored).info["beats"][0]["offset"] == fit.info["beats"][0]["offset"]
 
 
-@pytest.mark.parametrize("change", [{"time": {"dt": 0.004}}, {"grid": {"quadrature": "nodal"}}])
-def test_another_step_or_element_takes_the_fitted_velocities(
-    local: adhex.Cluster, change: Any
-) -> None:
-    job = fit_job(local, [A], tissue=VELOCITIES)
+def test_another_step_keeps_the_fitted_velocities(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A], tissue=VELOCITIES, fit=SCALE | {"bounds": {"scale": [0.2, 1.3]}})
     fit = local.run(job)
-    continued = forward(job, fit, paced(B)).replace(**change)
-    result = local.run(continued)
-    given = continued.replace(
-        fit=None,
-        tissue={name: fit[name] for name in VELOCITIES},
-        time=result.info["keys"]["time"] | {"duration": None},
+    continued = forward(job, fit, paced(B)).replace(time={"dt": 0.004})
+    given = continued.replace(fit=None, tissue={name: fit[name] for name in VELOCITIES})
+    np.testing.assert_allclose(
+        *(local.run(one).activation() for one in (continued, given)), 0, 0.03
     )
-    np.testing.assert_array_equal(result.activation(), local.run(given).activation())
+
+
+def test_beats_that_share_a_further_recording_keep_their_own_clocks(local: adhex.Cluster) -> None:
+    job = fit_job(local, [A], [A], fit=SCALE | {"iterations": 0})
+    fit, beats = local.run(job), job.keys["beat"]
+    second = beats[1] | {"observed_apd": beats[0]["observed"]}
+    scored = local.run(forward(job, fit, second).replace(kind="gradient"))
+    assert scored.info["beats"][0]["offset"] == fit.info["beats"][1]["offset"]
+
+
+def test_the_same_numbers_in_another_unit_are_another_recording(
+    local: adhex.Cluster, tmp_path: Path
+) -> None:
+    job = fit_job(local, [A], fit=SCALE | {"iterations": 0})
+    beat = job.keys["beat"][0]
+    np.save(tmp_path / "map.npy", beat["observed"])
+    fit = local.run(job.replace(beat=[beat | {"observed": tmp_path / "map.npy"}]))
+    scored = forward(job, fit, beat | {"observed": f"{tmp_path}/map.npy:unit=us"})
+    assert local.run(scored.replace(kind="gradient")).info["beats"][0]["offset"] == 0
 
 
 def entering(speed: float, **keys: Any) -> dict[str, Any]:

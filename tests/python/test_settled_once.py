@@ -214,3 +214,10 @@ def test_a_map_may_share_its_outline_with_a_lead_field(
     signals = {"lead_fields": [flipped(MASK / (4 + X), tmp_path / "lead.nii")]}
     job = job.replace(kind="gradient", beat=[beat], signals=signals, time={"trace_interval": 0.4})
     assert local.run(job).loss < 1e-20
+
+
+def test_half_a_map_does_not_mirror_another(local: adhex.Cluster, tmp_path: Path) -> None:
+    times = local.run(small()).activation()
+    left, right = np.where(X < 20, times, np.nan), np.where(X < 20, np.nan, times)
+    beats = [PACED | {"observed": seen} for seen in (flipped(left, tmp_path / "left.nii"), right)]
+    assert local.run(small(kind="gradient", beat=beats, accept="all")).loss < 1e-20

@@ -27,8 +27,6 @@ bool lies_within(Support field, Support image) {
   return image == Support::recorded ? field == Support::weighted : image <= Support::may_be_zero;
 }
 
-bool is_empty_at_zero(Support support) { return support <= Support::recorded; }
-
 /// Which cells lie outside an array's outline.
 enum Outline : std::uint8_t { missing, missing_or_zero };
 constexpr std::array outlines{missing, missing_or_zero};
@@ -41,18 +39,15 @@ struct Comparison {
   std::uint64_t differing = 0;  ///< Not outside a mask.
   std::uint64_t filled = 0;
   Counts stray{};  ///< With a value where the image has none.
-  /// Outside just one of the two outlines: by the array's, and then by the image's.
-  std::array<std::array<Counts, 2>, 2> off_outline{};
+  /// Outside just one of an array's outline and the tissue's, by the kind of that outline.
+  std::array<Counts, 2> off_outline{};
 
   void add(const Comparison& part) {
     differing += part.differing;
     filled += part.filled;
     for (const int i : {0, 1}) {
       stray[i] += part.stray[i];
-      for (const Outline own : outlines) {
-        for (const Outline other : outlines)
-          off_outline[own][other][i] += part.off_outline[own][other][i];
-      }
+      for (const Outline kind : outlines) off_outline[kind][i] += part.off_outline[kind][i];
     }
   }
 
@@ -61,15 +56,8 @@ struct Comparison {
       const std::uint64_t other = against[1 - reading];
       return against[reading] * 100 <= other && other >= 10 && other * 50 >= filled;
     };
-    for (const Outline own : outlines) {
-      for (const Outline other : outlines) {
-        // Two patches, such as the regions of two stimuli, may mirror each other by design.
-        const bool is_tissues = own == missing || other == missing || is_empty_at_zero(field) ||
-                                is_empty_at_zero(image);
-        if (is_tissues && favours(off_outline[own][other])) return true;
-      }
-    }
-    return lies_within(field, image) && favours(stray);
+    return std::ranges::any_of(off_outline, favours) ||
+           (lies_within(field, image) && favours(stray));
   }
 };
 
@@ -94,7 +82,8 @@ CellContent content_at(const Image& image, const Point& position) {
 }
 
 Comparison compare(const Volume& cells, const Grid& grid, const std::array<Image, 2>& readings,
-                   Support of_readings, const Image& image, Support of_image) {
+                   Support of_readings, const Image& image, Support of_image,
+                   const std::optional<Image>& mask) {
   Comparison all;
   std::mutex mutex;
   cells.for_each_slab([&](const Box& slab) {
@@ -103,14 +92,18 @@ Comparison compare(const Volume& cells, const Grid& grid, const std::array<Image
       const Point position = grid.position(cell);
       const std::array read{content_at(readings[0], position), content_at(readings[1], position)};
       const CellContent voxel = content_at(image, position);
+      const CellContent of_mask = mask ? content_at(*mask, position) : CellContent();
       const bool matters = !voxel.is_empty(of_image) || of_image != Support::tissue;
       found.differing += matters && read[0].value != read[1].value;
       found.filled += read[0].value != Point{};
       for (const int i : {0, 1}) {
         found.stray[i] += voxel.is_empty(of_image) && !read[i].is_empty(of_readings);
-        for (const Outline own : outlines) {
-          for (const Outline other : outlines)
-            found.off_outline[own][other][i] += read[i].is_outside(own) != voxel.is_outside(other);
+        // A mask is compared with the image, and any other array with the mask.
+        const bool is_mask = of_readings == Support::tissue;
+        const bool is_tissue = !(is_mask ? read[i] : of_mask).is_empty(Support::tissue);
+        for (const Outline kind : outlines) {
+          if (is_mask || mask)
+            found.off_outline[kind][i] += (is_mask ? voxel : read[i]).is_outside(kind) == is_tissue;
         }
       }
     });
@@ -118,6 +111,13 @@ Comparison compare(const Volume& cells, const Grid& grid, const std::array<Image
     all.add(found);
   });
   return all;
+}
+
+std::optional<Image> image_of(const ArrayPtr& placed, const Grid& grid) {
+  if (!placed) return std::nullopt;
+  const auto volume = placed->affine ? Volume::of(placed, 1) : Volume::of(placed, grid.shape, 1);
+  if (!volume) return std::nullopt;
+  return Image(*volume, placed->affine.value_or(affine_of(grid)));
 }
 
 /// The field's array as the image's was put in order, or null if it has too few or many axes. Its
@@ -166,7 +166,7 @@ bool is_turned(const NamedField& field) {
 }
 
 ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<NamedField>& turned,
-                  const Reporter& reporter) {
+                  const ArrayPtr& mask, const Reporter& reporter) {
   const ArrayPtr& array = field.array;
   if (array->affine || array->electrodes || array->description.in_grid_order) return array;
   const auto as_cells = Volume::of(array, grid.shape, field.components);
@@ -181,7 +181,7 @@ ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<N
     if (as_cells) {
       found =
           compare(*as_cells, grid, {Image(*as_cells, affine_of(grid)), Image(*as_voxels, affine)},
-                  field.support, Image(own, affine), image.support);
+                  field.support, Image(own, affine), image.support, image_of(mask, grid));
       if (found.differing == 0) continue;
       if (found.speaks_for(0, field.support, image.support)) return array;
     }

@@ -29,7 +29,8 @@ bool is_turned(const NamedField& field);
 
 /// The field, placed as one of the `turned` if its shape or the cells that it fills show that it
 /// was made from that one. If two readings differ and nothing decides, it raises "orientation".
+/// `mask` has been placed already. It is null if there is none, or if it is the field.
 ArrayPtr oriented(const NamedField& field, const Grid& grid, const std::vector<NamedField>& turned,
-                  const Reporter& reporter);
+                  const ArrayPtr& mask, const Reporter& reporter);
 
 }  // namespace adhex::formats

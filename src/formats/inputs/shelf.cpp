@@ -149,7 +149,9 @@ ArrayPtr ArrayShelf::get(const FieldSpec& spec, const Grid& grid) {
   const Reporter reporter = reporter_for(spec);
   const auto place = [&] {
     if (use.kind == Use::mask) weigh_mask_values(array, reporter);
-    array = oriented(named(spec), grid, turned(), reporter);
+    const std::optional<FieldSpec>& mask = file_.grid.mask;
+    const ArrayPtr tissue = mask && mask->key != spec.key ? get(*mask, grid) : nullptr;
+    array = oriented(named(spec), grid, turned(), tissue, reporter);
     return use.kind == Use::fibres ? along_world_axes(array, reporter) : array;
   };
   return placed = blaming(describe(spec), [&] {

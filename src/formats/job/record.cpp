@@ -83,7 +83,15 @@ void add_recorded_values(const Array& array, RunningChecksum& sum) {
   };
   for_each_stored(array.view,
                   [&](double value) { add(array.convert ? array.convert(value) : value); });
-  for (const Axis& axis : array.description.axes) std::ranges::for_each(axis.coordinates, add);
+  Json words = {array.description.unit, array.headings, array.title};
+  for (const auto* axes : {&array.description.axes, &array.description.scalars}) {
+    for (const Axis& axis : *axes) {
+      std::ranges::for_each(axis.coordinates, add);
+      words.push_back({axis.name, axis.unit, axis.labels});
+    }
+  }
+  const std::string text = words.dump(-1, ' ', false, Json::error_handler_t::replace);
+  sum.add(text.data(), std::ssize(text));
   if (!array.affine) return;
   for (const auto& row : *array.affine) std::ranges::for_each(row, add);
 }

@@ -19,8 +19,8 @@ class Entry;
 Hash hash_in_memory(const ArrayView& view);
 /// As `inputs.hashes` has it.
 Hash hash_of(const Arrays& arrays, const std::string& name);
-/// As `inputs.recordings` has it: of the values and their places, whatever their file, type or
-/// order in memory.
+/// As `inputs.recordings` has it: of the values, their units and their places, whatever their file,
+/// type or order in memory.
 Hash hash_of_recording(const Arrays& arrays, const std::string& name);
 
 /// Each under its key within the beat. The first is the one that tells the beat best.

@@ -100,6 +100,11 @@ bool has_recording(const Signs& beat, const Names& marks) {
   });
 }
 
+bool have_one_main_recording(const Signs& one, const Signs& other) {
+  return !one.marks.empty() && !other.marks.empty() &&
+         has_recording({{one.marks.front()}}, other.marks.front());
+}
+
 /// Either may have gained or lost further ones.
 bool have_one_recording(const Signs& one, const Signs& other) {
   return !one.marks.empty() && !other.marks.empty() &&
@@ -198,14 +203,15 @@ std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
     }));
   }
   const auto have_all_equal = [](const Signs& one, const Signs& other) {
-    return have_one_recording(one, other) && have_equal_stimuli(one, other);
+    return have_one_main_recording(one, other) && have_equal_stimuli(one, other);
   };
   std::vector<bool> unclaimed(before.size(), true);
   std::vector<BeatMatch> matches(now.size());
   match_by(have_all_equal, old_signs, signs, unclaimed, matches);
-  match_by(have_one_recording, old_signs, signs, unclaimed, matches);
+  match_by(have_one_main_recording, old_signs, signs, unclaimed, matches);
   std::vector<bool> all(before.size(), true);  // Several beats may repeat one recording.
-  match_by(have_one_recording, old_signs, signs, all, matches);
+  match_by(have_one_main_recording, old_signs, signs, all, matches);
+  match_by(have_one_recording, old_signs, signs, unclaimed, matches);
   match_by(have_equal_stimuli, old_signs, signs, unclaimed, matches);
   match_by(have_equal_places, old_signs, signs, unclaimed, matches);
   for (std::size_t beat = 0; beat < now.size(); ++beat) {

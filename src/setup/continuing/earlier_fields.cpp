@@ -90,37 +90,18 @@ void note_other_model(const EarlierResult& earlier, JobFile& job) {
                   earlier.key(), model.get<std::string>(), job.model));
 }
 
-void take_velocities(JobFile& job) {
-  for (const auto& [name, velocity] : std::exchange(job.fit.earlier_velocities, {})) {
-    FieldSpec& field = job.parameters.at(name);
-    job.fit.replaced.erase(*field.array());
-    field = velocity;
-    field.is_velocity = true;
-  }
-}
-
-bool has_other_elements(const EarlierResult& earlier, const JobFile& job) {
-  const auto quadrature = [](const Json& keys) {
-    return keys.value(Json::json_pointer("/grid/quadrature"), Json("gauss"));
-  };
-  const Json& keys = earlier.at("/keys");
-  return keys.is_object() && quadrature(keys) != quadrature(Json::parse(job.keys));
-}
-
-/// A conductivity holds the error of its own grid and step, which only a fit of it can undo. So
-/// with others, a job that gives a velocity and does not fit it takes the earlier velocity.
+/// A conductivity holds its own grid's error, which only a fit of it can undo. So on another
+/// spacing, a job that gives a velocity and does not fit it takes the earlier velocity.
 void keep_velocities(const EarlierResult& earlier, JobFile& job) {
   for (const std::string& name : job.fit.unfitted) {
     if (!velocity_names.contains(name)) continue;
-    if (!job.fit.replaced.at(*job.parameters.at(name).array()).value().is_velocity) continue;
-    const std::string& velocity = velocity_names.at(name);
-    if (is_on_another_spacing(earlier, job) || earlier.find(velocity, job.arrays))
-      job.fit.earlier_velocities[name] = placed_field(earlier, velocity, job);
+    FieldSpec& field = job.parameters.at(name);
+    if (!job.fit.replaced.at(*field.array()).value().is_velocity) continue;
+    if (!is_on_another_spacing(earlier, job)) return;
+    job.fit.replaced.erase(*field.array());
+    field = placed_field(earlier, velocity_names.at(name), job);
+    field.is_velocity = true;
   }
-  if (const Json& step = earlier.at("/job/dt"); step.is_number()) job.fit.earlier_step = step;
-  if (!job.fit.earlier_velocities.empty() &&
-      (is_on_another_spacing(earlier, job) || has_other_elements(earlier, job)))
-    take_velocities(job);
   // Likewise a fit of "scale" keeps the ratio that its own velocities have on its own grid.
   const auto across = job.fit.continued.find("sigma_t");
   if (across == job.fit.continued.end() || !job.parameters.at("sigma_t").is_velocity) return;
@@ -131,10 +112,6 @@ void keep_velocities(const EarlierResult& earlier, JobFile& job) {
 }
 
 }  // namespace
-
-void keep_velocities_at_step(double dt, JobFile& job) {
-  if (job.fit.earlier_step > 0 && dt != job.fit.earlier_step) take_velocities(job);
-}
 
 void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) {
   Names names = fields_in(earlier, kept, job);
@@ -161,6 +138,10 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
     }
   }
   keep_velocities(earlier, job);
+  if (const Json& step = earlier.at("/job/dt"); step.is_number())
+    job.fit.earlier_step = step.get<double>();
+  if (earlier.at("/keys/grid/quadrature") == "nodal")
+    job.fit.earlier_quadrature = model::Quadrature::nodal;
   note_other_model(earlier, job);
   if (job.fit.unfitted.empty()) return;
   job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",

@@ -10,8 +10,4 @@ namespace adhex::setup {
 /// A fit's unknowns must have been read. `kept` has the names of the fields that stay the job's.
 void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job);
 
-/// Once the job's step is known. If that is not the fit's, fields in m/s take the fitted
-/// velocities.
-void keep_velocities_at_step(double dt, JobFile& job);
-
 }  // namespace adhex::setup

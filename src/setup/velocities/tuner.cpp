@@ -257,35 +257,40 @@ std::array<double, 2> Tuner::window() const {
           slowest > 0 ? std::min(end, paced.most + diagonals * crossing) : end};
 }
 
-/// A run that goes on from one in m/s is judged as one long run would be, by its rested cells.
-Tuner::Waits Tuner::waits_of_beats() const {
+double Tuner::widest_in_time() const {
+  return uniform_fibres_ ? widest_span_of_cells : widest_span_among_fibres;
+}
+
+std::string Tuner::unrest() const {
   const Membrane membrane(equation_of(problem_), tissue_);
   const auto [first, last] = window();
-  Waits waits;
+  std::set<Values> tried{membrane.initial_state()};
   for (const BeatSpec& beat : file_.beats) {
-    const EndStatesSpec& states = beat.states;
-    const bool rested =
-        states.initial.empty() || (states.follows_velocities && file_.kind != JobKind::fit);
-    const TypicalFronts::Wait wait{rested
-                                       ? membrane.initial_state()
-                                       : membrane.typical_unexcited(values_.states(states.initial)),
-                                   first, last};
-    if (std::ranges::count(waits, wait) == 0) waits.push_back(wait);
+    if (beat.states.initial.empty()) continue;
+    const Values start = membrane.typical_unexcited(values_.states(beat.states.initial));
+    if (!tried.insert(start).second) continue;
+    const Spread speeds = fronts_->relative_speeds(0, typical_, {tissue_}, {start, first, last});
+    const double furthest = middle_of(speeds) < middles_[0] ? speeds.least : speeds.most;
+    if (std::abs(furthest / middles_[0] - 1) <= widest_in_time()) continue;
+    return fmt::format(
+        "velocities are those of rested cells, and the initial state of {} gives a front {:.0f}% "
+        "of their speed",
+        beat.key, 100 * furthest / middles_[0]);
   }
-  return waits;
+  return {};
 }
 
 /// Each rival is tried at its two ends, and then all at their slow ends and at their fast ends.
-Spread Tuner::relative_speeds(int way, const Waits& waits, std::string& cause) const {
+Spread Tuner::relative_speeds(int way, const TypicalFronts::Wait& wait, std::string& cause) const {
   const auto speeds_in = [&](const std::vector<Values>& tissues) {
-    return fronts_->relative_speeds(way, typical_, tissues, waits);
+    return fronts_->relative_speeds(way, typical_, tissues, wait);
   };
   Spread speeds = speeds_in({tissue_});
   if (span_of(speeds) > widest_span_among_fibres || rivals_.empty()) {
     cause = fmt::format(
         "these cells do not start at rest, so a front's speed changes {} between {:.4g} and {:.4g} "
         "ms",
-        describe_span(speeds), waits.front().first, waits.front().last);
+        describe_span(speeds), wait.first, wait.last);
     return speeds;
   }
   std::vector<Values> corners(2, tissue_);
@@ -310,28 +315,25 @@ Spread Tuner::relative_speeds(int way, const Waits& waits, std::string& cause) c
 }
 
 /// The model's usual speed is taken wherever it is near enough. A velocity then stands for the same
-/// conductivity whatever the run's length, stimuli and initial states.
+/// conductivity whatever the run's length and stimuli.
 void Tuner::tune_to_middle() {
-  const double widest = uniform_fibres_ ? widest_span_of_cells : widest_span_among_fibres;
+  const double widest = widest_in_time();
   const Values initial = Membrane(equation_of(problem_), tissue_).initial_state();
-  const Waits waits = waits_of_beats();
-  BothWays<double> middles{1, 1};
+  const auto [first, last] = window();
   for (const int way : {0, 1}) {
     if (!given_[way].is_velocity && unknown_for(file_, conductivity_names[way]) == nullptr)
       continue;
     std::string cause;
-    const Spread speeds = relative_speeds(way, waits, cause);
+    const Spread speeds = relative_speeds(way, {initial, first, last}, cause);
     if (span_of(speeds) > widest) {
       unsteadiness_ = cause;
       return;
     }
-    const double usual = middle_of(relative_speeds(way, {{initial, 0, usual_wait}}, cause));
+    const double usual = middle_of(relative_speeds(way, {initial, 0, usual_wait}, cause));
     const bool is_near = std::max(speeds.most - usual, usual - speeds.least) <= usual * widest / 2;
-    middles[way] = is_near ? usual : middle_of(speeds);
-    for (const TypicalFronts::Wait& wait : waits)
-      follows_states_ |= !is_near && wait.start != initial;
+    middles_[way] = is_near ? usual : middle_of(speeds);
   }
-  for (const int way : {0, 1}) fronts_->scale(way, middles[way]);
+  for (const int way : {0, 1}) fronts_->scale(way, middles_[way]);
   settle();
 }
 

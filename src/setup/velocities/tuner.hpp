@@ -32,12 +32,11 @@ class Tuner {
   bool attains(int way) const { return fronts_->covers(way, typical_); }
   /// Whether a little more of the parameter at this place changes the speed at all.
   bool depends_on(std::size_t parameter) const;
-  /// Whether the conductivities are for the beats' initial states, and not for rested cells.
-  bool follows_states() const { return follows_states_; }
+  /// How a beat's initial state changes the speed by too much from that of rested cells, or empty.
+  std::string unrest() const;
 
  private:
   using Ends = std::vector<Conduction>;
-  using Waits = std::vector<TypicalFronts::Wait>;
 
   void sample_tissue();
   void sample_fibres();
@@ -46,8 +45,8 @@ class Tuner {
   std::vector<Conductivities> reach_of_scale(const std::vector<Conductivities>& guesses);
   std::vector<Conductivities> reach_of_fit(const std::vector<Conductivities>& guesses);
   std::array<double, 2> window() const;
-  Waits waits_of_beats() const;
-  Spread relative_speeds(int way, const Waits& waits, std::string& cause) const;
+  double widest_in_time() const;
+  Spread relative_speeds(int way, const TypicalFronts::Wait& wait, std::string& cause) const;
   void tune_to_middle();
 
   const JobFile& file_;
@@ -67,7 +66,7 @@ class Tuner {
   std::vector<Conductivities> reach_;  ///< The corners of all that the tissue may have.
   BothWays<std::array<double, 2>> bounds_{};
   std::string unsteadiness_;
-  bool follows_states_ = false;
+  BothWays<double> middles_{1, 1};  ///< The relative speeds that the tables are for.
 };
 
 }  // namespace adhex::setup

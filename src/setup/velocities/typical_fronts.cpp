@@ -139,19 +139,16 @@ double TypicalFronts::trial_conductivity(int way, const Conductivities& pair) co
 }
 
 Spread TypicalFronts::relative_speeds(int way, const Conductivities& pair,
-                                      const std::vector<Values>& tissues,
-                                      const std::vector<Wait>& waits) const {
+                                      const std::vector<Values>& tissues, const Wait& wait) const {
   const double ratio = std::min(ratio_for(way, pair), tables_[way].ratios.back());
   const double conductivity = trial_conductivity(way, pair);
   const double usual = front(course_of[way], ratio, tissue_).speed(conductivity);
   Tally speeds;
   for (const Values& tissue : tissues) {
     const PlaneFront one = front(course_of[way], ratio, tissue);
-    const Membrane membrane(equation_of(problem_), tissue);
-    std::vector<Values> states;
-    for (const auto& [start, first, last] : waits)
-      std::ranges::move(membrane.idle_states(start, first, last, problem_.dt),
-                        std::back_inserter(states));
+    const std::vector<Values> states =
+        Membrane(equation_of(problem_), tissue)
+            .idle_states(wait.start, wait.first, wait.last, problem_.dt);
     parallel_for(states.size(), threads_, [&](std::size_t i) {
       const FlushSubnormals flush;
       const double speed = usual > 0 ? one.speed(conductivity, states[i]) / usual : 1;

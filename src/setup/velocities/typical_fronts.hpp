@@ -44,11 +44,10 @@ class TypicalFronts {
     Values start;
     double first = 0;  ///< ms: the earliest that it may come.
     double last = 0;
-    bool operator==(const Wait&) const = default;
   };
   /// Over the speed in typical cells in their initial state: the speeds in each of `tissues`.
   Spread relative_speeds(int way, const Conductivities& pair, const std::vector<Values>& tissues,
-                         const std::vector<Wait>& waits) const;
+                         const Wait& wait) const;
   /// Whether `tissue` has the very speed of typical cells.
   bool has_typical_speed(int way, const Conductivities& pair, const Values& tissue) const;
   /// On the courses across the fibres, up to `last`. Empty if only one counts, or they are alike.

@@ -35,18 +35,14 @@ SpeedTables tables_of_fit(const JobFile& file, const Tuner& tuner) {
 std::string refusal_of_gradient(const JobFile& file, const model::Problem& problem,
                                 const Tuner& tuner) {
   if (file.kind != JobKind::gradient) return {};
-  const auto refusal = [](const std::string& name) {
+  const auto& infos = equation_of(problem).info().parameters;
+  for (std::size_t i = at_chi; i < infos.size(); ++i) {
+    if (std::ranges::count(file.differentiate, infos[i].name) == 0 || !tuner.depends_on(i))
+      continue;
     return fmt::format(
         "the gradient by {} holds the conductivities fixed, but velocities would tune them anew "
         "for each value of it",
-        name);
-  };
-  if (tuner.follows_states() && !file.differentiated_states.empty())
-    return refusal("the initial " + file.differentiated_states.front());
-  const auto& infos = equation_of(problem).info().parameters;
-  for (std::size_t i = at_chi; i < infos.size(); ++i) {
-    if (std::ranges::count(file.differentiate, infos[i].name) > 0 && tuner.depends_on(i))
-      return refusal(infos[i].name);
+        infos[i].name);
   }
   return {};
 }
@@ -77,6 +73,18 @@ std::optional<Doubt> doubt_of(const JobFile& file, const Tuner& tuner) {
                "Give sigma_t in S/m, or use a grid that is finer, or alike in both directions"};
 }
 
+/// Beats that go on from a run in m/s are as one long run, which raises no doubt either.
+void weigh_initial_states(const JobFile& file, const Tuner& tuner, Tuning& tuning) {
+  const std::string finding = tuner.unrest();
+  if (finding.empty()) return;
+  const auto goes_on = [](const BeatSpec& beat) {
+    return beat.states.initial.empty() || beat.states.follows_velocities;
+  };
+  if (std::ranges::all_of(file.beats, goes_on)) return tuning.notes.push_back(finding);
+  tuning.doubts.push_back(
+      {"rested-velocity", finding, "If that is not meant, give sigma_l and sigma_t in S/m"});
+}
+
 void tune_bounds(FitSpec& fit, const std::string& name, const std::array<double, 2>& tuned) {
   const auto unknown = std::ranges::find(fit.settings.unknowns, name, &fit::Unknown::name);
   auto& bounds = unknown == fit.settings.unknowns.end() ? fit.target_bounds[name] : unknown->bounds;
@@ -90,6 +98,28 @@ FieldSpec tuned(FieldSpec spec, int way, const Tuner& tuner) {
       std::make_shared<SpeedCurve>(tuner.tables()[way].at(ratio_for(way, tuner.typical())));
   if (spec.number() != nullptr) spec.value = tuner.typical()[way];
   return spec;
+}
+
+/// A fitted conductivity holds the error of its fit's step and elements. With others, one that the
+/// job gives in m/s changes as that velocity's own conductivity does.
+void keep_fitted_velocities(const JobFile& given, const Tuner& tuner, ArrayShelf& shelf,
+                            const model::Problem& problem, int threads, JobFile& file) {
+  model::Problem earlier = problem;
+  earlier.dt = given.fit.earlier_step.value_or(problem.dt);
+  earlier.quadrature = given.fit.earlier_quadrature;
+  if (!given.fit.earlier_step ||
+      (earlier.dt == problem.dt && earlier.quadrature == problem.quadrature))
+    return;
+  std::optional<Tuner> of_fit;
+  for (const int way : {0, 1}) {
+    const std::string& name = conductivity_names[way];
+    const FieldSpec& spec = given.parameters.at(name);
+    if (!holds_fitted(given, name) || spec.is_velocity || !first_guess(given, spec).is_velocity)
+      continue;
+    if (!of_fit) of_fit.emplace(given, shelf, earlier, threads);
+    if (of_fit->conducts())
+      file.parameters[name].factor = tuner.typical()[way] / of_fit->typical()[way];
+  }
 }
 
 }  // namespace
@@ -115,7 +145,7 @@ bool has_velocities(const JobFile& file) {
 
 void Tuning::judge(const Accepted& accepted) {
   if (!refusal.empty()) bad_input("{}", refusal);
-  if (doubt) notes.push_back(raise_doubt(accepted, *doubt));
+  for (const Doubt& doubt : doubts) notes.push_back(raise_doubt(accepted, doubt));
 }
 
 Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Problem& problem,
@@ -129,8 +159,7 @@ Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Proble
               problem.dt);
   }
   Tuning tuning{.tables = tables_of_fit(given, tuner),
-                .refusal = refusal_of(given, problem, tuner),
-                .doubt = doubt_of(given, tuner)};
+                .refusal = refusal_of(given, problem, tuner)};
   PairedTuning pair{.tables = tuner.tables()};
   for (const int way : {0, 1}) {
     const std::string& name = conductivity_names[way];
@@ -151,6 +180,9 @@ Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Proble
                       *spec.number(), name, tuner.typical()[way]));
     }
   }
+  keep_fitted_velocities(given, tuner, shelf, problem, threads, file);
+  if (const auto doubt = doubt_of(given, tuner)) tuning.doubts.push_back(*doubt);
+  weigh_initial_states(given, tuner, tuning);
   return tuning;
 }
 
@@ -162,7 +194,7 @@ SpeedTables tables_for_result(const JobFile& file, ArrayShelf& shelf, const mode
   };
   if (std::ranges::none_of(conductivity_names, is_fitted)) return {};
   const Tuner tuner(file, shelf, problem, threads);
-  if (!tuner.conducts() || !tuner.unsteadiness().empty()) return {};
+  if (!tuner.conducts() || !tuner.unsteadiness().empty() || !tuner.unrest().empty()) return {};
   return tables_of_fit(file, tuner);
 }
 

@@ -21,7 +21,7 @@ struct Tuning {
   SpeedTables tables;  ///< For each velocity that a fit's result gives.
   Notes notes;
   std::string refusal;  ///< Why its velocities can't hold, or empty.
-  std::optional<Doubt> doubt;
+  std::vector<Doubt> doubts;
 
   /// Throws the refusal, and raises the doubt. Neither counts at a step that is only tried.
   void judge(const Accepted& accepted);

@@ -1,0 +1,15 @@
+# columns-4: S1-S2 in m/s was refused, or ran in other tissue
+
+**Found** by a model working as a tester.
+
+**How it showed.** With `initial=first.final_state()`, an S2 at 600 ms got higher conductivities, and one at 400 ms was refused. A fit with `initial_from` and its prediction were 0.69 ms apart (columns-5). The first fix of [clinic-8](clinic-8.md) caused both.
+
+**Cause.** Velocities were converted for the beat's initial state, with exceptions by key and by kind of job.
+
+**Fix.** They are always converted for rested cells.
+
+**Test.** `test_tired_cells_are_doubted_and_change_no_conductivity`, and `columns/fit_of_a_premature_beat_is_not_repeated`.
+
+**Cost.** None.
+
+**Still open.** Through `initial`, such an S2 raises `rested-velocity`. Plain arrays do not say that a job in m/s made them.
