@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.hpp"
 #include "sim/sim_host.hpp"
 
 namespace adhex::worker {
