@@ -12,4 +12,6 @@
 
 **Cost.** A title such as `amplifier 250 Hz` needs a stated rate beside it, or the doubt accepted.
 
-**Left.** Attributes are read only under the names that the manual lists: `public/rate_under_another_name_is_ignored`.
+**Second fix.** Attributes were sought under six exact names, so `SampleRate` was passed over. Now each attribute's name is judged, whatever its case and separators: `test_a_rates_attribute_has_any_spelling`, and `public/rate_under_another_name_is_ignored`. The first fix also caused [columns-6](columns-6.md).
+
+**Left.** An attribute that gives an interval, such as `dt`, or a bare `rate`, is not read.

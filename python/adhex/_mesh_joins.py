@@ -21,6 +21,7 @@ from ._result import Array
 
 _DETOUR_MM = 4.0  # A shorter way round a gap is a rough wall.
 _CREASE = 3  # In thicknesses: how far apart along a surface the walls of a crease may meet.
+_SEAM_MM = 0.01  # Nodes of a surface that are nearer differ only by rounding.
 _SEARCHES = 10
 _LEAST_PART = 8  # A piece of fewer cells is a speck.
 _LEAST_SHARE_CUT_OFF = 0.01
@@ -124,7 +125,8 @@ def _along_surface(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways:
     vertices = np.zeros(grid.shape, int)
     vertices[tissue] = own[np.arange(len(own)), nearest]
     edges = np.sort([corners.ravel(), np.roll(corners, 1, axis=1).ravel()], axis=0)
-    edges = np.unique(edges, axis=1)
+    seams = spatial.KDTree(places).query_pairs(_SEAM_MM, output_type="ndarray")
+    edges = np.unique(np.hstack([edges, seams.T]), axis=1)
     lengths = np.linalg.norm(places[edges[0]] - places[edges[1]], axis=1)
     slack = np.zeros(len(places))
     np.maximum.at(slack, edges.ravel(), np.tile(lengths, 2))

@@ -18,7 +18,6 @@ from ._metadata import (
 )
 
 Column = tuple[str, list[float] | list[str]]
-_RATES = {"fs", "Fs", "sfreq", "sample_rate", "sampling_rate", "sampling_frequency"}
 
 
 def columns_of(value: Any) -> list[Column]:
@@ -90,7 +89,7 @@ def axes_of_table(columns: list[Column]) -> list[Axis]:
 
 
 def states_rate(frame: Any) -> bool:
-    return not _RATES.isdisjoint(attributes_of(frame))
+    return any(map(_core.names_sampling_rate, attributes_of(frame)))
 
 
 def _may_be_clock(index: Any) -> bool:
@@ -106,7 +105,8 @@ def _as_clock(axis: Axis) -> Axis:
 def _stated_unit(table: Any) -> str:
     attributes = attributes_of(table)
     units = {key: found[2] for key, found in attributes.items() if key.lower() in {"unit", "units"}}
-    if others := sorted({*attributes} - {*units, *_RATES, "NAME", "spacing_mm", "origin_mm"}):
+    rates = filter(_core.names_sampling_rate, attributes)
+    if others := sorted({*attributes} - {*units, *rates, "NAME", "spacing_mm", "origin_mm"}):
         raise BadInputError(f"a table's attributes can give only its unit, not {others}")
     return next(iter(units.values()), "")
 

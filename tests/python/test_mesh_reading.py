@@ -150,6 +150,14 @@ def test_a_thickness_does_not_join_the_leaves_of_a_fold(name, radius, step, code
     assert ("lower --thickness" in capsys.readouterr().err) == bool(code)
 
 
+def test_a_seam_that_rounding_opened_is_no_gap():
+    turn = np.linspace(0, 2 * np.pi, 41)
+    nodes = np.array([[8 * np.cos(a) - 7, 8 * np.sin(a), z] for a in turn for z in range(6)])
+    firsts = [6 * i + j for i in range(40) for j in range(5)]
+    triangles = np.add.outer(firsts, [[0, 6, 7], [0, 7, 1]]).reshape(-1, 3)
+    assert to_grid(write("m.vtp", grid_of(nodes, triangles)) + " --thickness 2") == 0
+
+
 def test_a_partitioned_mesh_is_one_and_a_cut_is_not(capsys):
     nodes, cubes = block(20, 8, 3)
     x, y, _ = nodes[cubes[:, 0]].T

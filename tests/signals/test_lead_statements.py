@@ -1,6 +1,7 @@
 """What a recording states is used, or is a doubt. No wording makes it pass unheeded."""
 
 import adhex
+import h5py
 import numpy as np
 import pandas as pd
 import pytest
@@ -71,12 +72,46 @@ def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
         "Paced at 2 Hz, BCL 500 ms, pulse width 2 ms",
         "Patient 12, 2024-05-12 9:05, heart rate 120, QT interval 400 ms, 10 s",
         "25 mm/s, 10 mm/mV, lead V 1, noise 5 uV, CS 1 CS 2",
+        "16 bits per sample, 2 bytes/sample",
+        "S1-S2 interval: 300 ms\npulse 2 ms, interval 600 ms",
+        "Ventricular Rate: 150 BPM\nAtrial rate 300/min",
+        "Stimulus amplitude in V",
+        "Resolution units: uV\nUnits: mV",
     ],
 )
 def test_other_figures_are_no_doubt(run, ecg, titled, title):
     result = run(titled(title, ecg))
     assert result.loss == 0
     assert "accepted" not in str(result.info["notes"])
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "fs = 1000 Hz\nOriginal sample rate: 2000 Hz",
+        "Original sample rate: 1000 Hz\nfs = 500 Hz",
+        "camera frame rate: 50 fps",
+        "Interval: 600 ms",
+    ],
+)
+def test_a_rate_that_may_be_anothers_can_be_accepted(ecg, titled, title):
+    assert doubts(titled(title, ecg), "clock")
+
+
+@pytest.mark.parametrize("name", ["Fs", "SampleRate", "SamplingFrequency", "sampling_rate_hz"])
+def test_a_rates_attribute_has_any_spelling(ecg, name, tmp_path):
+    def recordings(rate):
+        frame = ecg.copy()
+        frame.attrs[name] = rate
+        with h5py.File(tmp_path / f"{rate}.h5", "w") as file:
+            file.create_dataset("ecg", data=ecg.T).attrs[name] = rate
+        array = xr.DataArray(ecg, dims=["sample", "lead"], attrs={name: rate})
+        return frame, array, f"{tmp_path}/{rate}.h5:ecg"
+
+    for sound, slow in zip(recordings(1000), recordings(500), strict=True):
+        sheet(observed_signals=sound).check()
+        with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
+            sheet(observed_signals=slow).check()
 
 
 def test_an_attribute_may_give_the_rate_as_text(ecg):
@@ -103,12 +138,13 @@ def test_a_chest_lead_under_a_title_is_no_unit(run, ecg, titled):
 
 
 def test_a_unit_that_is_not_understood_is_a_doubt(ecg, titled):
-    for title in "Alle Werte in \u00b5V", "Surface leads [V] of a rabbit":
+    for title in "Alle Werte in \u00b5V", "Surface leads [V] of a rabbit", "NV", "UV":
         assert doubts(titled(title, ecg), "units")
         assert not doubts(titled(title + "\nunits: mV", ecg), "units")
     for title in "Resolution: 4.88 uV", "Raw ECG to MV (gain) = 0.003", "Range: 5mv":
         assert doubts(titled(title, (1000 * ecg).round()), "units")
         assert not doubts(titled(title, ecg), "units")
+    assert doubts(titled("Units: mV\nTrigger signal in V", ecg), "units")
     assert doubts(sheet(observed_signals=ecg.add_suffix(" (10 uV)")), "units")
     with pytest.raises(adhex.BadInputError, match="the units mV and uV"):
         titled("UnitName=" + "\tmV\tuV" * 6, ecg).check()
@@ -142,6 +178,9 @@ POINTS = pd.DataFrame({"x": [1, 2, 3, 4.5], "y": 2.5, "z": 0, "lat": [2.1, 3.2, 
         ("review", ("ok", "faulty"), True),
         ("result", ("pass", "fail"), True),
         *((word, (0, 1), False) for word in ["scar", "is_scar", "border zone", "Region"]),
+        ("polarity", (1, -1), False),
+        ("depth", (0, 1), False),
+        ("comment", ("", "-"), False),
         ("faulty", (0, 0), False),
         ("force", (1, 12.5), False),
         ("mode", ("uni", "bi"), False),
@@ -208,14 +247,29 @@ def test_receivers_that_were_sorted_without_their_traces_are_a_doubt():
 
 
 @pytest.mark.parametrize("form", ["{} (uV)", "{}_uV"])
-def test_a_lead_that_was_picked_keeps_its_unit(run, ecg, form, tmp_path):
+def test_a_picked_leads_unit_is_a_doubt_until_it_is_stated(run, ecg, form):
+    def job(lead):
+        return sheet(signals={"leads": ["V1"]}, observed_signals=lead)
+
     table = (1000 * ecg).rename(columns=form.format)
     array = xr.DataArray(table, dims=["sample", "channel"])
-    plain = run(sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"])).loss
+    plain = pytest.approx(run(job(ecg["V1"])).loss, abs=1e-30)
     for picked in table[form.format("V1")], array.sel(channel=form.format("V1")):
-        result = run(sheet(signals={"leads": ["V1"]}, observed_signals=picked))
-        result.save(folder := tmp_path / type(picked).__name__)
-        assert result.loss == run(folder / "job.json").loss == pytest.approx(plain)
+        assert doubts(job(picked), "units")
+        assert run(job(picked / 1000)).loss == plain
+        picked.attrs["units"] = "uV"
+        assert not doubts(job(picked), "units")
+        assert run(job(picked)).loss == plain
+
+
+@pytest.mark.parametrize("label", ["rat_NV_03", "after UV", "ventricle (V)", "premature (S2)"])
+def test_a_selections_label_is_no_unit(run, ecg, label):
+    leads = xr.DataArray(ecg, dims=["sample", "lead"]).assign_coords(trial=label)
+    times = xr.DataArray(np.linspace(1, 14, 480).reshape(24, 20), {"trial": label}, ["x", "y"])
+    assert run(sheet(observed_signals=leads)).loss == 0
+    assert not doubts(sheet(observed_signals=leads), "units")
+    assert not doubts(sheet(observed=times), "units")
+    assert doubts(sheet(observed=times.assign_coords(trial="lat (s)")), "units")
 
 
 def test_durations_at_another_level_need_their_threshold():

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <iterator>
 #include <numeric>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -352,9 +353,9 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 }  // namespace
 
 bool names_sampling_rate(const std::string& attribute) {
-  static const std::set<std::string> names{"fs", "sfreq", "sample_rate", "sampling_rate",
-                                           "sampling_frequency"};
-  return names.contains(lowercase(attribute));
+  static const std::regex name(
+      R"((fs|sfreq|srate|sampl(e|ing)[ _-]?(rate|freq(uency)?))([ _]?[(\[]?hz[)\]]?)?)");
+  return std::regex_match(lowercase(attribute), name);
 }
 
 std::string text_in(const Attributes& attributes, const char* name) {

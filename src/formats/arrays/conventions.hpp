@@ -12,31 +12,14 @@
 
 namespace adhex::formats {
 
-/// Those that have a meaning here. The last is the scale of values that were unpacked before.
-inline constexpr std::array attribute_names{"scale_factor",
-                                            "add_offset",
-                                            "_Unsigned",
-                                            "_FillValue",
-                                            "missing_value",
-                                            "valid_range",
-                                            "valid_min",
-                                            "valid_max",
-                                            "units",
-                                            "unit",
-                                            "Units",
-                                            "Unit",
-                                            "UNITS",
-                                            "spacing_mm",
-                                            "origin_mm",
-                                            "NAME",
-                                            "fs",
-                                            "Fs",
-                                            "sfreq",
-                                            "sample_rate",
-                                            "sampling_rate",
-                                            "sampling_frequency",
-                                            "stored_step"};
+/// Those that have a meaning here, beside sampling rates. The last is the scale of values that were
+/// unpacked before.
+inline constexpr std::array attribute_names{
+    "scale_factor", "add_offset", "_Unsigned", "_FillValue", "missing_value", "valid_range",
+    "valid_min",    "valid_max",  "units",     "unit",       "Units",         "Unit",
+    "UNITS",        "spacing_mm", "origin_mm", "NAME",       "stored_step"};
 
+/// As "fs", "SampleRate" and "sampling_freq_hz" do.
 bool names_sampling_rate(const std::string& attribute);
 
 struct Attribute {

@@ -168,19 +168,18 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
 /// missing here costs a doubt, and no answer.
 bool describes_points(const std::string& word) {
   static const Vocabulary words{
-      "scar",     "scarred",     "fibrosis",    "fibrotic",  "infarct",    "lesion",
-      "ablated",  "ablation",    "border",      "zone",      "core",       "dense",
-      "endo",     "endocardial", "endocardium", "epi",       "epicardial", "epicardium",
-      "septum",   "septal",      "apex",        "apical",    "base",       "basal",
-      "left",     "right",       "lv",          "rv",        "la",         "ra",
-      "wall",     "chamber",     "region",      "segment",   "layer",      "side",
-      "paced",    "pacing",      "stim",        "stimulus",  "site",       "fractionated",
-      "unipolar", "bipolar",     "voltage",     "catheter",  "spline",     "ring",
-      "pole",     "pin",         "channel",     "electrode", "receiver",   "group",
-      "type",     "kind",        "beat",        "map",       "row",        "col",
-      "column",   "i",           "j",           "k",         "id",         "index",
-      "number",   "unnamed",     "normal",      "normals",   "nx",         "ny",
-      "nz",       "fibre",       "fiber",       "x",         "y",          "z"};
+      "scar",        "scarred", "fibrosis",   "fibrotic",   "infarct",  "lesion",  "ablated",
+      "ablation",    "border",  "zone",       "core",       "dense",    "endo",    "endocardial",
+      "endocardium", "epi",     "epicardial", "epicardium", "septum",   "septal",  "apex",
+      "apical",      "base",    "basal",      "left",       "right",    "lv",      "rv",
+      "la",          "ra",      "wall",       "chamber",    "region",   "segment", "layer",
+      "side",        "paced",   "pacing",     "stim",       "stimulus", "site",    "fractionated",
+      "unipolar",    "bipolar", "voltage",    "catheter",   "spline",   "ring",    "pole",
+      "pin",         "channel", "electrode",  "receiver",   "group",    "type",    "kind",
+      "beat",        "map",     "row",        "col",        "column",   "i",       "j",
+      "k",           "id",      "index",      "number",     "unnamed",  "normal",  "normals",
+      "nx",          "ny",      "nz",         "fibre",      "fiber",    "x",       "y",
+      "z",           "depth",   "polarity",   "cluster",    "session",  "trial"};
   return words.contains(word);
 }
 
@@ -261,8 +260,9 @@ bool may_be_unknown_flags(const std::string& heading, const FlagCells& cells,
     return yes_or_no(cell) || is_unfilled(cell) || cell == "x" || words_of_name(cell).empty() ||
            cell_value(cell) == -1.0 || cell_value(cell) == 255.0;
   };
+  const auto is_blank = [](const std::string& cell) { return is_unfilled(cell) || cell == "-"; };
   if (cells.all().size() <= 4 && std::ranges::all_of(cells.all(), is_mark))
-    return !std::ranges::all_of(cells.all(), is_unfilled);
+    return !std::ranges::all_of(cells.all(), is_blank);
   // As in "ok" and "faulty", or "pass" and "fail".
   const auto judges = [](const std::string& cell) {
     return words_of_name(cell).size() == 1 && may_head_flags(cell);

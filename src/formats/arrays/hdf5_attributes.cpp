@@ -65,11 +65,25 @@ std::string joined_texts(const Hdf5Id& object, const char* name) {
   return fmt::to_string(fmt::join(texts(object, name), " "));
 }
 
+Words names_of_attributes(const Hdf5Id& object) {
+  Words names;
+  const H5A_operator2_t collect = [](hid_t, const char* name, const H5A_info_t*, void* all) {
+    static_cast<Words*>(all)->emplace_back(name);
+    return herr_t{0};
+  };
+  H5Aiterate2(*object, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
+  return names;
+}
+
 Attributes attributes_of(const Hdf5Id& object) {
   Attributes found;
   std::vector<const char*> names(attribute_names.begin(), attribute_names.end());
   names.insert(names.end(),
                {"axis", "axes", "ancillary_variables", "flag_values", "flag_meanings"});
+  const Words present = names_of_attributes(object);
+  for (const std::string& name : present) {
+    if (names_sampling_rate(name)) names.push_back(name.c_str());
+  }
   for (const char* name : names) {
     const Hdf5Id attribute(H5Aopen(*object, name, H5P_DEFAULT));
     const hssize_t count = entries_in(attribute);
@@ -277,14 +291,7 @@ void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metada
 void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
   // netCDF is mostly written by xarray, which keeps attributes as they are when it reorders values.
   const std::string prefix = metadata.netcdf ? "attribute " : "";
-  Words names;
-  const H5A_operator2_t collect = [](hid_t, const char* name, const H5A_info_t*, void* all) {
-    static_cast<Words*>(all)->emplace_back(name);
-    return herr_t{0};
-  };
-  if (shape.size() == 2)
-    H5Aiterate2(*dataset, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
-  for (const std::string& name : names) {
+  for (const std::string& name : shape.size() == 2 ? names_of_attributes(dataset) : Words()) {
     if (name.starts_with('_') || name == "DIMENSION_LABELS" || name == "coordinates") continue;
     if (name == "axes" || name == "ancillary_variables") continue;
     Words labels = texts(dataset, name.c_str());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -52,14 +53,10 @@ std::vector<Sampling> stated_samplings(const Array& array) {
   return found;
 }
 
-/// A trace that was picked from several keeps its name as a scalar.
 std::vector<NameList> all_names(const Array& array) {
   std::vector<NameList> lists;
   for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis)
     std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
-  for (const Axis& scalar : array.description.scalars) {
-    if (!scalar.labels.empty()) lists.push_back({scalar.name, scalar.labels});
-  }
   return lists;
 }
 
@@ -173,25 +170,27 @@ void weigh_sampling(const Array& array, double interval, const Reporter& reporte
            !(axis.unit.empty() && counts_from(times.front(), times));
   };
   if (std::ranges::any_of(array.description.axes, is_clock)) return;
-  const std::vector<Sampling> all = stated_samplings(array);
-  const bool is_settled = std::ranges::any_of(all, &Sampling::sure);
-  for (const Sampling& stated : all) {
-    const auto agrees = [&](double apart) { return is_the_interval(apart, interval); };
-    if (stated.sure != is_settled || std::ranges::any_of(stated.intervals, agrees)) continue;
-    const double apart = stated.intervals.front();
-    if (stated.sure) {
-      bad_input(
-          "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart, and not {:.6g} ms; "
-          R"(give that as time.trace_interval, or remove "{}" if it no longer holds)",
-          1000 / apart, apart, interval, excerpt(stated.text, 80));
-    }
-    return reporter.doubt(
-        {"clock",
-         fmt::format(R"(its title has "{}", so its values may be {:.6g} ms apart, and not {:.6g})",
-                     excerpt(stated.text, 80), apart, interval),
-         fmt::format(R"(Give that as time.trace_interval, or add the title "# fs = {:.6g} Hz")",
-                     1000 / interval)});
+  std::vector<Sampling> all = stated_samplings(array);
+  if (std::ranges::any_of(all, &Sampling::sure)) std::erase_if(all, std::not_fn(&Sampling::sure));
+  const auto agreeing = std::erase_if(all, [&](const Sampling& stated) {
+    return std::ranges::any_of(stated.intervals,
+                               [&](double apart) { return is_the_interval(apart, interval); });
+  });
+  if (all.empty()) return;
+  const Sampling& other = all.front();
+  const double apart = other.intervals.front();
+  if (other.sure && agreeing == 0) {
+    bad_input(
+        "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart, and not {:.6g} ms; "
+        R"(give that as time.trace_interval, or remove "{}" if it no longer holds)",
+        1000 / apart, apart, interval, excerpt(other.text, 80));
   }
+  reporter.doubt(
+      {"clock",
+       fmt::format(R"(its title has "{}", so its values may be {:.6g} ms apart, and not {:.6g})",
+                   excerpt(other.text, 80), apart, interval),
+       fmt::format(R"(Give that as time.trace_interval, or state one rate, as "# fs = {:.6g} Hz")",
+                   1000 / interval)});
 }
 
 void weigh_sample_numbers(const Array& rows, const TimeSpec& time, const Reporter& reporter) {

@@ -57,24 +57,34 @@ std::optional<double> interval_of(double value, std::string unit) {
 
 /// `label` is the text before the number, and `unit` what follows it, as in "ms" "/sample".
 std::optional<Sampling> as_sampling(const std::string& label, double value, const std::string& unit,
-                                    const std::string& per) {
+                                    const std::string& per, bool opens_line) {
+  if (unit == "bpm" || per.ends_with("min")) return std::nullopt;
   constexpr double longest_interval = 10;  // ms. No heart is sampled more rarely.
+  static const std::string ending = R"(\W*((in )?(k?hz|[mu]?s(ec)?)\W*)?$)";
   static const std::regex of_sampling(
-      R"((\b(fs|sfreq|srate|sampled (at|every)|(sampl(e|ing)|frame) ?(rate|freq\w*|interval|period)))"
-      R"(|^\W*interval)\W*((in )?(k?hz|[mu]?s(ec)?)\W*)?$)");
+      R"(\b(fs|sfreq|srate|sampled (at|every)|sampl(e|ing) ?(rate|freq\w*|interval|period)))" +
+      ending);
+  // These may also be a camera's or a pacer's.
+  static const std::regex of_frames(R"(\W*\bframe ?(rate|freq\w*|interval|period))" + ending);
+  static const std::regex of_interval(R"(\W*interval)" + ending);
   static const std::regex of_any_rate(
       R"((rate|freq\w*|interval|period|step|\bdt|sampling|sample ?base)\W*$)");
   static const std::regex of_something_else(
       R"(((filter|pass|cut.?off|band(width)?|notch|\b(low|high|[lh]pf?)|filtered at|pulse|width|)"
       R"(stim\w*|duration|delay|offset|heart|pacing)s?(\W+(at|of|rate|freq\w*|k?hz|ms))*\W*)"
       R"(|^ ?(-|to) ?)$)");
-  Sampling found{.sure = std::regex_search(label, of_sampling) || per.ends_with("sample")};
+  const bool is_key =
+      opens_line && (std::regex_match(label, of_interval) || std::regex_match(label, of_frames));
+  const bool is_likely = is_key || std::regex_search(label, of_frames);
+  Sampling found{.sure = std::regex_search(label, of_sampling) ||
+                         (per.ends_with("sample") && interval_of(value, unit))};
   const Words words = words_of_name(label);
   for (const std::string& given : {unit + per, unit, words.empty() ? "" : words.back()}) {
     const auto interval = interval_of(value, given);
     if (interval && found.intervals.empty()) found.intervals = {*interval};
   }
-  if (found.intervals.empty() && (found.sure || std::regex_search(label, of_any_rate))) {
+  if (found.intervals.empty() &&
+      (found.sure || is_likely || std::regex_search(label, of_any_rate))) {
     static const std::regex of_time(R"((interval|period|step|dt|every)\W*$)");
     found.intervals = std::regex_search(label, of_time) ? std::vector{value, 1000 * value}
                                                         : std::vector{1000 / value, 1 / value};
@@ -82,7 +92,8 @@ std::optional<Sampling> as_sampling(const std::string& label, double value, cons
   if (found.intervals.empty() || !(value > 0)) return std::nullopt;
   const bool may_be =
       found.intervals.front() <= longest_interval && !std::regex_search(label, of_something_else);
-  return found.sure || may_be ? std::optional(found) : std::nullopt;
+  found.sure = found.sure || (is_key && may_be);
+  return found.sure || is_likely || may_be ? std::optional(found) : std::nullopt;
 }
 
 const std::regex& voltage_units() {
@@ -112,9 +123,10 @@ std::vector<Sampling> samplings_in_title(const Array& array) {
       const std::string label =
           match.position() == 0 ? above : line.substr(from, match.position() - from);
       const double value = parse_number(replaced(match[1], ",", ".")).value_or(NAN);
+      const bool opens_line = from == 0;
       // A word that is no unit belongs to the next label.
       from = match.position(2) + (interval_of(1, match[2]) ? match.length(2) : 0);
-      if (auto sampling = as_sampling(label, value, match[2], match[3])) {
+      if (auto sampling = as_sampling(label, value, match[2], match[3], opens_line)) {
         sampling->text = label.substr(label.size() - std::min<std::size_t>(label.size(), 30));
         sampling->text = trimmed(sampling->text + match.str());
         found.push_back(*std::move(sampling));
@@ -128,10 +140,13 @@ std::vector<Sampling> samplings_in_title(const Array& array) {
 std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) {
   static const std::regex states_it(
       R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
+  static const std::regex of_something_else(R"((stim\w*|resolution) ?(units?|\w+ in)\W*$)");
+  // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
-      R"(^\W*((value|amplitude|signal|voltage|potential|data|ecg)s?\W+)?[a-z]{2,}\W*$)");
+      R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");
   static const std::regex scales_counts(R"(gain|resolution|(/|per) ?(lsb|bit|count|digit))");
   std::string stated;
+  std::string contrary;   // A later line that states another.
   std::string mentioned;  // The line with a unit that would change the values.
   std::string scale;      // The line with one that may be that of a converter's counts.
   for (const std::string& line : lines_above(array, SIZE_MAX)) {
@@ -140,13 +155,16 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       const std::string unit = with_capital(match[2]);
       const std::string label = match.prefix();
       const double factor = in_unit(1, unit, "mV");
-      is_stated =
-          !match[1].matched &&
-          ((is_stated && words_of_name(label).empty()) || std::regex_search(label, states_it) ||
-           (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
-      if (is_stated && !stated.empty() && in_unit(1, stated, "mV") != factor)
-        bad_input("its title gives the units {} and {}; give all traces one", stated, unit);
-      if (is_stated) stated = unit;
+      const bool goes_on = is_stated && words_of_name(label).empty();  // As a row of units does.
+      is_stated = !match[1].matched && !std::regex_search(label, of_something_else) &&
+                  (goes_on || std::regex_search(label, states_it) ||
+                   (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
+      if (is_stated && stated.empty()) stated = unit;
+      if (is_stated && in_unit(1, stated, "mV") != factor) {
+        if (goes_on)
+          bad_input("its title gives the units {} and {}; give all traces one", stated, unit);
+        contrary = line;
+      }
       const bool is_unit = unit != "V" || label.ends_with('(') || label.ends_with('[');
       if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
       if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
@@ -154,11 +172,11 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
     }
   }
   const auto is_fraction = [](double value) { return value > std::floor(value); };
-  if (stated.empty() && !mentioned.empty()) {
+  if (const std::string& other = stated.empty() ? mentioned : contrary; !other.empty()) {
     reporter.doubt({"units",
-                    fmt::format(R"(its values are taken as mV, but "{}" may give another unit)",
-                                excerpt(mentioned, 80)),
-                    R"(State the unit in a title such as "# units: uV")"});
+                    fmt::format(R"(its values are taken as {}, but "{}" may give another unit)",
+                                stated.empty() ? "mV" : stated, excerpt(other, 80)),
+                    R"(State one unit, in a title such as "# units: uV")"});
   } else if (!scale.empty() && (stated.empty() || std::regex_search(scale, scales_counts)) &&
              std::ranges::none_of(all_values(array), is_fraction)) {
     reporter.doubt(

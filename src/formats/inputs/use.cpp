@@ -72,11 +72,18 @@ Array as_parameter(Array array, const Use& use) {
   return in_unit(std::move(array), use.unit);
 }
 
+/// Empty if it has none, or none that is known.
+std::string unit_wanted(const Use& use, const JobFile& file) {
+  if (use.kind == Use::recording && model::find_equation(file.model)->info().is_in_millivolts())
+    return "mV";
+  if (use.kind == Use::trace_factors) return {};
+  return use.kind == Use::times ? "ms" : use.unit;
+}
+
 Array as_recording(Array array, const Use& use, const JobFile& file, const Reporter& reporter) {
   array = without_sample_marks(std::move(array), reporter);
   const std::string& unit = array.description.unit;
-  const bool millivolts =
-      use.unit == "mV" || model::find_equation(file.model)->info().is_in_millivolts();
+  const bool millivolts = unit_wanted(use, file) == "mV";
   if (millivolts) array.description.unit = voltage_unit_of(array, reporter);
   if (millivolts && unit.empty()) refuse_unsure_volts(array);
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
@@ -141,11 +148,24 @@ void weigh_square(const Array& array, const Reporter& reporter) {
                   "Head its columns with the receivers' names, or name its axis \"time\""});
 }
 
-/// A column that was picked from a table, as "A (uV)", keeps its heading as a scalar.
-void take_unit_of_name(Description& description) {
-  for (const Axis& scalar : description.scalars) {
-    if (description.unit.empty() && !scalar.labels.empty())
-      description.unit = unit_in_brackets(scalar.labels.front());
+/// What was picked from a table or an xarray keeps its label, such as "A (uV)", and keeps it
+/// through arithmetic too. So a unit there is never used, and is a doubt if it would change the
+/// values.
+void weigh_labels(const Array& array, const std::string& wanted, const Reporter& reporter) {
+  if (wanted.empty() || !array.description.unit.empty()) return;
+  const bool is_column = array.view.shape.size() == 1;
+  for (const Axis& scalar : array.description.scalars) {
+    if (scalar.labels.empty()) continue;
+    const std::string& label = scalar.labels.front();
+    std::string unit = unit_in_brackets(label);
+    if (is_column && unit.empty()) unit = label.ends_with("_V") ? "V" : voltage_unit_in(label);
+    if (unit.empty() || (unit == "V" && !is_column)) continue;  // As in "ventricle (V)".
+    const auto change = find_unit_change(unit, wanted);
+    if (!change || change->times == change->over) continue;
+    reporter.doubt({"units",
+                    fmt::format(R"(its values are taken as {}, but its label "{}" says {})", wanted,
+                                excerpt(label), unit),
+                    R"(State the unit that they now have, as its attrs["units"])"});
   }
 }
 
@@ -227,7 +247,7 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     array = *reading.points;
     weigh_level(reading.at_other_level, file, reporter);
   }
-  take_unit_of_name(array.description);
+  weigh_labels(array, unit_wanted(use, file), reporter);
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
   if (use.is_recorded()) array = without_flagged(std::move(array));
   weigh_gaps(use, array, file, reporter);
