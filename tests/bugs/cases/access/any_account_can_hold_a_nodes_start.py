@@ -1,6 +1,7 @@
 """Another local account's socket that has the cluster's public name must not keep a node from
 starting, nor choose its machine's name."""
 
+import contextlib
 import os
 import random
 import re
@@ -22,6 +23,13 @@ def as_nobody(make):
         return make()
     finally:
         os.seteuid(0)
+
+
+def open_files(pid):
+    """One that is closed meanwhile is left out. The node keeps its name's socket open."""
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            yield os.readlink(descriptor)
 
 
 first, last = map(int, os.environ.get("ADHEX_PORTS", "16384-32767").split("-"))
@@ -65,11 +73,7 @@ with tempfile.TemporaryDirectory() as root:
             for line in node.stderr:  # It may first warn of the stranger.
                 if "starting at" in line:
                     break
-            own = (
-                {os.readlink(one) for one in Path(f"/proc/{node.pid}/fd").iterdir()}
-                if "starting at" in line
-                else set()
-            )
+            own = set(open_files(node.pid)) if "starting at" in line else set()
             return line, [
                 row.split()[7][1:]
                 for row in open("/proc/net/unix")
@@ -80,7 +84,7 @@ with tempfile.TemporaryDirectory() as root:
             node.wait()
 
     line, names = start()
-    assert "starting" in line, line
+    assert "starting" in line and names, line
     faults = []
     for name in names[:1]:
         for taken, wrong in (

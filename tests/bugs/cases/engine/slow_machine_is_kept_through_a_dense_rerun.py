@@ -10,6 +10,15 @@ from cases.core.kit import CONTROL, note_of
 from cases.harness.cluster import cluster
 from cases.recovery.tools import job, now, result, save_last_time, verdict, wait
 
+steps = []
+
+
+def has_gone_back(status):
+    """The first pass sleeps through most of its steps, too quickly for `status` to show them."""
+    steps.append(status["step"])
+    return steps[-1] < max(steps)
+
+
 with cluster(4, "2GiB") as c:
     size = {"shape": (96, 96, 48), "blocks": (3, 1, 1), "stimulus": ",start=70"}
     result(c, c.one("submit", job(c.root / "truth.toml", "forward", steps=4800, **size))["id"])
@@ -18,8 +27,9 @@ with cluster(4, "2GiB") as c:
     text = path.read_text().replace("10.0", '"near.npy"')
     path.write_text(text.replace("[time]", "[time]\ndense=true") if CONTROL else text)
     id = c.one("submit", path)["id"]
-    if not CONTROL:  # The first forward pass; the rerun begins at step 0 again.
-        wait(c, id, lambda s: s["step"] > 8000, 120)
+    if not CONTROL:
+        s = wait(c, id, has_gone_back, 120)
+        assert s["phase"] != "reverse" and s["step"] < max(steps), (s, steps)
     s = wait(c, id, lambda s: 1000 < s["step"] < 8000, 120)
     assert s["phase"] == "forward" and s["step"] < 8000 and len(s["nodes"]) > 1, s
     victim = next(n for n in reversed(s["nodes"]) if n != s["leader"])

@@ -17,9 +17,9 @@ def copies():
     return collections.Counter(name for f in folders if f.exists() for name in os.listdir(f))
 
 
-def is_quiet():
-    status = c.status()
-    return status and not [w for w in status["warnings"] if "false suspicions" not in w]
+def is_quiet(*but_for):
+    status, harmless = c.status(), ("false suspicions", *but_for)
+    return status and all(any(words in w for words in harmless) for w in status["warnings"])
 
 
 with lab(5, disk_mib=320) as c:
@@ -34,7 +34,7 @@ with lab(5, disk_mib=320) as c:
         assert until(lambda: (c.status(ids[-1]) or {}).get("released"), 120)
         time.sleep(3)
     assert all(c.result(id)["rc"] == 0 for id in ids)
-    assert until(is_quiet, 60)
+    assert until(lambda: is_quiet("no disk has room for a third"), 60), c.status()["warnings"]
     for node in c.nodes:
         c.unfill(node)
     quiet_since = now()

@@ -48,7 +48,8 @@ with cluster() as c:
     archive.unlink()
     (c.root / "away").rename(archive)
     until(lambda: list(archive.glob("*/*.distrust")), 8)
-    assert c.one("status", id)["step"] < suspect, "the job has passed the suspect step again"
+    status = c.one("status", id)
+    assert status["step"] < suspect, f"the job has passed step {suspect} again: {status}"
     process.kill()
     c.kill(*c.nodes)
     with cluster() as new:

@@ -1,39 +1,35 @@
-"""A running cluster is given an archive as the manual says, but the node that computed a finished
-job has not mounted the folder. So its result can't be written, and `status` says that the archive
-has its inputs. After the loss of every machine such a job must run again, with the same digest. In
-`control` all nodes have the mount. Needs root, for the mounts."""
+"""A running cluster is given an archive as the manual says, on a disk that has room for the inputs
+of a finished job, but not for its result. So `status` says that the archive has its inputs. After
+the loss of every machine such a job must run again, with the same digest. In `control` the disk has
+room. Needs root, for the mounts."""
 
+from cases.harness.hosts import go_private, sh
 from cases.vault.kit import CONTROL, conclude, job, lab, until
 
-with lab(mounts=True) as c:
+go_private()
+sh("ip", "link", "set", "lo", "up")
+with lab() as c:
     with_archive = c.file.read_text()
     c.stop()
     c.file.write_text(with_archive.replace("archive = ", "# archive = "))
     c.start()
     c.whole()
-    for seed in range(20):
-        c.one("cluster", "drain", "n0")
-        id = c.submit(job(c.root / f"job{seed}", seed=seed, blocks=(1, 1, 1)))
-        digest = c.result(id)
-        c.one("cluster", "resume", "n0")
-        home = next(c.dir.glob(f"nodes/*/data/pieces-1/precious-{id}-*")).name[-2:]
-        if home != "n0":
-            break
+    id = c.submit(job(c.root / "job", shape=(64, 64, 16), blocks=(1, 1, 1)))  # 0.5 MiB an array.
+    digest = c.result(id)
     c.stop()
     c.file.write_text(with_archive)
-    c.start(*(node for node in c.nodes if node != home))
-    c.start(home, mounted=CONTROL)
-    while c.whole()["leader"] == home:
-        until(lambda: "keeper" not in str(c.whole()["warnings"]))
-        c.stop(home)
-        until(lambda: (s := c.status()) and s["leader"] != home)
-        c.start(home, mounted=CONTROL)
+    c.put_archive_on_a_disk()
+    c.leave_room(1 << (30 if CONTROL else 20))
+    c.start()
+    c.whole()
     until(lambda: c.one("status", id)["archive"]["has"] == "the result", 15)
-    has = c.one("status", id)["archive"]["has"]
-    print("the archive has:", has, c.status()["warnings"])
+    has = until(lambda: c.one("status", id)["archive"]["has"])
+    assert has == ("the result" if CONTROL else "the inputs"), (has, c.status()["warnings"])
+    c.kill()
+    c.leave_room(1 << 30)
     print(c.bring_back())
     back = c.result(id)
     conclude(
-        has and back != digest and f"the archive was said to have {has}, and gave: {back}",
-        f"the archive had {has or 'nothing'}, and gave that",
+        back != digest and f"the archive was said to have {has}, and gave: {back}",
+        f"the archive had {has}, and gave that",
     )

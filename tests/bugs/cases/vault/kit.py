@@ -102,6 +102,18 @@ class Lab:
         pid = str(self.running[node].pid)
         subprocess.run(["nsenter", "-m", "-t", pid, *words, self.shared], check=True)
 
+    def put_archive_on_a_disk(self):
+        """For leave_room(). The nodes must be off, and the case in namespaces of its own."""
+        self.shared.rename(old := self.root / "before")
+        self.shared.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "archive", self.shared], check=True)
+        shutil.copytree(old, self.shared, dirs_exist_ok=True)
+
+    def leave_room(self, size):
+        """On the archive's disk, in bytes."""
+        size += shutil.disk_usage(self.shared).used
+        subprocess.run(["mount", "-o", f"remount,size={size}", self.shared], check=True)
+
     def start(self, *nodes, mounted=True, more=()):
         for node in nodes or self.nodes:
             words = [*self.view(mounted), self.program, "node", "--cluster", self.file]
@@ -227,5 +239,7 @@ def lab(nodes=3, archive=True, program=ADHEX, mounts=False, memory="512MiB"):
     finally:
         if made:
             made.kill()
+            if made.shared.is_mount():
+                subprocess.run(["umount", "-l", made.shared], check=True)
         if not os.environ.get("KEEP"):
             shutil.rmtree(root, ignore_errors=True)

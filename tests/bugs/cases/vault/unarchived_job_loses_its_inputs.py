@@ -1,4 +1,4 @@
-"""One node lacks the archive's mount, so a saved job that waits in its queue is not archived. The
+"""The archive takes no new folder, so a saved job that waits in its queue is not archived. The
 operator runs `records restore --archive`, which lists that job as forgotten. So `status` must list
 it too, and its inputs must stay until it is removed. With `slow` it waits for the clean-up, up to
 15 minutes, and then undoes the restore and asks for the result. In `control` the job is forgotten
@@ -6,9 +6,12 @@ by a backup's restore instead. Needs root, for the mounts."""
 
 import sys
 
+from cases.harness.hosts import go_private, sh
 from cases.vault.kit import CONTROL, conclude, job, lab, until
 
-with lab(memory="64MiB", mounts=True) as c:
+go_private()
+sh("ip", "link", "set", "lo", "up")
+with lab(memory="64MiB") as c:
     c.add("w0", "1GiB")
     c.whole()
     c.result(c.submit(job(c.root / "first")))
@@ -17,13 +20,15 @@ with lab(memory="64MiB", mounts=True) as c:
     assert c.records("backup", c.root / "records.bak")[0] == 0
     c.stop("w0")  # The job fits only there, so it waits.
     until(lambda: c.status()["nodes"][-1]["state"] != "up")
-    c.mount("n0", False)
+    (jobs,) = c.archive.glob("cluster/*/")
+    sh("mount", "--bind", "-o", "ro", jobs, jobs)
     id = c.submit(job(c.root / "large", "gradient", 0, (128, 128, 24), 100, (1, 1, 1)))
     until(lambda: False, 8)
     said = c.records("restore", c.root / "records.bak" if CONTROL else "--archive")[1]
     assert [one["id"] for one in said["forgotten"]] == [id], said
+    assert CONTROL or said["not_archived"] == [id], said
     c.whole()
-    c.mount("n0")
+    sh("umount", "-l", jobs)
     listed = until(lambda: id in c.whole()["forgotten"], 40)
     if "slow" not in sys.argv:
         conclude(
