@@ -112,6 +112,10 @@ def test_a_continued_fit_starts_where_it_stopped(
     first = run_strip(tmp_path / "first", 0.2, settings)
     second = run_strip(tmp_path / "second", 0.2, settings + '\ncontinue_from = "first"')
     assert second["history"][0]["loss"] == pytest.approx(first["loss"], rel=within, abs=0)
+    # The earlier gradient is a trial step's, and its misfit is a last run's. Both keep their bits.
+    assert second["history"][0]["gradient_norm"] == first["history"][-1]["gradient_norm"]
+    exact = 'bounds.scale = [0.1, 2]\niterations = 1\ntolerance = 1e-12\ncontinue_from = "first"'
+    assert run_strip(tmp_path / "exact", 0.2, exact)["history"][0]["misfit"] == first["misfit"]
     assert second["loss"] < first["loss"]
 
 

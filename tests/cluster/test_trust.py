@@ -103,9 +103,10 @@ def test_a_region_that_is_only_crossed_has_half_and_a_wide_interval() -> None:
 
 def test_a_receiver_counts_as_a_point_only_if_it_is_recorded() -> None:
     receivers = {"receivers": [[2, 6, 0], [3, 12, 0]]}
-    plain = arrays(fit_of(window(), iterations=3, tolerance=1e-12))["trust"]  # As if dense too.
     unrecorded = arrays(fit_of(window(), receivers, iterations=3))["trust"]
-    np.testing.assert_allclose(unrecorded, plain, atol=1e-6)
+    for keys in {"tolerance": 1e-12}, {}:
+        plain = arrays(fit_of(window(), iterations=3, **keys))["trust"]
+        np.testing.assert_allclose(unrecorded, plain, atol=1e-6)
     truth = sheet(tissue=tissue(SIGMA), beat=[{"stimulus": [pace()]} | receivers], **TABLES)
     traces = np.load(run(truth) / "traces_0.npy")
     traces[1] = np.nan

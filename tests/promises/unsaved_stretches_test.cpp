@@ -393,7 +393,10 @@ TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
   start({100, 207, 230});
   turn_away_until_freed("voltage_1_0001", "state.5");
   run_to_save(Phase::forward, 200);
+  ASSERT_NE(rig->progress.value().manifest.find("state.5"), nullptr);
   rig->run([&] { return !rig->progress->manifest.find("state.5") || rig->world.now() > 10min; });
+  EXPECT_EQ(rig->progress->manifest.find("state.5"), nullptr);
+  EXPECT_GE(rig->progress->position.step, 200);
   rig->turns_away = [](const PieceId&) { return false; };
   rig->assign();
 }

@@ -94,7 +94,7 @@ struct Fleet {
   }
   ClusterStatus status() { return ask(jobs::GetCluster{}); }
   std::string has(JobId id) { return ask(jobs::Status{id}).archive.value().has; }
-  /// It must then stay so, unless a job can still get further.
+  /// It must then stay so, but for each job that has meanwhile ended an evaluation, or ended.
   void catch_up() {
     ClusterStatus seen = status();
     for (int tries = 0; seen.archive.value().jobs_behind > 0; ++tries) {
@@ -102,10 +102,17 @@ struct Fleet {
       world.run_for(500ms);
       seen = status();
     }
-    const auto is_over = [](const auto& job) { return has_ended(job.summary.state); };
-    if (!std::ranges::all_of(seen.jobs, is_over)) return;
-    seen = status();
-    EXPECT_EQ(seen.archive.value().jobs_behind, 0U) << testing::PrintToString(seen.warnings);
+    const auto stage_of = [](const JobStatus& job) {
+      return std::tuple(job.summary.id, has_ended(job.summary.state),
+                        job.standing.saved.value_or(Position()).evaluation);
+    };
+    const auto is_further = [&](const JobStatus& job) {
+      return std::ranges::count(seen.jobs, stage_of(job), stage_of) == 0;
+    };
+    const ClusterStatus next = status();
+    EXPECT_LE(next.archive.value().jobs_behind,
+              static_cast<std::size_t>(std::ranges::count_if(next.jobs, is_further)))
+        << testing::PrintToString(next.warnings);
   }
   /// Every node restarts, without the files whose names have `word`.
   void lose_all_copies(std::string_view word) {

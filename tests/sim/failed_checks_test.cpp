@@ -127,6 +127,7 @@ TEST_F(FailedChecks, NoSaveOfTheBeatIsTrustedAfterAFlipInMemory) {
   EXPECT_TRUE(errand.fingerprint() == calm);
   EXPECT_NE(errand.outcome().recoveries.at(0).saved.phase, Phase::reverse);
   EXPECT_EQ(errand.outcome().recoveries.at(0).saved.step, 0);
+  EXPECT_THAT(barred(), ElementsAre("n5"));
 }
 
 TEST_F(FailedChecks, AMachineIsBarredOnceTheWorkHasPassedElsewhereAndUntilItIsResumed) {

@@ -81,8 +81,9 @@ bool last_write_outlasts_a_power_cut(bool others_lose_it = false) {
 
 /// The same with no race. Of two keepers, n1 must sync a write before that is committed. It is left
 /// with its log as of the answer, and no database, which etcd writes later. A write is tried again
-/// if an election, or more than `most_entries` of the log, came with it.
-bool last_write_is_in_a_log_as_committed(std::int64_t most_entries) {
+/// if an election, or more than `most_entries` of the log, came with it. With `is_known`, the cut
+/// comes only once n1 has noted the write in its `known` file.
+bool last_write_is_in_a_log_as_committed(std::int64_t most_entries, bool is_known = false) {
   RealCluster cluster(2);
   for (const int index : {0, 1}) cluster.put(index, "first", "1");
   const fs::path image = cluster.folder.path() / "image";
@@ -99,7 +100,13 @@ bool last_write_is_in_a_log_as_committed(std::int64_t most_entries) {
       const fs::path known = Folder(cluster.data(1)).file("known");
       const fs::path known_before = cluster.folder.path() / "known";
       fs::copy_file(known, known_before, fs::copy_options::overwrite_existing);
-      if (cluster.commit(0, {.puts = {{key}}}).status != Status::done) return false;
+      const Committed written = cluster.commit(0, {.puts = {{key}}});
+      if (written.status != Status::done) return false;
+      const auto has_noted_it = [&] {
+        fs::copy_file(known, known_before, fs::copy_options::overwrite_existing);
+        return read_copy(known_before).value().roster.position.as_number() >= written.revision;
+      };
+      if (is_known && !eventually(has_noted_it)) return false;
       fs::copy(cluster.data(1), image, fs::copy_options::recursive);
       fs::rename(known_before, image / known.lexically_relative(cluster.data(1)));
       // All that the image may have is committed before this write.
@@ -231,6 +238,10 @@ TEST(Keeper, APowerCutWithOneEmptiedDiskLosesNothing) {
 
 TEST(Keeper, NorIfTheOtherDiskHasOnlyWhatItHadSynced) {
   EXPECT_TRUE(last_write_is_in_a_log_as_committed(1000));
+}
+
+TEST(Keeper, NorIfThatDiskHadAlsoNotedTheWrite) {
+  EXPECT_TRUE(last_write_is_in_a_log_as_committed(1000, true));
 }
 
 TEST(Keeper, WithoutTheSecondWriteItWould) {
