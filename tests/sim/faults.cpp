@@ -54,7 +54,10 @@ void Faults::start(Duration mean_gap, Harm worst, std::string_view frequent) {
   for (int count = world_.random.between(2, 12); count > 0; --count) {
     kinds_.push_back(any_kind(worst));
   }
-  for (const Kind& kind : all_kinds()) {
+  // A kind that joined all_kinds() would give every seed other faults.
+  std::vector<Kind> by_name = all_kinds();
+  by_name.push_back({"second drain", &Faults::drain_twice, Harm::data});
+  for (const Kind& kind : by_name) {
     if (kind.name == frequent && kind.harm <= worst) kinds_.resize(2 * kinds_.size(), kind);
   }
   if (cluster_.shape().zones > 0 && worst == Harm::data) {
@@ -392,22 +395,29 @@ Callback Faults::replace_machine(SimNode& node) {
 }
 
 Callback Faults::drain(SimNode& node) {
+  return retire_once_drained(node, [](const Callback& retire) { retire(); });
+}
+
+Callback Faults::drain_twice(SimNode& node) {
+  return retire_once_drained(node, [this, name = node.name()](const Callback& retire) {
+    spdlog::info("{} is drained, and is resumed for a moment", name);
+    const Callback drain_again = [=, this] { when_drained(name, false, retire); };
+    change_node(name, jobs::ChangeNode::Action::resume,
+                [=, this] { world_.after(world_.random.up_to(300ms), drain_again); });
+  });
+}
+
+// The node's disk goes with it, and the audit excuses nothing that was on it.
+Callback Faults::retire_once_drained(SimNode& node, const std::function<void(Callback)>& first) {
   if (!is_replaceable(node)) return [] {};
   node.retiring = true;
   ++draining_;
-  // The node's disk goes with it, and the audit excuses nothing that was on it.
   const Callback retire = [this, &node] {
     spdlog::info("{} is drained, and is thrown away", node.name());
     cluster_.destroy(node);
     --draining_;
   };
-  const Callback drain_again = [=, this, &node] { when_drained(node.name(), false, retire); };
-  when_drained(node.name(), false, [=, this, &node] {
-    if (world_.random.chance(0.5)) return retire();
-    spdlog::info("{} is drained, and is resumed for a moment", node.name());
-    change_node(node.name(), jobs::ChangeNode::Action::resume,
-                [=, this] { world_.after(world_.random.up_to(300ms), drain_again); });
-  });
+  when_drained(node.name(), false, std::bind_front(first, retire));
   return [this] { cluster_.start(cluster_.add_machine()); };
 }
 

@@ -73,6 +73,9 @@ class Faults {
   Callback lose_checkpoint(SimNode& node);
   Callback replace_machine(SimNode& node);
   Callback drain(SimNode& node);
+  Callback drain_twice(SimNode& node);
+  /// `first` comes between, and is given what throws the node away.
+  Callback retire_once_drained(SimNode& node, const std::function<void(Callback)>& first);
   Callback lose_zone(SimNode& node);
   Callback give_notice(SimNode& node);
   void when_drained(const NodeName& name, bool asked, const Callback& drained);

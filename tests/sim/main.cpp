@@ -46,6 +46,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_flag("--moves", scenario.moves, "Keep moving the jobs, with faults during the moves");
   app.add_option("--zones", scenario.zones, "Deal the machines into so many zones");
   app.add_flag("--archive", scenario.archive, "Give the cluster an archive that fails");
+  app.add_option("--frequent", scenario.frequent_fault, "A kind of fault that fills half a storm");
   app.add_option("--bug", scenario.bug, "A bug to plant");
   app.add_option("--timeline", timeline, "A new file for the largest timeline")
       ->excludes("--count");

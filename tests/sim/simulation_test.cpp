@@ -41,6 +41,13 @@ TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
   EXPECT_GT(moves, 30U);
 }
 
+TEST_F(Simulation, KeepsThemIfNodesAreDrainedAgainJustAfterAResume) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(simulate({.seed = seed, .frequent_fault = "second drain"}).violation, "")
+        << "replay it: adhex_sim " << seed << " --frequent 'second drain' --verbose";
+  }
+}
+
 TEST_F(Simulation, KeepsThemOnManyMachines) { EXPECT_EQ(simulate({0, 64}).violation, ""); }
 
 TEST_F(Simulation, ResultsWaitForRoomInTheSecondOfTwoZones) {

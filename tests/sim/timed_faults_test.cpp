@@ -76,6 +76,11 @@ class Scene {
                   [](jobs::Done) {});
   }
 
+  void resume(const SimNode& node) {
+    operator_.ask(jobs::ChangeNode{node.name(), jobs::ChangeNode::Action::resume},
+                  [](jobs::Done) {});
+  }
+
   bool is_drained(const SimNode& node) {
     std::optional<ClusterStatus> status;
     operator_.ask(jobs::GetCluster{}, [&](const ClusterStatus& answer) { status = answer; });
@@ -235,6 +240,34 @@ TEST(OtherBytesUnderAPiecesName, AreNotHandedToAClient) {
     scene.errand->fetch();
     EXPECT_EQ(scene.finish() == result, !trusting);
   }
+}
+
+TEST(ASecondDrain, IsNotEndedByTheNodesWordOfTheFirst) {
+  Scene scene(1);
+  scene.run_to(Pass::forward, 8);
+  SimNode& node = scene.node("n4");
+  const auto drain_fully = [&] {
+    scene.drain(node);
+    for (int look = 0; look < 600 && !scene.is_drained(node); ++look) scene.world.run_for(500ms);
+    ASSERT_TRUE(scene.is_drained(node) && node.host.disk().files.empty());
+  };
+  drain_fully();
+  scene.world.network.tap = [&](const Message& message) {
+    return message.from != node.name() || message.channel != Channel::cluster ||
+           !std::holds_alternative<control::Join>(control::decode_message(message.bytes));
+  };
+  scene.resume(node);
+  ASSERT_TRUE(scene.world.run_until([&] { return !node.host.disk().files.empty(); }, 5min));
+  scene.drain(node);
+  scene.world.run_for(100ms);
+  for (const bool believes : {false, true}) {
+    const PlantBug bug(believes ? "any-drain-counts" : "");
+    EXPECT_EQ(scene.is_drained(node), believes);
+  }
+  scene.world.network.tap = {};
+  drain_fully();
+  scene.cluster.destroy(node);
+  scene.expect_undisturbed_result();
 }
 
 /// Or a job that went back to one save for ever would never be called stuck.
