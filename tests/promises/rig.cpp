@@ -148,8 +148,8 @@ void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth 
               store::PutDone done) {
   world.host(id.home).after(
       writing_takes, [this, id, bytes = std::move(bytes), done = std::move(done)] {
-        if (pieces_.contains(id) && pieces_[id].view() == bytes.view()) return done(std::nullopt);
-        if (turns_away(id) || (room && stored_bytes() + bytes.size() > *room))
+        const bool is_new = !pieces_.contains(id) || pieces_[id].view() != bytes.view();
+        if (turns_away(id) || (is_new && room && stored_bytes() + bytes.size() > *room))
           return done(store::PutError{turned_away_as, "too few disks have room"});
         pieces_[id] = bytes;
         done(std::nullopt);

@@ -4,7 +4,9 @@
 
 #include <limits>
 
-#include "saves/job_state.hpp"
+#include "archive/cluster/layout.hpp"
+#include "archive/entry.hpp"
+#include "saves/before_trust.hpp"
 #include "saves/save_tracker.hpp"
 #include "store/copy.hpp"
 #include "sweep/saves.hpp"
@@ -48,6 +50,30 @@ bool gives_up(const Job& job, const Progress& save, const Progress& last) {
     return std::pair(coarse_evaluations(job, one), one.manifest.items.size());
   };
   return is_before(save.position, last.position) || holds(save) < holds(last);
+}
+
+/// Whether `save` is a state that was read from the job's folder, or that state's last iteration.
+bool was_archived(const Progress& save, const Job& job, const control::JobRecord& record,
+                  const SimArchive& store) {
+  const auto is_it = [&](const Progress& one) {
+    return is_same(one.position, save.position) && one.state.view() == save.state.view();
+  };
+  const std::string folder = record.archive ? archive::key_of(job) : archive::folder_of(record);
+  for (const auto& [key, entries] : store.entries_read) {
+    const bool is_earlier = record.archive && key == record.archive->earlier_key;
+    if (!is_earlier && !key.ends_with(folder)) continue;
+    for (const auto& [name, bytes] : entries) {
+      const auto stamp = archive::ObjectName::parse(name).value().stamp;
+      const auto read = archive::from_object(bytes, key, stamp);
+      const auto* entry = std::get_if<archive::Entry>(&read);
+      const auto* whole = entry != nullptr ? std::get_if<Progress>(&entry->state) : nullptr;
+      if (whole == nullptr) continue;
+      const Progress iteration = saves::before_evaluation(*whole);
+      if (is_earlier ? is_it(saves::before_trust(iteration)) : is_it(*whole) || is_it(iteration))
+        return true;
+    }
+  }
+  return false;
 }
 
 std::string name_of(const PieceId& id) {
@@ -160,6 +186,7 @@ void Audit::committed(const Transaction& transaction) {
     if (key.starts_with(keys::job)) jobs_[keys::id_in(key)].removed = true;
     if (key.starts_with(keys::job)) sharing_.remove(keys::id_in(key));
     if (key == keys::of(keys::reserve, keys::id_in(key))) jobs_[keys::id_in(key)].held.reset();
+    if (key == keys::of(keys::shown, keys::id_in(key))) jobs_[keys::id_in(key)].shown_save.reset();
   }
   for_each(keys::run, [&](JobId id, auto& /*put*/) { check_shown(id); });
   for (const Record& put : transaction.puts) {
@@ -224,7 +251,11 @@ void Audit::check_save(JobId id, const Progress& progress) {
   const bool is_recalled = may_be_archived && progress.epoch > history.run.epoch &&
                            !progress.recoveries.empty() &&
                            progress.recoveries.back().cause.ends_with("its archive");
-  if (is_recalled) history.left_epoch = history.run.epoch;
+  if (is_recalled) {
+    history.left_epoch = history.run.epoch;
+    expect(was_archived(progress, history.job, history.record, *cluster_.shape().archive),
+           "job {} took from its archive a save that was not there", id);
+  }
   expect(returns || is_recalled || (progress.epoch == history.run.epoch && history.run.active),
          "job {} recorded a save of epoch {}, which had ended", id, progress.epoch);
   check_saved(pieces_of(progress.manifest, history.job), "a save");

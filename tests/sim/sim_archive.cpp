@@ -35,13 +35,15 @@ class OpenedArchive final : public Archive {
 
   void get(const std::string& name, Range range, Got done) override {
     const auto found = std::make_shared<Bytes>();
-    const auto effect = [=, &archive = seen(),
+    const auto effect = [=, &archive = seen(), key = key_,
                          &objects = seen().folders[key_]](bool /*fails*/) -> Error {
       if (!objects.contains(name) && archive.hides_absence) return ArchiveError{.reason = "denied"};
       if (!objects.contains(name)) return ArchiveError{Kind::missing, name + " is missing"};
       const Bytes& whole = objects.at(name);
       const std::size_t first = std::min(range.first, whole.size());
       *found = whole.slice(first, std::min(range.size, whole.size() - first));
+      if (name.ends_with(".entry") && found->size() == whole.size())
+        archive.entries_read[key][name] = whole;
       return std::nullopt;
     };
     run(effect, [found, done](const Error& error) { done(*found, error); });

@@ -12,6 +12,8 @@ namespace adhex::sim {
 struct SimArchive : ArchiveContents {
   using Objects = std::map<std::string, Bytes>;
   std::map<std::string, Objects> folders;  ///< By their keys.
+  /// Every entry that a node has read, for the audit.
+  std::map<std::string, Objects> entries_read;
 
   Duration delay{20'000};  ///< An operation takes up to twice this long.
   double failing = 0;      ///< The share of operations that fail. A put may leave half an object.
