@@ -180,6 +180,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The first build's time](build-time.md)
 - [A quick loop for edits](quick-loop.md)
 - [What the checks run, and what running them whole found](checks.md)
+- [Tests that were loosened, and whether that was right](weakened-tests.md)
 - [The simulator, and what it found](simulator.md)
 - [Random jobs against the manual's equations](random-combinations.md)
 - [An independent check of the promises](independent-check.md)

@@ -31,27 +31,10 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Twelve leads or 4,096 regions may be enough for tracks-4. A job most of whose nodes are slow never moves, since the yardstick is their median.
 - A keeper that named itself and returns with an empty disk may leave its seat dead for 600 s.
 
-## Tests that readers found looser
-
-| test | how |
-|---|---|
-| `Audit::check_save` | A job may take a save from its own archive in any later epoch, as [outside-3](bugs/outside-3.md) needs. Nothing checks that this save was ever archived |
-| `Audit::is_a_return` | It allows a return to the shown save, as [residue-5](bugs/residue-5.md) needs, but never forgets that save once it is released |
-| `Rig::put` | It accepts a piece that it has, as the store does, but before its faults apply |
-| `Fleet::catch_up` | While jobs run, it passes at the first status with no job behind. A second look raced with a fit's next iteration |
-| `FullDisks.AJobGoesOnFromWhatItHasLeftForItsFrames` | Since [steps-2](bugs/steps-2.md) it does not assert that anything was freed |
-
 ## The long cases at 776e5a27
 
-They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as expected. Fifteen more were of bugs whose fix, case or listing was then under way. Three held with their bug open, and are now marked `racy`: those of crowd-4, tracks-3 and tracks-5. These six gave no verdict:
-
-| case | why |
-|---|---|
-| `spare/no_warning_once_there_is_room` | Its setup waits for no warning on full disks. By reading, the warning of [residue-12](bugs/residue-12.md) now stays, so the case needs another setup |
-| `vault/unarchived_job_loses_its_inputs` | Other nodes now stand in for one without the mount, so it needs another trigger. So does vault-7's case, which holds without reaching its own |
-| `suspects/steps_before_a_failed_check_return`, `engine/slow_machine_is_kept_through_a_dense_rerun` | An assertion about the job's progress failed. Not traced |
-| `access/any_account_can_hold_a_nodes_start` | A descriptor closed while the case listed it |
-| `stewards/slow_bucket_never_catches_up` | It did not find MinIO. It now looks where the other tests do |
+They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as expected. Fifteen more were of bugs whose fix, case or listing was then under way. Three held with their bug open, and are now marked `racy`: those of crowd-4, tracks-3 and tracks-5. Six gave no verdict, of which five [are mended](weakened-tests.md#long-cases-that-gave-no-verdict).
+In `suspects/steps_before_a_failed_check_return`, an assertion about the job's progress failed. That has not recurred, and is not traced.
 
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 

@@ -6,4 +6,4 @@
 
 **How that is known.** The seed passes with the fix, but any change of the protocol draws other faults. So 0.4.0 was built with one more line, which clears the word on `resume` and sends nothing. Its log is the same up to 57.60 s, where 0.4.0 throws n3 away. That build does so at 58.15 s, and passes.
 
-**Test.** `NodesWord.*`. The simulator's drains now often come just after a `resume`.
+**Test.** `NodesWord.*`, and `ASecondDrain.*` in `tests/sim`.
