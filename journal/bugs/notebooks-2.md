@@ -6,7 +6,7 @@
 
 **Cause.** A scar in one sector lowered the mean of the site's rim, so the dip under the site no longer stood out.
 
-**Fix.** The rim's mean is one of fourth powers, in which slow cells count for little.
+**Fix.** The level that two fifths of the rim exceed is taken. A mean of fourth powers came first, and caused [digits-2](digits-2.md).
 
 **Test.** `test_a_scar_on_one_side_does_not_hide_a_weak_site`.
 

@@ -165,6 +165,7 @@ class Program {
 
   // In program_weak_sites.cpp.
   std::map<saves::SiteNumber, sweep::MarkSite> given_sites() const;
+  Routine find_usual_factor(std::string field, double& factor);
   /// May leave the Ending with a trial, which try_sites() runs.
   Routine suspect_sites();
   Routine try_sites(bool restored);

@@ -86,11 +86,20 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   const int regions = assignment_.job.fit.regions;
   const fit::Trust rating = trust();
   const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[leads + 1] / regions : 0);
+  std::map<int, double> cells_heard;
   for (const int electrode : fitted) {
     const double sum = sums[leads + 4 * electrode];
     const double squares = sums[leads + 4 * electrode + 2];
-    if (!(squares > 0)) continue;
-    const double points = std::min(patch * squares / sum / sum, 1.0);
+    if (squares > 0) cells_heard[electrode] = sum * sum / squares;
+  }
+  for (const auto& [electrode, cells] : cells_heard) {
+    // Lead fields of one width span only a few shapes at each place, however many there are.
+    constexpr double most_shapes = 9;
+    double overlap = 0;
+    for (const auto& other : cells_heard)
+      overlap += std::min(cells, other.second) / sums[leads + 1];
+    const double points = std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
+    const double sum = sums[leads + 4 * electrode];
     ops.insert(ops.end(), {slopes_of_electrode(signals, electrode),
                            add_multiple(into, points / sum, shares_name)});
   }

@@ -60,25 +60,6 @@ void add_rim(const sweep::MarkSite& site, sweep::Ops& ops) {
                          Map{Map::positive, patch_name}});
 }
 
-/// Of the fitted field and then of its guess: over all cells, and of its fourth powers over the
-/// patch. In those, a scar on one side counts for little.
-void add_sums_of_factor(const Conductivity& field, sweep::Ops& ops) {
-  for (const std::string& name : {sweep::fitted_name(field.name), fit::guess_name(field.name)}) {
-    ops.insert(ops.end(), {sweep::Copy{name, spare_name}, fit::SumRegions{spare_name},
-                           Map{Map::square, spare_name}, Map{Map::square, spare_name},
-                           fit::SumRegions{spare_name, 0, patch_name}});
-  }
-}
-
-/// What the fit has done to the whole, or to the site's rim if that is less. Slow tissue that goes
-/// on beyond the stimulus's reach was not made for its sake.
-double take_factor(std::span<const double>& sums) {
-  const double of_whole = sums[4] > 0 ? sums[0] / sums[4] : 0;
-  const double of_rim = sums[6] > 0 ? std::sqrt(std::sqrt(sums[2] / sums[6])) : of_whole;
-  sums = sums.subspan(8);
-  return std::min(of_whole, of_rim);
-}
-
 /// The guess, which has any known scar, times a site's factor.
 void add_usual(const Conductivity& field, double factor, sweep::Ops& ops) {
   ops.emplace_back(Combine{usual_name, {{factor, fit::guess_name(field.name)}}});
@@ -130,23 +111,50 @@ std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
   return sites;
 }
 
+/// What the fit has done to a whole field, or to the patch if that is less. Near half of the patch
+/// lies above its factor, so neither a scar nor fast tissue on one side sets it. Slow tissue that
+/// goes on beyond a stimulus's reach was not made for its sake.
+Routine Program::find_usual_factor(std::string field, double& factor) {
+  constexpr int halvings = 7;
+  constexpr double share_above = 0.4;
+  const std::string fitted = sweep::fitted_name(field);
+  const std::string guess = fit::guess_name(field);
+  Ops ops;
+  for (const std::string& name : {fitted, guess, patch_name})
+    ops.insert(ops.end(), {sweep::Copy{name, spare_name}, fit::SumRegions{spare_name}});
+  Values sums;
+  co_await add_up(std::exchange(ops, {}), sums);
+  factor = sums[2] > 0 ? sums[0] / sums[2] : 0;
+  const double cells = sums[4];
+  double below = 0;
+  for (int halving = 0; halving < halvings; ++halving) {
+    const double middle = (below + factor) / 2;
+    ops.insert(ops.end(),
+               {Combine{spare_name, {{1, fitted}, {-middle, guess}}},
+                Map{Map::positive, spare_name}, fit::SumRegions{spare_name, 0, patch_name}});
+    co_await add_up(std::exchange(ops, {}), sums);
+    (sums[0] >= share_above * cells ? below : factor) = middle;
+  }
+}
+
 Routine Program::suspect_sites() {
   const std::vector<Conductivity> fields = fitted_conductivities(assignment_.job.fit);
   if (!is_heart() || fields.empty() || ending().history.empty()) co_return;
   const auto sites = given_sites();
   if (sites.empty()) co_return;
   Ops ops;
+  Values sums;
+  std::map<saves::SiteNumber, Values> factors;
   for (const auto& [number, site] : sites) {
     add_rim(site, ops);
-    for (const Conductivity& field : fields) add_sums_of_factor(field, ops);
+    co_await add_up(std::exchange(ops, {}), sums);
+    for (const Conductivity& field : fields)
+      co_await find_usual_factor(field.name, factors[number].emplace_back());
   }
-  Values sums;
-  co_await add_up(std::exchange(ops, {}), sums);
-  std::map<saves::SiteNumber, Values> factors;
-  for (std::span<const double> left = sums; const auto& [number, site] : sites) {
+  for (const auto& [number, site] : sites) {
     ops.emplace_back(Combine{patch_name});
-    for (const Conductivity& field : fields) {
-      add_usual(field, factors[number].emplace_back(take_factor(left)), ops);
+    for (auto factor = factors[number].begin(); const Conductivity& field : fields) {
+      add_usual(field, *factor++, ops);
       ops.emplace_back(
           Combine{usual_name, {{lowered_below, usual_name}, {-1, sweep::fitted_name(field.name)}}});
       add_marks(usual_name, patch_name, ops);

@@ -47,7 +47,7 @@ fit::Phase phase_of(const fit::Unknown& unknown, std::span<const Recording> reco
     return std::ranges::any_of(recordings, [&](const Recording& one) { return one.shows(phase); });
   };
   const bool is_of_front = fit::only_conducts(unknown) || !is_shown(fit::Phase::recovery) ||
-                           (unknown.lift() != 0 && is_shown(fit::Phase::front));
+                           (unknown.quickens != 0 && is_shown(fit::Phase::front));
   return is_of_front ? fit::Phase::front : fit::Phase::recovery;
 }
 

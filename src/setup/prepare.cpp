@@ -46,6 +46,13 @@ std::uint64_t count_runs(const Bytes& region) {
   return runs;
 }
 
+/// A job whose steps are not settled yet may have ever so few samples.
+Job at_its_least(Job job) {
+  constexpr int rare_samples = 1 << 20;
+  if (job.problem.signals) job.problem.signals->stride = rare_samples;
+  return job;
+}
+
 /// Cheap checks come first: every array is opened and its shape checked before any is read.
 class Preparation {
  public:
@@ -170,7 +177,7 @@ class Preparation {
                                         problem.round_steps, problem.sleeps || problem.kept_awake);
     std::tie(masks_, problem.blocks) = Memo::recall(file_.arrays.memo.get(), key, [&] {
       std::vector<Bytes> masks = find_blocks(problem, mask_, threads_, [&] {
-        if (vet) vet(job_);
+        if (vet) vet(at_its_least(job_));
       });
       return std::pair(std::move(masks), problem.blocks);
     });

@@ -105,9 +105,12 @@ def test_a_sound_stimulus_on_a_true_scar_passes() -> None:
     assert np.median(np.load(out / "trust.npy")) > 0.9
 
 
-def test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes() -> None:
+@pytest.mark.parametrize(("place", "amplitude"), [(5, 0.5), (8, 0.6)])
+def test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes(
+    place: float, amplitude: float
+) -> None:
     x, _, _ = 0.5 * np.indices(TABLES["grid"]["shape"])
-    site = pace((5, 9, 0), radius=1, amplitude=0.5, pinned=True)
+    site = pace((place, 9, 0), radius=1, amplitude=amplitude, pinned=True)
     times = activation(paced(save(np.where(x < 10, 0.4, SIGMA)), site))
     job = fit_job([FIRST], [site], 0.4)
     job["beat"][0]["observed"] = save(np.random.default_rng(0).normal(times, 0.3))

@@ -140,7 +140,7 @@ class Simulation:
                 loss += weight * shares @ errors**2 / 2
                 continue
             if beat["offset"] == "fit":
-                earliest = recorded.min() if earliest is None else earliest
+                earliest = recorded[shares > 0].min() if earliest is None else earliest
                 loss += weight * shares[lost] @ (errors[lost] + earliest) ** 2 / 2
                 errors, shares = errors[~lost], shares[~lost]
             if len(errors):
@@ -161,7 +161,7 @@ class Simulation:
         if "electrodes" in term:
             rows = self.model.mesh.trilinear(term["electrodes"])
             living = rows * ~dead
-            dead = ~living.any(1)
+            dead = living.sum(1) < 1e-9  # Rounding gives a point on a cell neighbours.
             rows = np.where(dead[:, None], rows, living)
             times = rows @ times / rows.sum(1)
         else:

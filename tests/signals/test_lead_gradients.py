@@ -229,3 +229,29 @@ def test_a_large_block_has_one_digest_and_agrees_with_the_reference(tmp_path, mo
         found, right = (np.load(tmp_path / run / f"{name}.npy") for run in ("avx2", "reference"))
         print(name, abs(found - right).max() / abs(right).max())
         assert abs(found - right).max() <= 1e-12 * abs(right).max(), name
+
+
+def test_rare_samples_run_in_the_memory_that_check_names(tmp_path):
+    job = sheet(signals={"positions": POSITIONS.tolist()}).replace(
+        grid={"shape": [200, 200, 1], "blocks": [1, 1, 1]},
+        time={"dt": 0.02, "steps": 200, "duration": None, "round_steps": 16, "trace_interval": 1},
+    )
+    limited = job.replace(resources={"memory_per_node": job.check()["ample_memory"]})
+    (tmp_path / "job.json").write_text(json.dumps(limited.keys))
+    result = adhex_json("run", tmp_path / "job.json", "--threads=1", "--out", tmp_path / "out")
+    assert result["digest"] == adhex.run(job).digest
+
+
+def test_many_far_electrodes_lend_no_more_trust_than_a_few():
+    def trust(count):
+        ways = np.random.default_rng(0).normal(size=(count, 3))
+        far = {
+            "positions": 150 * ways / np.linalg.norm(ways, axis=1)[:, None],
+            "names": None,
+            "leads": None,
+        }
+        seen = adhex.run(sheet(signals=far), threads=1).signals()
+        job = sheet("fit", far, observed_signals=seen).replace(fit=FIT | {"iterations": 1})
+        return np.median(adhex.run(job, threads=1)["trust"])
+
+    assert 0 < trust(120) < trust(9) + 0.05

@@ -55,7 +55,7 @@ class Table {
     static BuiltTable entry{&table, sizeof table, table.parity(), [] {
                               // Others are reading it, so each word must change only to its true
                               // value.
-                              table = *std::unique_ptr<Table>(new Table);
+                              table = *built_anew();
                             }};
     [[maybe_unused]] static const bool listed = list(entry);
     std::array<N, count> results;
@@ -85,6 +85,8 @@ class Table {
       if (!inside || !agrees(centre, pieces_[i])) pieces_[i][0][0] = widen<Lanes>(infinity);
     }
   }
+
+  static std::unique_ptr<Table> built_anew() { return std::unique_ptr<Table>(new Table); }
 
   [[gnu::noinline, gnu::flatten]] Parity parity() const {
     Parity all = 0;

@@ -281,7 +281,7 @@ double ParameterCutter::least_stable_step(unsigned bits, unsigned values) const 
 void ParameterCutter::orient_unknowns() {
   for (std::size_t u = 0; u < job_.fit.unknowns.size(); ++u) {
     fit::Unknown& unknown = job_.fit.unknowns[u];
-    if (!unknown.is_logarithmic() || worst_at_upper_bound(unknown)) continue;
+    if (unknown.is_fibre() || worst_at_upper_bound(unknown)) continue;
     const double at_upper = least_stable_step(1U << u, 0);
     const double at_lower = least_stable_step(1U << u, 1U << u);
     unknown.quickens = at_upper == at_lower ? 0 : (at_upper < at_lower ? 1 : -1);

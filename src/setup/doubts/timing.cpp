@@ -2,7 +2,6 @@
 #include <cmath>
 
 #include "model/sources.hpp"
-#include "setup/cutters/distances.hpp"
 #include "setup/doubts/pacing.hpp"
 
 namespace adhex::setup {
@@ -82,7 +81,11 @@ double least_delay(const Pacing& pacing, const std::vector<Arrival>& near) {
 /// mm that an entering front has behind it at its start, which is when it reaches the grid.
 double head_start(const model::Stimulus& source, const Grid& grid) {
   if (!model::enters(source)) return 0;
-  return distance_to_box(source.center, source.smooth.value().lo, source.smooth.value().hi, grid);
+  const model::Smooth& window = source.smooth.value();
+  Point entry;
+  for (int axis = 0; axis < 3; ++axis)
+    entry[axis] = std::clamp(source.center[axis], window.lo[axis], window.hi[axis]);
+  return distance_between(source.center, entry, grid);
 }
 
 /// ms by which they are early, even if the way is twice as quick.
