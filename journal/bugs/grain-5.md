@@ -13,3 +13,5 @@
 **Cost.** Trial steps compute about 1.4 to 1.6 times as many cells, by the old band's shares at those tolerances in six strips and sheets. A fit's last digits change.
 
 **Left.** The margin is measured, not proved, and is often a hundredfold or more. A band that followed the actual residual would be cheaper, but would change the loss between the runs of one line search.
+
+**A changed test.** The wider band also needs more memory. The two fits of `Pairs.OfFitsUseTheThreadsThatCoarseStepsLeave` no longer fitted side by side, so their grid is an eighth smaller. With the old estimate of the band, it passed unchanged.

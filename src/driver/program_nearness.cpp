@@ -78,16 +78,18 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   }
   Values sums;
   co_await add_up(std::exchange(ops, {}), sums);
-  std::set<int> fitted;
+  const double most_samples = *std::max_element(sums.begin(), sums.begin() + leads);
+  std::map<int, double> recorded;  // Each fitted electrode's share of those.
   for (int lead = 0; lead < leads; ++lead) {
     if (sums[lead] == 0 || is_held_out(problem_.beats[beat], lead)) continue;
-    for (const model::Lead::Part& part : signals.leads[lead].parts) fitted.insert(part.electrode);
+    for (const model::Lead::Part& part : signals.leads[lead].parts)
+      recorded[part.electrode] = std::max(recorded[part.electrode], sums[lead] / most_samples);
   }
   const int regions = assignment_.job.fit.regions;
   const fit::Trust rating = trust();
   const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[leads + 1] / regions : 0);
   std::map<int, double> cells_heard;
-  for (const int electrode : fitted) {
+  for (const auto& [electrode, share] : recorded) {
     const double sum = sums[leads + 4 * electrode];
     const double squares = sums[leads + 4 * electrode + 2];
     if (squares > 0) cells_heard[electrode] = sum * sum / squares;
@@ -98,7 +100,8 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
     double overlap = 0;
     for (const auto& other : cells_heard)
       overlap += std::min(cells, other.second) / sums[leads + 1];
-    const double points = std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
+    const double points =
+        recorded[electrode] * std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
     const double sum = sums[leads + 4 * electrode];
     ops.insert(ops.end(), {slopes_of_electrode(signals, electrode),
                            add_multiple(into, points / sum, shares_name)});

@@ -250,8 +250,9 @@ def test_many_far_electrodes_lend_no_more_trust_than_a_few():
             "names": None,
             "leads": None,
         }
-        seen = adhex.run(sheet(signals=far), threads=1).signals()
-        job = sheet("fit", far, observed_signals=seen).replace(fit=FIT | {"iterations": 1})
+        wide = {"grid": {"shape": [80, 80, 1]}, "time": {"steps": 1400}}
+        seen = adhex.run(sheet(signals=far).replace(**wide), threads=1).signals()
+        job = sheet("fit", far, observed_signals=seen).replace(fit=FIT | {"iterations": 1}, **wide)
         return np.median(adhex.run(job, threads=1)["trust"])
 
     assert 0 < trust(120) < trust(9) + 0.05

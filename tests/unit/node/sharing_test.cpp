@@ -365,7 +365,7 @@ TEST_F(Pairs, GoOnAtOnceWithoutASpareAndStillRecomputeOnce) {
 }
 
 TEST_F(Pairs, OfFitsUseTheThreadsThatCoarseStepsLeave) {
-  Job fit = as_fit(larchmont_gradient({512, 512, 256}, {4, 4, 4}), 20);
+  Job fit = as_fit(larchmont_gradient({512, 512, 224}, {4, 4, 4}), 20);
   fit.fit.unknowns.push_back({"sigma_t", {"sigma_t"}, {0.01, 1}});
   fit.inputs[fit::guess_name("sigma_t")].resize(fit.problem.blocks.size());
   fit.fit.staged = fit.fit.automatic = true;
