@@ -34,6 +34,24 @@ dot(u) = release * (1 - u) / 8 - u / 200
 """
 # Two switches that stay closed. Their exponentials overflow.
 CLOSED = " + 1 / (1 + exp(500 * (2 - u))) + 1 - exp(700 * (2 - u)) / (1 + exp(700 * (2 - u)))"
+# Its fast current opens by a switch of the voltage.
+FAST_CELL = """
+[[model]]
+membrane.V = -85
+membrane.h = 1
+membrane.n = 0
+
+[engine]
+time = 0 in [ms] bind time
+
+[membrane]
+dot(V) = 3 * m * h * (30 - V) - (0.002 + 0.05 * n^2) * (V + 85)
+    in [mV]
+m = 1 / (1 + exp(-(V + 40) / 0.5))
+rest = 1 / (1 + exp((V + 75) / 2))
+dot(h) = rest * (1 - h) / 20 - (1 - rest) * h / 3
+dot(n) = (1 - rest - n) / 200
+"""
 
 
 def notes_on(folder, text, *parameters):
@@ -70,6 +88,10 @@ def test_a_switch_that_takes_several_steps_stays_as_it_is(tmp_path):
     assert "steps of 0.02 ms" in notes
     assert "widened" not in notes
     assert "secant" not in notes
+
+
+def test_a_switch_that_sets_the_speed_of_fronts_stays_as_it_is(tmp_path):
+    assert "widened" not in notes_on(tmp_path, FAST_CELL)
 
 
 def test_a_slope_that_stays_off_its_secant_is_told(tmp_path):

@@ -14,6 +14,8 @@ from .switches import strides, widened, without_overflows
 # mV on either side of a jump. The widest is taken that keeps the action potential's length.
 REACHES = (5.0, 2.5, 1.0)
 LARGEST_SHIFT = 0.5  # ms
+# What a wider switch may move: the resting voltage, in mV, and a front's time, as a share.
+LARGEST_DRIFT, LARGEST_DELAY = 0.05, 0.002
 # Of a slope of the repolarisation. The aim is lower, since tissue meets a switch at other speeds.
 LARGEST_ERROR, AIMED_ERROR = 0.01, 0.003
 # How far the argument of a switch that is steep moves in a step, and that of one that was widened.
@@ -42,8 +44,16 @@ def _smoothed(cell: Cell, notes: list[str]) -> tuple[Cell, trial.Beat]:
     return cell, published
 
 
-def _wider(cell: Cell, beat: trial.Beat, duration: float) -> tuple[Cell, trial.Beat] | None:
-    """With its steepest switches as wide as keeps the action potential near that duration."""
+def _is_same_tissue(cell: Cell, other: Cell, dt: float) -> bool:
+    """False too if they conduct no front, since nothing then shows their thresholds."""
+    (rest, time), (new_rest, new_time) = (trial.rest_and_crossing(one, dt) for one in (cell, other))
+    return abs(new_rest - rest) < LARGEST_DRIFT and abs(new_time / time - 1) < LARGEST_DELAY
+
+
+def _wider(
+    given: Cell, cell: Cell, beat: trial.Beat, duration: float
+) -> tuple[Cell, trial.Beat] | None:
+    """With its steepest switches as wide as keeps the given cell's duration, rest and fronts."""
     in_a_step = beat.dt / trial.STEPS[0]
     moves = {one: move * in_a_step for one, move in strides(cell.rates, beat.path).items()}
     least = max(STEEP, max(moves.values(), default=0) / 4)
@@ -52,7 +62,8 @@ def _wider(cell: Cell, beat: trial.Beat, duration: float) -> tuple[Cell, trial.B
         widths = {one: move / stride for one, move in steep.items()}
         wide = replace(cell, rates=widened(cell.rates, widths))
         new = trial.beat_of(wide, beat.dt)
-        if new and abs(new.duration - duration) < LARGEST_SHIFT:
+        lasts_as_long = new and abs(new.duration - duration) < LARGEST_SHIFT
+        if new and lasts_as_long and _is_same_tissue(given, wide, beat.dt):
             return wide, new
     return None
 
@@ -61,7 +72,7 @@ def _resolved(given: Cell, beat: trial.Beat, notes: list[str]) -> tuple[Cell, tr
     """Widens switches, and then halves the step, if that brings its slopes to their secant."""
     cell, duration, error = given, beat.duration, trial.slope_error(given, beat)
     for _ in range(MOST_WIDENINGS):
-        wider = _wider(cell, beat, duration) if error > AIMED_ERROR else None
+        wider = _wider(given, cell, beat, duration) if error > AIMED_ERROR else None
         if not (wider and (left := trial.slope_error(*wider)) < 0.8 * error):
             break
         (cell, beat), error = wider, left

@@ -18,6 +18,10 @@ LATEST_RISE = 10.0  # ms, after which a stronger pulse is tried.
 STRONGEST = 30.0
 LONGEST = 1500.0  # ms
 AGREEMENT = 0.4  # ms, between the durations at a step and at half of it.
+WAIT = 200.0  # ms, for which a cable rests before it is paced.
+CABLE, PACED = 24, 8  # Cells.
+COUPLING = 4.0  # 1/ms, as in ordinary tissue at a spacing of 0.16 mm.
+SLOWEST = 60.0  # ms, in which a front must cross the cable.
 
 PYTHON = {
     "pow": "power({}, {})",
@@ -114,6 +118,27 @@ def accurate_beat(cell: Cell) -> Beat:
     raise BadInputError(
         f"it is too stiff: explicit steps of {STEPS[-2]:g} ms don't follow its action potential"
     )
+
+
+def rest_and_crossing(cell: Cell, dt: float) -> tuple[float, float]:
+    """The voltage of unpaced tissue, and the time that a front then takes along a short cable.
+
+    That is infinite if no front arrives.
+    """
+    step, state = _compiled_step(cell, dt), list(cell.initial.values())
+    for _ in range(round(WAIT / dt)):
+        state = step(state)
+    rest, cable = state[0], [state] * CABLE
+    for n in range(round(SLOWEST / dt)):
+        before = [one[0] for one in (cable[0], *cable, cable[-1])]
+        cable = [step(one) for one in cable]
+        pulse = (EXCITED - rest) * (_charge((n + 1) * dt) - _charge(n * dt))
+        for i, one in enumerate(cable):
+            one[0] += dt * COUPLING * (before[i] - 2 * before[i + 1] + before[i + 2])
+            one[0] += pulse * (i < PACED)
+        if before[-1] < EXCITED <= cable[-1][0]:
+            return rest, dt * (n + (EXCITED - before[-1]) / (cable[-1][0] - before[-1]))
+    return rest, math.inf
 
 
 def slope_error(cell: Cell, beat: Beat) -> float:
