@@ -341,18 +341,26 @@ Routine Program::verify_taylor(double loss) {
 }
 
 /// A step of a hundredth spans many of the small jumps that the model's jump puts into the loss.
+/// Near a fit, the loss's cubic term outweighs the gradient over that step. So if the difference
+/// fails, one over twice the step takes that term out.
 Routine Program::compare_wide_difference(model::Jump jump, std::size_t& runs, Check& check) {
   constexpr double step = 0.01;
   constexpr double tolerance = 0.01;
-  double above = 0;
-  double below = 0;
-  co_await shifted_misfit(variables_and_states(problem_), step, runs, above);
-  co_await shifted_misfit(variables_and_states(problem_), -step, runs, below);
-  check = agreement(
-      fmt::format(
-          "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",
-          jump.state, equation_of(problem_).info().states.front().name, jump.voltage),
-      (above - below) / (2 * step), verification().slope, tolerance);
+  const std::string name = fmt::format(
+      "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",
+      jump.state, equation_of(problem_).info().states.front().name, jump.voltage);
+  double slope = 0;
+  for (int steps = 1; steps <= 2; ++steps) {
+    double above = 0;
+    double below = 0;
+    co_await shifted_misfit(variables_and_states(problem_), steps * step, runs, above);
+    co_await shifted_misfit(variables_and_states(problem_), -steps * step, runs, below);
+    const double difference = (above - below) / (2 * steps * step);
+    slope = steps == 1 ? difference : (4 * slope - difference) / 3;
+    Check found = agreement(name, slope, verification().slope, tolerance);
+    if (steps == 1 || found.passed) check = std::move(found);
+    if (check.passed) break;
+  }
 }
 
 }  // namespace adhex::driver

@@ -20,8 +20,9 @@ constexpr double least_jump = 1e-5;
 /// To the scheme, so is a switch that bends by this share within so many steps.
 constexpr double least_switch = 0.05;
 constexpr double steps_of_a_switch = 0.25;
-/// A front raises a cell from rest in about so many steps.
-constexpr int steps_of_a_rise = 32;
+/// A front raises a cell from rest at about the voltage's own fastest rate, within these bounds.
+constexpr double fewest_steps_of_a_rise = 32;
+constexpr double most_steps_of_a_rise = 1024;
 /// The search ends here, however rough the model is.
 constexpr int most_tries = 50'000;
 
@@ -63,13 +64,21 @@ class JumpSearch {
         scales_[s] = std::max({scales_[s], std::abs(tried.changes[s]), rounding});
       }
     }
-    for (std::size_t i = 1; i < path.size(); ++i)
-      halve(path[i - 1], path[i], i == 1 ? steps_of_a_rise : steps_between_places, halvings);
+    if (path.size() > 1) halve(path[0], path[1], steps_of_rise(path[0], path[1]), halvings);
+    for (std::size_t i = 2; i < path.size(); ++i)
+      halve(path[i - 1], path[i], steps_between_places, halvings);
   }
 
   const std::optional<Jump>& found() const { return found_; }
 
  private:
+  double steps_of_rise(const Tried& rest, const Tried& raised) const {
+    const double rise = std::abs(raised.place.inputs[0] - rest.place.inputs[0]);
+    double steps = fewest_steps_of_a_rise;
+    while (steps < most_steps_of_a_rise && steps * scales_[0] < rise) steps *= 2;
+    return steps;
+  }
+
   void halve(const Tried& from, const Tried& to, double steps, int left) {
     if (++tries_ > most_tries) return;
     Place place = from.place;

@@ -30,7 +30,7 @@ def models(tmp_path_factory):
     return folder
 
 
-def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025):
+def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025, true_sigma_l=None):
     stimulus = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": amplitude}
     job = {
         "kind": "gradient",
@@ -41,6 +41,11 @@ def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025):
         "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
         "beat": [{"cotangent": 1, "stimulus": [stimulus]}],
     }
+    if true_sigma_l:
+        job["differentiate"], job["beat"] = ["sigma_l"], [{"stimulus": [stimulus]}]
+        truth = job | {"kind": "forward", "tissue": job["tissue"] | {"sigma_l": true_sigma_l}}
+        adhex_json("run", write(folder, "truth", truth), "--out", folder / "out", "--threads=1")
+        job["beat"][0]["observed"] = str(folder / "out" / "activation_0.npy")
     checks = adhex_json("verify", write(folder, "job", job), "--threads=1", code=code)["checks"]
     wide = [check for check in checks if check["name"].startswith("wide difference")]
     assert all(check["passed"] for check in checks if check not in wide)
@@ -66,6 +71,16 @@ def test_a_jump_that_does_no_harm_is_named_and_passes(models, tmp_path, monkeypa
     monkeypatch.setenv("ADHEX_MODELS", str(models))
     [check] = wide_checks(tmp_path, {"name": "fitzhugh", "leap": 0.0005})
     assert check["passed"]
+
+
+def test_it_passes_near_a_fit_too(tmp_path):
+    model = {"name": "mitchell-schaeffer", "gate_width": 0.001}
+    [check] = wide_checks(tmp_path, model, true_sigma_l=0.3003)
+    assert check["passed"]
+
+
+def test_a_gate_that_takes_several_steps_is_no_jump(tmp_path):
+    assert wide_checks(tmp_path, {"name": "mitchell-schaeffer", "gate_width": 0.02}, dt=0.02) == []
 
 
 def test_smooth_models_have_no_such_test(models, tmp_path, monkeypatch):
