@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/codec.hpp"
+#include "model/leads.hpp"
 #include "model/registry.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -36,6 +37,16 @@ struct Source {
         const nlohmann::json::json_pointer key(fmt::format("/{}/{}", table, velocity));
         if (keys.contains(key)) return !keys[key].dump().starts_with("\"<");
       }
+    }
+    return false;
+  }
+
+  /// Whether this input is a lead field from a file. Not every release takes its constant off.
+  bool shifts(const std::string& input) const {
+    const nlohmann::json::json_pointer fields("/signals/lead_fields");
+    if (!keys.contains(fields)) return false;
+    for (int number = 0; const nlohmann::json& field : keys[fields]) {
+      if (input == model::lead_field_name(number++)) return !field.dump().starts_with("\"<");
     }
     return false;
   }
@@ -107,7 +118,7 @@ bool have_one_source(const Job& one, const Job& other) {
   const auto is_alike = [&](const auto& input) {
     const auto found = other.inputs.find(input.first);
     return found == other.inputs.end() || found->second == input.second ||
-           before.tunes(input.first);
+           before.tunes(input.first) || before.shifts(input.first);
   };
   return before.keys.is_object() && before.keys == now.keys &&
          std::ranges::includes(now.hashes, before.hashes) && one_model && one.kind == other.kind &&

@@ -37,6 +37,19 @@ TEST(Stored, VelocitiesMayHaveBeenTunedOtherwise) {
   EXPECT_FALSE(alike(R"("<tissue.velocity_l>")", "sigma_l"));
 }
 
+TEST(Stored, ALeadFieldOfTheSameFileMayHaveLostItsConstant) {
+  const auto alike = [](const std::string& input) {
+    Job stored{.inputs = {{input, {Hash{1, 2}}}}};
+    stored.provenance.keys = R"({"signals": {"lead_fields": ["<in memory>", "a.npy"]}})";
+    Job sent = stored;
+    sent.inputs[input] = {Hash{3, 4}};
+    return have_one_source(stored, sent);
+  };
+  EXPECT_TRUE(alike("lead_field_1"));
+  EXPECT_FALSE(alike("lead_field_0"));
+  EXPECT_FALSE(alike("sigma_l"));
+}
+
 TEST(Stored, AFitOfTheSameFilesMayLeaveOutOtherPointsAndStateThatItIsPinned) {
   const auto fit = [](const std::string& keys, const std::string& array, std::uint64_t observed) {
     Job job{.kind = JobKind::fit, .inputs = {{"observed_0", {Hash{observed, 2}}}}};
