@@ -116,6 +116,7 @@ check_cases() {
     git archive "$commit" | tar -xC "$old"
     configure "$old/build" -S "$old" -DADHEX_TESTS=OFF
     compile "$old/build" adhex
+    [[ $commit != 829d7477 ]] || compile "$old/build" adhex_python
   done
   pytest -n "$python_jobs" --dist worksteal -m long -rxX tests/bugs
 }
