@@ -10,4 +10,4 @@
 
 **Tests.** `FillingDisks.InputsOfManyQueuesLeaveItToo` and `InputsOfJobsThatPauseLeaveItToo`, `SharedCluster.InputsOfManyQueuesLeaveARunningJobItsRoom` under `tests/sim/sharing_audit`, and `suspects/many_queues_take_anothers_disk`.
 
-**Cost.** On nearly full disks, `submit` may wait for another user's job. What that job has written of its result counts twice.
+**Cost.** On nearly full disks, `submit` may wait for another user's job. What that job had written of its result counted twice ([turns-6](turns-6.md)).

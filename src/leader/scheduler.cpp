@@ -159,19 +159,43 @@ bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
 }
 
 bool Scheduler::admit_all(Pass& pass, const Slice& slice) {
-  if (!pass.line) {
+  if (!pass.turns) {
     const std::vector<JobId> line = waiting_line(job_table_.live(), pass.occupancy);
-    pass.line.emplace(line.begin(), line.end());
+    pass.turns.emplace();
+    for (const JobId id : line) {
+      const std::string& user = job_table_.live().at(id).user;
+      pass.turns->emplace_back(user, id);
+      pass.unseen[user].push_back(id);
+    }
   }
-  for (std::deque<JobId>& line = *pass.line; !line.empty(); line.pop_front()) {
+  while (!pass.turns->empty()) {
     if (slice.is_over()) return false;
-    count_work(500ns);
-    const auto found = job_table_.live().find(line.front());
-    if (found == job_table_.live().end()) continue;
-    LiveJob& live = found->second;
-    admit_in_lane(live, pass);
-    if (!live.run.active && pass.waiting_users.insert(live.user).second)
-      live.waiting.first_since = std::min(live.waiting.first_since, host_.now());
+    const auto& [user, id] = pass.turns->front();
+    if (uses_turn(user, id, pass)) pass.turns->pop_front();
+  }
+  return true;
+}
+
+/// Looks at the user's next job, in the place that `placeholder` has in the line. One that lacks
+/// nodes or disks will take no threads, so it leaves the turn to the job after it.
+bool Scheduler::uses_turn(const std::string& user, JobId placeholder, Pass& pass) {
+  std::deque<JobId>& unseen = pass.unseen.at(user);
+  if (unseen.empty()) return true;
+  count_work(500ns);
+  const auto found = job_table_.live().find(unseen.front());
+  unseen.pop_front();
+  if (found == job_table_.live().end()) return true;
+  LiveJob& live = found->second;
+  admit_in_lane(live, pass);
+  const std::string& queue = job_table_.kept().at(live.id).summary.queue;
+  if (wants_nodes(live) || pass.short_of_disks.contains(queue)) return false;
+  if (const auto first = job_table_.live().find(placeholder); first != job_table_.live().end()) {
+    Duration& since = first->second.waiting.first_since;
+    if (live.run.active) {
+      since = Duration::max();
+    } else if (pass.waiting_users.insert(user).second) {
+      since = std::min(since, host_.now());
+    }
   }
   return true;
 }
@@ -238,7 +262,7 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
 /// Once one of a user's jobs has to wait for its turn, so do their later ones of its size. One that
 /// lacks memory holds back only those in its queue, and one that lacks nodes none. Thousands may
 /// wait so for days, so a pass gives those behind the first only a slice, and they are planned
-/// again in a tenth of the leader's time.
+/// again in a tenth of the leader's time. But the next to get memory must claim it in every pass.
 void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   ADHEX_CHECK(live.state() == LiveJob::State::queued);
   if (live.archiving.holds_job) {
@@ -252,7 +276,8 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   const auto hold_queue = [&] {
     if (!wants_nodes(live)) pass.short_of_memory.emplace(queue, live.id);
   };
-  const bool is_behind = pass.passed_over.contains(lane);
+  const bool gets_memory_next = live.waiting.want == Want::memory && !pass.blocked;
+  const bool is_behind = pass.passed_over.contains(lane) && !gets_memory_next;
   const bool is_held = pass.stopped.contains(lane) || pass.short_of_memory.contains(queue);
   if (is_behind && host_.now() < live.waiting.planned_until) return hold_queue();
   if (is_behind && pass.work_behind_those >= Slice::length && !is_held) {

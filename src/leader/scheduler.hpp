@@ -35,7 +35,9 @@ class Scheduler {
     double fair = 0;
     std::optional<placement::Leeway> blocked;  ///< That of the first job that waits for memory.
     std::set<JobId> held;                      ///< The started jobs that it has found no place for.
-    std::optional<std::deque<JobId>> line;     ///< The new jobs that it has yet to look at.
+    /// The rest of the waiting line, with each job's user.
+    std::optional<std::deque<std::pair<std::string, JobId>>> turns;
+    std::map<std::string, std::deque<JobId>> unseen;  ///< Each user's new jobs yet to be looked at.
     std::set<std::string> waiting_users;
     std::map<Lane, std::string> stopped;  ///< What each lane's later jobs wait for.
     std::map<Lane, JobId> passed_over;    ///< Each lane's first job that lacks nodes or memory.
@@ -48,6 +50,7 @@ class Scheduler {
   void go_on();
   bool resume_all(Pass& pass, const Slice& slice);
   bool admit_all(Pass& pass, const Slice& slice);
+  bool uses_turn(const std::string& user, JobId placeholder, Pass& pass);
   void forget_wants(placement::LiveJob& live);
   bool gathering() const;
   void resume(placement::LiveJob& live, Pass& pass);

@@ -9,6 +9,9 @@
 
 namespace adhex::placement {
 
+/// By then a write shows in the room. A node repeats its offer at most every 10 s.
+constexpr Duration lag_of_offers = 15s;
+
 /// Why not even empty disks could, those of the nodes that are down included.
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy);

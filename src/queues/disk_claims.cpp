@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/sizes.hpp"
+#include "fit/curvature.hpp"
 #include "placement/disk_room.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -13,9 +14,9 @@ namespace {
 
 using placement::LiveJob;
 
-/// Nobody knows how much of its result a running job has written. So that a small job that is first
-/// in its queue does not wait for what is counted twice, it leaves each no more than so many times
-/// its own.
+/// A running job may have written most of its result. So that a small job that is first in its
+/// queue does not wait for what is counted twice, it leaves each no more than so many times its
+/// own.
 constexpr std::uint64_t most_left_to_others = 8;
 
 /// The room is known only to a `precision`-th, results' sizes only from below, and each disk's last
@@ -99,10 +100,32 @@ bool crowds_other_uploads(JobTable& job_table, const Job& job, std::uint64_t inp
          at_least(room);
 }
 
+/// The result of what remains of a running job: the room already lacks its saved beats or
+/// iterations, but for the latest.
+std::uint64_t still_to_write(const LiveJob& live) {
+  const Duration ran = live.contact.heard - live.contact.placed_at;
+  if (!live.progress || ran <= placement::lag_of_offers) return live.demand.lasting.outputs;
+  const double shown = 1 - seconds(placement::lag_of_offers) / seconds(ran);
+  Job rest{live.job.kind, live.job.problem, live.job.fit, live.job.resources};
+  auto& beats = rest.problem.beats;
+  count_work((beats.size() + rest.problem.blocks.size()) * 500ns);
+  if (rest.kind == JobKind::fit) {
+    const int kept = std::min(rest.fit.iterations, fit::Curvature::most_pairs);
+    const int saved = static_cast<int>(shown * live.progress->history.size());
+    rest.fit.iterations = std::max(kept - saved, 1);
+  } else {
+    const auto saved = static_cast<std::size_t>(shown * live.progress->position.beat);
+    beats.erase(beats.begin(), beats.begin() + std::min(saved, beats.size()));
+  }
+  return lasting_bytes(rest).outputs;
+}
+
 /// This keeps half the margin of at_least(). So a sweep that has had to stop in its own queue still
 /// leaves room for the small inputs of other queues.
 bool crowds_running_jobs(JobTable& job_table, std::uint64_t inputs, std::uint64_t room) {
-  const std::uint64_t running = results_of_running(job_table);
+  const std::uint64_t running = claims_of_started(job_table, [](const LiveJob& other) {
+    return holds_nodes(other) ? still_to_write(other) : 0;
+  });
   return running > 0 &&
          inputs + job_table.fresh_bytes().sum() + running > std::midpoint(at_least(room), room);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/disk_room.hpp"
 #include "protocol/lasting_bytes.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -10,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A node repeats its offer at most every 10 s.
-constexpr Duration lag_of_offers = 15s;
 /// An upload is given this long, and the time that its bytes take on a slow link.
 constexpr Duration least_upload_time = 30s;
 constexpr std::uint64_t slow_upload_bytes_per_second = 5'000'000;
@@ -62,7 +61,8 @@ std::optional<std::uint64_t> FreshBytes::largest_result_to_come() {
 
 void FreshBytes::forget_old() {
   const Duration now = host_.now();
-  for (; !added_.empty() && now - added_.front().first > lag_of_offers; added_.pop_front())
+  for (; !added_.empty() && now - added_.front().first > placement::lag_of_offers;
+       added_.pop_front())
     sum_ -= added_.front().second;
   count_work(uploads_.size() * 40ns);
   std::erase_if(uploads_, [&](const auto& upload) { return upload.second.until < now; });

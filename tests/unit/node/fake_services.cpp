@@ -193,6 +193,8 @@ void FakeServices::advance(Run& run) {
       .evaluation = static_cast<int>(done * placement::evaluations(run.assignment.job)),
       .phase = Phase::forward,
       .step = static_cast<int>(done / fraction_per_step)};
+  if (stage_.counts_beats)
+    run.standing.position.beat = static_cast<int>(done * run.assignment.job.problem.beats.size());
 }
 
 /// What a job leaves of a node, because another holds it back, is there for the other jobs.

@@ -28,6 +28,7 @@ struct Stage {
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
   std::set<JobId> seem_done;          ///< They show 100% all along.
+  bool counts_beats = false;          ///< In positions, as a forward run does.
   std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
   std::set<ItemId> items_on_one_machine;
   std::size_t their_copies = 1;

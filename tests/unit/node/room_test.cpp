@@ -317,6 +317,19 @@ TEST_F(FillingDisks, InputsOfManyQueuesLeaveItToo) {
   EXPECT_THAT(inputs_, AllOf(Ge(12), Le(30)));
 }
 
+TEST_F(FillingDisks, InputsLeaveNoRoomForWhatAJobHasWritten) {
+  const JobId id = submit(bob, with_result_of(64, 1000));
+  stage.counts_beats = true;
+  start_of(id);
+  while (inputs_ < 48) {
+    inputs_ = 2 * status(id).standing.position.beat;
+    pass(1s);
+  }
+  for (int attempt = 0; attempt < 30; ++attempt) brings_input(fmt::format("/{}", attempt));
+  ASSERT_EQ(status(id).summary.state, JobState::running);
+  EXPECT_THAT(inputs_ - 48, AllOf(Ge(8), Le(32)));
+}
+
 TEST_F(FillingDisks, InputsOfJobsThatPauseLeaveItToo) {
   start_of(submit(bob, with_result_of(64, 1000)));
   for (int attempt = 0; attempt < 30; ++attempt) {

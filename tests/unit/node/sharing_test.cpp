@@ -89,6 +89,17 @@ class Passing : public ::testing::Test {
   Layout layout(double spare = 0, std::uint64_t seed = 1) const {
     return {.nodes = 3, .memory = room_for(4.1 + spare, wide_), .seed = seed};
   }
+  /// Two jobs of Alice's, which need a fourth node.
+  static void submit_for_a_lost_node(FakeCluster& cluster) {
+    cluster.add("lost");
+    cluster.world.run_for(5s);
+    cluster.kill("lost");
+    cluster.world.run_for(10s);
+    for (int job = 0; job < 2; ++job) {
+      const JobId id = cluster.submit(alice, forward_run(40, 16), "/first");
+      EXPECT_THAT(cluster.wait(id, 2s).waits_for, HasSubstr("too few are up"));
+    }
+  }
   const Job wide_ = forward_run(0.1, 12);
   const Job tiny_ = forward_run(0.1, 1);
 };
@@ -117,6 +128,33 @@ TEST_F(Passing, EndsForASweepThatWasSubmittedFirst) {
   for (int job = 0; job < 40; ++job) cluster.submit(bob, forward_run(35 + 7 * job % 20, 1));
   cluster.world.run_for(8 * 60s);
   cluster.start_of(cluster.submit(alice, wide_), 1, 2 * 8 * 55s);
+}
+
+TEST_F(Passing, EndsForAJobBehindOthersThatLackNodes) {
+  for (const auto& passer : {alice, bob}) {
+    FakeCluster cluster(layout());
+    submit_for_a_lost_node(cluster);
+    for (const char* node : {"n0", "n1", "n2"}) cluster.world.host(node).slowness = 2;
+    for (int job = 0; job < 3; ++job) {
+      cluster.submit(passer, forward_run(40, 1));
+      cluster.world.run_for(20s);
+    }
+    const JobId id = cluster.submit(alice, forward_run(40, 12), "/second");
+    for (int job = 0; job < 12; ++job) {
+      cluster.submit(passer, forward_run(40, 1), fmt::format("/{}", job));
+      cluster.world.run_for(30s);
+    }
+    EXPECT_NO_THROW(cluster.start_of(id, 1, 1s)) << passer.name;
+  }
+}
+
+TEST_F(Passing, IsNoRightOfAUserWhoseFirstJobsLackNodes) {
+  FakeCluster cluster(layout());
+  submit_for_a_lost_node(cluster);
+  for (int job = 0; job < 4; ++job) cluster.submit(alice, forward_run(10, 12));
+  const JobId last = cluster.submit(alice, forward_run(10, 12));
+  cluster.start_of(cluster.submit(bob, forward_run(10, 12)), 1, 10min);
+  EXPECT_EQ(cluster.status(last).summary.state, JobState::queued);
 }
 
 TEST_F(Passing, IsNotProlongedByALongJobThatIsNotInTheWay) {
