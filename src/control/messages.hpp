@@ -96,13 +96,21 @@ struct Suspects {
   ADHEX_FIELDS(silent, in_jobs)
 };
 
+/// The bytes of ghosts that a node sends and receives in a second.
+struct Traffic {
+  double now = 0;
+  double most = 0;  ///< In the last minute.
+  ADHEX_FIELDS(now, most)
+};
+
 /// Passed along `route`, which ends at the leader. Its return proves every link on the way.
 struct Probe {
   Stamp stamp;
   std::vector<NodeName> route;
   std::uint32_t hop = 0;
   Bytes padding;
-  ADHEX_FIELDS(stamp, route, hop, padding)
+  std::optional<Traffic> traffic;  ///< If there is one, the second node of the route fills it in.
+  ADHEX_FIELDS(stamp, route, hop, padding, traffic)
 };
 
 /// To the job's driver. Only this incarnation of its node may take it, and only once.

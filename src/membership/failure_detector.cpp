@@ -115,7 +115,7 @@ void FailureDetector::clear(const NodeName& node) {
 
 void FailureDetector::receive(const control::Probe& probe) {
   if (probe.stamp.term != term_) return;
-  if (LinkTrials::is_a_lap(probe)) return sick_nodes_.receive(probe);
+  if (LinkTrials::is_its_own(probe)) return sick_nodes_.receive(probe);
   const NodeName& node = probe.route.front();
   const auto suspicion = suspicions_.find(node);
   if (suspicion != suspicions_.end() && probe.stamp.time >= suspicion->second.opened &&

@@ -1,6 +1,7 @@
 #include "membership/health_monitor.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/hash.hpp"
 #include "membership/sick_nodes.hpp"
@@ -17,6 +18,8 @@ constexpr std::size_t trips_kept = 16;
 constexpr Duration between_doubts = 3s;
 constexpr Duration trips_last = 5s;
 constexpr Duration peers_last = 2min;
+constexpr std::size_t traffic_kept = 1min / period;
+constexpr double ticks_smoothed = 4;
 /// A message's latency is about that of sending this much more.
 constexpr double bytes_per_trip = 256 << 10;
 
@@ -53,6 +56,7 @@ HealthMonitor::Peer& HealthMonitor::peer(const NodeName& name) {
 
 void HealthMonitor::send(const NodeName& to, Channel channel, Bytes message) {
   if (channel == Channel::ghosts) {
+    if (to != name()) ghost_bytes_ += message.size();
     std::deque<Sent>& sent = peer(to).sent;
     sent.push_front({mark_of(message), message.size(), now()});
     if (sent.size() > sends_kept) sent.pop_back();
@@ -63,6 +67,7 @@ void HealthMonitor::send(const NodeName& to, Channel channel, Bytes message) {
 void HealthMonitor::listen(Channel channel, Listener listener) {
   if (listener && (channel == Channel::ghosts || channel == Channel::store)) {
     listener = lifetime_.bind([this, channel, listener](const NodeName& from, const Bytes& bytes) {
+      if (channel == Channel::ghosts && from != name()) ghost_bytes_ += bytes.size();
       answer(from, channel, bytes);
       listener(from, bytes);
     });
@@ -97,7 +102,14 @@ void HealthMonitor::receive(const NodeName& from, const control::Echo& echo) {
   if (other.trips.size() > trips_kept) other.trips.pop_back();
 }
 
+control::Traffic HealthMonitor::traffic() const {
+  return {traffic_.front(), std::ranges::max(traffic_)};
+}
+
 void HealthMonitor::tick() {
+  const double rate = static_cast<double>(std::exchange(ghost_bytes_, 0)) / seconds(period);
+  traffic_.push_front(std::lerp(traffic_.front(), rate, 1 / ticks_smoothed));
+  if (traffic_.size() > traffic_kept) traffic_.pop_back();
   disk_.tick(period);
   std::erase_if(peers_, [this](const auto& peer) { return now() - peer.second.used > peers_last; });
   control::HealthReport report{slow_links(), has_slow_disk(), self_check_.run(),

@@ -22,6 +22,7 @@ class HealthMonitor final : public ForwardingHost {
                 const Joiner& joiner);
 
   void receive(const NodeName& from, const control::Echo& echo);
+  control::Traffic traffic() const;
 
   void send(const NodeName& to, Channel channel, Bytes message) override;
   void listen(Channel channel, Listener listener) override;
@@ -59,6 +60,8 @@ class HealthMonitor final : public ForwardingHost {
   std::int64_t ticks_ = 0;
   bool was_amiss_ = false;
   Duration next_doubt_{};
+  std::uint64_t ghost_bytes_ = 0;    ///< Since the last tick.
+  std::deque<double> traffic_{0.0};  ///< Smoothed, at the latest ticks.
   std::map<NodeName, Peer> peers_;
   Lifetime lifetime_;
 };

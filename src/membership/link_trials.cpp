@@ -17,6 +17,11 @@ constexpr Duration verdicts_last = 30s;
 /// A job whose busiest node computes for more of the time is held back by no link.
 constexpr double unhindered = 0.7;
 
+bool explains_delay(const control::Traffic& own, const control::Traffic& other) {
+  constexpr double clearly = 1.25;
+  return own.now > clearly * other.now && clearly * own.now > other.most;
+}
+
 }  // namespace
 
 LinkTrials::LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads)
@@ -24,14 +29,18 @@ LinkTrials::LinkTrials(Host& host, std::uint64_t term, const MemberTable& member
 
 void LinkTrials::doubt(const control::DoubtedLink& link) { doubts_[link.peer] += link.trip; }
 
-bool LinkTrials::is_a_lap(const control::Probe& probe) {
-  return probe.route.size() == 2 * trips_in_a_lap + 2;
+bool LinkTrials::is_its_own(const control::Probe& probe) {
+  return probe.traffic && probe.route.size() > 2;
 }
 
 void LinkTrials::receive(const control::Probe& probe) {
   if (!trial_) return;
   const auto track = trial_->tracks.find({probe.route[0], probe.route[1]});
   if (track == trial_->tracks.end()) return;
+  if (probe.route.size() < trips_in_a_lap) {
+    trial_->traffic[probe.route[1]] = probe.traffic.value_or(control::Traffic{});
+    return;
+  }
   const auto lap = track->second.find(probe.stamp.time);
   if (lap != track->second.end() && !lap->second) lap->second = host_.now() - lap->first;
 }
@@ -113,7 +122,12 @@ bool LinkTrials::run_laps(Trial& trial) {
     for (int trip = 0; trip < trips_in_a_lap; ++trip)
       route.insert(route.end(), {ends.second, ends.first});
     route.push_back(host_.name());
-    send(host_, ends.first, control::Probe{stamp, route});
+    send(host_, ends.first,
+         control::Probe{.stamp = stamp, .route = route, .traffic = control::Traffic{}});
+    // The verdict may come before a slow lap ends.
+    route = {ends.first, ends.second, host_.name()};
+    send(host_, ends.first,
+         control::Probe{.stamp = stamp, .route = route, .traffic = control::Traffic{}});
   }
   return awaits;
 }
@@ -133,6 +147,8 @@ std::pair<Duration, Duration> LinkTrials::median_lap(const Track& track) const {
 }
 
 bool LinkTrials::is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const {
+  if (trial.traffic.size() < 2 || explains_delay(trial.traffic.at(node), trial.traffic.at(other)))
+    return false;
   return std::ranges::all_of(trial.tracks, [&](const auto& track) {
     const NodeName& witness = track.first.first;
     const Duration lap = median_lap(trial.tracks.at({witness, node})).first;

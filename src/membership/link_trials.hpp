@@ -4,7 +4,8 @@
 // job's only two nodes accuse each other. In a trial, a short probe runs laps between a witness and
 // the suspect, and another between that witness and a fellow of the suspect's. The suspect's link
 // is slow if its laps mostly take many times as long, for each of two witnesses. Busy cores and a
-// slow network delay all laps alike.
+// slow network delay all laps alike. But laps also queue behind ghosts, so a link is not slow
+// beside one that carries less, unless that one has lately shown that it can carry more.
 #pragma once
 
 #include <map>
@@ -23,7 +24,7 @@ class LinkTrials {
   LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads);
 
   void doubt(const control::DoubtedLink& link);
-  static bool is_a_lap(const control::Probe& probe);
+  static bool is_its_own(const control::Probe& probe);
   void receive(const control::Probe& probe);
   /// Call it twice a second.
   void tick();
@@ -37,6 +38,7 @@ class LinkTrials {
     NodeName suspect;
     NodeName fellow;
     std::map<std::pair<NodeName, NodeName>, Track> tracks;  ///< By the witness, and the other end.
+    std::map<NodeName, control::Traffic> traffic;
   };
   void choose_trial();
   void begin(const NodeName& suspect, const JobLoad& job);

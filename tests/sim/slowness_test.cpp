@@ -153,13 +153,14 @@ TEST_F(Slowness, OfAllDisksLinksOrThreadsIsNobodysFault) {
 /// A job of so many blocks, each on its own machine, beside two idle machines.
 class SmallWard {
  public:
-  SmallWard(int blocks, int steps, double seconds)
+  SmallWard(int blocks, int steps, double seconds, std::optional<Duration> per_ghost = {})
       : workload(row_workload(blocks, steps)),
         cluster{world,
                 {.machines = blocks + 2,
                  .slowness = blocks * seconds / estimated_seconds(workload.job),
                  .tries_speeds = true}} {
     spdlog::set_level(spdlog::level::off);
+    if (per_ghost) narrow_all_links(*per_ghost);
     errand.start();
     world.run_for(6s);
     EXPECT_EQ(audit.placements().at(0).size(), blocks);
@@ -171,6 +172,16 @@ class SmallWard {
       if ((message.from == patient) == (message.to == patient)) return true;
       Duration& due = last_due[{message.from, message.to}];
       due = std::max(due + 1us, world.now() + delay(message));
+      world.at(due, [this, message] { world.deliver(message); });
+      return false;
+    };
+  }
+
+  void narrow_all_links(Duration per_ghost) {
+    world.network.tap = [this, per_ghost](const Message& message) {
+      if (message.from == message.to) return true;
+      Duration& due = last_due[{message.from, {}}];
+      due = std::max(due, world.now()) + (message.channel == Channel::ghosts ? per_ghost : 50us);
       world.at(due, [this, message] { world.deliver(message); });
       return false;
     };
@@ -213,6 +224,21 @@ TEST(SlowLink, ThatLosesATenthOfItsPacketsIsFound) {
   ward.delay_link([&](const Message& message) {
     return message.to == ward.patient && ward.world.random.chance(0.1) ? 200'000us : 100us;
   });
+  ward.expect_named_and_left("slow link");
+}
+
+TEST(SlowLink, IsNotOneThatTwoNeighboursGhostsFill) {
+  SmallWard ward(3, 8000, 30, 15ms);
+  for (int look = 0; look < 120; ++look) {
+    ward.world.run_for(1s);
+    ASSERT_THAT(notes_of(ward.cluster), IsEmpty()) << look;
+  }
+}
+
+TEST(SlowLink, OfTheNodeThatSendsTheMostIsFound) {
+  SmallWard ward(3, 8000, 30);
+  ward.patient = ward.audit.placements().at(0).at(1);
+  ward.delay_link([](const Message&) { return 15ms; });
   ward.expect_named_and_left("slow link");
 }
 
