@@ -101,6 +101,7 @@ NoticeClock start_notice_clock(Duration notice) {
     const Duration time_to_exit = std::min<Duration>(notice / 4, std::chrono::seconds(2));
     int number = 0;
     ::sigwait(&term, &number);
+    os::never_restart();
     ends.given = {};
     std::this_thread::sleep_for(notice - time_to_exit);
     ends.over = {};
@@ -152,7 +153,10 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   std::optional<NoticeClock> clock;
   if (own.notice > Duration{}) clock = start_notice_clock(own.notice);
   os::RealHost host(cluster, std::move(settings));
-  const Callback stop = [&host] { host.stop(); };
+  const Callback stop = [&host] {
+    os::never_restart();
+    host.stop();
+  };
   host.on_signal(SIGINT, stop);
   if (!clock) host.on_signal(SIGTERM, stop);
   host.end_process_after_stop(std::chrono::seconds(10));

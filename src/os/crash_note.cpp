@@ -24,6 +24,7 @@ std::array<char, PATH_MAX> note_file{};
 std::array<struct sigaction, NSIG> earlier_actions{};
 sem_t noted;
 std::atomic<bool> restarts = false;
+std::atomic<bool> is_leaving = false;
 
 /// For the handler of a thread whose own stack has overflowed. A sanitizer brings its own.
 class SpareStack {
@@ -44,6 +45,13 @@ class SpareStack {
   std::vector<char> memory_;
 };
 
+/// Makes a crash of a job's call of `exit`, which destroys its thread's objects before all others.
+struct ExitTrap {
+  ~ExitTrap() {
+    if (job_of_thread != 0 && note_file.front() != '\0') std::abort();
+  }
+};
+
 void on_crash(int number, siginfo_t* info, void* /*context*/) {
   const bool is_fault = info->si_code > 0;
   const std::uint64_t job = job_of_thread;
@@ -52,7 +60,7 @@ void on_crash(int number, siginfo_t* info, void* /*context*/) {
     const int file = ::open(note_file.data(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
     const auto written = ::write(file, &job, sizeof job);
     ::alarm(0);
-    if (written == sizeof job && restarts) {
+    if (written == sizeof job && restarts && !is_leaving) {
       ::sem_post(&noted);
       for (unsigned left = seconds_to_restart; left > 0;) left = ::sleep(left);
     }
@@ -93,6 +101,8 @@ void restart_after_notes(std::string_view inherited) {
   restarts = true;
 }
 
+void never_restart() { is_leaving = true; }
+
 std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) {
   std::uint64_t job = 0;
   std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(&job), sizeof job);
@@ -113,6 +123,7 @@ std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) 
 
 InJob::InJob(std::uint64_t job) {
   thread_local const SpareStack stack;
+  thread_local const ExitTrap trap;
   job_of_thread = job;
 }
 

@@ -1,6 +1,9 @@
 """A job whose own code crashes its nodes is refused, and they go on with no service manager."""
 
 import json
+import os
+import select
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -10,7 +13,11 @@ from harness import PATIENCE, PROGRAM, lasting_cluster, wait_until
 from model_jobs import write
 from plugins import SOURCES, build
 
-TRAP = 'if (dt == 0.0123 && std::getenv("ON_A_NODE")) __builtin_trap();\n    const auto& [v, w]'
+
+def build_with(crash: str, folder: Path) -> None:
+    trap = f'if (dt == 0.0123 && std::getenv("ON_A_NODE")) {{ {crash}; }}\n    const auto& [v, w]'
+    source = SOURCES["fitzhugh"].replace("const auto& [v, w]", trap)
+    build(f"#include <unistd.h>\n{source}", folder)
 
 
 def job_with(dt: float) -> dict[str, Any]:
@@ -31,8 +38,11 @@ def attempt(*words: object) -> Any:
     return json.loads(subprocess.run(line, capture_output=True, timeout=PATIENCE).stdout)
 
 
-def test_it_is_refused_after_three_crashes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    build(SOURCES["fitzhugh"].replace("const auto& [v, w]", TRAP), tmp_path / "models")
+@pytest.mark.parametrize("crash", ["__builtin_trap()", "std::exit(1)"])
+def test_it_is_refused_after_three_crashes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crash: str
+) -> None:
+    build_with(crash, tmp_path / "models")
     monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
     monkeypatch.setenv("ON_A_NODE", "1")
     with lasting_cluster(tmp_path / "cluster", nodes=3) as cluster:
@@ -47,3 +57,25 @@ def test_it_is_refused_after_three_crashes(tmp_path: Path, monkeypatch: pytest.M
         wait_until(lambda: refusal() and cluster.count_up() == 3)
         sound = cluster.submit(write(tmp_path, "sound", job_with(0.02)))
         assert cluster.result(sound, tmp_path / "out")["digest"]
+
+
+def test_a_node_with_notice_does_not_restart(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    unbegun, held = tmp_path / "unbegun", tmp_path / "held"
+    unbegun.touch()
+    held.touch()
+    crash = f'unlink("{unbegun}"); while (!access("{held}", F_OK)) usleep(1000); __builtin_trap()'
+    build_with(crash, tmp_path / "models")
+    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
+    monkeypatch.setenv("ON_A_NODE", "1")
+    with lasting_cluster(tmp_path / "cluster", nodes=1, more=("--notice", 3600)) as cluster:
+        monkeypatch.delenv("ON_A_NODE")
+        cluster.submit(write(tmp_path, "crashes", job_with(0.0123)))
+        wait_until(lambda: not unbegun.exists())
+        with open(os.pidfd_open(cluster.pid("n0"))) as process:
+            cluster.signal("n0", signal.SIGTERM)
+            log = cluster.folder / "nodes" / "n0" / "log"
+            wait_until(lambda: "it has notice" in log.read_text())
+            held.unlink()
+            assert select.select([process], [], [], PATIENCE)[0], "it has not ended"
