@@ -117,6 +117,7 @@ void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings)
     own = {client::loopback, os::port_of(settings.listener)};
   }
   settings.address = own.text();
+  check_stranger(cluster, settings);
 }
 
 /// Another node's pieces and records would be taken for this one's, and then removed as garbage.

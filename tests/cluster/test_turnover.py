@@ -6,7 +6,15 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from harness import PROGRAM, LastingCluster, adhex, adhex_json, lasting_cluster, wait_until
+from harness import (
+    PATIENCE,
+    PROGRAM,
+    LastingCluster,
+    adhex,
+    adhex_json,
+    lasting_cluster,
+    wait_until,
+)
 
 
 @pytest.fixture
@@ -86,6 +94,19 @@ def test_a_stranger_takes_a_listed_address_only_in_a_running_cluster(start_node,
     said = LastingCluster(tmp_path / "new").run("node", "--data", data, *stranger, code=2)
     assert f"give --name {made['nodes'][0]}" in said.stderr
     assert not data.exists()
+
+
+def test_a_stranger_is_refused_at_a_listed_address_that_it_found_itself(tmp_path):
+    network = 'ip link set lo up && ip address add 10.9.0.1/24 dev lo && exec "$@"'
+    machine = ["unshare", "--map-root-user", "--net", "sh", "-c", network, "sh"]
+    if subprocess.run([*machine, "true"]).returncode != 0:
+        pytest.skip("needs a network namespace")
+    made = adhex_json("cluster", "init", "--hosts", "10.9.0.1:7400", "--dir", tmp_path / "new")
+    node = [PROGRAM, "node", "--cluster", LastingCluster(tmp_path / "new").file]
+    command = [*machine, *node, "--data", tmp_path / "data", "--name", "stranger"]
+    said = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert said.returncode == 2
+    assert f"give --name {made['nodes'][0]}" in said.stderr
 
 
 def test_an_operators_file_can_be_revoked_and_replaced(tmp_path):
