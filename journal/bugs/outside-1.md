@@ -6,7 +6,7 @@
 
 **Cause.** Under `--no-kill`, Slurm 22.05 only takes a failed machine out of the job, even if it has the script.
 
-**Fix.** The tasks requeue the job (`app/slurm_task.cpp`, `client/slurm_job`). They take turns to greet the leader. If it is silent, or their input closes without a farewell, they ask Slurm. They requeue only if the script's machine has left the job, and the job is running or ends because its script was killed.
+**Fix.** The tasks requeue the job (`app/slurm_task.cpp`, `client/slurm_job`). They take turns to greet the leader. If it is silent, or their input closes without a farewell, they ask Slurm. They requeue only if the script's machine has left the job, and the job is running or ends because its script was killed. Slurm may kill the command first, and the script then exits with an error of its own. That counts too while the tasks' input stays open, which it does not after a crash of the command. The first fix missed that order, which is rare unless it is forced.
 
 Dropping `--no-kill` was weighed and not chosen: the loss of any machine would then send the job back to the queue. A first farewell was a newline, with which the cluster's file ends too.
 

@@ -11,3 +11,5 @@
 **Test.** `test_a_repeated_python_program_leaves_the_result_that_it_has_saved`, and `plugs/requeued_python_fails_at_its_own_result`.
 
 **Cost.** Such a `save` reads the folder's arrays once.
+
+**Caused.** With an archive, `Future.write` first fetched a fit's arrays into memory. Now it does so only if the folder has a result to compare: `test_writing_to_a_new_folder_fetches_nothing_into_memory`.

@@ -4,6 +4,7 @@ import json
 import logging
 import re
 import threading
+import time
 import weakref
 from collections.abc import Collection
 from dataclasses import replace
@@ -20,6 +21,7 @@ from ._result import Result
 from ._unwanted import UnwantedJobs
 
 _PROGRAM = Path(__file__).parent / "bin" / "adhex"
+_SECONDS_TO_PROVE_SOUND = 600
 _log = logging.getLogger("adhex")
 
 
@@ -68,11 +70,13 @@ class Cluster:
         weakref.finalize(self, self._unwanted.remove_all)
         self._slurm, self._threads = slurm, threads or 0
         self._replacing = threading.Lock()
-        self._replaced: list[_core.Connection] = []
-        self._has_futures = False
+        self._on_trial_until = 0.0
+        self._only_machine = ""
+        self._has_given_ids = False
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is another client of the same cluster, and does not keep a temporary one alive."""
+        self._keep_nodes()
         return partial(Cluster, archive=self._archive), (self._connection.file(),)
 
     def __enter__(self) -> Self:
@@ -86,13 +90,12 @@ class Cluster:
         try:
             self._unwanted.remove_all()
         finally:
-            for connection in self._connection, *self._replaced:
-                connection.close()
+            self._connection.close()
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
+        self._keep_nodes()
         submission, inputs = prepare(as_job(job), self._connection)
-        self._has_futures = True
         tie = Tie(attended=False)
         if self._archive is not None:
             use = _core.ArchiveUse(self._archive, _core.default_archive_seconds, submission)
@@ -119,33 +122,48 @@ class Cluster:
         archive = self._archive if archive is None else archive
         if archive is None:
             return self._run(as_job(job), queue, keep_result=True)
+        has_moved = False
         while True:
             connection = self._connection
             try:
                 return self._run_archived(as_job(job), queue, archive, archive_every)
-            except Error:
-                if not self._slurm or not self._replace_nodes(connection):
+            except Error as error:
+                lacks_room = has_moved and isinstance(error, BadInputError)
+                if not self._slurm or not self._replace_nodes(connection, lacks_room=lacks_room):
                     raise
+                has_moved = True
 
-    def _replace_nodes(self, failed: _core.Connection) -> bool:
+    def _keep_nodes(self) -> None:
+        """The caller may get a job's id, which new nodes would give to another job."""
+        with self._replacing:
+            self._has_given_ids = True
+
+    def _replace_nodes(self, failed: _core.Connection, *, lacks_room: bool) -> bool:
         """Whether there are new nodes, because `failed` has too few left.
 
-        The others may only have been cut off for a while, so they get a second chance.
+        The machines are chosen as in app::run_on_nodes.
         """
         with self._replacing:
             if failed is not self._connection:
                 return True
-            if not (survivor := failed.last_survivor()):
+            if self._has_given_ids:
                 return False
-            only, where = (survivor, "there") if self._replaced else ("", "with new nodes")
-            _log.warning(
-                "only %s is left, so the job goes on %s, from its archive", survivor, where
-            )
-            if not self._has_futures:  # Or else the survivor may have their results.
-                failed.close()
+            if survivor := failed.last_survivor():
+                only = survivor if time.monotonic() < self._on_trial_until else ""
+                where = "there" if only else "with new nodes"
+                _log.warning(
+                    "only %s is left, so the job goes on %s, from its archive", survivor, where
+                )
+            elif lacks_room and self._only_machine:
+                only = ""
+                _log.warning("%s can't run the job alone, so all are tried", self._only_machine)
+            else:
+                return False
+            failed.close()
             self._connection = _core.Connection(_PROGRAM, 1, self._threads, True, only)
             self._unwanted = UnwantedJobs(self._connection)
-            self._replaced.append(failed)
+            self._only_machine = only
+            self._on_trial_until = time.monotonic() + _SECONDS_TO_PROVE_SOUND
             return True
 
     def _run_archived(self, job: Job, queue: str | None, folder: StrPath, seconds: float) -> Result:
@@ -202,7 +220,9 @@ class Cluster:
                     _ending.end(job, lacks=False)
             elif keep_result:
                 for job in reversed(jobs):
-                    _ending.keep(job, error)
+                    goes_on = tie.archive and job._connection.last_survivor()
+                    if _ending.keep(job, error) and not goes_on:
+                        self._keep_nodes()
             elif jobs:
                 _ending.end(jobs[-1], lacks=False)
             raise

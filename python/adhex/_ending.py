@@ -35,20 +35,21 @@ def end_delivered(jobs: Sequence[Future], result: Result) -> None:
     end(jobs[-1], lacks=False)
 
 
-def keep(job: Future, error: BaseException) -> None:
-    """Ends a job whose result `error` keeps from the caller, and notes what is kept of it."""
+def keep(job: Future, error: BaseException) -> bool:
+    """Ends a job whose result `error` keeps from the caller. Notes whether anything is kept."""
     kept = end(job, lacks=True)
     if kept is False:
-        return
+        return False
     error.add_note(f"adhex kept what it has of the result: cluster.future({job.id})")
     if not job._connection.is_temporary():
         _await_end(job, _SECONDS_TO_END if kept else 0)
-        return
+        return True
     try:
         _await_end(job, math.inf)
     finally:
         # The cluster may end with the error. A fit that could not end gives its preview.
         to_folder(lambda to: job._connection.write(job._ref, to, "npy", True, True), error)
+    return True
 
 
 def save(result: Result, error: BaseException) -> bool:

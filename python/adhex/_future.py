@@ -108,6 +108,8 @@ class Future:
         return Future(self._connection, *self._connection.rerun(self._ref, queue), self._inputs)
 
     def _is_written_in(self, folder: Path, array_format: str, even_if_doubted: bool) -> bool:
+        if not (folder / "result.json").exists():  # For a fit, _fetch would hold the arrays.
+            return False
         if not self._fetch(even_if_doubted=even_if_doubted, arrays=())._is_described_in(folder):
             return False
         ending = {"nifti": "nii", "hdf5": "h5"}.get(array_format, array_format)

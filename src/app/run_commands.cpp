@@ -106,21 +106,29 @@ formats::Result run_session(const RunOptions& options, client::Submission& submi
   }
 }
 
+/// Lost machines may only have been cut off, so new nodes start on all. If those are soon lost too,
+/// the survivor goes on alone, unless the job is too large for it.
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
+  constexpr auto time_to_prove_sound = std::chrono::minutes(10);
   client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
   RunOptions next = options;
-  // The others may only have been cut off for a while, so they get a second chance.
-  for (bool is_first = true;; is_first = false) {
+  for (client::Clock::time_point on_trial_until;;
+       on_trial_until = client::Clock::now() + time_to_prove_sound) {
     try {
       return run_session(next, submission);
     } catch (const client::TooFewNodes& loss) {
       if (!outlives_its_nodes(options)) throw;
       if (has_notice() || loss.survivor().empty())
         fail("{}. The same command goes on from the archive", loss.what());
-      if (!is_first) next.only_machine = loss.survivor();
+      const bool alone = client::Clock::now() < on_trial_until;
+      if (alone) next.only_machine = loss.survivor();
       print_note(fmt::format("only {} is left, so the job goes on {}, from its archive",
-                             loss.survivor(), is_first ? "with new nodes" : "there"));
+                             loss.survivor(), alone ? "there" : "with new nodes"));
+    } catch (const Failure& failure) {
+      if (failure.kind() != FailureKind::bad_input || next.only_machine.empty()) throw;
+      print_note(fmt::format("{} can't run the job alone, so all are tried", next.only_machine));
+      next.only_machine.clear();
     }
   }
 }

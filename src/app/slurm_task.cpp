@@ -40,11 +40,11 @@ bool attend_to_owner(std::string& input) {
   return os::read_from_pipe(STDIN_FILENO, input, std::chrono::milliseconds(100));
 }
 
-void requeue_if_script_is_lost(const std::function<bool()>& gives_up) {
+void requeue_if_script_is_lost(bool is_silent, const std::function<bool()>& gives_up) {
   const client::Patience patience{.interrupted = gives_up};
   try {
     const std::optional<slurm::JobNow> job = slurm::ask_about_job(patience);
-    if (job && job->has_lost_its_script()) slurm::requeue_job(patience);
+    if (job && job->has_lost_its_script(is_silent)) slurm::requeue_job(patience);
   } catch (const std::exception& error) {
     spdlog::debug("Slurm has not said whether the script is lost: {}", error.what());
   }
@@ -67,7 +67,7 @@ void watch_owner(const std::stop_token& stop, const os::ClusterConfig& cluster) 
   const auto stopped = [&] { return stop.stop_requested(); };
   auto turns = cluster.find(slurm::machine_name()) - cluster.nodes.data();
   for (; !os::wait_until(stopped, turns * turn); turns = std::ssize(cluster.nodes) - 1) {
-    if (!owner_answers(cluster)) requeue_if_script_is_lost(stopped);
+    if (!owner_answers(cluster)) requeue_if_script_is_lost(true, stopped);
   }
 }
 
@@ -110,7 +110,7 @@ void run_task(const TaskOptions& options) {
   try {
     if (!keep_node(options.threads)) {
       const auto end = client::Clock::now() + client::brief_timeout;
-      requeue_if_script_is_lost([&] { return client::Clock::now() > end; });
+      requeue_if_script_is_lost(false, [&] { return client::Clock::now() > end; });
     }
   } catch (const std::exception& error) {
     trouble = error.what();

@@ -43,9 +43,11 @@ std::string output_of(const std::string& name, const std::vector<std::string>& a
 }  // namespace
 
 /// If Slurm can still reach the machine, it kills the script, and ends the job for that reason. A
-/// cancelled job is completing too, but for none.
-bool JobNow::has_lost_its_script() const {
-  const bool was_killed = state == "COMPLETING" && reason == "JobLaunchFailure";
+/// cancelled job is completing too, but for none. The script may outlive its command just long
+/// enough to exit with an error. It does so after a crash too, but then srun is left to tell.
+bool JobNow::has_lost_its_script(bool is_silent) const {
+  const bool was_killed = state == "COMPLETING" && (reason == "JobLaunchFailure" ||
+                                                    (is_silent && reason == "NonZeroExitCode"));
   return (state == "RUNNING" || was_killed) && std::ranges::count(machines, script_machine) == 0;
 }
 
@@ -68,8 +70,13 @@ std::optional<JobNow> ask_about_job(const Patience& patience) {
   return job;
 }
 
+/// A job that has been requeued looks the same until its tasks have ended, even if it is cancelled.
 void requeue_job(const Patience& patience) {
-  output_of("scontrol", {"requeue", own_job()}, patience);
+  const char* count = ::secure_getenv("SLURM_RESTART_COUNT");
+  const std::string this_run = fmt::format(" Restarts={} ", count != nullptr ? count : "0");
+  if (output_of("scontrol", {"show", "job", own_job()}, patience).find(this_run) !=
+      std::string::npos)
+    output_of("scontrol", {"requeue", own_job()}, patience);
 }
 
 bool tells_of_outage(const std::string& complaint) {

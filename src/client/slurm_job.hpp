@@ -17,7 +17,8 @@ struct JobNow {
   std::vector<NodeName> machines;
 
   /// Whether Slurm has taken away the machine of the batch script, and nobody has ended the job.
-  bool has_lost_its_script() const;
+  /// `is_silent`: the command does not answer, and srun has not passed on its end either.
+  bool has_lost_its_script(bool is_silent) const;
 };
 
 /// Waits while the controller can't be reached. Nothing if squeue is missing, or gives no answer.

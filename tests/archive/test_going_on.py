@@ -290,3 +290,11 @@ def test_a_repeated_python_program_leaves_the_result_that_it_has_saved(job, tmp_
     next(iter(result.arrays.values())).fill(7)
     with pytest.raises(package.BadInputError, match="already exists"):
         result.save(tmp_path / "saved")
+
+
+def test_writing_to_a_new_folder_fetches_nothing_into_memory(job, tmp_path, monkeypatch):
+    package = pytest.importorskip("adhex")
+    monkeypatch.delattr(package.Future, "_fetch")
+    with package.Cluster(threads=1, archive=tmp_path / "archive") as cluster:
+        cluster.submit(job).write(tmp_path / "written")
+    assert read_result(tmp_path / "written")["digest"]

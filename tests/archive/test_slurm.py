@@ -154,8 +154,11 @@ def start_python(code: str) -> "subprocess.Popen[str]":
     )
 
 
+@pytest.mark.parametrize("fits", [True, False])
 @pytest.mark.parametrize("caller", ["command", "Cluster"])
-def test_new_nodes_start_after_an_outage_and_then_only_the_survivor(fit, allocation, caller):
+def test_new_nodes_start_after_an_outage_and_then_only_the_survivor(fit, allocation, caller, fits):
+    if not fits:
+        (allocation.folder / "too_small_alone").touch()
     run = ArchivedRun(fit[0], allocation.folder)
     allocation.resize(2)
     allocation.show([1, 2])
@@ -168,8 +171,27 @@ def test_new_nodes_start_after_an_outage_and_then_only_the_survivor(fit, allocat
     reached = run.entries()[-1].evaluations
     run.wait_for(process, lambda entry: entry.evaluations > reached)
     os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
-    assert "only 127.0.0.1 is left, so the job goes on there" in finish(process).stderr
+    said = finish(process).stderr
+    assert "only 127.0.0.1 is left, so the job goes on there" in said
+    assert ("can't run the job alone" not in said) == fits
     assert read_result(run.out)["digest"] == fit[1]["digest"]
+
+
+def test_an_id_names_the_same_job_after_a_loss(job, fit, allocation):
+    run = ArchivedRun(fit[0], allocation.folder)
+    allocation.resize(2)
+    process = start_python(f"""import contextlib
+with adhex.Cluster(slurm=True) as cluster:
+    future = cluster.submit('{job}')
+    digest = future.result().info['digest']
+    with contextlib.suppress(adhex.RefusedError):
+        cluster.run('{run.job}', archive='{run.archive}')
+    assert str(future.id) in [line['id'] for line in cluster.results()]
+    assert cluster.future(future.id).result().info['digest'] == digest
+""")
+    run.wait_for(process, lambda entry: entry.evaluations >= 1)
+    os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
+    assert "its node has ended" in finish(process).stderr
 
 
 def test_a_notice_that_comes_as_the_result_is_printed_is_passed_on(job, allocation, tmp_path):
@@ -195,16 +217,37 @@ def test_it_fails_if_srun_reaches_no_machine(job, allocation, tmp_path):
     assert "No route" in adhex("run", job, "--slurm", "--out", tmp_path / "out", code=1).stderr
 
 
-def test_tasks_requeue_a_job_whose_script_has_fallen_silent(fit, allocation, tmp_path):
+@pytest.mark.parametrize("shown", [("RUNNING", "None"), ("COMPLETING", "NonZeroExitCode")])
+def test_tasks_requeue_a_job_whose_script_has_fallen_silent(fit, allocation, tmp_path, shown):
     allocation.show([1, 2])
     process = allocation.start(ArchivedRun(fit[0], tmp_path), 2)
     try:
         process.send_signal(signal.SIGSTOP)
-        allocation.show([2])
+        allocation.show([2], *shown)
         wait_until(lambda: allocation.requeued() == {"7"})
     finally:
         process.kill()
         process.communicate()
+
+
+def kill_script(process: "subprocess.Popen[str]") -> None:
+    """Returns once its tasks have ended."""
+    tasks = [os.pidfd_open(task) for task in tasks_of(process)]
+    process.kill()
+    process.communicate()
+    for task in tasks:
+        assert select.select([task], [], [], 60)[0]
+        os.close(task)
+
+
+@pytest.mark.parametrize(("restarts", "requeued"), [("0", {"earlier"}), ("1", {"earlier", "7"})])
+def test_each_run_of_a_job_is_requeued_once(fit, allocation, restarts, requeued):
+    allocation.set("SLURM_RESTART_COUNT", restarts)
+    process = allocation.start(ArchivedRun(fit[0], allocation.folder), 2)
+    (allocation.folder / "requeued").write_text("earlier\n")
+    allocation.show([2], "COMPLETING", "JobLaunchFailure")
+    kill_script(process)
+    assert allocation.requeued() == requeued
 
 
 @pytest.mark.parametrize(
@@ -212,19 +255,15 @@ def test_tasks_requeue_a_job_whose_script_has_fallen_silent(fit, allocation, tmp
     [
         (([2], "COMPLETING", "JobLaunchFailure"), {"7"}),
         (([2], "COMPLETING", "None"), set()),
+        (([2], "COMPLETING", "NonZeroExitCode"), set()),
         (([1, 2], "COMPLETING", "JobLaunchFailure"), set()),
         (([1, 2], "RUNNING", "None"), set()),
     ],
 )
 def test_a_killed_script_is_requeued_only_for_its_machine(fit, allocation, shown, requeued):
     process = allocation.start(ArchivedRun(fit[0], allocation.folder), 2)
-    tasks = [os.pidfd_open(task) for task in tasks_of(process)]
     allocation.show(*shown)
-    process.kill()
-    process.communicate()
-    for task in tasks:
-        assert select.select([task], [], [], 60)[0]
-        os.close(task)
+    kill_script(process)
     assert allocation.requeued() == requeued
 
 
@@ -238,6 +277,7 @@ def test_the_manuals_script_requeues_only_itself_and_unless_cancelled(
     manual = (Path(__file__).parents[2] / "docs/slurm.md").read_text()
     script = re.search(r"```sh\n(.*?)```", manual, re.DOTALL)[1]
     allocation.show([1], state)
+    allocation.set("SQUEUE_PARTITION", "another")
     if task:
         allocation.set("SLURM_ARRAY_JOB_ID", "7")
         allocation.set("SLURM_ARRAY_TASK_ID", task)
