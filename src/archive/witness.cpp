@@ -50,8 +50,7 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
     return name.find('.') == std::string::npos;
   };
   sight.has_jobs |= std::ranges::any_of(names, is_folder);
-  if (claim_.recorded_term)
-    sight.recorded_term = std::max(sight.recorded_term, claim_.recorded_term(names));
+  if (claim_.recorded_head) sight.head = std::max(sight.head, claim_.recorded_head(names));
   sight.node = node;
   if (const membership::MemberEntry* member = members_.find(node))
     sight.machines.insert(member->record.offer.machine);
@@ -59,7 +58,7 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
 
 void WitnessSearch::ask(Duration patience) {
   std::vector<NodeName> nodes = candidates();
-  for (; !nodes.empty() && (claim_.recorded_term || asked_.size() < most_asked); nodes.pop_back()) {
+  for (; !nodes.empty() && (claim_.recorded_head || asked_.size() < most_asked); nodes.pop_back()) {
     nodes.back().swap(nodes[host_.random() % nodes.size()]);
     const NodeName& node = nodes.back();
     asked_[node] = dispatch_.send(node, {.place = claim_.place, .work = encode(Work(List()))},
@@ -74,7 +73,7 @@ void WitnessSearch::ask(Duration patience) {
 /// The archive may still have the last head of an old copy, beside the recorded one.
 bool WitnessSearch::agrees(const std::vector<std::string>& names) const {
   return std::ranges::find_first_of(names, claim_.names) != names.end() &&
-         (!claim_.recorded_term || claim_.recorded_term(names) <= claim_.own_term);
+         (!claim_.recorded_head || claim_.recorded_head(names) <= claim_.own_head);
 }
 
 void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>& result) {
@@ -89,7 +88,8 @@ void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>
     dissenters_.push_back(node);
     if (!result->names.empty()) note(others_[std::ranges::min(result->names)], node, result->names);
   }
-  if (const membership::MemberEntry* member = members_.find(node); member != nullptr && result)
+  if (const membership::MemberEntry* member = members_.find(node);
+      member != nullptr && result && !result->error)
     answered_.insert(member->record.offer.machine);
   asked_.erase(node);
   heard_.insert(node);
@@ -99,10 +99,10 @@ void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>
 
 /// One that a single machine sees may be a leftover on its own disk, unless it has both.
 bool WitnessSearch::Sight::stands_against(const Sight& claimed) const {
-  const auto weight = std::tie(recorded_term, has_jobs);
-  const auto claimed_weight = std::tie(claimed.recorded_term, claimed.has_jobs);
+  const auto weight = std::tie(head.first, has_jobs);
+  const auto claimed_weight = std::tie(claimed.head.first, claimed.has_jobs);
   if (machines.size() > 1) return weight >= claimed_weight;
-  return recorded_term > 0 && has_jobs && weight > claimed_weight;
+  return head.first > 0 && has_jobs && (weight > claimed_weight || head > claimed.head);
 }
 
 void WitnessSearch::end() {

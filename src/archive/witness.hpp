@@ -3,7 +3,7 @@
 //
 // Several machines may share a wrong folder too, so machines are never counted. A folder with the
 // recorded head outweighs one without, and then one with jobs outweighs one without. If two are of
-// equal weight, and each has a witness, neither counts.
+// equal weight, neither counts if each has a witness, and one with an earlier head never does.
 #pragma once
 
 #include <set>
@@ -14,20 +14,21 @@ namespace adhex::archive {
 
 class WitnessSearch {
  public:
+  using HeadNumber = std::pair<std::uint64_t, std::uint64_t>;  ///< Its term and serial.
   /// `node` has listed `names`, and another folder would have none of them.
   struct Claim {
     Place place;
     std::vector<std::string> names;
-    /// For a lasting cluster's folder: the term of a listing's recorded head, or 0 without one. All
+    /// For a lasting cluster's folder: a listing's last head of the recorded term, or zeros. All
     /// machines are then asked, and otherwise only a few.
-    std::function<std::uint64_t(const std::vector<std::string>&)> recorded_term;
-    std::uint64_t own_term = 0;  ///< That, of the listing of `node`.
+    std::function<HeadNumber(const std::vector<std::string>&)> recorded_head;
+    HeadNumber own_head;  ///< That, of the listing of `node`.
     NodeName node;
   };
   struct Verdict {
     std::optional<ArchiveError> error;  ///< Unless there is a witness.
     std::optional<NodeName> dissenter;  ///< With an error, any node that sees another folder.
-    std::set<std::string> heard;        ///< The machines that have answered.
+    std::set<std::string> heard;        ///< The machines that have listed a folder there.
   };
   using Done = std::function<void(const Verdict&)>;
   /// It starts at once. `done` runs later, and may destroy it.
@@ -37,7 +38,7 @@ class WitnessSearch {
  private:
   /// A folder that some nodes see.
   struct Sight {
-    std::uint64_t recorded_term = 0;
+    HeadNumber head;
     bool has_jobs = false;
     std::set<std::string> machines;
     NodeName node;  ///< One of them.

@@ -431,6 +431,33 @@ TEST_F(ClusterArchives, AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne) {
   EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 2U);
 }
 
+TEST_F(ClusterArchives, OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails) {
+  for (const bool is_of_last_term : {true, false}) {
+    SCOPED_TRACE(is_of_last_term);
+    SimArchive shared;
+    SimArchive copy;
+    Fleet fleet(1, shared);
+    fleet.finish(fleet.submit(JobKind::forward, "first"));
+    fleet.catch_up();
+    copy.folders = shared.folders;
+    if (!is_of_last_term) fleet.lose_all_copies("no file's name");
+    fleet.world.run_for(1min);
+    fleet.set_back(fleet.back_up(), false);
+    for (const int node : {1, 2}) shared.unmounted[fleet.cluster.nodes()[node].name()] = &copy;
+    const NodeName sound = fleet.cluster.nodes().front().name();
+    if (!is_of_last_term) shared.unmounted[sound] = nullptr;
+    fleet.submit(JobKind::forward, "second");
+    fleet.world.run_for(1min);
+    shared.unmounted.erase(sound);
+    fleet.world.run_for(1min);
+    EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
+    EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+    shared.unmounted.clear();
+    fleet.catch_up();
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 2U);
+  }
+}
+
 TEST_F(ClusterArchives, AStaleCopyIsNotUsedByRecordsThatNameNoHead) {
   SimArchive copy;
   Fleet fleet(1, archive);

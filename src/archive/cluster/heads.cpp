@@ -48,34 +48,33 @@ void Heads::look(Archive::Done done) {
     witness_search_ = couriers_.seek_witness(
         {{location_, cluster_key},
          {heads.front().text()},
-         std::bind_front(&Heads::recorded_term, this),
-         recorded_term(listed_)},
+         std::bind_front(&Heads::recorded_head, this),
+         recorded_head(listed_)},
         [this, judged](const WitnessSearch::Verdict& verdict) { judged(take(verdict)); });
   });
 }
 
-/// A later term's head proves nothing, since a leader writes its first to any folder that it finds.
 bool Heads::has_recorded_head(const std::vector<std::string>& names) const {
-  return std::ranges::any_of(heads_among(names), [this](const HeadName& head) {
-    return head.life == last_.life && head.term == job_table_.forgotten().recorded().shared_term;
-  });
+  return job_table_.forgotten().recorded().shared_term != 0 && recorded_head(names).first != 0;
 }
 
+/// A later term's head proves nothing, since a leader writes its first to any folder that it finds.
 /// Release 0.4.0 recorded none. The last head before this term then counts, beside our jobs.
-std::uint64_t Heads::recorded_term(const std::vector<std::string>& names) const {
-  if (const std::uint64_t term = job_table_.forgotten().recorded().shared_term)
-    return has_recorded_head(names) ? term : 0;
-  if (std::ranges::count(names, jobs_key(last_.life).substr(cluster_key.size() + 1)) == 0) return 0;
+WitnessSearch::HeadNumber Heads::recorded_head(const std::vector<std::string>& names) const {
+  const std::uint64_t term = job_table_.forgotten().recorded().shared_term;
+  const std::string jobs = jobs_key(last_.life).substr(cluster_key.size() + 1);
+  if (term == 0 && std::ranges::count(names, jobs) == 0) return {};
   for (const HeadName& head : heads_among(names)) {
-    if (head.life == last_.life && head.term < last_.term) return head.term;
+    if (head.life == last_.life && (term == 0 ? head.term < last_.term : head.term == term))
+      return {head.term, head.serial};
   }
-  return 0;
+  return {};
 }
 
 /// If no other machine answers, it is enough that one had seen the folder before.
 std::optional<ArchiveError> Heads::take(const WitnessSearch::Verdict& verdict) {
   heard_ = verdict.heard;
-  is_stand_in_ = !verdict.error && (is_stand_in_ || recorded_term(listed_) == 0);
+  is_stand_in_ = !verdict.error && (is_stand_in_ || recorded_head(listed_).first == 0);
   // An emptied archive may stand in, but an old copy shows that there has been a later folder.
   const HeadName latest = heads_among(listed_).front();
   if (const std::vector<NodeName> silent = unheard();
@@ -84,7 +83,7 @@ std::optional<ArchiveError> Heads::take(const WitnessSearch::Verdict& verdict) {
     is_stand_in_ = false;
     return ArchiveError{.reason =
                             fmt::format("it is an old copy, and {} may see the true one; do all "
-                                        "nodes share the folder? Start that node, or forget it",
+                                        "nodes share the folder? Mend that node, or forget it",
                                         silent.front())};
   }
   const bool is_alone = verdict.error && verdict.error->kind == ArchiveError::Kind::cluster;

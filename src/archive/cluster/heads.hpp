@@ -38,7 +38,7 @@ class Heads {
 
  private:
   bool has_recorded_head(const std::vector<std::string>& names) const;
-  std::uint64_t recorded_term(const std::vector<std::string>& names) const;
+  WitnessSearch::HeadNumber recorded_head(const std::vector<std::string>& names) const;
   /// Of the machines that the last search for a witness did not hear.
   std::vector<NodeName> unheard() const;
   std::optional<ArchiveError> take(const WitnessSearch::Verdict& verdict);
