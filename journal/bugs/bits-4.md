@@ -12,4 +12,4 @@
 
 **Cost.** About 50 bytes for each kept job.
 
-**Left.** By reading, `NamedInputs` and an unfinished job's manifest are still trusted unchecked.
+**Left.** By reading, `NamedInputs` is still trusted unchecked.

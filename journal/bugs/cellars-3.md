@@ -6,7 +6,7 @@
 
 **Cause.** An old copy is refused while any machine is unheard.
 
-**Not fixed.** The nodes that are up see just what they see in wardens-6, where the silent one has the true archive. That bug was worse: it showed jobs as archived that were then lost. Here nothing false is shown, and the warning says to mend or forget the node.
+**Not fixed.** The nodes that are up see just what they see in wardens-6, where the silent one has the true archive. That bug was worse: it showed jobs as archived that were then lost. Here nothing false is shown, and the warning says to mend or forget the node. After `cluster forget`, the case lost nothing.
 
 **Test.** `cellars/dead_node_bars_a_restored_archive`, which fails.
 

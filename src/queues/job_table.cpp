@@ -60,6 +60,18 @@ Record result_record(const LiveJob& live, Outcome outcome) {
   }
 }
 
+Fingerprint fingerprint_of(const std::optional<Progress>& save) {
+  return save ? fingerprint(save->epoch, save->save, save->manifest, save->left_over) : 0;
+}
+
+Fingerprint fingerprint_of(const LiveJob& live) {
+  return fingerprint(fingerprint_of(live.progress), fingerprint_of(live.held), live.run.shown);
+}
+
+Fingerprint fingerprint_of(const JobRecord& ended) {
+  return fingerprint(ended.outputs, ended.epoch);
+}
+
 }  // namespace
 
 JobTable::JobTable(Host& host, control::Recorder& recorder, control::Publisher& publisher,
@@ -94,6 +106,7 @@ void JobTable::load(const Record& record) {
   }
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
   if (is(keys::run) && live_.at(id).run.epoch > 0) started_.insert(id);
+  if (of_live_job) seal(live_.at(id));
   if (is(keys::token)) spend(from_record<Token>(record), id);
 }
 
@@ -139,17 +152,21 @@ void JobTable::index(const JobRecord& record) {
   live.contact = placement::Contact(host_.now());
 }
 
-void JobTable::seal(const JobRecord& ended) {
-  seals_[ended.summary.id] = fingerprint(ended.outputs, ended.epoch);
-}
+void JobTable::seal(const JobRecord& ended) { seals_[ended.summary.id] = fingerprint_of(ended); }
 
-bool JobTable::check_outputs(JobId id) {
+void JobTable::seal(const LiveJob& live) { seals_[live.id] = fingerprint_of(live); }
+
+bool JobTable::check_items(JobId id) {
+  if (has_broken_seal_) return false;
+  const auto live = live_.find(id);
   const auto record = kept_.find(id);
   const auto sealed = seals_.find(id);
   if (sealed == seals_.end() ||
       (record != kept_.end() &&
-       sealed->second == fingerprint(record->second.outputs, record->second.epoch)))
+       sealed->second ==
+           (live == live_.end() ? fingerprint_of(record->second) : fingerprint_of(live->second))))
     return true;
+  has_broken_seal_ = true;
   spdlog::error("job {}: {}", id, changed_job_message);
   recorder_.resign();
   return false;
@@ -279,7 +296,9 @@ void JobTable::end_epoch(LiveJob& live, Interruption interruption, bool keeps_pa
   Change change;
   if (!keeps_pass) {
     recorder_.end_transaction();
+    check_items(live.id);
     give_up_pass(live, change);
+    seal(live);
   }
   change.puts.push_back(run_record(live));
   recorder_.change(std::move(change));
@@ -297,7 +316,7 @@ bool JobTable::refuse_if_too_large(JobId id, const Record& record) {
 
 bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   const Record saved = to_record(keys::of(keys::progress, live.id), progress);
-  if (refuse_if_too_large(live.id, saved)) return false;
+  if (!check_items(live.id) || refuse_if_too_large(live.id, saved)) return false;
   Change change;
   const control::ShownSave shown = shown_beside(live, progress);
   if (live.progress && saves::comes_before(progress.position, live.progress->position))
@@ -310,6 +329,7 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   if (!live.held) live.run.shown = copied ? std::nullopt : std::optional(shown);
   if (!live.run.shown || !live.run.shown->position) release_shown(live, change);
   live.progress = progress;
+  seal(live);
   live.saved_at = host_.now();
   live.run.interruptions.clear();
   live.run.unsound_in_a_row = 0;
@@ -318,11 +338,22 @@ bool JobTable::save(LiveJob& live, const Progress& progress, bool copied) {
   live.saves.record(saved, change);
   recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
+  if (planted("flip-in-a-saves-items") && progress.position.evaluation == 2) {
+    for (ItemId& item : live.progress->manifest.items) item.name.front() ^= 1;
+  }
   return true;
 }
 
+void JobTable::show_no_save(LiveJob& live) {
+  check_items(live.id);
+  live.run.shown.emplace();
+  seal(live);
+}
+
 void JobTable::show_last_save(LiveJob& live) {
+  check_items(live.id);
   live.run.shown.reset();
+  seal(live);
   live.troubles.lacks_copies = false;
   Change change{{run_record(live)}};
   release_shown(live, change);
@@ -407,6 +438,7 @@ void JobTable::end(JobRecord& record, JobState state, std::optional<Record> resu
   const JobId id = record.summary.id;
   ADHEX_CHECK(!unread_.contains(id));
   check_job(live_.at(id));  // If it has changed, this end is never recorded.
+  check_items(id);
   spdlog::info("job {} is {}{}{}", id, name_of(state), record.summary.reason.empty() ? "" : ": ",
                record.summary.reason);
   room_.subtract(record);
@@ -489,9 +521,9 @@ bool JobTable::released(const JobSummary& job) const {
 }
 
 /// No fence is higher than it needs to be, since a setback of the records may bring the job back.
-control::JobNotice JobTable::notice(JobId id) const {
+control::JobNotice JobTable::notice(JobId id) {
   constexpr auto all = std::numeric_limits<std::uint32_t>::max();
-  if (id > last_id_) return {id};
+  if (id > last_id_ || !check_items(id)) return {id};
   const Epoch spared = forgotten_.skipped(id);
   if (const auto found = live_.find(id); found != live_.end()) {
     const LiveJob& live = found->second;
@@ -518,9 +550,6 @@ std::vector<ItemId> JobTable::garbage_among(std::vector<ItemId> items) {
     return std::pair(item.epoch, item.save) > std::pair(of_job.epoch, of_job.save) ||
            std::ranges::binary_search(of_job.keep, item) || item.is_spared(of_job.spared);
   });
-  std::set<JobId> losers;
-  for (const ItemId& item : items) losers.insert(item.job);
-  if (!std::ranges::all_of(losers, std::bind_front(&JobTable::check_outputs, this))) return {};
   return items;
 }
 

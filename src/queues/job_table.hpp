@@ -70,6 +70,8 @@ class JobTable {
   void return_to(placement::LiveJob& live, Progress save);
   /// Unless it has been. Most are replaced within milliseconds, so call it only now and then.
   void record_shown_save(placement::LiveJob& live);
+  /// For a single machine, before each save.
+  void show_no_save(placement::LiveJob& live);
   /// Begins the recorded count of seconds, unless it has begun.
   void wait_for_holders(placement::LiveJob& live);
   /// Takes what a run has found in place of the guess. It is not recorded.
@@ -119,9 +121,9 @@ class JobTable {
   bool released(const JobSummary& job) const;
 
   /// What is over and what is garbage, of a job that may be live, ended, removed or yet to come.
-  control::JobNotice notice(JobId id) const;
-  /// Those of `items` that their jobs' notices call garbage. If a bit has flipped in an ended job's
-  /// list of outputs, it gives none, and the leader resigns.
+  /// If a bit has flipped in its lists of items, nothing is, and the leader resigns.
+  control::JobNotice notice(JobId id);
+  /// Those of `items` that their jobs' notices call garbage.
   std::vector<ItemId> garbage_among(std::vector<ItemId> items);
 
   /// Returns false if a bit has flipped in its copy of the job. The leader then resigns, and
@@ -133,7 +135,10 @@ class JobTable {
   control::SpecRecord spec_of(const std::string& user, const Job& job);
   void index(const control::JobRecord& record);
   void seal(const control::JobRecord& ended);
-  bool check_outputs(JobId id);
+  /// Each change of a job's saves comes between check_items() and this.
+  void seal(const placement::LiveJob& live);
+  /// Resigns unless the job's lists of items are as they were sealed.
+  bool check_items(JobId id);
   static void specify(placement::LiveJob& live, control::SpecRecord spec);
   bool refuse_if_too_large(JobId id, const Record& record);
   void spend(const control::Token& token, JobId id);
@@ -157,7 +162,8 @@ class JobTable {
   Callback changed_;
   JobId last_id_ = 0;
   std::map<JobId, control::JobRecord> kept_;
-  std::map<JobId, std::uint64_t> seals_;  ///< The fingerprints of the ended jobs' outputs.
+  std::map<JobId, std::uint64_t> seals_;  ///< The fingerprints of the jobs' lists of items.
+  bool has_broken_seal_ = false;
   placement::LiveJobs live_;
   std::set<JobId> started_;
   std::set<JobId> unread_;

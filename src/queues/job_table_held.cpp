@@ -58,6 +58,7 @@ void JobTable::record_shown_save(LiveJob& live) {
 
 void JobTable::return_to(LiveJob& live, Progress save) {
   ADHEX_CHECK(!live.run.active);
+  check_items(live.id);
   save.recoveries = std::move(live.progress.value().recoveries);
   live.run.waited_for_holders.reset();
   control::Change change{{run_record(live)}};
@@ -66,6 +67,7 @@ void JobTable::return_to(LiveJob& live, Progress save) {
                     change);
   live.standing.position = save.position;
   live.progress = std::move(save);
+  seal(live);
   recorder_.change(std::move(change));
   publisher_.tell(notice(live.id));
 }

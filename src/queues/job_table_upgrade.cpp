@@ -46,10 +46,12 @@ void JobTable::note_setback(JobId id) {
 
 /// This is recorded before the new job is, so no leader finds that beside the old arithmetic.
 void JobTable::drop_evaluation(placement::LiveJob& live) {
+  check_items(live.id);
   live.progress = saves::before_trust(saves::before_evaluation(*live.progress));
   if (live.job.kind == JobKind::verify)  // It would compare runs of two releases.
     live.progress = Progress{live.progress->epoch, live.progress->save};
   if (live.run.shown) live.run.shown.emplace();
+  seal(live);
   control::Change change{{run_record(live)}};
   release_held(live, change);
   release_shown(live, change);

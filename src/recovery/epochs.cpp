@@ -343,7 +343,7 @@ void Epochs::take(LiveJob& live, const NodeName& from, const Progress& progress)
     const Progress& save = shown ? *shown : progress;
     // It is recorded all the same, or the job would never advance under steady faults.
     const bool copied = second_copies_.are_known(live, items_of(save));
-    if (members_.single_machine()) live.run.shown.emplace();
+    if (members_.single_machine()) job_table_.show_no_save(live);
     if (!job_table_.save(live, save, copied)) return;
   } else {
     detector_.suspect(from, {});  // It may be unable to hear the answer.

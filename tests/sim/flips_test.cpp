@@ -296,6 +296,36 @@ TEST(Flips, DISABLED_AnywhereInMemorySeldomGiveAWrongResult) {
   EXPECT_GE(all.repaired, 0.97 * (all.repaired + all.wrong));
 }
 
+TEST(LeaderFlips, InASavesItemsDeleteNothing) {
+  spdlog::set_level(spdlog::level::off);
+  std::uint64_t seed = 0;
+  while (small_workload(seed).job.kind != JobKind::fit) ++seed;
+  const Workload workload = small_workload(seed);
+  World world(1);
+  SimCluster cluster(world, {.machines = 3, .slowness = 60 / estimated_seconds(workload.job)});
+  Audit audit(cluster);
+  SimClient client(cluster, audit, {"ann"});
+  Errand errand(client, workload, jobs::Submit{.token = "job", .job = workload.job});
+  errand.start();
+  {
+    const PlantBug plant("flip-in-a-saves-items");
+    ASSERT_TRUE(world.run_until(
+        [&] { return errand.status().standing.saved.value_or(Position()).evaluation >= 2; },
+        std::chrono::minutes(10)));
+  }
+  // The end of the epoch frees all that the last save does not name.
+  for (SimNode& node : cluster.nodes()) {
+    if (&node == cluster.leader()) continue;
+    cluster.kill(node);
+    cluster.start(node);
+  }
+  ASSERT_TRUE(world.run_until([&] { return errand.finished(); }, std::chrono::minutes(30)));
+  EXPECT_EQ(audit.violation(), "");
+  ASSERT_EQ(errand.status().summary.state, JobState::done);
+  for (const Recovery& recovery : errand.outcome().recoveries)
+    EXPECT_GE(recovery.saved.evaluation, 2);
+}
+
 TEST(LeaderFlips, InAResultsItemsDeleteNothing) {
   spdlog::set_level(spdlog::level::off);
   const PlantBug plant("flip-in-a-results-items");
