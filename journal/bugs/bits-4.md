@@ -12,4 +12,4 @@
 
 **Cost.** About 50 bytes for each kept job.
 
-**Left.** By reading, `NamedInputs` is still trusted unchecked.
+**Elsewhere.** See [cellars-5](cellars-5.md) and [cellars-6](cellars-6.md).

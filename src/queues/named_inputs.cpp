@@ -3,22 +3,29 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
+#include "base/planted.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
 
 void NamedInputs::Keys::insert(const Hash& key) {
   count_work(300ns);
-  std::vector<std::uint64_t>& keys = sorted_[key.high % buckets];
+  buckets_.resize(buckets);
+  auto& [keys, sum] = buckets_[key.high % buckets];
   const auto place = std::ranges::lower_bound(keys, key.low);
-  if (place == keys.end() || *place != key.low) keys.insert(place, key.low);
+  if (place != keys.end() && *place == key.low) return;
+  keys.insert(place, key.low);
+  sum += key.low;
+  if (planted("flip-in-an-inputs-key")) keys.front() ^= 1;
 }
 
 bool NamedInputs::Keys::contains(const Hash& key) const {
-  const auto keys = sorted_.find(key.high % buckets);
-  return keys != sorted_.end() && std::ranges::binary_search(keys->second, key.low);
+  if (buckets_.empty()) return false;
+  const auto& [keys, sum] = buckets_[key.high % buckets];
+  return std::ranges::binary_search(keys, key.low) || std::reduce(keys.begin(), keys.end()) != sum;
 }
 
 NamedInputs::NamedInputs(Host& host, Records& records, control::Recorder& recorder,

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -22,8 +21,8 @@ class NamedInputs {
   /// False whenever it can't be sure yet. A count starts only once somebody asks.
   bool is_unnamed(const Hash& content);
 
- private:
-  /// Millions of keys in few allocations. It keeps only part of each, and so may keep garbage.
+  /// Millions of keys in few allocations. It keeps only part of each, and so may keep garbage. A
+  /// bucket in which a bit has flipped contains every key.
   class Keys {
    public:
     void insert(const Hash& key);
@@ -31,9 +30,14 @@ class NamedInputs {
 
    private:
     static constexpr std::uint64_t buckets = 1 << 14;
-    std::map<std::uint64_t, std::vector<std::uint64_t>> sorted_;
+    struct Bucket {
+      std::vector<std::uint64_t> sorted;
+      std::uint64_t sum = 0;
+    };
+    std::vector<Bucket> buckets_;  ///< Empty until the first key comes.
   };
 
+ private:
   void hash(const Job& job, Callback then);
   void count_live_after(JobId last);
   void read_from(JobId first);
