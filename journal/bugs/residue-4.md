@@ -11,3 +11,5 @@
 **Test.** `UnsavedStretches.ANodeWhoseSavesKeepFailingIsStuckUnlessTheDisksAreFull`, and `residue/cut_off_node_saves_nothing`.
 
 **Cost.** The move gives up the work since the last save, at most three times in a row.
+
+**Still open.** The case later failed in three of four runs, in which the crash came 14 to 17 s after the cut, before the job had moved. It is listed again, as racy.

@@ -140,7 +140,8 @@ std::vector<Sampling> samplings_in_title(const Array& array) {
 std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) {
   static const std::regex states_it(
       R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
-  static const std::regex of_something_else(R"((stim\w*|resolution) ?(units?|\w+ in)\W*$)");
+  static const std::regex of_something_else(
+      R"((stim\w*|resolution) ?(units?|(amplitude|strength|output|level) in)\W*$)");
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");

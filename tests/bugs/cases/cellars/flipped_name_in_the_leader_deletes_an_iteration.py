@@ -7,8 +7,8 @@ import struct
 import sys
 import time
 
+from cases.cellars.heap import flip, places_of
 from cases.vault.kit import CONTROL, lab, long_fit, until
-from heap import flip, places_of
 
 with lab(archive=False) as c:
     id = c.submit(long_fit(c.root / "fit"))
