@@ -51,10 +51,10 @@ void JobTable::drop_evaluation(placement::LiveJob& live) {
   if (live.job.kind == JobKind::verify)  // It would compare runs of two releases.
     live.progress = Progress{live.progress->epoch, live.progress->save};
   if (live.run.shown) live.run.shown.emplace();
-  seal(live);
   control::Change change{{run_record(live)}};
   release_held(live, change);
   release_shown(live, change);
+  seal(live);
   live.saves.record(control::to_record(keys::of(keys::progress, live.id), *live.progress), change);
   recorder_.change(std::move(change));
 }

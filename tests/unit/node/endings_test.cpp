@@ -116,6 +116,18 @@ TEST_F(Endings, AnUpgradeKeepsNoRunOfAVerification) {
   EXPECT_THAT(start_of(id, 2).assignment.progress.value().manifest.items, ElementsAre());
 }
 
+TEST_F(Endings, AJobWithAHeldSaveGoesOnAfterAnUpgrade) {
+  record(save_of(0));
+  const Record held = control::to_record(control::keys::of(control::keys::reserve, id), save_of(1));
+  for (int node = 0; node < 4; ++node) kill(name(node));
+  const Record stored = records.table.load(control::keys::spec).at(0);
+  auto spec = control::from_record<control::SpecRecord>(stored);
+  --spec.job.numerics;
+  records.table.commit({.puts = {control::to_record(stored.key, spec), held}});
+  for (int node = 0; node < 4; ++node) restart(name(node));
+  EXPECT_TRUE(start_of(id, 2).assignment.progress);
+}
+
 TEST_F(Endings, AReviewOfALongMoviesFramesHoldsUpNoLeader) {
   Progress save = save_of(0);
   std::vector<ItemId>& items = save.manifest.items;
