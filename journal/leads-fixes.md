@@ -31,6 +31,19 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Twelve leads or 4,096 regions may be enough for tracks-4. A job most of whose nodes are slow never moves, since the yardstick is their median.
 - A keeper that named itself and returns with an empty disk may leave its seat dead for 600 s.
 
+## From the testers of later fixes
+
+- Once each, flipped bits changed a result from `CrossingSampler`, the numbers in `MonodomainStepper`, `StripCrossings::found_` and a block's `PackedSums`. By reading, `Evaluator::bands_`, `frame_digests_`, `SaveTracker`'s lists and `BuiltTable` itself have no check either.
+- Once: a result whose copies were all deleted still showed as `done` for 15 s. `LostResults::look` takes "unreachable" for found.
+- Once: electrodes that enter only through a common average reference lend full trust. So do many far ones on a sheet of 6 mm, on which `test_many_far_electrodes_lend_no_more_trust_than_a_few` first failed; it now has 20 mm.
+- Once: plain noise raised the check for false walls, in 1 of 150 sheets. The title `Sample rate 30000/min` passes unheeded.
+- A slow upload keeps its claim without end, and may hold up others. A paused function's cotangent may wait for another user's job.
+- `Future.write` takes a folder with a truncated array as written.
+- A link's trial may blame a node that serves a download. On a full disk, one hung read may still disable it all.
+- A node whose listing of the archive always takes over 500 ms is never heard.
+- `FramesTakeTheSavedStepsRoomAsTheLastResort` does not assert that the step went.
+- At a load of 120 to 180, three long cases failed once and then held: `chores/unknown_keepers_cannot_be_forgotten`, `lines/replaced_keeper_serves_its_old_records` and `racks/first_machine_leaves_and_nothing_is_saved`. None was traced.
+
 ## The long cases at 776e5a27
 
 They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as expected. Fifteen more were of bugs whose fix, case or listing was then under way. Three held with their bug open, and are now marked `racy`: those of crowd-4, tracks-3 and tracks-5. Six gave no verdict, of which five [are mended](weakened-tests.md#long-cases-that-gave-no-verdict).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Left.** The future of an unfinished `submit`, and a `run` after any `submit`, still raise when too few nodes are left: `plugs/slurm_future_gives_up_with_one_machine`.
+
+mends-2 is the same remainder: since [turns-1](turns-1.md), any `submit` keeps a cluster on its nodes.
