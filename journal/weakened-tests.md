@@ -56,3 +56,5 @@ The new fault seldom reaches that trigger either: with the bug planted as `any-d
 | `access/any_account_can_hold_a_nodes_start` | It passes over a descriptor that has closed, and asserts that it found the node's socket |
 | `stewards/slow_bucket_never_catches_up` | It finds MinIO, and holds |
 | `suspects/steps_before_a_failed_check_return` | **Not mended,** since it did not fail again: it held 5 times, and 13 more with a shorter first run. It now prints the job's status if that assertion fails |
+
+`Keeper.EtcdRefusesTheCertificatesOfResearchers` failed once, under the thread sanitizer at a load of 180. Its control asks once, with a short time limit, whether a node's own certificate is served. That control now waits, as in `seed_test.cpp`. The researcher's refusal is asserted as before. Nobody else has checked this change.

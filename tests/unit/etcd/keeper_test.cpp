@@ -208,7 +208,7 @@ TEST(Keeper, EtcdRefusesTheCertificatesOfResearchers) {
   Gateway as_node(address, tls);
   tls.own = os::for_researcher(cluster.config, "ada").user.value();
   Gateway as_researcher(address, tls);
-  EXPECT_TRUE(has_leader(as_node));
+  EXPECT_TRUE(eventually([&] { return has_leader(as_node); }));
   EXPECT_FALSE(has_leader(as_researcher));
 }
 
