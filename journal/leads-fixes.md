@@ -42,7 +42,17 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - A link's trial may blame a node that serves a download. On a full disk, one hung read may still disable it all.
 - A node whose listing of the archive always takes over 500 ms is never heard.
 - `FramesTakeTheSavedStepsRoomAsTheLastResort` does not assert that the step went.
-- At a load of 120 to 180, three long cases failed once and then held: `chores/unknown_keepers_cannot_be_forgotten`, `lines/replaced_keeper_serves_its_old_records` and `racks/first_machine_leaves_and_nothing_is_saved`. None was traced.
+
+## The long cases at 3fbfc62e
+
+They ran at a load of 70 to 180. Of 506, 475 held and 21 failed as expected. One held with its bug still listed, and one lacked a wheel. Those of residue-4 and plugs-6 failed, so these are open again. None of the others is traced:
+
+| case | what happened |
+|---|---|
+| `chores/unknown_keepers_cannot_be_forgotten`, `lines/replaced_keeper_serves_its_old_records`, `racks/first_machine_leaves_and_nothing_is_saved` | no verdict, and then they held |
+| `recovery/coarse_trust_is_never_saved` | it failed, and then held |
+| `crowd/squeezed_fits_stand_still` | no verdict |
+| `judge/large_jobs_on_delayed_links_hold_all_answers` | it failed three times at a load over 100, and once at 63a5155c too |
 
 ## The long cases at 776e5a27
 

@@ -15,3 +15,12 @@
 **Left.** The margin is measured, not proved, and is often a hundredfold or more. A band that followed the actual residual would be cheaper, but would change the loss between the runs of one line search.
 
 **A changed test.** The wider band also needs more memory. The two fits of `Pairs.OfFitsUseTheThreadsThatCoarseStepsLeave` no longer fitted side by side, so their grid is an eighth smaller. With the old estimate of the band, it passed unchanged.
+
+**Timed,** with all other fixes up to 0a619e86: `adhex bench larchmont --shape 256 256 128 --steps 2000` on 32 idle cores, in turn with 0.4.0.
+
+| seconds | 0.4.0 | with the fixes |
+|---|---|---|
+| a gradient | 25.8, 22.4, 22.5 | 23.1, 21.9, 22.7 |
+| `--kind fit --iterations 6` | 46.2, 43.0, 43.5 | 56.1, 55.0, 60.3 |
+
+This fix is the likely cause of the fit's 29%, but it was not timed alone.

@@ -13,3 +13,5 @@
 **Cost.** Such a `save` reads the folder's arrays once.
 
 **Caused.** With an archive, `Future.write` first fetched a fit's arrays into memory. Now it does so only if the folder has a result to compare: `test_writing_to_a_new_folder_fetches_nothing_into_memory`.
+
+**Open again.** The case failed in two of two later runs, with the exit code 1. That is not traced.

@@ -10,6 +10,12 @@
 #include "protocol/work_meter.hpp"
 
 namespace adhex::queues {
+namespace {
+
+/// So that the sum of a lone key is no mere copy of it, in which the same bit could flip.
+constexpr std::uint64_t mixer = 0x9e3779b97f4a7c15;
+
+}  // namespace
 
 void NamedInputs::Keys::insert(const Hash& key) {
   count_work(300ns);
@@ -18,14 +24,15 @@ void NamedInputs::Keys::insert(const Hash& key) {
   const auto place = std::ranges::lower_bound(keys, key.low);
   if (place != keys.end() && *place == key.low) return;
   keys.insert(place, key.low);
-  sum += key.low;
+  sum += key.low * mixer;
   if (planted("flip-in-an-inputs-key")) keys.front() ^= 1;
 }
 
 bool NamedInputs::Keys::contains(const Hash& key) const {
   if (buckets_.empty()) return false;
   const auto& [keys, sum] = buckets_[key.high % buckets];
-  return std::ranges::binary_search(keys, key.low) || std::reduce(keys.begin(), keys.end()) != sum;
+  return std::ranges::binary_search(keys, key.low) ||
+         std::reduce(keys.begin(), keys.end()) * mixer != sum;
 }
 
 NamedInputs::NamedInputs(Host& host, Records& records, control::Recorder& recorder,
