@@ -51,8 +51,8 @@ They ran at a load of 70 to 180. Of 506, 475 held and 21 failed as expected. One
 |---|---|
 | `chores/unknown_keepers_cannot_be_forgotten`, `lines/replaced_keeper_serves_its_old_records`, `racks/first_machine_leaves_and_nothing_is_saved` | no verdict, and then they held |
 | `recovery/coarse_trust_is_never_saved` | it failed, and then held |
-| `crowd/squeezed_fits_stand_still` | no verdict |
-| `judge/large_jobs_on_delayed_links_hold_all_answers` | it failed three times at a load over 100, and once at 63a5155c too |
+| `crowd/squeezed_fits_stand_still` | no verdict, and then it failed at a load of 50. It is open again |
+| `judge/large_jobs_on_delayed_links_hold_all_answers` | it failed four times at a load over 100, once of them at 63a5155c, and again at a load of 50. It is open again |
 
 ## The long cases at 776e5a27
 

@@ -14,4 +14,4 @@
 
 **Caused.** With an archive, `Future.write` first fetched a fit's arrays into memory. Now it does so only if the folder has a result to compare: `test_writing_to_a_new_folder_fetches_nothing_into_memory`.
 
-**Open again.** The case failed in two of two later runs, with the exit code 1. That is not traced.
+**Open again.** The case failed in two of three later runs, with the exit code 1. That is not traced.
