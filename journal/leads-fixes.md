@@ -37,6 +37,7 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Once: a result whose copies were all deleted still showed as `done` for 15 s. `LostResults::look` takes "unreachable" for found.
 - Once: electrodes that enter only through a common average reference lend full trust. So do many far ones on a sheet of 6 mm, on which `test_many_far_electrodes_lend_no_more_trust_than_a_few` first failed; it now has 20 mm.
 - Once: plain noise raised the check for false walls, in 1 of 150 sheets. The title `Sample rate 30000/min` passes unheeded.
+- Thrice, with no control: another user's submissions filled the disks, and stalled a job that was half done. No claim may count the saves of started jobs.
 - A slow upload keeps its claim without end, and may hold up others. A paused function's cotangent may wait for another user's job.
 - `Future.write` takes a folder with a truncated array as written.
 - A link's trial may blame a node that serves a download. On a full disk, one hung read may still disable it all.
