@@ -81,7 +81,9 @@ void sweep(const Sweep& op, const Values& padded, Registers& registers) {
     double residual = source[i] - mass[i] * solution[i];
     for (std::size_t side = 0; side < sides; ++side) {
       const Link link = Link::unpack(links[sides * i + side]);
-      residual += link.weight * padded[link.neighbour] - std::abs(link.weight) * solution[i];
+      // A flipped bit in the links is found only after they have been used.
+      const std::size_t neighbour = std::min<std::size_t>(link.neighbour, padded.size() - 1);
+      residual += link.weight * padded[neighbour] - std::abs(link.weight) * solution[i];
     }
     change[i] = op.momentum * change[i] + op.gain * residual / pivots[i];
     solution[i] += change[i];
