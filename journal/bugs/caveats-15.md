@@ -12,4 +12,6 @@
 
 **Cost.** Meshes with such slits get a finer spacing or are refused, as are folds whose leaves touch. On a human heart's surface at 0.8 mm, the check adds 1.5 s to 5.3 s.
 
-**Left.** A notch whose way round is under about 5 mm still passes as a rough wall. A table of points, or separate surfaces, do not say what is apart, so a thickness may join them: `caveats/thickness_joins_separate_sheets`.
+**Separate surfaces** could still be joined by a thickness. Now only those may be that come within a cell of each other, as the layers of an atrial model do; others are a gap. `test_a_thickness_joins_only_the_surfaces_that_touch` and `caveats/thickness_joins_separate_sheets` show it.
+
+**Left.** A notch whose way round is under about 5 mm still passes as a rough wall. A table of points does not say what is apart, so a thickness may join them.

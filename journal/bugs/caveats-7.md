@@ -12,4 +12,4 @@
 
 **Cost.** A harmless column of 0 and 1 under an unknown heading needs the doubt accepted.
 
-**Left.** Free text in a column of remarks is still judged by known words alone: `caveats/remark_of_unknown_words_is_passed_over`.
+**Remarks.** Free text was still judged by known words alone. A remark that only some points have now counts as a column of marks under that remark, and so is a doubt unless its words describe a point. That costs a doubt for harmless comments. The same test shows it, and `caveats/remark_of_unknown_words_is_passed_over`.

@@ -57,6 +57,11 @@ _UNITS = {
 }
 
 
+class StateInVelocities(dict[str, Any]):
+    """The final state of a run in m/s. Beats that go on from one are as one long run, which does
+    not doubt its tired cells either."""
+
+
 class Job:
     """What to compute. `keys` mirrors a job file; file names in it are relative to `folder`.
 
@@ -186,7 +191,7 @@ def prepare(
             raise BadInputError(f"{key}: {error}") from None
         return f"<{key}>"
 
-    keys = json.dumps(map_values(job.keys, set_aside))
+    keys = json.dumps(map_values(job.keys | _accepted_for_states(job), set_aside))
     try:
         made = _core.Submission(
             keys,
@@ -203,6 +208,14 @@ def prepare(
         _require_unchanged(inputs)
 
 
+def _accepted_for_states(job: Job) -> dict[str, Any]:
+    beats = [beat for beat in as_list(job.keys.get("beat")) if isinstance(beat, Mapping)]
+    states = [beat[key] for beat in beats for key in ("initial", "initial_from") if key in beat]
+    if not states or not all(isinstance(state, StateInVelocities) for state in states):
+        return {}
+    return {"accept": [*as_list(job.keys.get("accept") or []), "rested-velocity"]}
+
+
 def _require_unchanged(inputs: Mapping[str, Input]) -> None:
     for name, given in inputs.items():
         try:
@@ -215,10 +228,11 @@ def _require_unchanged(inputs: Mapping[str, Input]) -> None:
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:
     """Copies tables and lists, with change(value, key) for all else. None stays as it is."""
     if isinstance(value, Mapping):
-        return {
+        table = {
             name: map_values(item, change, f"{key}.{name}" if key else name)
             for name, item in value.items()
         }
+        return StateInVelocities(table) if isinstance(value, StateInVelocities) else table
     if isinstance(value, list | tuple) or (key == "accept" and isinstance(value, Set)):
         return [map_values(item, change, f"{key}[{i}]") for i, item in enumerate(value)]
     return None if value is None else change(value, key)

@@ -34,6 +34,7 @@ class _Ways:
     graph: Any  # With lengths in mm.
     vertices: NDArray[Any]  # For each cell of tissue.
     slack: Array  # For each vertex, how far it may be from its cells.
+    places: Array | None = None  # Of a surface: points all over it, each followed by a vertex.
 
 
 def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) -> str:
@@ -58,8 +59,8 @@ def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) ->
     if not active.any():
         return ""
     corners = corners[:, counted]
-    # Surfaces that are given a thickness can be joined in no other way.
-    between_pieces = np.inf if thickness is None else 0
+    walls = pieces if ways.places is None else _touching(pieces, ways.places, grid.spacing)
+    between_pieces = np.where(np.ptp(walls[corners], axis=0) > 0, np.inf, 0)
     is_between = np.ptp(pieces[corners], axis=0) > 0
     apart = np.where(is_between, between_pieces, _spread(ways.graph, corners))
     detour = apart - 3 * grid.spacing - _CREASE * (thickness or 0)
@@ -75,6 +76,16 @@ def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) ->
     if len(set(large)) < len(large):
         return "the grid loses a bridge that is under two cells thick"
     return ""
+
+
+def _touching(pieces: NDArray[Any], places: Array, reach: float) -> NDArray[Any]:
+    """For each vertex, a number that surfaces share if they come within `reach` of each other."""
+    owners, count = pieces[places[:, 3].astype(int)], pieces.max() + 1
+    if np.ptp(owners) == 0:
+        return pieces
+    ends = owners[spatial.KDTree(places[:, :3]).query_pairs(reach, output_type="ndarray").T]
+    graph = _graph(tuple(ends), np.ones(ends.shape[1]), count)
+    return np.asarray(csgraph.connected_components(graph, directed=False)[1][pieces])
 
 
 def _spread(graph: Any, corners: NDArray[Any]) -> Array:
@@ -130,7 +141,8 @@ def _along_surface(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways:
     lengths = np.linalg.norm(places[edges[0]] - places[edges[1]], axis=1)
     slack = np.zeros(len(places))
     np.maximum.at(slack, edges.ravel(), np.tile(lengths, 2))
-    return _Ways(_graph(tuple(edges), lengths, len(places)), vertices, slack)
+    points[:, 3] = corners[points[:, 3].astype(int), 0]
+    return _Ways(_graph(tuple(edges), lengths, len(places)), vertices, slack, points)
 
 
 def _through_cells(mesh: Mesh, grid: Grid, tissue: Mask) -> _Ways | None:

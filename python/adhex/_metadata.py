@@ -111,7 +111,7 @@ def _former_packing(value: Any, encoding: Mapping[str, Any]) -> dict[str, Any]:
 
 def _known_attributes(value: Any) -> Attributes:
     given = getattr(value, "attrs", {})
-    rates = [name for name in given if isinstance(name, str) and _core.names_sampling_rate(name)]
+    rates = [name for name in given if isinstance(name, str) and _core.may_name_sampling(name)]
     names = [*_core.attribute_names, *rates]
     found = {name: _attribute(given[name]) for name in names if name in given}
     return found | {name: _listing(given[name]) for name in _LISTINGS if name in given}

@@ -15,8 +15,9 @@ from numpy.typing import NDArray
 from . import _core
 from ._arrays import Input
 from ._errors import BadInputError, Error
-from ._job import Job, StrPath, map_values
+from ._job import Job, StateInVelocities, StrPath, map_values
 from ._spare_folder import keep_if_fatal
+from ._velocities import CONDUCTIVITY_OF
 
 Array = NDArray[np.float64]
 _log = logging.getLogger("adhex")
@@ -156,7 +157,9 @@ class Result:
         """Each state after the last step, by its name. Another beat takes this as its `initial`."""
         found = (re.fullmatch(rf"final_(\w+)_{beat}", name) for name in self.arrays)
         if states := {match[1]: self[match[0]] for match in found if match}:
-            return states
+            keys = self.info.get("keys") or {}
+            given = {*keys.get("tissue", ()), *keys.get("model", ())}
+            return StateInVelocities(states) if given & CONDUCTIVITY_OF.keys() else states
         raise KeyError(f"beat {beat} has no final state; give it final_state=True")
 
     def traces(self, beat: int = 0) -> Array:

@@ -89,7 +89,7 @@ def axes_of_table(columns: list[Column]) -> list[Axis]:
 
 
 def states_rate(frame: Any) -> bool:
-    return any(map(_core.names_sampling_rate, attributes_of(frame)))
+    return any(map(_core.may_name_sampling, attributes_of(frame)))
 
 
 def _may_be_clock(index: Any) -> bool:
@@ -105,7 +105,7 @@ def _as_clock(axis: Axis) -> Axis:
 def _stated_unit(table: Any) -> str:
     attributes = attributes_of(table)
     units = {key: found[2] for key, found in attributes.items() if key.lower() in {"unit", "units"}}
-    rates = filter(_core.names_sampling_rate, attributes)
+    rates = filter(_core.may_name_sampling, attributes)
     if others := sorted({*attributes} - {*units, *rates, "NAME", "spacing_mm", "origin_mm"}):
         raise BadInputError(f"a table's attributes can give only its unit, not {others}")
     return next(iter(units.values()), "")

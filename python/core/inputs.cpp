@@ -232,7 +232,7 @@ void bind_inputs(py::module_& module) {
   });
   module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
-  module.def("names_sampling_rate", formats::names_sampling_rate);
+  module.def("may_name_sampling", formats::may_name_sampling);
   module.def("refuse_mesh_of_text", formats::refuse_mesh_of_text);
   module.def("with_tables_unit", formats::with_tables_unit);
   module.def("array_file_of", formats::array_file_of);

@@ -48,8 +48,8 @@ struct FieldSpec {
   /// Once such a one has been tuned. A number is then in S/m, and an array is read through this.
   std::shared_ptr<const SpeedCurve> tuning;
   /// Set if that curve holds only for typical cells, since the front feels both conductivities.
+  /// Also for fitted conductivities that must keep their velocities.
   std::shared_ptr<const PairedTuning> pair;
-  double factor = 1;  ///< On an array of fitted conductivities, which keeps their velocities.
 
   const double* number() const { return std::get_if<double>(&value); }
   const std::string* array() const { return std::get_if<std::string>(&value); }
@@ -59,6 +59,10 @@ struct FieldSpec {
 struct PairedTuning {
   std::array<FieldSpec, 2> fields;
   std::array<SpeedTable, 2> tables;
+  /// For conductivities that were fitted at another step or with other elements: which of them
+  /// keep their velocities, and that fit's tables.
+  std::array<bool, 2> keeps_velocity{};
+  std::array<SpeedTable, 2> of_fit;
 };
 
 struct StimulusSpec {

@@ -331,8 +331,9 @@ class Preparation {
       job_.provenance.speed_tables =
           tuning_ ? tuning_->tables : tables_for_result(file_, shelf_, problem, threads_);
     }
-    return {job_,      parameters_->stable_step(), notes, shelf_.names(), shelf_.turned_names(), {},
-            continued, file_.fit.unfitted};
+    return {job_,           parameters_->stable_step(), notes,
+            shelf_.names(), shelf_.turned_names(),      {},
+            continued,      file_.fit.unfitted,         shelf_.follows_turned()};
   }
 
   /// With conductivities for its velocities once they are tuned, and with its sources.

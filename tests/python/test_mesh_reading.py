@@ -150,6 +150,16 @@ def test_a_thickness_does_not_join_the_leaves_of_a_fold(name, radius, step, code
     assert ("lower --thickness" in capsys.readouterr().err) == bool(code)
 
 
+@pytest.mark.parametrize(("shift", "code"), [((0, 0, 1.7), 2), ((0, 0, 0.1), 0), ((9, 0.5, 0), 0)])
+def test_a_thickness_joins_only_the_surfaces_that_touch(shift, code, capsys):
+    nodes = np.argwhere(np.ones((10, 6, 1)))
+    firsts = [6 * i + j for i in range(9) for j in range(5)]
+    triangles = np.add.outer(firsts, [[0, 6, 7], [0, 7, 1]]).reshape(-1, 3)
+    two = grid_of(np.r_[nodes, nodes + shift], np.r_[triangles, triangles + len(nodes)])
+    assert to_grid(write("m.vtp", two) + " --thickness 2") == code
+    assert ("lower --thickness" in capsys.readouterr().err) == bool(code)
+
+
 def test_a_seam_that_rounding_opened_is_no_gap():
     turn = np.linspace(0, 2 * np.pi, 41)
     nodes = np.array([[8 * np.cos(a) - 7, 8 * np.sin(a), z] for a in turn for z in range(6)])

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import adhex
+import nibabel
 import numpy as np
 import pytest
 from adhex._simulations import ActivationMaps
@@ -368,6 +369,79 @@ def test_another_step_keeps_the_fitted_velocities(local: adhex.Cluster) -> None:
     np.testing.assert_allclose(
         *(local.run(one).activation() for one in (continued, given)), 0, 0.03
     )
+
+
+def test_another_quadrature_keeps_velocities_that_are_far_from_the_guess(local):
+    x, y, _ = np.indices((48, 48, 1))
+    plane = {"stimulus": [{"region": y - x > 24, "duration": 2, "amplitude": 0.5}]}
+    tissue = {"fibres": [1, 1, 0], "velocity_l": 0.55, "velocity_t": 0.21}
+    job = adhex.Job(sheet(grid={"shape": x.shape, "spacing": 0.2}, accept="all"))
+    job = job.replace(tissue=None, time=None).replace(
+        tissue=tissue, time={"duration": 55, "dt": 0.02}, beat=[plane]
+    )
+    search = {"parameters": ["velocity_t"], "bounds": {"velocity_t": [0.19, 0.5]}, "regions": 0 * x}
+    guessed = job.replace(tissue={"velocity_t": 0.48}, fit=search | {"iterations": 8})
+    recorded = plane | {"observed": local.run(job).activation()}
+    fit = local.run(guessed.replace(kind="fit", beat=[recorded]))
+    given = job.replace(tissue={"velocity_t": fit["velocity_t"]})
+    continued, wanted = (
+        local.run(one.replace(grid={"quadrature": "nodal"})).activation()
+        for one in (forward(guessed, fit), given)
+    )
+    assert continued[30, 18] == pytest.approx(wanted[30, 18], rel=0.01)
+
+
+def test_a_recording_is_known_by_its_values_and_what_their_unit_makes_of_them(local, tmp_path):
+    leads = {"positions": [[3, 3, 2], [5, 1, 2]], "names": ["A", "B"]}
+    job = fit_job(local, [A], fit=SCALE | {"iterations": 0, "pinned": True})
+    job = job.replace(signals=leads, time={"trace_interval": 1})
+    ecg = 3 * local.run(job.replace(kind="forward", beat=[paced(A)])).signals()
+
+    def saved(name, header):
+        np.savetxt(tmp_path / name, ecg.T, delimiter=",", header=header, comments="")
+        return tmp_path / name
+
+    def keeps_gain(before, now):
+        fit = local.run(job.replace(beat=[paced(A) | {"observed_signals": before}]))
+        scored = forward(job, fit, paced(A) | {"observed_signals": now}).replace(kind="gradient")
+        return local.run(scored).info["beats"][0]["signal_gain"] != 1
+
+    first = saved("a.csv", "# Monday\nA,B")
+    assert keeps_gain(first, saved("b.csv", "# Tuesday\nA,B"))
+    assert keeps_gain(first, saved("c.csv", "A (mV),B (mV)"))
+    assert keeps_gain(first, saved("d.csv", "# units: mV\nA,B"))
+    assert not keeps_gain(first, saved("e.csv", "# units: uV\nA,B"))
+    np.save(tmp_path / "ecg.npy", ecg)
+    assert keeps_gain(ecg, f"{tmp_path}/ecg.npy:unit=mV")
+    assert not keeps_gain(ecg, f"{tmp_path}/ecg.npy:unit=uV")
+    assert not keeps_gain(f"{tmp_path}/ecg.npy:unit=uV", ecg)
+
+
+def test_a_mask_stays_where_the_fits_recording_showed_it_to_lie(local, tmp_path):
+    x, y, _ = 0.25 * np.indices(SHAPE)
+    mask = np.hypot(x - 3.6, y - 3.4) < 3.3
+    job = adhex.Job(sheet(time={"duration": 30})).replace(grid=None, beat=[paced(A)])
+    times = local.run(job.replace(grid={"mask": mask, "spacing": 0.25})).activation()
+    flipped = np.diag([0.25, -0.25, 0.25, 1])
+    flipped[1, 3] = y.max()
+    nibabel.save(nibabel.Nifti1Image(times[:, ::-1], flipped), tmp_path / "map.nii")
+    job = job.replace(grid={"mask": mask[:, ::-1]}, fit=SCALE | {"iterations": 1})
+    fit = local.run(job.replace(kind="fit", beat=[paced(A) | {"observed": tmp_path / "map.nii"}]))
+    assert_same_map(local.run(forward(job, fit)).activation(), fit)
+
+
+@pytest.mark.usefixtures("doubting")
+def test_a_final_state_goes_on_in_the_velocities_that_made_it(local):
+    job = adhex.Job(sheet(time={"duration": 400}, beat=[paced(A) | {"final_state": True}]))
+    in_metres = job.replace(tissue=None).replace(tissue=VELOCITIES)
+
+    def after(first):
+        beat = paced(A) | {"initial": local.run(first).final_state()}
+        return in_metres.replace(beat=[beat]).replace(time={"duration": 30}).check()["notes"]
+
+    assert any("rested cells" in note for note in after(in_metres))
+    with pytest.raises(adhex.BadInputError, match="rested-velocity"):
+        after(job)
 
 
 def test_beats_that_share_a_further_recording_keep_their_own_clocks(local: adhex.Cluster) -> None:

@@ -150,6 +150,32 @@ def test_a_unit_that_is_not_understood_is_a_doubt(ecg, titled):
         titled("UnitName=" + "\tmV\tuV" * 6, ecg).check()
 
 
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Stimulus voltage in V: 2.5",
+        "Pacing amplitudes in V",
+        "Lamp voltage in V",
+        "Noise amplitude in uV = 5",
+        "Supply voltage in V 12, rabbit",
+    ],
+)
+def test_the_unit_of_a_setting_scales_no_values(run, ecg, titled, title):
+    ecg = ecg / ecg.abs().max().max()
+    plain = run(titled("", ecg)).loss
+    assert run(titled(title, ecg).replace(accept="all")).loss == plain
+
+
+@pytest.mark.parametrize(("name", "right", "wrong"), [("dt", 0.001, 0.5), ("rate", 1000, 500)])
+def test_an_attribute_that_may_be_the_sampling_is_heard(ecg, name, right, wrong):
+    leads = xr.DataArray(ecg.values, {"lead": TWELVE}, ["sample", "lead"])
+    for value in right, wrong:
+        table = ecg.copy()
+        table.attrs = leads.attrs = {name: value}
+        for given in leads, table:
+            assert doubts(sheet(observed_signals=given), "clock") == (value == wrong)
+
+
 def test_dropped_rows_are_a_doubt(ecg):
     def jobs(table):
         yield sheet(observed_signals=table)
@@ -177,6 +203,9 @@ POINTS = pd.DataFrame({"x": [1, 2, 3, 4.5], "y": 2.5, "z": 0, "lat": [2.1, 3.2, 
         ("wrong", ("", "x"), True),
         ("review", ("ok", "faulty"), True),
         ("result", ("pass", "fail"), True),
+        ("remark", ("", "faulty"), True),
+        ("comment", ("-", "catheter slipped", "apex"), True),
+        ("comment", ("", "scar border", "LV apex"), False),
         *((word, (0, 1), False) for word in ["scar", "is_scar", "border zone", "Region"]),
         ("polarity", (1, -1), False),
         ("depth", (0, 1), False),

@@ -358,6 +358,12 @@ bool names_sampling_rate(const std::string& attribute) {
   return std::regex_match(lowercase(attribute), name);
 }
 
+bool may_name_sampling(const std::string& attribute) {
+  static const std::regex name(
+      R"((dt|(frame[ _-]?)?rate|sampl(e|ing)[ _-]?(interval|period))([ _]?[(\[]?(hz|m?s)[)\]]?)?)");
+  return names_sampling_rate(attribute) || std::regex_match(lowercase(attribute), name);
+}
+
 std::string text_in(const Attributes& attributes, const char* name) {
   return attributes.contains(name) ? attributes.at(name).text : "";
 }
@@ -435,11 +441,14 @@ Array decoded(Array array, Metadata metadata) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
   for (const auto& [name, attribute] : metadata.attributes) {
-    if (names_sampling_rate(name) && attribute.numbers.size() == 1 &&
-        std::ranges::count(description.scalars, name, &Axis::name) == 0)
+    if (!may_name_sampling(name)) continue;
+    if (!attribute.text.empty()) array.title += fmt::format("{} = {}\n", name, attribute.text);
+    if (attribute.numbers.size() != 1) continue;
+    if (!names_sampling_rate(name)) {
+      array.title += fmt::format("{} = {}\n", name, attribute.numbers.front());
+    } else if (std::ranges::count(description.scalars, name, &Axis::name) == 0) {
       description.scalars.push_back({name, attribute.numbers});
-    if (names_sampling_rate(name) && !attribute.text.empty())
-      array.title += fmt::format("{} = {}\n", name, attribute.text);
+    }
   }
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;

@@ -21,6 +21,8 @@ inline constexpr std::array attribute_names{
 
 /// As "fs", "SampleRate" and "sampling_freq_hz" do.
 bool names_sampling_rate(const std::string& attribute);
+/// As those do, and "dt" and "rate".
+bool may_name_sampling(const std::string& attribute);
 
 struct Attribute {
   std::vector<double> numbers;

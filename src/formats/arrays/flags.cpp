@@ -270,6 +270,16 @@ bool may_be_unknown_flags(const std::string& heading, const FlagCells& cells,
   const auto is_harmless = [](const std::string& cell) {
     return is_unfilled(cell) || std::ranges::any_of(words_of_name(cell), keeps_or_drops);
   };
+  // A remark at some points is a column of marks under that remark.
+  const auto is_unknown_remark = [&](const std::string& cell) {
+    return !is_blank(cell) && !is_harmless(cell) && !cell_value(cell) &&
+           !std::ranges::all_of(words_of_name(cell), [](const std::string& word) {
+             return describes_points(word) || is_numeral(word);
+           });
+  };
+  if (std::ranges::any_of(cells.all(), is_blank) &&
+      std::ranges::any_of(cells.all(), is_unknown_remark))
+    return true;
   return std::ranges::any_of(cells.all(), judges) && !std::ranges::all_of(cells.all(), is_harmless);
 }
 

@@ -82,7 +82,7 @@ Attributes attributes_of(const Hdf5Id& object) {
                {"axis", "axes", "ancillary_variables", "flag_values", "flag_meanings"});
   const Words present = names_of_attributes(object);
   for (const std::string& name : present) {
-    if (names_sampling_rate(name)) names.push_back(name.c_str());
+    if (may_name_sampling(name)) names.push_back(name.c_str());
   }
   for (const char* name : names) {
     const Hdf5Id attribute(H5Aopen(*object, name, H5P_DEFAULT));

@@ -63,10 +63,7 @@ Field::Field(const FieldSpec& spec, ArrayShelf& shelf, const Grid& grid, int com
     array = std::make_shared<Array>(
         converted(*array, [curve](double velocity) { return curve->conductivity(velocity); }));
   }
-  if (const double factor = spec.factor; factor != 1)
-    array =
-        std::make_shared<Array>(converted(*array, [=](double value) { return factor * value; }));
-  memo_ = spec.is_velocity || spec.factor != 1 ? nullptr : shelf.memo_for(spec);
+  memo_ = spec.is_velocity ? nullptr : shelf.memo_for(spec);
   memo_key_ = memo_key(spec);
   blaming(name_, [&] { array->affine ? take_image(array, *array->affine) : take_array(array); });
 }

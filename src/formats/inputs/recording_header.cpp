@@ -150,14 +150,12 @@ std::string voltage_unit_of(const Array& array, const Reporter& reporter) {
 }
 
 void refuse_unsure_volts(const Array& array) {
-  constexpr double most_volts = 0.2;  // More than any membrane has.
   const auto ends_with_v = [](const std::string& name) {
     return name.ends_with("_V") || name.ends_with(" V") || name.ends_with("/V");
   };
-  const auto is_no_volts = [](double value) { return std::abs(value) > most_volts; };
   for (const NameList& list : all_names(array)) {
     if (!std::ranges::all_of(list.names, ends_with_v)) continue;
-    if (std::ranges::any_of(all_values(array), is_no_volts)) return;
+    if (!may_be_volts(array)) return;
     bad_input(R"x(the V of "{}" may be its unit or its quantity; write "(V)" or "(mV)" instead)x",
               excerpt(list.names.front()));
   }

@@ -108,7 +108,26 @@ std::string with_capital(std::string unit) {
   return unit;
 }
 
+/// Whether a unit may be that of some setting, as in "noise amplitude in uV: 5". So may that of
+/// "lamp voltage in V", above values that no heart gives in volts.
+bool may_be_of_a_setting(const std::smatch& unit, const Array& array) {
+  static const std::regex gives_unit(R"(\bin\W*$)");
+  static const std::regex own_figure(R"(^\W*\d[\d.,]* *($|[,;]))");
+  static const std::regex of_something(R"([a-z] (amplitude|signal|voltage|potential)s? in\W*$)");
+  const std::string label = unit.prefix();
+  if (std::regex_search(label, gives_unit) && std::regex_search(unit.suffix().str(), own_figure))
+    return true;
+  return unit[2].str().starts_with('v') && std::regex_search(label, of_something) &&
+         !may_be_volts(array);
+}
+
 }  // namespace
+
+bool may_be_volts(const Array& array) {
+  constexpr double most_volts = 0.2;  // More than any membrane has.
+  return std::ranges::none_of(all_values(array),
+                              [](double value) { return std::abs(value) > most_volts; });
+}
 
 std::vector<Sampling> samplings_in_title(const Array& array) {
   static const std::regex figure(
@@ -141,7 +160,7 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
   static const std::regex states_it(
       R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
   static const std::regex of_something_else(
-      R"((stim\w*|resolution) ?(units?|(amplitude|strength|output|level) in)\W*$)");
+      R"(((stim\w*|pac(ing|er)) ?(units?|(amplitude|voltage)s? in)|resolution ?units?)\W*$)");
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");
@@ -160,13 +179,15 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       is_stated = !match[1].matched && !std::regex_search(label, of_something_else) &&
                   (goes_on || std::regex_search(label, states_it) ||
                    (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
+      const bool is_unsure = is_stated && stated.empty() && may_be_of_a_setting(match, array);
+      is_stated = is_stated && !is_unsure;
       if (is_stated && stated.empty()) stated = unit;
       if (is_stated && in_unit(1, stated, "mV") != factor) {
         if (goes_on)
           bad_input("its title gives the units {} and {}; give all traces one", stated, unit);
         contrary = line;
       }
-      const bool is_unit = unit != "V" || label.ends_with('(') || label.ends_with('[');
+      const bool is_unit = is_unsure || unit != "V" || label.ends_with('(') || label.ends_with('[');
       if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
       if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
         scale = line;

@@ -19,6 +19,9 @@ std::vector<Sampling> samplings_in_title(const Array& array);
 /// Empty if it states none. One that it only mentions raises the doubt "units".
 std::string voltage_unit_in_title(const Array& array, const Reporter& reporter);
 
+/// Whether its values are small enough.
+bool may_be_volts(const Array& array);
+
 /// "uV" from "UV", "V1_uV" or "I (uV)", and nothing from a bare "V", which may be a chest lead or
 /// the quantity. Case does not count, since no heart gives megavolts.
 std::string voltage_unit_in(const std::string& name);

@@ -140,6 +140,12 @@ std::vector<std::string> ArrayShelf::turned_names() const {
   return names;
 }
 
+bool ArrayShelf::follows_turned() const {
+  return std::ranges::any_of(placed_, [&](const auto& entry) {
+    return entry.second && entry.second->affine && !read_.at(entry.first)->affine;
+  });
+}
+
 ArrayPtr ArrayShelf::get(const FieldSpec& spec, const Grid& grid) {
   ArrayPtr array = get(spec);
   if (!array) return nullptr;

@@ -38,6 +38,8 @@ class ArrayShelf {
   std::vector<std::string> names() const;
   /// Of those, the ones that plain arrays may be indexed as.
   std::vector<std::string> turned_names() const;
+  /// Whether a plain array has been found to be so indexed.
+  bool follows_turned() const;
 
  private:
   ArrayPtr open(const FieldSpec& spec);

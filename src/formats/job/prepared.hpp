@@ -22,6 +22,7 @@ struct Prepared {
   /// Sources that a fit holds in their places count as taken.
   std::set<SourcePlace> continued_sources;
   std::vector<std::string> continued_fields;
+  bool follows_turned = false;  ///< Whether a plain array is indexed as one of `turned` is.
 };
 
 }  // namespace adhex::formats

@@ -9,8 +9,10 @@
 #include <fstream>
 #include <span>
 
+#include "formats/arrays/columns.hpp"
 #include "formats/arrays/dtype.hpp"
 #include "formats/arrays/elements.hpp"
+#include "formats/inputs/recording_header.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
@@ -72,6 +74,21 @@ void add_values(const char* first, std::span<const Stretch> axes, std::int64_t s
     add_values(first + i * axes.front().stride, axes.subspan(1), size, sum);
 }
 
+/// What a unit does to its numbers. So none at all is the same as "ms", "mV" or "mm".
+std::string effect_of_unit(const std::string& unit) {
+  for (const char* own : {"ms", "mV", "mm"}) {
+    if (const auto change = find_unit_change(unit, own)) return fmt::format("{:g}", (*change)(1));
+  }
+  return unit;
+}
+
+Names without_units(Names names) {
+  for (std::string& name : names) {
+    if (!unit_in_brackets(name).empty()) name = trimmed(name.substr(0, name.find_last_of("([")));
+  }
+  return names;
+}
+
 void add_recorded_values(const Array& array, RunningChecksum& sum) {
   // Beyond this, single precision would blur what tells two recordings apart.
   constexpr double largest_single = 1e4;
@@ -83,11 +100,11 @@ void add_recorded_values(const Array& array, RunningChecksum& sum) {
   };
   for_each_stored(array.view,
                   [&](double value) { add(array.convert ? array.convert(value) : value); });
-  Json words = {array.description.unit, array.headings, array.title};
+  Json words = without_units(array.headings);
   for (const auto* axes : {&array.description.axes, &array.description.scalars}) {
     for (const Axis& axis : *axes) {
       std::ranges::for_each(axis.coordinates, add);
-      words.push_back({axis.name, axis.unit, axis.labels});
+      words.push_back({axis.name, effect_of_unit(axis.unit), without_units(axis.labels)});
     }
   }
   const std::string text = words.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -173,7 +190,7 @@ Hash hash_of(const Arrays& arrays, const std::string& name) {
                       [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
 }
 
-Hash hash_of_recording(const Arrays& arrays, const std::string& name) {
+RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name) {
   return Memo::recall(arrays.memo_for(name), "values " + name, [&] {
     const ArrayPtr array =
         arrays.memory.contains(name) ? arrays.memory.at(name) : open_array(arrays.folder / name);
@@ -182,7 +199,9 @@ Hash hash_of_recording(const Arrays& arrays, const std::string& name) {
     for (const auto& [kind, later] : array->later) {
       if (later.points) add_recorded_values(*later.points, sum);
     }
-    return sum.result();
+    Names notes;  // The key that takes the array says what is to be said of it.
+    const std::string unit = voltage_unit_of(*array, {name, {"all"}, notes});
+    return RecordingMark{sum.result().hex(), effect_of_unit(unit)};
   });
 }
 
@@ -234,10 +253,14 @@ void record(const JobFile& file, Prepared& prepared) {
                     {"model_versions", {{file.model, prepared.job.problem.model_version}}}};
   const Json beats = file.kind == JobKind::fit ? keys.value("beat", Json::array()) : Json::array();
   for (const Entry& beat : Entry(&beats, "beat").list(limits::beats)) {
-    Json& hashes = keys["inputs"]["recordings"].emplace_back(Json::object());
+    Json& marks = keys["inputs"]["recordings"].emplace_back(Json::object());
     for (const FieldSpec& recording : recordings_of(beat)) {
-      if (prepared.hashes.contains(*recording.array()))
-        hashes[recording.key] = hash_of_recording(file.arrays, *recording.array()).hex();
+      const std::string& name = *recording.array();
+      if (!prepared.hashes.contains(name)) continue;
+      const auto [values, unit] = mark_of_recording(file.arrays, name);
+      marks[recording.key] = {{"values", values}, {"unit", unit}};
+      if (prepared.follows_turned && std::ranges::count(prepared.turned, name) > 0)
+        marks[recording.key]["orients"] = true;
     }
   }
   const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();

@@ -19,9 +19,13 @@ class Entry;
 Hash hash_in_memory(const ArrayView& view);
 /// As `inputs.hashes` has it.
 Hash hash_of(const Arrays& arrays, const std::string& name);
-/// As `inputs.recordings` has it: of the values, their units and their places, whatever their file,
-/// type or order in memory.
-Hash hash_of_recording(const Arrays& arrays, const std::string& name);
+
+/// What `inputs.recordings` knows a recording by.
+struct RecordingMark {
+  std::string values;  ///< A hash of those and their places, whatever their file, type or order.
+  std::string unit;    ///< The factor that converts them, or else the unit's name.
+};
+RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name);
 
 /// Each under its key within the beat. The first is the one that tells the beat best.
 std::vector<FieldSpec> recordings_of(const Entry& beat);

@@ -82,6 +82,8 @@ void continue_from(const Section& table, JobFile& job) {
   const Names kept = read_kept(table["keep_own"], job);
   const EarlierResult earlier(table["continue_from"], job.arrays);
   job.fit.is_near_signals = has_fitted_sharp_signals(earlier);
+  std::ranges::copy(blaming(earlier.key(), [&] { return orienting_recordings(earlier); }),
+                    std::back_inserter(job.grid.replaced));
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
   if (job.purpose == Purpose::step) return;
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);

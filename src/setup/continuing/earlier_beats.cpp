@@ -28,30 +28,51 @@ WrittenStimulus written_stimulus(const Entry& table) {
 
 bool is_in_memory(const std::string& name) { return name.starts_with('<'); }
 
-/// Equal marks mean the same recording. This job's own, whose `hash` is not known yet, has that of
-/// its values. Results up to 0.4.0 lack that. So a file also has its hash, followed by the member
-/// and the options that its name chooses. With `as_memory` it also has the hash that its array has
-/// in memory.
-Names marks_of(const Arrays& arrays, const std::string& name, std::string hash, bool as_memory) {
-  Names marks;
-  if (name.empty()) return marks;
-  try {
-    if (hash.empty()) {
-      hash = hash_of(arrays, name).hex();
-      marks.push_back(hash_of_recording(arrays, name).hex());
-    }
-    if (is_in_memory(name)) {
-      marks.push_back(hash);
-      return marks;
-    }
-    marks.push_back(hash + name.substr(array_file_of(name).string().size()));
-    if (as_memory && hash == hash_of(arrays, name).hex())
-      marks.push_back(hash_in_memory(open_array(arrays.folder / name)->view).hex());
-  } catch (const Failure& failure) {
-    // The earlier job's file may be gone. This job's own is refused when it is read.
-    if (failure.kind() != FailureKind::bad_input) throw;
+/// What a recording is known by. Results up to 0.4.0 tell neither its values' hash nor its unit.
+struct Marks {
+  Names hashes;
+  std::string unit;
+
+  bool are_of_the_same(const Marks& other) const {
+    return (unit.empty() || other.unit.empty() || unit == other.unit) &&
+           std::ranges::find_first_of(hashes, other.hashes) != hashes.end();
   }
-  return marks;
+};
+
+/// From its `hash` in `inputs.hashes`. A file's is followed by the member and the options that its
+/// name chooses. With `as_memory` it also has the hash that its array has in memory.
+Names hashes_of_source(const Arrays& arrays, const std::string& name, const std::string& hash,
+                       bool as_memory) {
+  if (is_in_memory(name)) return {hash};
+  Names hashes;
+  try {
+    hashes.push_back(hash + name.substr(array_file_of(name).string().size()));
+    if (as_memory && hash == hash_of(arrays, name).hex())
+      hashes.push_back(hash_in_memory(open_array(arrays.folder / name)->view).hex());
+  } catch (const Failure& failure) {
+    if (failure.kind() != FailureKind::bad_input) throw;  // An earlier job's file may be gone.
+  }
+  return hashes;
+}
+
+Marks own_marks(const Arrays& arrays, const std::string& name, bool as_memory) {
+  try {
+    const auto [values, unit] = mark_of_recording(arrays, name);
+    Marks marks{hashes_of_source(arrays, name, hash_of(arrays, name).hex(), as_memory), unit};
+    marks.hashes.push_back(values);
+    return marks;
+  } catch (const Failure& failure) {
+    if (failure.kind() != FailureKind::bad_input) throw;
+    return {};  // It is refused when it is read.
+  }
+}
+
+std::string text_at(const EarlierResult& earlier, const std::string& path) {
+  return earlier.at(path).is_string() ? earlier.at(path).get<std::string>() : "";
+}
+
+std::string path_of_mark(std::size_t beat, const FieldSpec& recording) {
+  return fmt::format("/keys/inputs/recordings/{}/{}/", beat, recording.key);
 }
 
 bool has_recording_in_memory(const std::vector<WrittenBeat>& beats) {
@@ -63,11 +84,11 @@ bool has_recording_in_memory(const std::vector<WrittenBeat>& beats) {
 
 /// What tells one beat from another.
 struct Signs {
-  std::vector<Names> marks;              ///< Of each recording.
+  std::vector<Marks> marks;              ///< Of each recording.
   std::vector<WrittenStimulus> stimuli;  ///< Sorted, since their order means nothing.
 };
 
-Signs signs_of(const WrittenBeat& beat, const std::function<Names(const FieldSpec&)>& mark) {
+Signs signs_of(const WrittenBeat& beat, const std::function<Marks(const FieldSpec&)>& mark) {
   Signs signs{{}, beat.stimuli};
   std::ranges::transform(beat.recordings, std::back_inserter(signs.marks), mark);
   std::ranges::sort(signs.stimuli);
@@ -77,27 +98,25 @@ Signs signs_of(const WrittenBeat& beat, const std::function<Names(const FieldSpe
 std::vector<Signs> earlier_signs(const EarlierResult& earlier,
                                  const std::vector<WrittenBeat>& beats, bool as_memory) {
   const Json& hashes = earlier.at("/keys/inputs/hashes");
-  const Json& folder = earlier.at("/keys/inputs/folder");
-  const Arrays arrays{.folder = folder.is_string() ? folder.get<std::string>() : ""};
+  const Arrays arrays{.folder = text_at(earlier, "/keys/inputs/folder")};
   std::vector<Signs> signs;
   for (const WrittenBeat& beat : beats) {
-    const std::string of_beat = fmt::format("/keys/inputs/recordings/{}/", signs.size());
     signs.push_back(signs_of(beat, [&](const FieldSpec& recording) {
       const Entry hash = Entry(&hashes, "inputs.hashes").peek(*recording.array());
-      Names marks =
-          hash.is_text() ? marks_of(arrays, *recording.array(), hash.text(), as_memory) : Names();
-      if (const Json& values = earlier.at(of_beat + recording.key); values.is_string())
-        marks.push_back(values);
+      const std::string mark = path_of_mark(signs.size(), recording);
+      Marks marks{.unit = text_at(earlier, mark + "unit")};
+      if (hash.is_text())
+        marks.hashes = hashes_of_source(arrays, *recording.array(), hash.text(), as_memory);
+      marks.hashes.push_back(text_at(earlier, mark + "values"));
       return marks;
     }));
   }
   return signs;
 }
 
-bool has_recording(const Signs& beat, const Names& marks) {
-  return std::ranges::any_of(beat.marks, [&](const Names& own) {
-    return std::ranges::find_first_of(own, marks) != own.end();
-  });
+bool has_recording(const Signs& beat, const Marks& marks) {
+  return std::ranges::any_of(beat.marks,
+                             [&](const Marks& own) { return own.are_of_the_same(marks); });
 }
 
 bool have_one_main_recording(const Signs& one, const Signs& other) {
@@ -190,6 +209,20 @@ std::vector<WrittenBeat> written_beats(const Json& keys) {
   return beats;
 }
 
+std::vector<FieldSpec> orienting_recordings(const EarlierResult& earlier) {
+  const std::filesystem::path folder = text_at(earlier, "/keys/inputs/folder");
+  std::vector<FieldSpec> images;
+  for (std::size_t beat = 0; const WrittenBeat& written : written_beats(earlier.at("/keys"))) {
+    for (const FieldSpec& recording : written.recordings) {
+      const std::string file = folder / *recording.array();
+      if (earlier.at(path_of_mark(beat, recording) + "orients") == true && has_array({}, file))
+        images.push_back({fmt::format("beat[{}].{}", beat, recording.key), file});
+    }
+    ++beat;
+  }
+  return images;
+}
+
 std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
                                    const std::vector<WrittenBeat>& before,
                                    const std::vector<WrittenBeat>& now, const Arrays& arrays) {
@@ -199,7 +232,7 @@ std::vector<BeatMatch> match_beats(const EarlierResult& earlier,
   signs.reserve(now.size());
   for (const WrittenBeat& beat : now) {
     signs.push_back(signs_of(beat, [&](const FieldSpec& recording) {
-      return marks_of(arrays, *recording.array(), "", were_in_memory);
+      return own_marks(arrays, *recording.array(), were_in_memory);
     }));
   }
   const auto have_all_equal = [](const Signs& one, const Signs& other) {

@@ -29,6 +29,9 @@ struct WrittenBeat {
 /// Those of a job's keys.
 std::vector<WrittenBeat> written_beats(const Json& keys);
 
+/// The files of a fit's flipped recordings, if they showed how its plain arrays lie.
+std::vector<FieldSpec> orienting_recordings(const EarlierResult& earlier);
+
 struct BeatMatch {
   /// The earlier beats that it may be. Several means that there is no telling.
   std::vector<std::size_t> candidates;

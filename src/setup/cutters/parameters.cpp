@@ -39,6 +39,39 @@ bool worst_at_upper_bound(const fit::Unknown& unknown) {
 /// A conductivity's place in a PairedTuning.
 int way_of(const model::ParameterInfo& info) { return info.name == "sigma_l" ? 0 : 1; }
 
+/// The least speed that was timed. Where just a front stops is known only roughly.
+double slowest_front(const SpeedTable& table, double ratio) { return table.at(ratio).speeds.at(1); }
+
+/// A cell's fitted conductivity of this way, at the job's step and with its elements. One that
+/// stopped a front changes as that of the slowest front does.
+double with_kept_velocity(const PairedTuning& pair, int way, const std::array<double, 2>& fitted) {
+  std::array<Conduction, 2> both;
+  for (const int each : {0, 1}) {
+    both[each] = {fitted[each]};
+    if (!pair.keeps_velocity[each]) continue;
+    const double ratio = fitted[1 - each] / fitted[each];
+    const double speed = std::max({pair.of_fit[each].speed(fitted[each], ratio),
+                                   slowest_front(pair.of_fit[each], ratio),
+                                   slowest_front(pair.tables[each], ratio)});
+    both[each] = {speed, true};
+  }
+  const double factor =
+      conductivities_for(both, pair.tables)[way] / conductivities_for(both, pair.of_fit)[way];
+  return std::isnormal(factor) ? factor * fitted[way] : fitted[way];
+}
+
+/// Velocities are read through the typical cell's curve. This takes that back, and uses the cell's.
+double tuned_in_cell(const PairedTuning& pair, int way, const std::array<double, 2>& read) {
+  std::array<Conduction, 2> both;
+  for (const int each : {0, 1}) {
+    const auto& curve = pair.fields[each].tuning;
+    both[each] = curve ? Conduction{curve->speed(read[each]), true} : Conduction{read[each]};
+    if (!(both[each].value > 0 && std::isfinite(both[each].value))) return read[way];
+  }
+  return pair.keeps_velocity[way] ? with_kept_velocity(pair, way, read)
+                                  : conductivities_for(both, pair.tables)[way];
+}
+
 }  // namespace
 
 ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& job)
@@ -97,26 +130,18 @@ std::string ParameterCutter::describe_bounds(const Source& source) const {
                      given->second[0], given->second[1], lower, upper);
 }
 
-/// Fields are read through the typical cell's curve. This takes that back, and uses each one's own.
 void ParameterCutter::tune_each_cell(const Source& source, const Cells& cells,
                                      Values& values) const {
   const PairedTuning& pair = *file_.parameters.at(source.info->name).pair;
   const int way = way_of(*source.info);
   Values others = source.partner->read(cells, cells.padded());
   borrow_at_walls(*source.partner, cells, cells.padded(), file_.wall_reach, others);
-  const auto given = [&](int which, double value) {
-    const auto& curve = pair.fields[which].tuning;
-    return curve ? Conduction{curve->speed(value), true} : Conduction{value};
-  };
   std::array<double, 3> last{};
   for (std::size_t i = 0; i < values.size(); ++i) {
     if (values[i] != last[0] || others[i] != last[1]) {
-      std::array<Conduction, 2> both;
-      both[way] = given(way, values[i]);
-      both[1 - way] = given(1 - way, others[i]);
-      const bool sound = std::ranges::all_of(
-          both, [](const Conduction& one) { return one.value > 0 && std::isfinite(one.value); });
-      last = {values[i], others[i], sound ? conductivities_for(both, pair.tables)[way] : values[i]};
+      std::array read{values[i], others[i]};
+      if (way == 1) std::swap(read[0], read[1]);
+      last = {values[i], others[i], tuned_in_cell(pair, way, read)};
     }
     values[i] = last[2];
   }

@@ -101,7 +101,7 @@ FieldSpec tuned(FieldSpec spec, int way, const Tuner& tuner) {
 }
 
 /// A fitted conductivity holds the error of its fit's step and elements. With others, one that the
-/// job gives in m/s changes as that velocity's own conductivity does.
+/// job gives in m/s changes so that each cell keeps its velocity.
 void keep_fitted_velocities(const JobFile& given, const Tuner& tuner, ArrayShelf& shelf,
                             const model::Problem& problem, int threads, JobFile& file) {
   model::Problem earlier = problem;
@@ -110,15 +110,21 @@ void keep_fitted_velocities(const JobFile& given, const Tuner& tuner, ArrayShelf
   if (!given.fit.earlier_step ||
       (earlier.dt == problem.dt && earlier.quadrature == problem.quadrature))
     return;
-  std::optional<Tuner> of_fit;
+  PairedTuning pair{.tables = tuner.tables()};
   for (const int way : {0, 1}) {
     const std::string& name = conductivity_names[way];
     const FieldSpec& spec = given.parameters.at(name);
-    if (!holds_fitted(given, name) || spec.is_velocity || !first_guess(given, spec).is_velocity)
-      continue;
-    if (!of_fit) of_fit.emplace(given, shelf, earlier, threads);
-    if (of_fit->conducts())
-      file.parameters[name].factor = tuner.typical()[way] / of_fit->typical()[way];
+    pair.fields[way] = tuned(spec, way, tuner);
+    pair.keeps_velocity[way] =
+        holds_fitted(given, name) && !spec.is_velocity && first_guess(given, spec).is_velocity;
+  }
+  if (!pair.keeps_velocity[0] && !pair.keeps_velocity[1]) return;
+  const Tuner of_fit(given, shelf, earlier, threads);
+  if (!of_fit.conducts()) return;
+  pair.of_fit = of_fit.tables();
+  for (const int way : {0, 1}) {
+    if (pair.keeps_velocity[way])
+      file.parameters[conductivity_names[way]].pair = std::make_shared<PairedTuning>(pair);
   }
 }
 
