@@ -27,6 +27,7 @@ _FARTHEST_SITE_MM = 5.0
 _DEPTH_OF_VERTICES_MM = 1.5
 _SHARES_OF_SPACING = (1, 0.7, 0.5)
 _MOST_NODES_LOST = 0.01
+_TIMES = ("activation_", "repolarisation_", "apd_")
 _OUTPUTS = (".vtu", ".vtp", ".vtk", ".dat")
 
 
@@ -83,6 +84,10 @@ def _write_job(
     """With its arrays. Returns what to tell of it."""
     grid, tissue = _voxelise(mesh, options, spacing)
     arrays = _arrays(mesh, grid, tissue, options, fibres)
+    if options.thickness and mesh.bath(fibres).any() and not _accepts_thin_tissue(options):
+        dry = mesh.body(fibres, dry=True)[0]
+        if fault := find_fault(dry, grid, arrays["mask"], options.thickness, has_bath=True):
+            raise _TooCoarseError(fault)
     cells = simulated(arrays["mask"])
     if not cells.any():
         raise BadInputError(f"no tissue is two cells thick at {spacing:g} mm; lower --spacing")
@@ -247,7 +252,8 @@ def to_mesh(options: Namespace) -> None:
     grid = Grid(np.array(case["origin"]), case["spacing"], cells.shape)
     fields = _fields(options.result, grid)
     fibres = case.get("fibres", mesh.fibres_name())
-    at_nodes = Sampler(grid, cells, mesh.nodes, mesh.dimension == VOLUME and ~mesh.body(fibres)[1])
+    has_outside = mesh.dimension == VOLUME or bool(mesh.bath(fibres).any())
+    at_nodes = Sampler(grid, cells, mesh.nodes, has_outside and ~mesh.body(fibres, dry=True)[1])
     at_elements = Sampler(grid, cells, mesh.centres, mesh.bath(fibres)) if mesh.dimension else None
     if fibres and "fibres" in fields:
         _replace_fibres(mesh, fibres, fields["fibres"], at_nodes, at_elements)
@@ -324,7 +330,7 @@ def _for_carp(out: Path, fields: dict[str, Array], at: Sampler, kind: str) -> di
     for name, field in fields.items():
         values = _read(at, field)
         if values.ndim == 1:
-            values = np.nan_to_num(values, nan=-1) if name.startswith("activation_") else values
+            values = np.nan_to_num(values, nan=-1) if name.startswith(_TIMES) else values
             files[out.with_name(f"{out.stem}.{name}{kind}.dat")] = values
         elif kind:
             files[out.with_suffix(".lon")] = np.nan_to_num(values)

@@ -80,17 +80,18 @@ class Mesh:
             return np.zeros(self.data.GetNumberOfCells(), bool)
         return np.asarray(~values.any(axis=1))
 
-    def body(self, fibres: str | None) -> "tuple[Mesh, NDArray[np.bool_]]":
-        """Its elements of the highest dimension, without a volume's bath, and which nodes they
-        have. Points and lines are taken whole."""
+    def body(self, fibres: str | None, dry: bool = False) -> "tuple[Mesh, NDArray[np.bool_]]":
+        """Its elements of the highest dimension, and which nodes they have. A surface may need its
+        bath to be closed, so it keeps that unless `dry`. Points and lines are taken whole."""
         if self.dimension < SURFACE:
             return self, np.ones(self.data.GetNumberOfPoints(), bool)
         highest = [kind for kind, own in self._dimensions().items() if own == self.dimension]
         kinds = map(self.data.GetCellType, range(self.data.GetNumberOfCells()))
         kept = np.isin(np.fromiter(kinds, int), highest)
-        if self.dimension == VOLUME:
+        if dry or self.dimension == VOLUME:
             kept &= ~self.bath(fibres)
-        elif (sides := self.data.GetCellData().GetArray("BoundaryLabels")) is not None:
+        sides = self.data.GetCellData().GetArray("BoundaryLabels")
+        if self.dimension == SURFACE and sides is not None:
             # SurfaceNets gives the labels on both sides of a face, with 0 for the outside.
             outer = (vtk_to_numpy(sides).reshape(len(kept), -1) == 0).any(axis=1)
             kept &= outer | ~outer.any()

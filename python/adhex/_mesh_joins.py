@@ -37,8 +37,11 @@ class _Ways:
     places: Array | None = None  # Of a surface: points all over it, each followed by a vertex.
 
 
-def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) -> str:
-    """What is wrong with the grid, or "". Mere points don't say which of them are joined."""
+def find_fault(
+    mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None, has_bath: bool = False
+) -> str:
+    """What is wrong with the grid, or "". Mere points don't say which of them are joined.
+    A bath has been cut out of the tissue, so no thickness is to blame if that closes."""
     ways: _Ways | None
     if mesh.dimension == VOLUME:
         ways = _through_elements(mesh, grid)
@@ -68,7 +71,9 @@ def find_fault(mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None) ->
     excess = np.minimum(detour, 2 * (detour - 2 * ways.slack[corners].max(axis=0)))
     if excess.max() > _DETOUR_MM:
         place = grid.positions(active)[excess.argmax()].round(1).tolist()
-        cause = "the grid" if thickness is None else f"a --thickness of {thickness:g} mm"
+        cause = (
+            "the grid" if thickness is None or has_bath else f"a --thickness of {thickness:g} mm"
+        )
         return f"{cause} closes a gap that the mesh has at {place} mm"
     parts = ndimage.label(active, np.ones((3, 3, 3)))[0][active]
     _, first, counts = np.unique(parts, return_index=True, return_counts=True)

@@ -185,13 +185,19 @@ def others_of(value: Any) -> tuple[Axis, ...]:
         if not axes_of(value) and (rows := row_numbers(value)):
             own.append(rows)
         return (*levels_of(value.index, 0), *own)
-    return tuple(
-        (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
-            along=axes[0] if axes else None
+    # A level of repolarisation is all that a map's own name can say.
+    level = _core.other_level_in(str(getattr(value, "name", "")))
+    return (
+        tuple([Axis("name", labels=[level])] if level else [])
+        + tuple(
+            (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
+                along=axes[0] if axes else None
+            )
+            for name, one, axes in _coordinates_of(value)
+            if _rank(one) <= 1
         )
-        for name, one, axes in _coordinates_of(value)
-        if _rank(one) <= 1
-    ) + _lists_of_names(value)
+        + _lists_of_names(value)
+    )
 
 
 def _lists_of_names(value: Any) -> tuple[Axis, ...]:

@@ -15,6 +15,7 @@
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/named_axes.hpp"
+#include "formats/inputs/use.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/section.hpp"
 #include "formats/mapping.hpp"
@@ -232,6 +233,7 @@ void bind_inputs(py::module_& module) {
   });
   module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
+  module.def("other_level_in", formats::other_level_in);
   module.def("may_name_sampling", formats::may_name_sampling);
   module.def("refuse_mesh_of_text", formats::refuse_mesh_of_text);
   module.def("with_tables_unit", formats::with_tables_unit);

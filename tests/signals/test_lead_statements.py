@@ -311,6 +311,19 @@ def test_durations_at_another_level_need_their_threshold():
     assert not any(doubts(job(heading), "units") for heading in ["APD90", "APD", "APD_1"])
 
 
+@pytest.mark.parametrize(
+    ("name", "is_other"),
+    [("APD50", True), ("apd_80_map", True), ("APD90", False), ("heart30", False)],
+)
+def test_so_do_maps_that_are_called_so(tmp_path, name, is_other):
+    durations = np.full((24, 20), 11.5)
+    np.save(tmp_path / f"{name}.npy", durations)
+    np.savez(tmp_path / "maps.npz", **{name: durations, "other": 0})
+    named = xr.DataArray(durations, dims=["x", "y"], name=name)
+    for given in tmp_path / f"{name}.npy", f"{tmp_path}/maps.npz:{name}", named:
+        assert doubts(sheet(observed_apd=given), "units") == is_other
+
+
 @pytest.mark.parametrize("heading", ["ARI_uni", "MAPD90", "mean APD80", "uniARI"])
 def test_a_duration_is_no_apd_beside_one(heading):
     table = POINTS.assign(Duration=11.5, VARIANCE=2.5, **{"APD valid": 1})

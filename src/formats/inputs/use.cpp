@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <regex>
 
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
@@ -193,6 +194,15 @@ std::optional<Use> use_of_state(const FieldSpec& spec, const EndStatesSpec& stat
 
 }  // namespace
 
+std::string other_level_in(const std::string& name) {
+  static const std::regex level(R"((?:^|[^a-z])(m?(?:apd|rt|repol[a-z]*)[ _-]?([1-9][05]))(?!\d))",
+                                std::regex::icase);
+  std::string last;  // A file's member comes after the file.
+  for (std::sregex_iterator at(name.begin(), name.end(), level), end; at != end; ++at)
+    last = (*at)[2] == "90" ? "" : at->str(1);
+  return last;
+}
+
 Use use_of(const FieldSpec& spec, const JobFile& file) {
   static const std::map<std::string, Use::Kind> by_key{
       {"mask", Use::mask},           {"region", Use::mask},        {"regions", Use::labels},
@@ -210,7 +220,8 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
               .weighted = beat.weights.has_value(),
               .later = beat.gives(RepolarisationSpec::Given::durations)
                            ? LaterTimes::durations
-                           : LaterTimes::repolarisation};
+                           : LaterTimes::repolarisation,
+              .other_level = other_level_in(std::filesystem::path(*spec.array()).filename())};
     if (const std::optional<Use> use = use_of_state(spec, beat.states, file)) return *use;
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
     if (beat.signals && beat.signals->key == spec.key) {
@@ -246,6 +257,12 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
     if (!reading.points) bad_input("{}", reading.fault);
     array = *reading.points;
     weigh_level(reading.at_other_level, file, reporter);
+  } else if (use.later) {
+    weigh_level(use.other_level, file, reporter);
+    for (const Axis& scalar : array.description.scalars) {
+      for (const std::string& label : scalar.labels)
+        weigh_level(other_level_in(excerpt(label, 200)), file, reporter);
+    }
   }
   weigh_labels(array, unit_wanted(use, file), reporter);
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);

@@ -29,12 +29,16 @@ struct Use {
   std::optional<double> interval;   ///< Between the values of a wavelet or a recording, if given.
   bool weighted = false;            ///< Whether recorded times have weights under a key.
   std::optional<LaterTimes> later;  ///< Set for times that are not those of activation.
+  std::string other_level;          ///< For those, other_level_in() their file's name.
 
   bool is_field() const { return kind <= factors; }
   bool is_recorded() const { return kind == times || kind == recording; }
   int components() const { return kind == fibres ? 3 : 1; }
   auto operator<=>(const Use&) const = default;
 };
+
+/// "APD50" in "maps.mat:APD50". Empty unless it names a level of repolarisation other than 90%.
+std::string other_level_in(const std::string& name);
 
 Use use_of(const FieldSpec& spec, const JobFile& file);
 

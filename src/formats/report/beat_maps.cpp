@@ -70,32 +70,6 @@ void check_place(const Grid& grid, const model::Electrode& electrode) {
     refuse("an electrode lies outside the grid, so the result is refused");
 }
 
-/// Those with a weight, in the user's order.
-std::vector<model::Electrode> electrodes_of(const Result& result, int beat, int threads) {
-  const Grid& grid = result.job.problem.grid;
-  std::vector<Bytes> pieces(result.job.problem.blocks.size());
-  parallel_for(pieces.size(), threads, [&](std::size_t place) {
-    pieces[place] = result.input(fitted_input(result, beat, model::observed_name(beat)), place);
-  });
-  std::vector<model::Electrode> found;
-  for (const Bytes& piece : pieces) {
-    for (const model::Electrode& electrode : piece.to_vector<model::Electrode>()) {
-      check_place(grid, electrode);
-      if (electrode.weight != 0) found.push_back(electrode);
-    }
-  }
-  std::ranges::sort(found, {}, &model::Electrode::number);
-  return found;
-}
-
-Role role_of(const Result& result, int beat, const model::Electrode& electrode) {
-  const std::optional<fit::Findings>& found = result.outcome.beats[beat].findings;
-  const auto point = static_cast<std::uint64_t>(electrode.number);
-  if (found && std::ranges::binary_search(found->set_aside, point)) return Role::set_aside;
-  const model::Problem& problem = result.job.problem;
-  return is_held_out(problem.beats[beat], problem.grid, electrode) ? Role::held_out : Role::fitted;
-}
-
 Map residual_map() { return {"Residual (simulated − recorded)", "ms"}; }
 
 Maps with_electrodes(const Result& result, int beat, const Canvas& activation, Map simulated,
@@ -103,8 +77,9 @@ Maps with_electrodes(const Result& result, int beat, const Canvas& activation, M
   const model::Problem& problem = result.job.problem;
   Map residuals = residual_map();
   Values sizes;
-  for (const model::Electrode& electrode : electrodes_of(result, beat, threads)) {
-    const Role role = role_of(result, beat, electrode);
+  for (const model::Electrode& electrode :
+       electrodes_of(result, beat, model::observed_name(beat), threads)) {
+    const Role role = role_of(result, beat, result.outcome.beats[beat].findings, electrode);
     const Point place = position_of(problem.grid, electrode);
     const double residual = interpolate(activation, problem, electrode) +
                             result.outcome.beats[beat].offset - electrode.observed;
@@ -202,6 +177,32 @@ double slope(const Grid& grid, const Canvas& times, const Index& cell, int axis)
 }
 
 }  // namespace
+
+std::vector<model::Electrode> electrodes_of(const Result& result, int beat,
+                                            const std::string& input, int threads) {
+  const Grid& grid = result.job.problem.grid;
+  std::vector<Bytes> pieces(result.job.problem.blocks.size());
+  parallel_for(pieces.size(), threads, [&](std::size_t place) {
+    pieces[place] = result.input(fitted_input(result, beat, input), place);
+  });
+  std::vector<model::Electrode> found;
+  for (const Bytes& piece : pieces) {
+    for (const model::Electrode& electrode : piece.to_vector<model::Electrode>()) {
+      check_place(grid, electrode);
+      if (electrode.weight != 0) found.push_back(electrode);
+    }
+  }
+  std::ranges::sort(found, {}, &model::Electrode::number);
+  return found;
+}
+
+Role role_of(const Result& result, int beat, const std::optional<fit::Findings>& found,
+             const model::Electrode& electrode) {
+  const auto point = static_cast<std::uint64_t>(electrode.number);
+  if (found && std::ranges::binary_search(found->set_aside, point)) return Role::set_aside;
+  const model::Problem& problem = result.job.problem;
+  return is_held_out(problem.beats[beat], problem.grid, electrode) ? Role::held_out : Role::fitted;
+}
 
 std::vector<Mark> source_marks(const Result& result, const Samples& samples, int beat) {
   using Shape = model::Stimulus::Shape;

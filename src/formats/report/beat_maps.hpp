@@ -8,6 +8,12 @@ namespace adhex::formats {
 /// A paced region has one mark, near its middle.
 std::vector<Mark> source_marks(const Result& result, const Samples& samples, int beat);
 
+/// Those of one of the beat's inputs that have a weight, in the user's order.
+std::vector<model::Electrode> electrodes_of(const Result& result, int beat,
+                                            const std::string& input, int threads);
+Mark::Role role_of(const Result& result, int beat, const std::optional<fit::Findings>& found,
+                   const model::Electrode& electrode);
+
 /// Times are on the recording's clock. The first map is the simulated one.
 Maps time_maps(const Result& result, const Samples& samples, int beat, const Canvas& activation,
                int threads);

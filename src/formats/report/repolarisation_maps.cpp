@@ -1,5 +1,6 @@
 #include "formats/report/repolarisation_maps.hpp"
 
+#include "formats/report/beat_maps.hpp"
 #include "model/observables/names.hpp"
 
 namespace adhex::formats {
@@ -12,15 +13,13 @@ Picture difference_of(Picture left, const Picture& right) {
 
 /// Each has its recorded value, less the offset.
 std::vector<Mark> repolarisation_marks(const Result& result, int beat, double offset) {
-  const model::Problem& problem = result.job.problem;
+  const auto& outcome = result.outcome.beats.at(beat).repolarisation;
+  const std::optional<fit::Findings> found = outcome ? outcome->findings : std::nullopt;
+  const std::string input = model::observed_repolarisation_name(beat);
   std::vector<Mark> marks;
-  for (std::uint32_t place = 0; place < problem.blocks.size(); ++place) {
-    const Bytes piece = result.input(model::observed_repolarisation_name(beat), place);
-    for (const model::Electrode& one : piece.to_vector<model::Electrode>()) {
-      const bool held_out = is_held_out(problem.beats[beat], problem.grid, one);
-      marks.push_back({held_out ? Mark::Role::held_out : Mark::Role::fitted,
-                       position_of(problem.grid, one), one.observed - offset});
-    }
+  for (const model::Electrode& one : electrodes_of(result, beat, input, 1)) {
+    marks.push_back({role_of(result, beat, found, one), position_of(result.job.problem.grid, one),
+                     one.observed - offset});
   }
   return marks;
 }
