@@ -13,3 +13,5 @@
 **Cost.** While two machines see a copy from the last term, the archive fails, with a warning, and jobs are behind.
 
 **Left.** Such a copy still wins if only one machine sees the archive.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

@@ -11,3 +11,5 @@
 **Test.** `ClusterArchives.OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails`, and `cellars/hung_mount_lets_an_old_copy_win`.
 
 **Cost.** A node without the mount bars an archive that was rolled back, as a silent one does: see [cellars-3](cellars-3.md). Beside such a node, an emptied archive stays a stand-in, so all nodes list its heads at each look, and a last machine can't use it.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

@@ -15,3 +15,5 @@
 **Rejected.** Letting the later head win outright. A leader writes one to any empty folder that it finds.
 
 **Left.** By reading, such a copy still wins if no node that sees the archive answers, since the records keep no serial.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

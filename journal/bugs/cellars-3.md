@@ -6,8 +6,8 @@
 
 **Cause.** An old copy is refused while any machine is unheard.
 
-**Not fixed.** The nodes that are up see just what they see in wardens-6, where the silent one has the true archive. That bug was worse: it showed jobs as archived that were then lost. Here nothing false is shown, and the warning says to mend or forget the node. After `cluster forget`, the case lost nothing.
+**Fix.** That of [seams-3](seams-3.md): the snapshot is written at once, so a restore has every job.
 
-**Test.** `cellars/dead_node_bars_a_restored_archive`, which fails.
+**Test.** `ClusterArchives.AnOldCopyCountsOnlyOnceNoMachineCanSeeALaterOne`, and `cellars/dead_node_bars_a_restored_archive`.
 
-**Not tried.** Writing to the copy, but counting no job as archived and freeing no input until every machine is heard.
+**Cost.** `status` still counts the jobs as behind until the node is back or forgotten. The others see just what they see in wardens-6, where the silent one has the true archive.

@@ -11,3 +11,5 @@
 **Test.** `ClusterArchives.TheLastMachineKnowsItAfterRestoringAnOldBackup`, and `retries/last_machine_loses_the_archive_at_a_restore`.
 
 **Cost.** None.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

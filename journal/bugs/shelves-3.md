@@ -19,3 +19,5 @@ Machines are no longer counted. A folder that loses this way is no longer said t
 
 **Rejected.** Writing nothing until every machine has answered. One dead node would keep an emptied archive empty.
 Dropping the second witness for a folder with the recorded head. A copy on one node's own disk has that head too.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

@@ -14,3 +14,5 @@ A later term's head is not enough, since a leader writes its first to any folder
 **Cost.** A stored field, `ForgottenRecord::shared_term`, and one write of the records in each term. The last machine first waits 10 s for another.
 
 **Left.** A last machine that sees a copy of the folder with a head of that very term takes it for the archive.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

@@ -15,3 +15,5 @@
 **Cost.** An archive that was itself rolled back is not written until each machine has answered or is forgotten. At an upgrade, one node's wrong folder with jobs and a later head stops the archive until it is mended. `status` names the node.
 
 **Left.** At the upgrade itself, an old copy wins if no node that sees the archive answers.
+
+**Since replaced** by the fix of [seams-3](seams-3.md).

@@ -28,14 +28,13 @@ class Archiver {
     dispatch_.receive(from, reply);
   }
   /// For the cluster's own archive.
-  Couriers& couriers() { return couriers_; }
+  Dispatch& dispatch() { return dispatch_; }
 
  private:
   void tick_later();
 
   Surroundings around_;
   Dispatch dispatch_{around_.host, around_.members};
-  Couriers couriers_{around_.host, around_.members, dispatch_};
   std::map<JobId, ArchivedJob> jobs_;
   Lifetime lifetime_;
 };

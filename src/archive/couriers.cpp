@@ -17,8 +17,6 @@ constexpr Duration shunned_for = 1min;
 /// For another node to show that only one machine's mount hangs.
 constexpr Duration wait_for_stand_in = 2s;
 constexpr Duration shortest_hang = 10s;
-constexpr Duration wait_for_landmark = 5s;
-constexpr Duration between_looks_for_landmark = 50ms;
 
 }  // namespace
 
@@ -31,7 +29,7 @@ class Couriers::Round {
   Round(Couriers& couriers, Place place, std::map<NodeName, Bytes> works, For purpose, Done done)
       : couriers_(couriers), place_(std::move(place)), purpose_(purpose), done_(std::move(done)) {
     for (auto& [node, work] : works) open_[node].work = std::move(work);
-    begin(wait_for_landmark);
+    begin();
   }
 
  private:
@@ -46,22 +44,15 @@ class Couriers::Round {
     bool is_hopeless() const { return tries >= (spent < longest_tries ? most_tries : 2); }
   };
 
-  void begin(Duration patience) {
+  void begin() {
     Host& host = couriers_.host_;
     landmark_ = couriers_.landmark_;
     if (!landmark_ && place_.key != first_folder_of(place_.key)) {
-      if (patience <= Duration())
-        return end(ArchiveError{.reason = "no two machines have been able to read it"});
-      return host.after(between_looks_for_landmark, lifetime_.bind([this, patience] {
-        begin(patience - between_looks_for_landmark);
-      }));
+      return host.after(
+          {}, lifetime_.bind([this] { end(ArchiveError{.reason = "it has no head yet"}); }));
     }
     for (const auto& [node, errand] : open_) {
-      if (purpose_ != For::pieces) {
-        give(node, couriers_.lister_);  // It may have changed during the wait.
-      } else if (!couriers_.is_shunned(node)) {
-        give(node, node);
-      }
+      if (purpose_ != For::pieces || !couriers_.is_shunned(node)) give(node, node);
     }
     if (under_way_ == 0) host.after({}, lifetime_.bind([this] { next_wave(); }));
   }

@@ -42,6 +42,9 @@ class Couriers {
   [[nodiscard]] std::shared_ptr<void> seek_witness(WitnessSearch::Claim claim,
                                                    WitnessSearch::Done done);
 
+  const NodeName& lister() const { return lister_; }
+  void set_lister(NodeName node) { lister_ = std::move(node); }
+
   /// As in an Errand. With none, the folder is not known yet: only the lister reaches a key's first
   /// folder, and errands for the folders below it wait a little, and then fail.
   const std::optional<std::string>& landmark() const { return landmark_; }

@@ -24,8 +24,7 @@ WitnessSearch::WitnessSearch(Host& host, const membership::MemberTable& members,
       dispatch_(dispatch),
       claim_(std::move(claim)),
       done_(std::move(done)) {
-  note(claimed_, claim_.node, claim_.names);
-  answered_ = claimed_.machines;
+  note(claimed_, claim_.node);
   ask(wait_for_second_machine);
 }
 
@@ -44,13 +43,7 @@ std::vector<NodeName> WitnessSearch::candidates() const {
 }
 
 /// The leader inside `adhex run` is no member, and may be on any member's machine.
-void WitnessSearch::note(Sight& sight, const NodeName& node,
-                         const std::vector<std::string>& names) const {
-  const auto is_folder = [](const std::string& name) {
-    return name.find('.') == std::string::npos;
-  };
-  sight.has_jobs |= std::ranges::any_of(names, is_folder);
-  if (claim_.recorded_head) sight.head = std::max(sight.head, claim_.recorded_head(names));
+void WitnessSearch::note(Sight& sight, const NodeName& node) const {
   sight.node = node;
   if (const membership::MemberEntry* member = members_.find(node))
     sight.machines.insert(member->record.offer.machine);
@@ -58,7 +51,7 @@ void WitnessSearch::note(Sight& sight, const NodeName& node,
 
 void WitnessSearch::ask(Duration patience) {
   std::vector<NodeName> nodes = candidates();
-  for (; !nodes.empty() && (claim_.recorded_head || asked_.size() < most_asked); nodes.pop_back()) {
+  for (; !nodes.empty() && asked_.size() < most_asked; nodes.pop_back()) {
     nodes.back().swap(nodes[host_.random() % nodes.size()]);
     const NodeName& node = nodes.back();
     asked_[node] = dispatch_.send(node, {.place = claim_.place, .work = encode(Work(List()))},
@@ -70,46 +63,30 @@ void WitnessSearch::ask(Duration patience) {
               lifetime_.bind([this, patience] { ask(patience - between_looks_for_machine); }));
 }
 
-/// The archive may still have the last head of an old copy, beside the recorded one.
-bool WitnessSearch::agrees(const std::vector<std::string>& names) const {
-  return std::ranges::find_first_of(names, claim_.names) != names.end() &&
-         (!claim_.recorded_head || claim_.recorded_head(names) <= claim_.own_head);
-}
-
 void WitnessSearch::hear(const NodeName& node, const std::optional<ErrandResult>& result) {
   if (result && result->error) {
     objection_ = fmt::format("{}: {}", node, result->error->reason);
-  } else if (result && agrees(result->names)) {
-    note(claimed_, node, result->names);
+  } else if (result &&
+             std::ranges::find_first_of(result->names, claim_.names) != result->names.end()) {
+    note(claimed_, node);
     if (claimed_.machines.size() > 1)
       host_.after(wait_for_dissent, lifetime_.bind([this] { end(); }));
   } else if (result) {
     objection_ = node + " sees other files there";
     dissenters_.push_back(node);
-    if (!result->names.empty()) note(others_[std::ranges::min(result->names)], node, result->names);
+    if (!result->names.empty()) note(others_[std::ranges::min(result->names)], node);
   }
-  if (const membership::MemberEntry* member = members_.find(node);
-      member != nullptr && result && !result->error)
-    answered_.insert(member->record.offer.machine);
   asked_.erase(node);
   heard_.insert(node);
   if (!asked_.empty()) return;
   claimed_.machines.size() > 1 || heard_.size() >= most_heard ? end() : ask({});
 }
 
-/// One that a single machine sees may be a leftover on its own disk, unless it has both.
-bool WitnessSearch::Sight::stands_against(const Sight& claimed) const {
-  const auto weight = std::tie(head.first, has_jobs);
-  const auto claimed_weight = std::tie(claimed.head.first, claimed.has_jobs);
-  if (machines.size() > 1) return weight >= claimed_weight;
-  return head.first > 0 && has_jobs && (weight > claimed_weight || head > claimed.head);
-}
-
 void WitnessSearch::end() {
   if (!done_) return;
   const bool has_witness = claimed_.machines.size() > 1;
   asked_.clear();
-  Verdict verdict{.heard = std::move(answered_)};
+  Verdict verdict;
   if (!has_witness && objection_.empty()) {
     verdict.error = {ArchiveError::Kind::cluster,
                      fmt::format("no machine answers that could confirm what {} sees in {}",
@@ -122,7 +99,7 @@ void WitnessSearch::end() {
     if (!dissenters_.empty()) verdict.dissenter = dissenters_[host_.random() % dissenters_.size()];
   }
   const auto rival = std::ranges::find_if(
-      others_, [this](const auto& other) { return other.second.stands_against(claimed_); });
+      others_, [](const auto& other) { return other.second.machines.size() > 1; });
   if (rival != others_.end() && has_witness) {
     verdict = {
         ArchiveError{.reason = fmt::format(

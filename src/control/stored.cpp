@@ -161,14 +161,15 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
     if (key.starts_with(setback_prefix) && !value.empty()) {
       auto unseen = from_record<ForgottenRecord>({key, value});  // By any leader.
       setback.naming.merge(unseen.naming);
-      setback.shared_term = std::max(setback.shared_term, unseen.shared_term);
+      setback.update_archive_folders(unseen.archive_folders);
       setback.revived.merge(unseen.revived);
     }
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.naming.merge(forgotten.naming);
   setback.revived.merge(forgotten.revived);
-  setback.shared_term = std::max(setback.shared_term, forgotten.shared_term);
+  forgotten.update_archive_folders(setback.archive_folders);
+  setback.archive_folders = forgotten.archive_folders;
   for (const auto& [key, value] : restored) {
     if (!key.starts_with(keys::spec)) continue;
     const JobId id = keys::id_in(key);
@@ -188,6 +189,18 @@ bool ForgottenRecord::is_all_skipped(JobId last_id) const {
     if (before == reached) reached = last;
   }
   return reached == last_id && naming.empty() && removed.empty();
+}
+
+void ForgottenRecord::update_archive_folders(const ArchiveFolders& later) {
+  for (const auto& [head, nodes] : later) {
+    for (const NodeName& node : nodes) {
+      for (auto earlier = archive_folders.begin(); earlier != archive_folders.end();) {
+        const bool is_left = earlier->second.erase(node) > 0 && earlier->second.empty();
+        earlier = is_left ? archive_folders.erase(earlier) : std::next(earlier);
+      }
+    }
+  }
+  for (const auto& [head, nodes] : later) archive_folders[head].insert(nodes.begin(), nodes.end());
 }
 
 bool ForgottenRecord::is_in_range(JobId id) const { return is_in_any(ranges, id); }

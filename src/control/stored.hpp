@@ -143,6 +143,10 @@ struct RunRecord {
   bool is_set_back() const { return skipped > epoch; }
 };
 
+/// The folders under a cluster's archive's path: the name of a head in each, and the nodes that
+/// last saw it. See archive/cluster/survey.hpp.
+using ArchiveFolders = std::map<std::string, std::set<NodeName>>;
+
 struct ForgottenRecord {
   std::vector<std::pair<JobId, JobId>> ranges;  ///< Each from after its first id up to its second.
   /// Those of them that were removed since, and jobs that a setback has brought back from removal.
@@ -154,8 +158,8 @@ struct ForgottenRecord {
   std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
   /// Jobs whose results a restore has knowingly taken back, and up to which epoch.
   std::map<JobId, Epoch> revived;
-  std::uint64_t shared_term = 0;  ///< Of the last archived head known to be in the shared folder.
-  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, shared_term)
+  ArchiveFolders archive_folders;
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, archive_folders)
 
   /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;
@@ -163,6 +167,8 @@ struct ForgottenRecord {
   bool is_in_gap(JobId id) const;
   /// Whether setbacks have skipped all ids up to this one, and know of no job under any.
   bool is_all_skipped(JobId last_id) const;
+  /// What a node has seen later replaces what it saw before.
+  void update_archive_folders(const ArchiveFolders& later);
 };
 
 struct ResultRecord {

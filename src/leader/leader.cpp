@@ -160,7 +160,7 @@ class Leader::Parts {
   void open_archive(const std::vector<Record>& records) {
     archive::ClusterArchive& archive = cluster_archive_.emplace(
         archive::ClusterContext{archive_surroundings(), context_.settings.archive, recorder_,
-                                publisher_, context_.services, results_, archiver_.couriers()},
+                                publisher_, context_.services, results_, archiver_.dispatch()},
         detector_.stamp().term);
     for (const Record& record : records) {
       if (record.key.starts_with(keys::removal)) archive.load(record);

@@ -43,7 +43,7 @@ Record Forgotten::add(const Record& setback, JobId known,
   if (!setback.value.empty()) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
-    recorded_.shared_term = std::max(recorded_.shared_term, replaced.shared_term);
+    recorded_.update_archive_folders(replaced.archive_folders);
     for (const auto& [id, epoch] : replaced.revived) {
       if (!kept.contains(id) || kept.at(id).summary.state != JobState::done)
         recorded_.revived[id] = std::min(epoch, recorded_.skipped);
@@ -74,9 +74,10 @@ void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms)
   recorded_.skipped_terms += terms;
 }
 
-void Forgotten::note_shared_term(std::uint64_t term) {
-  if (std::exchange(recorded_.shared_term, term) != term)
-    recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
+void Forgotten::note_archive_folders(const control::ArchiveFolders& folders) {
+  if (recorded_.archive_folders == folders) return;
+  recorded_.archive_folders = folders;
+  recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
 }
 
 Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * epochs_each; }

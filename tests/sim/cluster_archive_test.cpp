@@ -144,6 +144,13 @@ const Fingerprint& undisturbed(JobKind kind) {
   return known.at(kind);
 }
 
+/// The cluster has two jobs, and says that the archive has both.
+void expect_both_jobs_in(Fleet& fleet, const std::vector<const SimArchive*>& folders) {
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 0U);
+  for (const SimArchive* folder : folders)
+    EXPECT_EQ(archive::read_backup(*folder, in_turn).jobs, 2U);
+}
+
 class ClusterArchives : public testing::Test {
  protected:
   ClusterArchives() {
@@ -334,7 +341,7 @@ TEST_F(ClusterArchives, NodesThatShareAWrongFolderDoNotOutvoteTheArchive) {
   }
 }
 
-TEST_F(ClusterArchives, AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack) {
+TEST_F(ClusterArchives, AWrongFolderCountsForNothingUntilNodesThatSawTheArchiveAreBack) {
   for (const int machines : {4, 5}) {
     SimArchive shared;
     SimArchive wrong;
@@ -349,10 +356,9 @@ TEST_F(ClusterArchives, AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack) {
       }
       if (is_blind) fleet.finish(fleet.submit(JobKind::gradient, "second"));
       fleet.world.run_for(2min);
+      EXPECT_EQ(fleet.has(fleet.errands.back().status().summary.id), is_blind ? "" : "the result");
     }
-    const bool has_witness = machines == 5;
-    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, has_witness ? 2U : 1U);
-    EXPECT_EQ(fleet.has(fleet.errands.back().status().summary.id), has_witness ? "the result" : "");
+    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 2U);
   }
 }
 
@@ -406,13 +412,12 @@ TEST_F(ClusterArchives, AStaleCopyDoesNotOutvoteTheArchive) {
     fleet.lose_all_copies("no file's name");
     fleet.submit(JobKind::forward, "second");
     fleet.world.run_for(3min);
-    EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
-    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, is_of_last_term ? 1U : 2U);
-    EXPECT_EQ(fleet.status().archive.value().jobs_behind > 0, is_of_last_term);
+    expect_both_jobs_in(fleet, {&shared, &copy});
+    EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("do all nodes share the folder?")));
   }
 }
 
-TEST_F(ClusterArchives, AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne) {
+TEST_F(ClusterArchives, AnOldCopyCountsOnlyOnceNoMachineCanSeeALaterOne) {
   Fleet fleet(1, archive);
   fleet.finish(fleet.submit(JobKind::forward, "first"));
   fleet.catch_up();
@@ -425,13 +430,17 @@ TEST_F(ClusterArchives, AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne) {
     objects = copy.contains(key) ? copy.at(key) : SimArchive::Objects();
   fleet.submit(JobKind::forward, "second");
   fleet.world.run_for(2min);
-  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 1U);
+  EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 2U);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+  EXPECT_EQ(fleet.has(fleet.errands.back().status().summary.id), "");
+  EXPECT_THAT(fleet.status().warnings,
+              Contains(testing::StartsWith(fleet.cluster.nodes().back().name())));
   fleet.cluster.start(fleet.cluster.nodes().back());
   fleet.catch_up();
   EXPECT_EQ(archive::read_backup(archive, in_turn).jobs, 2U);
 }
 
-TEST_F(ClusterArchives, OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails) {
+TEST_F(ClusterArchives, NoCopyPassesForTheArchiveWhileItsLastMountFails) {
   for (const bool is_of_last_term : {true, false}) {
     SCOPED_TRACE(is_of_last_term);
     SimArchive shared;
@@ -445,16 +454,18 @@ TEST_F(ClusterArchives, OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsM
     fleet.set_back(fleet.back_up(), false);
     for (const int node : {1, 2}) shared.unmounted[fleet.cluster.nodes()[node].name()] = &copy;
     const NodeName sound = fleet.cluster.nodes().front().name();
-    if (!is_of_last_term) shared.unmounted[sound] = nullptr;
+    shared.unmounted[sound] = nullptr;
     fleet.submit(JobKind::forward, "second");
     fleet.world.run_for(1min);
+    EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+    EXPECT_EQ(fleet.has(fleet.errands.back().status().summary.id), "");
     shared.unmounted.erase(sound);
     fleet.world.run_for(1min);
-    EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
-    EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+    expect_both_jobs_in(fleet, {&shared, &copy});
     shared.unmounted.clear();
-    fleet.catch_up();
-    EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 2U);
+    fleet.world.run_for(2min);
+    expect_both_jobs_in(fleet, {&shared});
+    EXPECT_THAT(fleet.status().warnings, IsEmpty());
   }
 }
 
@@ -470,10 +481,75 @@ TEST_F(ClusterArchives, AStaleCopyIsNotUsedByRecordsThatNameNoHead) {
   std::erase_if(records, [](const Record& one) { return one.key == control::keys::forgotten; });
   fleet.set_back(records, false);
   for (const int node : {1, 2}) archive.unmounted[fleet.cluster.nodes()[node].name()] = &copy;
+  fleet.cluster.kill(fleet.cluster.nodes().front());
   fleet.submit(JobKind::forward, "second");
   fleet.world.run_for(2min);
-  EXPECT_EQ(archive::read_backup(copy, in_turn).jobs, 1U);
   EXPECT_EQ(fleet.status().archive.value().jobs_behind, 2U);
+  fleet.cluster.start(fleet.cluster.nodes().front());
+  fleet.catch_up();
+  expect_both_jobs_in(fleet, {&archive, &copy});
+}
+
+TEST_F(ClusterArchives, ANodeThatNeverHadTheMountDoesNotHoldUpAnEmptiedOne) {
+  Fleet fleet(1, archive, 4);
+  archive.unmounted[fleet.cluster.nodes().back().name()] = nullptr;
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  for (auto& [key, emptied] : archive.folders) emptied.clear();
+  fleet.finish(fleet.submit(JobKind::forward, "second"));
+  fleet.world.run_for(1min);
+  expect_both_jobs_in(fleet, {&archive});
+}
+
+/// Nodes restart or stay away, and find the archive, one of two copies, or nothing.
+TEST_F(ClusterArchives, WhatItIsSaidToHaveIsInEachNodesFolder) {
+  const auto [first, last] = archive_seeds();
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
+    SCOPED_TRACE(seed);
+    std::array<SimArchive, 3> folders;
+    Fleet fleet(seed, folders[0], 5);
+    fleet.finish(fleet.submit(JobKind::forward, "first"));
+    fleet.catch_up();
+    folders[1].folders = folders[0].folders;
+    fleet.world.run_for(1min);
+    folders[2].folders = folders[0].folders;
+    // A copy with the latest head can be told from the archive only if some node sees that.
+    const bool is_exact = seed % 2 == 1;
+    if (!is_exact) fleet.world.run_for(1min);
+    Random random(seed);
+    std::map<NodeName, const SimArchive*> last_seen;
+    for (const SimNode& node : fleet.cluster.nodes()) last_seen[node.name()] = folders.data();
+    for (int turn = 0; turn < 5; ++turn) {
+      SimNode& away = fleet.cluster.nodes()[random.below(5)];
+      fleet.cluster.kill(away);
+      folders[0].unmounted.clear();
+      bool needs_viewer = is_exact && turn == 0;
+      for (auto& [node, seen] : last_seen) {
+        const bool is_viewer = node != away.name() && std::exchange(needs_viewer, false);
+        const std::size_t finds = is_viewer ? 0 : random.below(4);
+        if (finds > 0) folders[0].unmounted[node] = finds < 3 ? &folders.at(finds) : nullptr;
+        if (finds < 3 && node != away.name()) seen = &folders.at(finds);
+      }
+      const auto check = [&] {
+        fleet.world.run_for(1min);
+        if (fleet.has(fleet.errands.back().status().summary.id).empty()) return;
+        for (const auto& [node, seen] : last_seen)
+          EXPECT_EQ(archive::read_backup(*seen, in_turn).jobs, fleet.errands.size())
+              << turn << node;
+      };
+      fleet.finish(fleet.submit(JobKind::forward, fmt::format("job{}", turn)));
+      check();
+      folders[0].unmounted.erase(away.name());
+      last_seen[away.name()] = folders.data();
+      fleet.cluster.start(away);
+      check();
+    }
+    folders[0].unmounted.clear();
+    fleet.world.run_for(2min);
+    EXPECT_EQ(fleet.status().archive.value().jobs_behind, 0U);
+    EXPECT_EQ(archive::read_backup(folders[0], in_turn).jobs, fleet.errands.size());
+    EXPECT_EQ(fleet.audit.violation(), "");
+  }
 }
 
 TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {

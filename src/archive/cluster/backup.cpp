@@ -131,7 +131,7 @@ Backup read_backup(const ArchiveContents& archive, const ForEach& for_each) {
   }
   const std::optional<Head> sound = latest_head(archive);
   Head head = sound.value_or(Head{{heads.front().life}});
-  head.forgotten.shared_term = heads.front().term;
+  head.forgotten.archive_folders = {{heads.front().text(), {}}};
   Backup backup{head.life, highest_term(names)};
   if (!sound) backup.warnings.emplace_back("no head is sound, so jobs may be lacking unnoticed");
 

@@ -14,10 +14,11 @@ struct ClusterContext : Surroundings {
   const control::Publisher& publisher;
   control::LocalServices& services;
   queues::ResultReader& results;
-  Couriers& couriers;
+  Dispatch& dispatch;
 
-  std::unique_ptr<Archive> open(const std::string& at, const std::string& key) const {
-    return open_through(couriers, {at, key});
+  /// For the user.
+  std::string failure(const ArchiveError& error) const {
+    return fmt::format("the archive {} fails: {}", location, error.reason);
   }
   std::string key_of(const std::string& folder) const {
     return jobs_key(publisher.life().id) + '/' + folder;
@@ -26,6 +27,15 @@ struct ClusterContext : Surroundings {
   const control::JobRecord* find_record(JobId id) const {
     const auto found = job_table.kept().find(id);
     return found == job_table.kept().end() ? nullptr : &found->second;
+  }
+};
+
+/// For one of the folders that nodes see at the location.
+struct FolderContext : ClusterContext {
+  Couriers& couriers;
+
+  std::unique_ptr<Archive> open(const std::string& key) const {
+    return open_through(couriers, {location, key});
   }
 };
 

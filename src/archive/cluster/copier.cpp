@@ -100,9 +100,9 @@ void Copier::read_back_next() {
   }
 }
 
-std::string Copier::has(JobId id) const {
+Holding Copier::has(JobId id) const {
   if (copies_.contains(id)) return copies_.at(id).has();
-  return complete_.contains(id) ? "the result" : "";
+  return complete_.contains(id) ? Holding::result() : Holding();
 }
 
 std::optional<std::string> Copier::describe(ArchiveStatus& status,

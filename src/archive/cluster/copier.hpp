@@ -9,7 +9,7 @@ namespace adhex::archive {
 class Copier {
  public:
   /// `opened` is given the name of each folder before anything is written to it.
-  Copier(const ClusterContext& context, std::function<void(const std::string&)> opened)
+  Copier(const FolderContext& context, std::function<void(const std::string&)> opened)
       : context_(context), opened_(std::move(opened)) {}
 
   /// Forgets all that it knew of the archive. `is_complete` is asked of each job that has ended.
@@ -20,8 +20,7 @@ class Copier {
 
   const std::set<JobId>& complete() const { return complete_; }
   bool is_busy_with(JobId id) const { return copies_.contains(id) && copies_.at(id).is_busy(); }
-  /// See JobCopy.
-  std::string has(JobId id) const;
+  Holding has(JobId id) const;
   /// Fills in how far it is behind, and gives the cause if there is one. An archive that can't be
   /// read may have been deleted, so it is behind for every job.
   std::optional<std::string> describe(ArchiveStatus& status,
@@ -31,7 +30,7 @@ class Copier {
   void doubt_next();
   void read_back_next();
 
-  const ClusterContext& context_;
+  const FolderContext& context_;
   std::function<void(const std::string&)> opened_;
   std::map<JobId, JobCopy> copies_;  ///< Of the jobs that are not complete, or are doubted.
   std::set<JobId> complete_;

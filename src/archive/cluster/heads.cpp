@@ -1,107 +1,60 @@
 #include "archive/cluster/heads.hpp"
 
 namespace adhex::archive {
+namespace {
 
-Heads::Heads(const ClusterContext& context, std::uint64_t term)
-    : job_table_(context.job_table),
-      members_(context.members),
-      couriers_(context.couriers),
-      location_(context.location),
-      archive_(context.open(context.location, cluster_key)),
-      last_{term + job_table_.forgotten().recorded().skipped_terms, 0,
-            context.publisher.life().id} {
-  if (!is_bucket(location_)) couriers_.set_landmark(std::nullopt);
+/// No listing takes this long.
+constexpr Duration heads_remembered_for = 10min;
+
+}  // namespace
+
+Heads::Heads(const FolderContext& context, HeadName& last, const std::optional<HeadName>& landmark,
+             Callback looked)
+    : context_(context),
+      job_table_(context.job_table),
+      archive_(context.open(cluster_key)),
+      last_(last),
+      looked_(std::move(looked)) {
+  set_landmark(landmark);
 }
 
-/// A term's first head needs a witness of its own, since earlier ones may be in a copy of the
-/// folder.
+void Heads::set_landmark(const std::optional<HeadName>& latest) {
+  if (is_bucket(context_.location)) return;
+  if (!latest_until_.contains(latest)) forget();  // Somebody else has written it.
+  landmark_ = latest;
+  context_.couriers.set_landmark(latest ? std::optional(latest->text()) : std::nullopt);
+  const Duration now = context_.host.now();
+  latest_until_[latest] = Duration::max();
+  for (auto& [head, until] : latest_until_) {
+    if (head < latest) until = std::min(until, now);
+  }
+  std::erase_if(latest_until_,
+                [now](const auto& head) { return head.second < now - heads_remembered_for; });
+}
+
+bool Heads::may_have_been_latest(const std::optional<HeadName>& head, Duration since) const {
+  const auto found = latest_until_.find(head);
+  return found != latest_until_.end() && found->second > since;
+}
+
 void Heads::look(Archive::Done done) {
-  archive_->list([this, done = std::move(done)](std::vector<std::string> names, const auto& error) {
-    const auto settle = [this, done](const std::optional<std::string>& landmark,
-                                     const std::optional<ArchiveError>& failure) {
-      if (!is_bucket(location_)) couriers_.set_landmark(failure ? std::nullopt : landmark);
-      owner_ = Owner::unknown;
-      failure ? done(failure) : take_listing(done);
-    };
-    // The archive may have been emptied, or another cluster may have replaced its heads.
-    if (error && error->kind == ArchiveError::Kind::elsewhere) {
-      couriers_.set_landmark(std::nullopt);
-      return look(done);
+  const auto end = [this, done = std::move(done)](const std::optional<ArchiveError>& error) {
+    if (!error) was_anothers_ = owner() != Owner::this_leader;
+    looked_();
+    done(error);
+  };
+  archive_->list([this, end](std::vector<std::string> names, const auto& error) {
+    owner_ = Owner::unknown;
+    is_gone_ = error && error->kind == ArchiveError::Kind::elsewhere;
+    if (is_gone_) {
+      forget();
+      // A mount may have changed under a put, whose head is then in another folder.
+      latest_until_.erase(latest_until_.upper_bound(landmark_), latest_until_.end());
     }
-    if (error) return settle({}, error);
+    if (error) return end(error);
     listed_ = std::move(names);
-    if (!couriers_.needs_witness(location_)) return settle("", {});
-    const std::vector<HeadName> heads = heads_among(listed_);
-    if (heads.empty()) {
-      is_stand_in_ = true;
-      return settle(std::nullopt, {});
-    }
-    const auto judged = [this, settle,
-                         latest = heads.front()](std::optional<ArchiveError> failure) {
-      failure ? forget() : record(latest);
-      settle(latest.text(), failure);
-    };
-    const std::optional<HeadName> known = HeadName::parse(couriers_.landmark().value_or(""));
-    const auto answers = [this](const NodeName& node) { return members_.answers(node); };
-    const bool can_hear_more = is_stand_in_ && std::ranges::any_of(unheard(), answers);
-    if (known && known->term == heads.front().term && !can_hear_more) return judged({});
-    witness_search_ = couriers_.seek_witness(
-        {{location_, cluster_key},
-         {heads.front().text()},
-         std::bind_front(&Heads::recorded_head, this),
-         recorded_head(listed_)},
-        [this, judged](const WitnessSearch::Verdict& verdict) { judged(take(verdict)); });
+    take_listing(end);
   });
-}
-
-bool Heads::has_recorded_head(const std::vector<std::string>& names) const {
-  return job_table_.forgotten().recorded().shared_term != 0 && recorded_head(names).first != 0;
-}
-
-/// A later term's head proves nothing, since a leader writes its first to any folder that it finds.
-/// Release 0.4.0 recorded none. The last head before this term then counts, beside our jobs.
-WitnessSearch::HeadNumber Heads::recorded_head(const std::vector<std::string>& names) const {
-  const std::uint64_t term = job_table_.forgotten().recorded().shared_term;
-  const std::string jobs = jobs_key(last_.life).substr(cluster_key.size() + 1);
-  if (term == 0 && std::ranges::count(names, jobs) == 0) return {};
-  for (const HeadName& head : heads_among(names)) {
-    if (head.life == last_.life && (term == 0 ? head.term < last_.term : head.term == term))
-      return {head.term, head.serial};
-  }
-  return {};
-}
-
-/// If no other machine answers, it is enough that one had seen the folder before.
-std::optional<ArchiveError> Heads::take(const WitnessSearch::Verdict& verdict) {
-  heard_ = verdict.heard;
-  is_stand_in_ = !verdict.error && (is_stand_in_ || recorded_head(listed_).first == 0);
-  // An emptied archive may stand in, but an old copy shows that there has been a later folder.
-  const HeadName latest = heads_among(listed_).front();
-  if (const std::vector<NodeName> silent = unheard();
-      is_stand_in_ && !silent.empty() && latest.life == last_.life &&
-      latest.term < job_table_.forgotten().recorded().shared_term) {
-    is_stand_in_ = false;
-    return ArchiveError{.reason =
-                            fmt::format("it is an old copy, and {} may see the true one; do all "
-                                        "nodes share the folder? Mend that node, or forget it",
-                                        silent.front())};
-  }
-  const bool is_alone = verdict.error && verdict.error->kind == ArchiveError::Kind::cluster;
-  return is_alone && has_recorded_head(listed_) ? std::nullopt : verdict.error;
-}
-
-std::vector<NodeName> Heads::unheard() const {
-  std::vector<NodeName> nodes;
-  for (const auto& [name, node] : members_.nodes()) {
-    if (!node.record.left && !heard_.contains(node.record.offer.machine)) nodes.push_back(name);
-  }
-  return nodes;
-}
-
-void Heads::record(const HeadName& witnessed) {
-  queues::Forgotten& forgotten = job_table_.forgotten();
-  is_stand_in_ = is_stand_in_ && forgotten.recorded().shared_term != 0 && !unheard().empty();
-  if (!is_stand_in_ && witnessed.life == last_.life) forgotten.note_shared_term(witnessed.term);
 }
 
 void Heads::forget() {
@@ -111,6 +64,7 @@ void Heads::forget() {
 
 void Heads::take_listing(const Archive::Done& done) {
   const std::vector<HeadName> heads = heads_among(listed_);
+  if (!heads.empty()) set_landmark(heads.front());
   const bool is_one_life =
       std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);
   const bool is_passed = !heads.empty() && heads.front().term > last_.term;
@@ -185,9 +139,12 @@ void Heads::write(const Head& head, Archive::Done done) {
     std::erase_if(old, [&](const std::string& text) {
       return HeadName::parse(text).value_or(heads[1]) >= heads[1];
     });
-    old.empty() ? done({}) : archive_->remove(std::move(old), done);
+    if (old.empty()) return done({});
+    // The records must name a head that stays.
+    context_.recorder.then(lifetime_.bind([this, old, done] { archive_->remove(old, done); }));
   };
   ++last_.serial;
+  if (!is_bucket(context_.location)) latest_until_[last_] = Duration::max();
   archive_->put(last_.text(), to_object(head),
                 [this, remove_old, done = std::move(done)](const auto& error) {
                   error ? done(error) : look(remove_old);

@@ -5,9 +5,7 @@
 // changes nothing in it. Nor does one that lacks its last jobs, as when all disks were rolled back,
 // unless it has taken jobs of its own since. It then skips the archive's ids and keeps their jobs.
 //
-// The archive is the folder with the *recorded* head, whose term the records keep. Another that two
-// machines share stands in for it while no machine sees that head, and takes its place in the
-// records once every machine has been heard. The latest head is the landmark of all errands.
+// The latest head is the landmark of all errands, so they reach no other folder.
 #pragma once
 
 #include "archive/cluster/context.hpp"
@@ -16,16 +14,23 @@ namespace adhex::archive {
 
 class Heads {
  public:
-  Heads(const ClusterContext& context, std::uint64_t term);
+  /// `last` is the last name that this leader has used in any folder. `landmark` is the folder's
+  /// latest head, if it has any. `looked` runs after each listing, even one that has failed.
+  Heads(const FolderContext& context, HeadName& last, const std::optional<HeadName>& landmark,
+        Callback looked);
 
   enum class Owner : std::uint8_t { unknown, this_leader, other_life, later_records, later_jobs };
   /// As of the last listing. It is unknown if that has failed, but later jobs are remembered.
   Owner owner() const { return has_later_jobs_ ? Owner::later_jobs : owner_; }
   /// Whether a listing has shown one of this leader's heads, and the archive to be its own.
   bool is_established() const { return established_.has_value(); }
-  /// Whether the last look has found a folder that other machines see too. One without a head
-  /// can't be told from a node's own.
-  bool is_shared() const { return couriers_.landmark().has_value(); }
+  /// Whether the last listing that did not fail has shown another owner.
+  bool was_anothers() const { return was_anothers_; }
+  /// Whether the last listing has found another folder in its place.
+  bool is_gone() const { return is_gone_; }
+  const std::optional<HeadName>& landmark() const { return landmark_; }
+  /// Whether a listing of this folder since that time can have had this latest head, or none.
+  bool may_have_been_latest(const std::optional<HeadName>& head, Duration since) const;
   /// If not, take_found() will give another head.
   bool has_read() const { return has_read_; }
   /// Gives a head once at the start, and again if the archive has been emptied or replaced. All
@@ -37,12 +42,7 @@ class Heads {
   void write(const Head& head, Archive::Done done);
 
  private:
-  bool has_recorded_head(const std::vector<std::string>& names) const;
-  WitnessSearch::HeadNumber recorded_head(const std::vector<std::string>& names) const;
-  /// Of the machines that the last search for a witness did not hear.
-  std::vector<NodeName> unheard() const;
-  std::optional<ArchiveError> take(const WitnessSearch::Verdict& verdict);
-  void record(const HeadName& witnessed);
+  void set_landmark(const std::optional<HeadName>& latest);
   void forget();
   void take_listing(const Archive::Done& done);
   void read_first_sound(std::vector<HeadName> names, Archive::Done done);
@@ -50,21 +50,23 @@ class Heads {
   bool has_gone_on_without(const Head& latest) const;
   void take_over(const Head& latest);
 
+  const FolderContext& context_;
   queues::JobTable& job_table_;
-  const membership::MemberTable& members_;
-  Couriers& couriers_;
-  std::string location_;
   std::unique_ptr<Archive> archive_;
-  std::shared_ptr<void> witness_search_;
-  std::set<std::string> heard_;
-  bool is_stand_in_ = false;  ///< The listed folder is not the recorded one.
-  HeadName last_;             ///< That it has tried to write.
+  HeadName& last_;
+  Callback looked_;
+  std::optional<HeadName> landmark_;
+  /// Recent heads that were listed or put there, and when a later one was first listed.
+  std::map<std::optional<HeadName>, Duration> latest_until_;
+  bool was_anothers_ = false;
+  bool is_gone_ = false;
   std::optional<HeadName> established_;
   Owner owner_ = Owner::unknown;
   std::vector<std::string> listed_;
   bool has_read_ = false;
   bool has_later_jobs_ = false;
   std::optional<Head> found_;
+  Lifetime lifetime_;
 };
 
 }  // namespace adhex::archive

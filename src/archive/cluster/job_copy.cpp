@@ -39,7 +39,7 @@ std::optional<control::SpecRecord> spec_to_run_again(const JobRecord& record, co
 
 }  // namespace
 
-JobCopy::JobCopy(const ClusterContext& context, JobId id, bool is_complete)
+JobCopy::JobCopy(const FolderContext& context, JobId id, bool is_complete)
     : context_(context),
       id_(id),
       known_since_(context.host.now()),
@@ -78,11 +78,11 @@ bool JobCopy::lacks_iteration(const LiveJob& live) {
   return seen_iteration_ > iteration_;
 }
 
-std::string JobCopy::has() const {
-  if (has_standing_result_) return "an earlier result";
-  if (!has_inputs_ || !has_record_) return "";
-  if (has_end_) return "the result";
-  return iteration_text_.empty() ? "the inputs" : iteration_text_;
+Holding JobCopy::has() const {
+  if (has_standing_result_) return {{Rank::Stage::result}, "an earlier result"};
+  if (!has_inputs_ || !has_record_) return {};
+  if (has_end_) return Holding::result();
+  return {iteration_, iteration_text_.empty() ? "the inputs" : iteration_text_};
 }
 
 std::optional<std::string> JobCopy::trouble() const {
@@ -220,11 +220,11 @@ void JobCopy::write_inputs(const JobRecord& record, const LiveJob* live) {
 void JobCopy::write_iteration(LiveJob& live) {
   State save = live.progress.value();
   if (rank_of(save, live.job).is_step()) save = saves::before_evaluation(live.progress.value());
-  live.archiving.items = items_of(save);
+  hold(items_of(save));
   pace_.begin_write(context_.host.now());
   const auto done = [this, rank = seen_iteration_,
                      text = describe(save, live.job)](const Writer::Written& written) {
-    if (LiveJob* still_live = context_.find_live(id_)) still_live->archiving.items.clear();
+    hold({});
     if (!written.error) {
       iteration_ = rank;
       iteration_text_ = text;
@@ -232,6 +232,17 @@ void JobCopy::write_iteration(LiveJob& live) {
     stop(written);
   };
   folder_->write(std::move(save), live.run.seconds.value_or(0), {}, done);
+}
+
+void JobCopy::hold(std::vector<ItemId> items) {
+  if (LiveJob* live = context_.find_live(id_)) {
+    std::vector<ItemId>& all = live->archiving.items;
+    for (const ItemId& item : held_) {
+      if (const auto found = std::ranges::find(all, item); found != all.end()) all.erase(found);
+    }
+    all.insert(all.end(), items.begin(), items.end());
+  }
+  held_ = std::move(items);
 }
 
 /// The records have the outcome, so the entry's own state need only name the pieces.

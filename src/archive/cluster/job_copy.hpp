@@ -6,10 +6,21 @@
 
 namespace adhex::archive {
 
+/// The furthest that a folder is known to have of a job.
+struct Holding {
+  Rank rank;
+  std::string text;  ///< For the user. It is empty for nothing.
+  auto operator<=>(const Holding&) const = default;
+
+  static Holding result() { return {{Rank::Stage::result}, "the result"}; }
+};
+
 class JobCopy {
  public:
   /// With `is_complete`, the job has ended, and the archive is taken to have all of it.
-  JobCopy(const ClusterContext& context, JobId id, bool is_complete);
+  JobCopy(const FolderContext& context, JobId id, bool is_complete);
+  JobCopy(const JobCopy&) = delete;
+  ~JobCopy() { hold({}); }
 
   /// Notes how far the job has come, and says whether to start() now. The job must be kept.
   bool is_due();
@@ -28,8 +39,7 @@ class JobCopy {
   bool is_finished() const { return is_complete() && !is_doubted_ && !is_busy_; }
   /// Since when the archive has lacked something, if it does.
   const std::optional<Duration>& behind_since() const { return behind_since_; }
-  /// The furthest that the archive is known to have, for the user. It may be empty.
-  std::string has() const;
+  Holding has() const;
   /// Why it is behind, if the user should know.
   std::optional<std::string> trouble() const;
 
@@ -43,11 +53,13 @@ class JobCopy {
   void read_back_next();
   void write_inputs(const control::JobRecord& record, const placement::LiveJob* live);
   void write_iteration(placement::LiveJob& live);
+  /// Keeps these from being freed, in place of those before. Other folders may hold them too.
+  void hold(std::vector<ItemId> items);
   void write_end(const control::JobRecord& record);
   bool has_met_another(const Writer::Written& written);
   void stop(const Writer::Written& last);
 
-  const ClusterContext& context_;
+  const FolderContext& context_;
   JobId id_;
   Duration known_since_;
   Pace pace_;
@@ -74,6 +86,7 @@ class JobCopy {
   bool has_unread_packs_ = false;
   std::uint64_t read_bytes_ = 0;
   bool is_busy_ = false;
+  std::vector<ItemId> held_;
   std::vector<std::shared_ptr<const Entry>> to_read_back_;
   std::optional<ArchiveError> inputs_error_;          ///< In the present try.
   std::shared_ptr<const control::ResultRecord> end_;  ///< Likewise.

@@ -4,7 +4,7 @@
 
 namespace adhex::archive {
 
-JobFolder::JobFolder(const ClusterContext& context, const control::JobRecord& record,
+JobFolder::JobFolder(const FolderContext& context, const control::JobRecord& record,
                      std::shared_ptr<const Job> job)
     : forgotten_(context.job_table.forgotten()),
       record_(record),

@@ -15,7 +15,7 @@ namespace adhex::archive {
 class JobFolder {
  public:
   /// `job` is blank for one that has ended without a ResultRecord.
-  JobFolder(const ClusterContext& context, const control::JobRecord& record,
+  JobFolder(const FolderContext& context, const control::JobRecord& record,
             std::shared_ptr<const Job> job);
 
   /// Call it first. An entry counts only if it is sound, and all its packs are there. Inputs and an

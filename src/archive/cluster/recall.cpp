@@ -10,6 +10,8 @@ using placement::LiveJob;
 
 namespace {
 
+constexpr Duration between_looks_for_folders = 50ms;
+
 std::pair<Epoch, std::uint32_t> last_save_of(const LiveJob& live) {
   if (!live.progress) return {};
   return {live.progress->epoch, live.progress->save};
@@ -17,8 +19,9 @@ std::pair<Epoch, std::uint32_t> last_save_of(const LiveJob& live) {
 
 }  // namespace
 
-Recall::Recall(const ClusterContext& context, JobId id, const Wish& wish, Done done)
-    : context_(context), id_(id), wish_(wish), done_(std::move(done)) {
+Recall::Recall(const ClusterContext& context, const Survey& survey, JobId id, const Wish& wish,
+               Done done)
+    : context_(context), survey_(survey), id_(id), wish_(wish), done_(std::move(done)) {
   context.host.after({}, lifetime_.bind([this] { begin(); }));
 }
 
@@ -48,13 +51,12 @@ void Recall::search(std::shared_ptr<const Job> job, const Manifest& needed) {
   using Status = store::Fetched::Status;
   std::vector<PieceId> inputs = recovery::inputs_of(*job);
   const std::vector<PieceId> computed = recovery::pieces_of(needed, *job);
-  const auto conclude = lifetime_.bind([this, job = std::move(job)](Status status) {
+  job_ = std::move(job);
+  const auto conclude = lifetime_.bind([this](Status status) {
     lacks_computed_ |= status != Status::found;
     if (!lacks_inputs_ && !lacks_computed_) return end();
     spdlog::info("job {} lacks pieces on the nodes, so its archive is read", id_);
-    folder_.emplace(context_, record_, job).look([this](const std::optional<ArchiveError>& error) {
-      error ? end(error) : unpack_lacking();
-    });
+    find_folders();
   });
   context_.services.find_lost(std::move(inputs), lifetime_.bind([=, this](Status status) {
     lacks_inputs_ = status != Status::found;
@@ -62,20 +64,41 @@ void Recall::search(std::shared_ptr<const Job> job, const Manifest& needed) {
   }));
 }
 
-void Recall::unpack_lacking() {
-  JobFolder& folder = folder_.value();
-  const auto go_on = [this](const std::optional<ArchiveError>& error) {
-    if (error && !error->is_of_object()) return end(error);
+void Recall::find_folders() {
+  if (survey_.is_beginning())
+    return context_.host.after(between_looks_for_folders,
+                               lifetime_.bind([this] { find_folders(); }));
+  folders_ = survey_.kept();
+  try_next_folder(survey_.unshared());
+}
+
+void Recall::try_next_folder(const std::optional<ArchiveError>& error) {
+  if (!error_) error_ = error;
+  if (!lacks_inputs_ && !lacks_computed_) return end();
+  if (next_folder_ == folders_.size()) return end(error_);
+  folder_.emplace(folders_[next_folder_++]->context(), record_, job_)
+      .look([this](const std::optional<ArchiveError>& failure) {
+        if (failure) return try_next_folder(failure);
+        unpack(folder_.value().input_pieces(), lacks_inputs_, [this] { unpack_computed(); });
+      });
+}
+
+void Recall::unpack(const std::shared_ptr<const Entry>& entry, bool& lacks, const Callback& go_on) {
+  if (!lacks || !entry) return go_on();
+  folder_.value().unpack(entry, [this, &lacks, go_on](const std::optional<ArchiveError>& error) {
+    if (error && !error->is_of_object()) return try_next_folder(error);
     if (error) spdlog::error("the archive can't give all of job {}: {}", id_, error->reason);
-    unpack_lacking();
-  };
-  if (std::exchange(lacks_inputs_, false) && folder.input_pieces())
-    return folder.unpack(folder.input_pieces(), go_on);
-  if (!std::exchange(lacks_computed_, false)) return end();
-  if (folder.end()) return folder.unpack(folder.end(), go_on);
+    lacks = error.has_value();
+    go_on();
+  });
+}
+
+void Recall::unpack_computed() {
+  JobFolder& folder = folder_.value();
   const LiveJob* live = context_.find_live(id_);
-  if (live == nullptr || !folder.iteration() || folder.iteration()->stamp == wish_.tried)
-    return end();
+  if (!lacks_computed_ || folder.end() || error_ || live == nullptr || !folder.iteration() ||
+      folder.iteration()->stamp == wish_.tried)
+    return unpack(folder.end(), lacks_computed_, [this] { try_next_folder(); });
   Shelf& shelf = folder.shelf();
   shelf.takes =
       live->job.problem.upgraded ? Shelf::Takes::earlier_iterations : Shelf::Takes::iterations;

@@ -4,7 +4,7 @@
 // the archive's may be earlier than the fit's last, and its old names are then garbage for good.
 #pragma once
 
-#include "archive/cluster/job_folder.hpp"
+#include "archive/cluster/survey.hpp"
 #include "archive/restorer.hpp"
 
 namespace adhex::archive {
@@ -19,17 +19,23 @@ class Recall {
   using Done =
       std::function<void(const std::optional<ArchiveError>&, const std::optional<Stamp>& tried)>;
   /// It starts soon. `done` may destroy it.
-  Recall(const ClusterContext& context, JobId id, const Wish& wish, Done done);
+  Recall(const ClusterContext& context, const Survey& survey, JobId id, const Wish& wish,
+         Done done);
 
  private:
   void begin();
   /// `needed` has the job's result, or a fit's last iteration.
   void search(std::shared_ptr<const Job> job, const Manifest& needed);
-  void unpack_lacking();
+  void find_folders();
+  /// `error` is that of the folder before.
+  void try_next_folder(const std::optional<ArchiveError>& error = {});
+  void unpack(const std::shared_ptr<const Entry>& entry, bool& lacks, const Callback& go_on);
+  void unpack_computed();
   void take_up(const Restorer::Restored& restored);
   void end(const std::optional<ArchiveError>& error = {});
 
   const ClusterContext& context_;
+  const Survey& survey_;
   JobId id_;
   Wish wish_;
   Done done_;
@@ -37,6 +43,10 @@ class Recall {
   std::pair<Epoch, std::uint32_t> searched_save_;
   bool lacks_inputs_ = false;
   bool lacks_computed_ = false;
+  std::shared_ptr<const Job> job_;
+  std::vector<std::shared_ptr<ClusterFolder>> folders_;
+  std::size_t next_folder_ = 0;
+  std::optional<ArchiveError> error_;  ///< The first. What has failed may have a later iteration.
   std::optional<JobFolder> folder_;
   std::optional<Restorer> restorer_;
   Lifetime lifetime_;

@@ -22,7 +22,8 @@ bool misses_a_piece(const LiveJob& live) {
 
 }  // namespace
 
-Recaller::Recaller(const ClusterContext& context) : context_(context) {
+Recaller::Recaller(const ClusterContext& context, const Survey& survey)
+    : context_(context), survey_(survey) {
   for (auto& [id, live] : context.job_table.live()) {
     if (!live.run.is_set_back() || context.find_record(id)->archive) continue;
     needs_[id].is_set_back = live.archiving.holds_job = true;
@@ -78,7 +79,8 @@ void Recaller::start(JobId id, Need& need, bool iteration_too) {
     for (const Archive::Done& waiter : std::exchange(need.waiting, {})) waiter(error);
   };
   ++open_;
-  need.open = std::make_unique<Recall>(context_, id, Recall::Wish{iteration_too, need.tried}, done);
+  need.open = std::make_unique<Recall>(context_, survey_, id,
+                                       Recall::Wish{iteration_too, need.tried}, done);
 }
 
 std::optional<std::string> Recaller::trouble(JobId id) const {

@@ -9,7 +9,7 @@ namespace adhex::archive {
 class Recaller {
  public:
   /// Make it before the scheduler sees the jobs, since it holds some back.
-  explicit Recaller(const ClusterContext& context);
+  Recaller(const ClusterContext& context, const Survey& survey);
 
   /// `done` gets an error if a later try may bring back more.
   void recall(JobId id, Archive::Done done);
@@ -31,6 +31,7 @@ class Recaller {
   void start(JobId id, Need& need, bool iteration_too);
 
   const ClusterContext& context_;
+  const Survey& survey_;
   std::map<JobId, Need> needs_;
   int open_ = 0;
 };

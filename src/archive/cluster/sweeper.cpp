@@ -4,32 +4,10 @@
 
 namespace adhex::archive {
 
-namespace keys = control::keys;
-
-Sweeper::Sweeper(const ClusterContext& context)
+Sweeper::Sweeper(const FolderContext& context)
     : context_(context),
-      all_(context.open(context.location, jobs_key(context.publisher.life().id))),
+      all_(context.open(jobs_key(context.publisher.life().id))),
       last_unlisted_(context.job_table.last_id()) {}
-
-void Sweeper::load(const Record& record) {
-  removals_[keys::id_in(record.key)] = control::from_record<Bytes>(record).view();
-}
-
-void Sweeper::note_removal(const control::JobRecord& record) {
-  const JobId id = record.summary.id;
-  if (id > last_unlisted_ && !has_folder(id)) return;
-  const std::string& folder = removals_[id] = folder_of(record);
-  context_.recorder.change(
-      {{control::to_record(keys::of(keys::removal, id), Bytes::copy(folder))}});
-}
-
-void Sweeper::forget_removals_in(const Head& head) {
-  std::erase_if(removals_, [&](const auto& removal) {
-    if (!head.has_removed(removal.first)) return false;
-    context_.recorder.change({{}, {keys::of(keys::removal, removal.first)}});
-    return true;
-  });
-}
 
 void Sweeper::list(Archive::Done done) {
   const auto listed = [this, before = folders_, done = std::move(done)](
@@ -53,7 +31,7 @@ void Sweeper::list(Archive::Done done) {
   all_->list(listed);
 }
 
-void Sweeper::begin_from(const Head& found) {
+void Sweeper::begin_from(const Head& found, const Removals& removals) {
   for (const std::string& name : found.strangers) {
     const JobId id = job_in(name);
     if (context_.find_record(id) == nullptr && folders_.erase({id, name}) > 0)
@@ -63,8 +41,8 @@ void Sweeper::begin_from(const Head& found) {
   std::set<JobId> unexplained;
   for (const std::string& name : folders_of_removed()) {
     const JobId id = job_in(name);
-    const bool is_named = removals_.contains(id) && removals_.at(id) == name;
-    if (!is_named && !found.has_removed(id) && !forgotten.was_removed(id)) unexplained.insert(id);
+    if (!removals.has(name) && !found.has_removed(id) && !forgotten.was_removed(id))
+      unexplained.insert(id);
   }
   forgotten.name(unexplained);
 }
@@ -104,7 +82,7 @@ void Sweeper::free_next() {
       free_next();
     }));
   };
-  freed_ = context_.open(context_.location, context_.key_of(doomed_.back()));
+  freed_ = context_.open(context_.key_of(doomed_.back()));
   freed_->list([this, ended](std::vector<std::string> names, const auto& error) {
     if (error) return ended(error);
     std::erase_if(names, [](const std::string& name) { return !ObjectName::parse(name); });

@@ -1,33 +1,24 @@
 // Frees the folders of jobs that have been removed.
-//
-// That the records lack a job does not show that it was removed, since they may be an old copy. So
-// each removal is recorded with its folder's name, until a head says the same.
 #pragma once
 
-#include "archive/cluster/context.hpp"
+#include "archive/cluster/removals.hpp"
 
 namespace adhex::archive {
 
 class Sweeper {
  public:
-  explicit Sweeper(const ClusterContext& context);
-
-  /// Takes a record of keys::removal.
-  void load(const Record& record);
-  /// Call it just before the job is removed.
-  void note_removal(const control::JobRecord& record);
-  /// Call it once the archive has this head.
-  void forget_removals_in(const Head& head);
+  explicit Sweeper(const FolderContext& context);
 
   /// Learns which folders there are. A late write may have made one again, so repeat it now and
   /// then.
   void list(Archive::Done done);
   /// Call it after the first listing beside this head, and before free(). A folder whose removal
   /// nothing shows is then a forgotten job's.
-  void begin_from(const Head& found);
+  void begin_from(const Head& found, const Removals& removals);
   void add(const std::string& folder) { folders_.emplace(job_in(folder), folder); }
   /// Strangers don't count.
   bool has_folder(JobId id) const;
+  bool may_have_folder(JobId id) const { return id <= last_unlisted_ || has_folder(id); }
   /// The listed folders that have had a kept job's id, and are another job's. Records that were
   /// rolled back, and had no archive, have given that id again. They are never freed.
   const std::set<std::string>& strangers() const { return strangers_; }
@@ -43,11 +34,10 @@ class Sweeper {
  private:
   void free_next();
 
-  const ClusterContext& context_;
+  const FolderContext& context_;
   std::unique_ptr<Archive> all_;
   std::set<std::pair<JobId, std::string>> folders_;
   std::set<std::string> strangers_;
-  std::map<JobId, std::string> removals_;
   JobId last_unlisted_;  ///< Until the first listing, any job up to this one may have a folder.
   std::vector<std::string> doomed_;
   std::unique_ptr<Archive> freed_;
