@@ -10,6 +10,9 @@
 
 **Test.** `Sharing.JobsThatGaveUpNearlyAllMemoryGetItBackBeforeALargeJobStarts`, and `crowd/squeezed_fits_stand_still`, where the fits now make 3, 6 and 0 evaluations. One run, on three cores that several test suites shared, reached the time limit at 2, 1 and 0, and so failed.
 
-**Cost.** One more restart for each giver, and a large job may wait for the givers' next saves.
+**A second fix.** The case still failed in some runs on busy cores. In a trace of one, the third fit started while both givers were on their way to the save at which they would take their memory back. Small jobs were exempt from waiting for that, and a job is small by its estimated work, whatever its memory. The givers restarted with almost none, reversed one round a second, and had used up their one claim.
+Now a small job is exempt only if it fits in the memory that large jobs leave for small ones. And a giver that restarts while the taker still runs keeps its claim. `Sharing.AJobThatIsSmallOnlyInItsWorkTakesNoMemoryThatIsOwed` fails without the first of these.
+
+**Cost.** One more restart for each giver, and a job that needs much memory may wait for the givers' next saves.
 
 **Left.** A giver is slow for as long as the taker runs. An unbroken stream of small jobs that each need nearly all memory keeps it so, since a small job does not wait for a large one.

@@ -64,6 +64,13 @@ std::optional<JobId> job_owed_memory(const Plan& plan, const Occupancy& occupanc
   return std::nullopt;
 }
 
+bool fits_in_headroom(const Plan& plan, const Occupancy& occupancy) {
+  const auto fits = [&](const control::Weight& weight, const NodeName& node) {
+    return weight.ample <= occupancy.of(node).headroom();
+  };
+  return std::ranges::equal(plan.weights, plan.placement.nodes, fits);
+}
+
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
   int jobs = 1;
   double core_seconds = small.demand.core_seconds;
@@ -643,14 +650,14 @@ void Scheduler::give_memory_back(Pass& pass) {
     const double as_it_is = placement::slowdown(
         live.demand, placement::weights_of(live.demand, live.run.placement), live.run.shares);
     if (as_it_is < cost::worth_waiting_for_a_node * with_more) continue;
-    live.waiting.gave_memory_to = 0;
+    if (taker == job_table_.live().end()) live.waiting.gave_memory_to = 0;
     live.waiting.gets_memory_until = host_.now() + time_to_take_memory;
     epochs_.yield(live, "it gets more memory", plan->placement);
   }
 }
 
 bool Scheduler::leaves_memory_to_owner(LiveJob& live, const Plan& plan, Pass& pass) {
-  if (is_small(live)) return false;
+  if (is_small(live) && fits_in_headroom(plan, pass.occupancy)) return false;
   give_memory_back(pass);
   const std::optional<JobId> owner = job_owed_memory(plan, pass.occupancy, host_.now());
   if (owner)

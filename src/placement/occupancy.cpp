@@ -68,6 +68,8 @@ bool holds_nodes(const LiveJob& live) {
   return live.run.epoch > 0 && !live.waiting.reason && !live.result_waits();
 }
 
+std::uint64_t Occupancy::Use::headroom() const { return capacity().memory / headroom_divisor; }
+
 double Occupancy::Use::slack() const {
   const int threads = capacity().threads;
   const bool has_room = sound() && busy < most_crowding * threads && used < nearly_full * threads;
@@ -250,7 +252,7 @@ std::vector<Share> Occupancy::shares_of_all_spare(
     const Capacity& capacity = use.capacity();
     const control::Weight& weight = plan.weights[node];
     std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least());
-    if (!is_small(live)) spare = minus(spare, capacity.memory / headroom_divisor);
+    if (!is_small(live)) spare = minus(spare, use.headroom());
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     const std::uint64_t most = within_limit(live.job, weight.least() + spare);
     shares.push_back({std::min(weight.ample, most), disk_for(weight, use), capacity.threads, most});

@@ -82,6 +82,8 @@ class Occupancy {
     }
     /// The threads' worth of time that one more job could take from nobody.
     double slack() const;
+    /// The memory that large jobs leave for small ones.
+    std::uint64_t headroom() const;
     bool up() const {
       return node->state() == Member::State::up && !node->has(Defect::Kind::memory) &&
              !node->has(Defect::Kind::threads) && !node->record.barred;

@@ -222,6 +222,20 @@ TEST(Sharing, JobsThatGaveUpNearlyAllMemoryGetItBackBeforeALargeJobStarts) {
   for (const JobId id : ids) EXPECT_GT(memory_of(id), room_for(1.3, fit)) << id;
 }
 
+TEST(Sharing, AJobThatIsSmallOnlyInItsWorkTakesNoMemoryThatIsOwed) {
+  Job fit = as_fit(job_taking(2, {3, 1, 1}), 3000);
+  const Job gradient = job_taking(1, {18, 1, 1});
+  FakeCluster cluster({.nodes = 3, .memory = room_for(1.05, fit) + room_for(6, gradient)});
+  fit.resources.memory_per_node = room_for(2.5, fit);
+  const JobId giver = cluster.submit(alice, fit);
+  cluster.start_of(giver);
+  cluster.start_of(cluster.submit(bob, gradient));
+  ASSERT_LT(cluster.start_of(giver, 2).assignment.shares[0].memory, room_for(1.1, fit));
+  const JobId next = cluster.submit(bob, job_taking(2, {12, 1, 1}));
+  EXPECT_GT(cluster.start_of(giver, 3, 1h).assignment.shares[0].memory, room_for(2, fit));
+  EXPECT_TRUE(cluster.wait(next, 1h).released);
+}
+
 TEST(Sharing, ALongJobGivesUpSpareMemoryForOneThatThenEndsSooner) {
   const Job job = job_taking(1000, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(3, job)});
