@@ -12,4 +12,4 @@
 
 **Cost.** Each upload has the leader size the running jobs' results again.
 
-**Left.** The leader knows only of saved beats. The frames of a beat under way, and all that a job without saves has written, still count twice. So if those take over about half of the room, uploads wait for the beat or the job to end. A cure needs the driver to report the bytes that it has written.
+**Left.** The maps that a job without saves has finished stay in memory until its end, so they rightly count as unwritten. Frames counted twice until [seams-4](seams-4.md).

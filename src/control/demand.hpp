@@ -42,9 +42,12 @@ struct Demand {
   LastingBytes lasting;
   schedule::Savings savings;  ///< Of the mean block.
   double tape_of_all = 1;     ///< Savings::tape of all blocks together.
+  /// One copy of what its saves take on the disks: each checkpoint, and all the rest.
+  std::uint64_t disk_per_checkpoint = 0;
+  std::uint64_t disk_of_saves = 0;
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
                message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting, savings,
-               tape_of_all)
+               tape_of_all, disk_per_checkpoint, disk_of_saves)
 
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }

@@ -8,24 +8,26 @@
 namespace adhex::placement {
 namespace {
 
-enum class When : std::uint8_t { now, without_pieces, empty };
+enum class When : std::uint8_t { now, now_for_saves, without_pieces, empty };
 
 /// A node's share of a disk that `part` nodes use.
 std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) {
   if (when == When::now) return capacity.room / part;
+  if (when == When::now_for_saves) return capacity.free_disk / part;
   if (when == When::empty || !capacity.removable) return capacity.disk / part;
   return capacity.room / part + *capacity.removable;
 }
 
 /// What the members' disks hold with a copy on each of two machines, or on the only one. Nothing if
 /// a member has not said.
-std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when) {
+std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
+                                   const std::set<JobId>& without_saves_of = {}) {
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
   std::vector<const control::Offer*> offers;
   std::map<std::uint64_t, std::uint64_t> sharers;
   for (const auto& [name, use] : occupancy.uses()) {
     const bool takes_pieces = use.node->state() == Member::State::up && !use.node->disk_fails();
-    if (when == When::now ? !takes_pieces : use.node->record.left) continue;
+    if (when <= When::now_for_saves ? !takes_pieces : use.node->record.left) continue;
     if (use.capacity().disk == 0) return std::nullopt;
     offers.push_back(&use.node->record.offer);
     ++sharers[use.capacity().volume];
@@ -36,12 +38,14 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when) {
   std::uint64_t largest = 0;
   for (const control::Offer* offer : offers) {
     const Capacity& capacity = offer->capacity;
-    const std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
+    std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
+    for (const auto& [id, taken] : capacity.checkpoints)
+      bytes += without_saves_of.contains(id) * taken;
     // The largest machine's share of the third copies can be given up by the others in its place.
     all += bytes + (when == When::now ? capacity.yieldable : 0);
     largest = std::max(largest, machines[offer->machine] += bytes);
   }
-  if (machines.empty()) return std::nullopt;
+  if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
   return machines.size() == 1 ? all : std::min(all / 2, all - largest);
 }
 
@@ -53,6 +57,11 @@ std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy) {
 
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy) {
   return holds(occupancy, When::now);
+}
+
+std::optional<std::uint64_t> room_for_saves(const Occupancy& occupancy,
+                                            const std::set<JobId>& jobs) {
+  return holds(occupancy, When::now_for_saves, jobs);
 }
 
 std::optional<std::string> outgrows_disks(const control::Demand& demand,

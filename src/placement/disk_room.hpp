@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "placement/occupancy.hpp"
@@ -22,5 +23,9 @@ std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy);
 /// Those for which the disks that take pieces had room when their nodes last said, if third copies
 /// make way.
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy);
+/// The same for saves, which must leave more of a disk free, and displace nothing. The room that
+/// those of `jobs` have taken counts as free. Nothing unless two machines take pieces.
+std::optional<std::uint64_t> room_for_saves(const Occupancy& occupancy,
+                                            const std::set<JobId>& jobs);
 
 }  // namespace adhex::placement

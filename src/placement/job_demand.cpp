@@ -114,6 +114,11 @@ Demand demand_of(const Job& job, Awake awake) {
         Weight{prints[demand.blocks.size()], estimated_seconds(job, block), block.cells});
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
+  if (job.resources.save_every != 0) {
+    demand.disk_per_checkpoint =
+        static_cast<std::uint64_t>(static_cast<double>(total.per_slot) * checkpoint_share(job));
+    for (const Footprint& print : prints) demand.disk_of_saves += print.disk_of_saves;
+  }
   if (nearly_equal(problem.blocks)) {
     const double mean = total.seconds / static_cast<double>(demand.blocks.size());
     for (Weight& block : demand.blocks) block.seconds = mean;

@@ -40,6 +40,11 @@ struct Contact {
   /// Since when a long message to or from the driver has been on its way, beyond the time that a
   /// slow link needs. It may lie ahead.
   std::optional<Duration> overdue_since;
+  /// Where the job was so long ago that the nodes' offers show what it had written by then, and the
+  /// place that is next to count as that.
+  Position offered;
+  Position next_offered;
+  Duration next_offered_at{};
 };
 
 /// What has gone wrong with the job lately. Epochs writes it.

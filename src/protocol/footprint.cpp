@@ -217,8 +217,8 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     }
   }
   if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
-  print.disk =
-      print.disk_of_inputs + longest * outputs + owned * kept + 2 * samples + print.disk_of_steps;
+  print.disk_of_saves = longest * outputs + 2 * samples + print.disk_of_steps;
+  print.disk = print.disk_of_inputs + owned * kept + print.disk_of_saves;
   print.disk += owned * problem.frame_count();
   print.save = save;
   print.fixed += 2 * save + (std::uint64_t{64} << 10);
@@ -238,6 +238,7 @@ void Footprint::operator+=(const Footprint& block) {
   disk += block.disk;
   disk_of_inputs += block.disk_of_inputs;
   disk_of_steps += block.disk_of_steps;
+  disk_of_saves += block.disk_of_saves;
   save = std::max(save, block.save);
 }
 

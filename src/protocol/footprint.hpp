@@ -44,6 +44,8 @@ struct Footprint : MemoryNeeds {
   std::uint64_t save = 0;            ///< Its largest save.
   std::uint64_t disk_of_inputs = 0;  ///< The part of `disk` that is there before it starts.
   std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
+  /// The part for two saved steps and the finished beats' outputs. It includes `disk_of_steps`.
+  std::uint64_t disk_of_saves = 0;
 
   /// Makes it that of several blocks on one node, whose `save` is the largest.
   void operator+=(const Footprint& block);

@@ -8,6 +8,7 @@
 #include "fit/curvature.hpp"
 #include "placement/disk_room.hpp"
 #include "protocol/work_meter.hpp"
+#include "saves/room.hpp"
 
 namespace adhex::queues {
 namespace {
@@ -100,21 +101,35 @@ bool crowds_other_uploads(JobTable& job_table, const Job& job, std::uint64_t inp
          at_least(room);
 }
 
-/// The result of what remains of a running job: the room already lacks its saved beats or
-/// iterations, but for the latest.
+/// The latest of a forward pass stays, since it may be on its way.
+void drop_frames_before(const Position& position, std::vector<model::Beat>& beats) {
+  for (int beat = 0; beat <= position.beat && beat < std::ssize(beats); ++beat) {
+    auto& frames = beats[beat].frames;
+    const bool is_over = beat < position.beat || position.phase == Phase::reverse;
+    auto end = is_over ? frames.end() : std::ranges::lower_bound(frames, position.step);
+    if (!is_over && end != frames.begin()) --end;
+    frames = {end, frames.end()};
+  }
+}
+
+/// The result of what remains of a running job: the room already lacks its frames, and its saved
+/// beats or iterations, but for the latest.
 std::uint64_t still_to_write(const LiveJob& live) {
   const Duration ran = live.contact.heard - live.contact.placed_at;
-  if (!live.progress || ran <= placement::lag_of_offers) return live.demand.lasting.outputs;
+  if (ran <= placement::lag_of_offers) return live.demand.lasting.outputs;
+  const Progress none;
+  const Progress& progress = live.progress ? *live.progress : none;
   const double shown = 1 - seconds(placement::lag_of_offers) / seconds(ran);
   Job rest{live.job.kind, live.job.problem, live.job.fit, live.job.resources};
   auto& beats = rest.problem.beats;
   count_work((beats.size() + rest.problem.blocks.size()) * 500ns);
   if (rest.kind == JobKind::fit) {
     const int kept = std::min(rest.fit.iterations, fit::Curvature::most_pairs);
-    const int saved = static_cast<int>(shown * live.progress->history.size());
+    const int saved = static_cast<int>(shown * progress.history.size());
     rest.fit.iterations = std::max(kept - saved, 1);
   } else {
-    const auto saved = static_cast<std::size_t>(shown * live.progress->position.beat);
+    drop_frames_before(live.contact.offered, beats);
+    const auto saved = static_cast<std::size_t>(shown * progress.position.beat);
     beats.erase(beats.begin(), beats.begin() + std::min(saved, beats.size()));
   }
   return lasting_bytes(rest).outputs;
@@ -128,6 +143,53 @@ bool crowds_running_jobs(JobTable& job_table, std::uint64_t inputs, std::uint64_
   });
   return running > 0 &&
          inputs + job_table.fresh_bytes().sum() + running > std::midpoint(at_least(room), room);
+}
+
+/// Between two epochs too. But one that waits for a piece or for nodes may wait for ever, or for
+/// this very upload.
+bool goes_on_saving(const LiveJob& live) {
+  if (live.paused() || live.outcome() || live.demand.disk_of_saves == 0) return false;
+  if (holds_nodes(live)) return live.standing.lack == Lack::none;
+  return !live.archiving.holds_job &&
+         (!live.waiting.reason || live.waiting.want == placement::Waiting::Want::memory);
+}
+
+/// It has planned no more checkpoints than its memory holds, and two copies of them fit in four
+/// fifths of its shares of the disks: see saves/room.cpp.
+std::uint64_t bytes_of_saves(const LiveJob& live) {
+  const control::Demand& demand = live.demand;
+  const int teams = std::max(live.run.placement.teams(demand.blocks.size()), 1);
+  std::uint64_t memory = 0;
+  std::uint64_t disk = 0;
+  count_work(live.run.shares.size() * 5ns);
+  for (const Share& share : live.run.shares) {
+    memory += share.memory;
+    disk += share.disk / 5 * 2;
+  }
+  const std::uint64_t all =
+      demand.disk_per_checkpoint * demand.segments.count(0, demand.segments.rounds);
+  const std::uint64_t rest = teams * demand.disk_of_saves;
+  const std::uint64_t fewest = teams * saves::fewest_checkpoints * demand.disk_per_checkpoint;
+  return rest + std::min({teams * all, memory, std::max(disk - std::min(disk, rest), fewest)});
+}
+
+/// Saves displace no third copy, so inputs and results count with theirs. Inputs that are all
+/// together far smaller than the doubt about the room take nothing that a save could count on.
+bool crowds_saves(JobTable& job_table, std::uint64_t inputs, std::uint64_t room,
+                  const placement::Occupancy& occupancy) {
+  std::uint64_t lasting = inputs + job_table.fresh_bytes().sum();
+  if (lasting <= room / Capacity::precision / Capacity::precision) return false;
+  std::set<JobId> jobs;
+  std::uint64_t saves = 0;
+  for (const LiveJob& other : job_table.started()) {
+    count_work(200ns);
+    if (!goes_on_saving(other)) continue;
+    jobs.insert(other.id);
+    saves += bytes_of_saves(other);
+    lasting += still_to_write(other);
+  }
+  return !jobs.empty() &&
+         saves + lasting / 2 * 3 > room_for_saves(occupancy, jobs).value_or(UINT64_MAX);
 }
 
 /// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
@@ -215,6 +277,11 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
           "the results of the jobs before it; it is taken once those have ended, or once results "
           "are removed");
     }
+    if (crowds_saves(job_table, own, *room, occupancy)) {
+      return lack(
+          "the saves of the running jobs; it is taken once those have ended, or once results are "
+          "removed");
+    }
   }
   if (own > 0) fresh.begin_upload(job, own);
   return std::nullopt;
@@ -232,6 +299,7 @@ bool lend_room(JobTable& job_table, std::uint64_t bytes, const placement::Occupa
   count_walk(job_table.live());
   FreshBytes& fresh = job_table.fresh_bytes();
   if (bytes + fresh.sum() + results_of_running(job_table) + largest > *room / 3) return false;
+  if (crowds_saves(job_table, bytes, *room, occupancy)) return false;
   fresh.add(bytes);
   return true;
 }

@@ -18,7 +18,8 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const placement:
                                            const placement::Occupancy& occupancy);
 
 /// Counts the `missing` inputs of a new job as coming, or else says why they must wait. They
-/// leave room for all running jobs, and for those that wait in `queue`, if one is given.
+/// leave room for the saves and results of all running jobs, and for the results of those that wait
+/// in `queue`, if one is given.
 std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
                                         const std::optional<std::string>& queue,
                                         std::span<const Hash> missing,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "placement/disk_room.hpp"
 #include "placement/observed.hpp"
 #include "placement/planner.hpp"
 #include "protocol/branches.hpp"
@@ -320,6 +321,10 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.contact.heard = host_.now();
   live.contact.assigning.restart(host_.now());
   live.standing = standing;
+  if (placement::Contact& contact = live.contact; host_.now() >= contact.next_offered_at) {
+    contact.offered = std::exchange(contact.next_offered, standing.position);
+    contact.next_offered_at = host_.now() + placement::lag_of_offers;
+  }
   live.age(host_.now());
   if (standing.lack != Lack::none) job_table_.wait_for_holders(live);
   if (!live.run.seconds && standing.position.phase != Phase::loading) live.run.seconds = 0;

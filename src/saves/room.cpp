@@ -11,9 +11,6 @@
 namespace adhex::saves {
 namespace {
 
-/// Fewer checkpoints than this would cost more than any crash, so they are planned even if the
-/// disks can't take them. Nothing is saved then.
-constexpr std::uint64_t fewest_checkpoints = 4;
 /// A save's record names each.
 constexpr std::uint64_t most_checkpoints = 2048;
 

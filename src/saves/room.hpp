@@ -6,6 +6,10 @@
 
 namespace adhex::saves {
 
+/// Fewer checkpoints than this would cost more than any crash, so they are planned even if the
+/// disks can't take them. Nothing is saved then.
+inline constexpr std::uint64_t fewest_checkpoints = 4;
+
 struct Room {
   schedule::Limits limits;
   /// What fits these still fits once the other nodes have taken over any one's blocks.

@@ -330,6 +330,38 @@ TEST_F(FillingDisks, InputsLeaveNoRoomForWhatAJobHasWritten) {
   EXPECT_THAT(inputs_ - 48, AllOf(Ge(8), Le(32)));
 }
 
+TEST_F(FillingDisks, InputsLeaveRoomForARunningJobsSavesUnlessTheyAreTiny) {
+  const auto leave_for_saves = [&](std::uint64_t bytes) {
+    for (const char* node : {"n0", "n1", "n2", "n3"}) services(node).free_disk = bytes / 2;
+    pass(20s);
+  };
+  const Job job = job_taking(1000, {1, 1, 1});
+  const JobId id = submit(bob, job);
+  start_of(id);
+  EXPECT_TRUE(brings_input("/1"));
+  leave_for_saves(footprints(job)[0].disk);
+  EXPECT_FALSE(brings_input("/2"));
+
+  Job tiny = job_of({1, 1, 1}, {8, 8, 8}, 10);
+  stage.missing_inputs = {tiny.inputs["x"].emplace_back(1, 1)};
+  EXPECT_TRUE(ask_once("n0", alice, jobs::Submit{"tiny", "/3", tiny}));
+  for (const JobId running : {id, id + 1})
+    ask(admin, jobs::ChangeJob{running, jobs::ChangeJob::Action::cancel});
+  EXPECT_TRUE(brings_input("/2"));
+}
+
+TEST_F(FillingDisks, InputsLeaveNoRoomForTheFramesThatAJobHasWritten) {
+  Job job = with_result_of(2, 1000);
+  job.resources.save_every = 0;
+  for (int frame = 0; frame < 31; ++frame) job.problem.beats[0].frames.push_back(frame);
+  start_of(submit(bob, job));
+  inputs_ = 62;
+  pass(12s);
+  EXPECT_FALSE(brings_input());
+  pass(100s);
+  EXPECT_TRUE(brings_input());
+}
+
 TEST_F(FillingDisks, InputsOfJobsThatPauseLeaveItToo) {
   start_of(submit(bob, with_result_of(64, 1000)));
   for (int attempt = 0; attempt < 30; ++attempt) {
