@@ -12,4 +12,9 @@
 
 **Cost.** The move gives up the work since the last save, at most three times in a row.
 
-**Still open.** The case later failed in three of four runs, in which the crash came 14 to 17 s after the cut, before the job had moved. It is listed again, as racy.
+**A second fix.** The case later failed in three of four runs, in which the crash came 14 to 17 s after the cut, before the job had moved. Each save waited 2 s for every silent member in turn, and several saves had to fail.
+Now a write whose holder misses a poll probes the other candidates, and waits for none twice. So it fails within 3 s, however many are silent. If several of those are up, the node is cut off, and says so at that first failure.
+`Put.SoonSaysThatItsNodeIsCutOffIfSeveralSilentMembersAreUp` and `UnsavedStretches.ANodeThatIsCutOffSaysSoAtItsFirstFailedSave` show it.
+The cost: a cut of 3 s from all holders during a save moves the job, and a silent holder causes up to 32 small calls every 2 s.
+
+**Rejected.** Probing between saves. A passing cut would then cost the work since the last save, where now it costs nothing.

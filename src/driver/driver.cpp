@@ -442,9 +442,11 @@ void Driver::handle(const Fault& fault) {
                       .out_of_memory = fault.out_of_memory,
                       .failed_on = fault.failed_on,
                       .hung = fault.hung,
-                      .may_be_inherited = is_resumed && !fault.corrupted});
+                      .may_be_inherited = is_resumed && !fault.corrupted,
+                      .spares_saves = fault.spares_saves});
   }
   if (fault.kind == Fault::Kind::outgrown) return plan_for_large_checkpoints(fault.message);
+  if (fault.kind == Fault::Kind::unwritable) return end_epoch({fault.message});
   if (fault.kind != Fault::Kind::unreadable) return wait_for_piece(fault);
   if (recording_) return;
   Progress progress = work_->saves.fallback(fault.item);

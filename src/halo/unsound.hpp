@@ -2,6 +2,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <string>
 
 namespace adhex::halo {
 
@@ -12,7 +13,11 @@ struct Unsound : std::runtime_error {
 
 /// A block's memory no longer holds what the block stored there. No other machine can cause that.
 struct Corrupted : Unsound {
-  using Unsound::Unsound;
+  explicit Corrupted(const std::string& what, bool after_saves = false)
+      : Unsound(what), spares_saves(after_saves) {}
+
+  /// Whether the change is known to have reached none of the saves that the block has handed over.
+  bool spares_saves;
 };
 
 }  // namespace adhex::halo

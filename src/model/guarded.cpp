@@ -25,12 +25,13 @@ Parity Guarded::actual_parity() const {
 }
 
 void Guarded::check() const {
-  if (parity && *parity != actual_parity()) throw_corrupted(name);
+  if (difference() != 0) throw_corrupted(name);
 }
 
-void throw_corrupted(std::string_view name) {
+void throw_corrupted(std::string_view name, bool spares_saves) {
   if (planted("flips-go-unnoticed")) return;
-  throw halo::Corrupted(fmt::format("the memory of its {} has changed by itself", name));
+  throw halo::Corrupted(fmt::format("the memory of its {} has changed by itself", name),
+                        spares_saves);
 }
 
 }  // namespace adhex::model

@@ -21,12 +21,14 @@ struct Guarded {
   void add(const auto& array) { add_bytes(std::as_bytes(std::span(array))); }
   void add_bytes(std::span<const std::byte> bytes);
 
-  /// These two read all of it.
+  /// These three read all of it.
   Parity actual_parity() const;
+  /// The bits in which that differs from `parity`, if there is one.
+  Parity difference() const { return parity ? *parity ^ actual_parity() : 0; }
   /// Throws halo::Corrupted unless it has its parity.
   void check() const;
 };
 
-void throw_corrupted(std::string_view name);
+void throw_corrupted(std::string_view name, bool spares_saves = false);
 
 }  // namespace adhex::model

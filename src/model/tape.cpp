@@ -1,6 +1,7 @@
 #include "model/tape.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/error.hpp"
@@ -24,7 +25,7 @@ void touch_on_all_threads(std::span<double> values) {
 }  // namespace
 
 void Tape::Slot::check(Parity read) const {
-  if (read != parity) throw_corrupted("tape");
+  if (read != parity) throw_corrupted("tape", std::has_single_bit(read ^ parity));
 }
 
 // Schedules divide by it, so it is never 0.

@@ -24,6 +24,7 @@ class Tape {
     Parity parity = 0;
 
     /// Throws halo::Corrupted unless those that the reverse pass has read have that parity.
+    /// Nothing else reads them, so a flip among them has reached no save.
     void check(Parity read) const;
   };
 

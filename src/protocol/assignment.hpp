@@ -94,8 +94,9 @@ struct Trouble {
   Position last_beat;
   /// The beat had gone on from a save, in which the fault may have come from another machine.
   bool may_be_inherited = false;
+  bool spares_saves = false;  ///< The fault that failed the check came after the last save.
   ADHEX_FIELDS(cause, silences, unsound, out_of_memory, failed_on, hung, last_beat,
-               may_be_inherited)
+               may_be_inherited, spares_saves)
 
   /// Whether something was found to have been computed, stored or sent wrongly.
   bool is_failed_check() const { return unsound && !out_of_memory && !hung; }

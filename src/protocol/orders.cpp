@@ -45,7 +45,9 @@ void Report::merge(const Report& other) {
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());
   // A change in a node's own memory comes first, since it may have caused the others' failures.
-  const auto rank = [](const Fault& of) { return std::pair(of.kind, of.corrupted); };
+  const auto rank = [](const Fault& of) {
+    return std::tuple(of.kind, of.corrupted, !of.spares_saves);
+  };
   if (other.fault && (!fault || rank(*fault) < rank(*other.fault))) fault = other.fault;
   if (!stuck) stuck = other.stuck;
   if (note.empty()) note = other.note;

@@ -63,6 +63,7 @@ struct Fault {
   enum class Kind : std::uint8_t {
     unreachable,  ///< No copy of `item` answers. The worker keeps trying.
     lost,         ///< No copy of `item` is left.
+    unwritable,   ///< A piece needs another name, which the next epoch gives it.
     unreadable,   ///< Its copies are as they were written, and can't be decoded.
     outgrown,     ///< The tape and checkpoints take more memory than was planned.
     unsound,
@@ -74,8 +75,9 @@ struct Fault {
   std::optional<NodeName> out_of_memory;
   std::optional<NodeName> failed_on;  ///< With `hung`, as in a Trouble.
   bool hung = false;
-  bool corrupted = false;  ///< Values have changed in the memory of `failed_on` itself.
-  ADHEX_FIELDS(kind, message, item, out_of_memory, failed_on, hung, corrupted)
+  bool corrupted = false;     ///< Values have changed in the memory of `failed_on` itself.
+  bool spares_saves = false;  ///< As in a halo::Corrupted.
+  ADHEX_FIELDS(kind, message, item, out_of_memory, failed_on, hung, corrupted, spares_saves)
 
   static Fault hang_on(const NodeName& node);
 };

@@ -473,8 +473,8 @@ bool Epochs::is_refused_for(LiveJob& live, const Trouble& trouble) {
   return ++live.run.unsound_in_a_row >= most_unsound_in_a_row || live.run.unsound >= most_unsound;
 }
 
-/// Whatever the pass has saved may hold the same fault, so it starts again from its first step. The
-/// job leaves the machine on which the check failed, if it fits on the others.
+/// Unless the fault is known to be later than the pass's saves, that starts again from its first
+/// step. The job leaves the machine on which the check failed, if it fits on the others.
 void Epochs::repeat_pass(LiveJob& live, const Trouble& trouble) {
   control::RunRecord& run = live.run;
   if (!trouble.failed_on || !avoid(live, *trouble.failed_on)) ++run.unsound;
@@ -488,8 +488,9 @@ void Epochs::repeat_pass(LiveJob& live, const Trouble& trouble) {
                     times, where, trouble.cause));
   }
   interrupt(live,
-            fmt::format("a check failed{}, so the pass began again: {}", where, trouble.cause), {},
-            false);
+            fmt::format("a check failed{}{}: {}", where,
+                        trouble.spares_saves ? "" : ", so the pass began again", trouble.cause),
+            {}, trouble.spares_saves);
 }
 
 /// The job has now done the work that failed, and without the suspects. Other jobs leave them at

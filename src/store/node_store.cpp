@@ -19,6 +19,8 @@ namespace {
 std::optional<PutError> error_of(const Replicator::Result& result) {
   using Kind = PutError::Kind;
   if (!result.error) return std::nullopt;
+  if (result.is_cut_off) return PutError{Kind::cut_off, *result.error};
+  if (result.name_is_barred) return PutError{Kind::name_is_barred, *result.error};
   if (!result.lacks_room) return PutError{Kind::other, *result.error};
   return PutError{result.may_make_room ? Kind::lacks_room : Kind::lacks_room_for_good,
                   fmt::format("{}. So {}too few disks have room", *result.error,

@@ -45,9 +45,23 @@ Peers::Peers(Host& host, const Ring& ring, Handler handler)
 }
 
 bool Peers::is_silent(const NodeName& node) const {
+  return fell_silent_after(node, Duration::min());
+}
+
+bool Peers::fell_silent_after(const NodeName& node, Duration time) const {
   const auto peer = peers_.find(node);
-  return peer != peers_.end() && peer->second.fell_silent &&
-         host_.now() < *peer->second.fell_silent + silence_remembered;
+  return peer != peers_.end() &&
+         peer->second.fell_silent > std::max(time, host_.now() - silence_remembered);
+}
+
+bool Peers::misses_polls(const NodeName& node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.ticks_unanswered > 1 && !awaits_path(node);
+}
+
+void Peers::probe(const NodeName& node) {
+  if (peers_[node].calls.empty() && !awaits_path(node))
+    call(node, Ask{.life = ring_.view().life}, [](const auto& /*reply*/) {});
 }
 
 void Peers::start(const NodeName& to, Request request,

@@ -31,6 +31,12 @@ class Peers {
 
   /// Whether calls to the node failed lately, with no reply from it since.
   bool is_silent(const NodeName& node) const;
+  /// The same, if they failed after `time`.
+  bool fell_silent_after(const NodeName& node, Duration time) const;
+  /// Whether it has left a poll unanswered, so that calls to it may be about to fail.
+  bool misses_polls(const NodeName& node) const;
+  /// Finds out whether it is silent, unless that would open a new path.
+  void probe(const NodeName& node);
 
  private:
   struct Message;

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration wait_for_members = std::chrono::seconds(2);
 constexpr Duration look_again = std::chrono::milliseconds(50);
 constexpr Duration look_for_slowness = std::chrono::milliseconds(500);
+constexpr Duration between_probes = std::chrono::seconds(2);
 constexpr std::size_t refusals_quoted = 3;
 
 std::string shortage(std::size_t copies, std::size_t wanted, const Zones& zones,
@@ -40,13 +41,14 @@ struct Replicator::Attempt {
   std::set<NodeName> last_resorts;  ///< Known to be slow, so only a defect has another asked.
   std::vector<Member> confirmed;    ///< As they were when they got the offer.
   std::vector<std::string> refusals;
-  std::size_t silences = 0;
+  std::vector<NodeName> silent;
   std::size_t defects = 0;     ///< Refusals by members that were known to have one.
   std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
   std::vector<NodeName> full_of_pieces;
   std::set<NodeName> further;  ///< These are asked however many disks were full.
   bool moved = false;
   bool elsewhere = false;
+  bool name_is_barred = false;
 
   std::vector<std::string_view> machines_confirmed() const {
     std::vector<std::string_view> all(confirmed.size());
@@ -84,12 +86,14 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
     if (expected >= attempt->copies) break;
     const Member* member = next_candidate(*attempt, counted_on);
     if (member == nullptr) break;
-    if (expected < 2 || !peers_.is_silent(member->name)) {
+    // A third copy is not worth the wait for a silent member, and no copy is worth a second wait.
+    if (!peers_.fell_silent_after(member->name,
+                                  expected < 2 ? attempt->started : Duration::min())) {
       make_offer(attempt, *member);
       continue;
     }
-    attempt->tried.insert(member->name);  // A third copy is not worth the wait.
-    ++attempt->silences;
+    attempt->tried.insert(member->name);
+    attempt->silent.push_back(member->name);
     attempt->refusals.push_back(fmt::format("{}: it does not answer", member->name));
   }
   if (copies >= attempt->copies)
@@ -109,8 +113,17 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
   const bool lacks_room =
       attempt->lacks_room > 0 && attempt->lacks_room == attempt->refusals.size();
   finish(*attempt, {shortage(copies, attempt->copies, ring_.zones(), attempt->refusals),
-                    attempt->confirmed, attempt->moved, lacks_room, attempt->silences > 0, false,
-                    copies + attempt->full_of_pieces.size() >= attempt->copies});
+                    attempt->confirmed, attempt->moved, lacks_room, !attempt->silent.empty(), false,
+                    copies + attempt->full_of_pieces.size() >= attempt->copies,
+                    is_cut_off(*attempt), attempt->name_is_barred});
+}
+
+/// A single silent member is more likely to be at fault itself, and about to be marked down.
+bool Replicator::is_cut_off(const Attempt& attempt) const {
+  const auto is_up = [this](const NodeName& name) {
+    return ring_.answers(name) && name != host_.name() && host_.absence(name) != Absence::dead;
+  };
+  return std::ranges::count_if(attempt.silent, is_up) > 1;
 }
 
 void Replicator::finish(Attempt& attempt, const Result& result) {
@@ -157,7 +170,7 @@ void Replicator::recount(Attempt& attempt) const {
 
 const Member* Replicator::next_candidate(const Attempt& attempt,
                                          const std::vector<std::string_view>& counted_on) const {
-  if (attempt.silences >= most_refusals) return nullptr;  // Then this node is cut off.
+  if (attempt.silent.size() >= most_refusals) return nullptr;  // Then this node is cut off.
   const Zones& zones = ring_.zones();
   std::set<std::string_view> zones_used;
   for (const std::string_view machine : counted_on) zones_used.insert(zones.of(machine));
@@ -194,11 +207,22 @@ bool Replicator::is_slow(const NodeName& name) const {
          (member->state == Member::State::down || member->is_slow_for(host_.name()));
 }
 
+/// So a node that is cut off waits for all the silent members at once, and not for each in turn.
+void Replicator::probe_candidates(const Attempt& attempt) {
+  if (host_.now() < next_probes_) return;
+  next_probes_ = host_.now() + between_probes;
+  const Ring::Order order(ring_, attempt.offer.id);
+  for (std::size_t step = 0; step < std::min(ring_.size(), 2 * most_refusals); ++step) {
+    if (order[step].state == Member::State::up) peers_.probe(order[step].name);
+  }
+}
+
 /// Once the member is known to be slow, another is asked as well, and the first to confirm counts.
 void Replicator::time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name) {
   host_.after(look_for_slowness, lifetime_.bind([this, watched, name] {
     const std::shared_ptr<Attempt> attempt = watched.lock();
     if (!attempt || !attempt->awaited.contains(name)) return;
+    if (attempt->offer.enclosed && peers_.misses_polls(name)) probe_candidates(*attempt);
     // If a second member is late as well, it is this node's link, or everyone's.
     if (attempt->transfers.contains(name) && attempt->transfers.size() == 1)
       timer_.look_at(attempt->transfers.at(name), name, host_.now());
@@ -234,7 +258,8 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
       attempt->confirmed.push_back(member);
       attempt->moved = attempt->moved || !reply->had;
     } else {
-      if (!reply) ++attempt->silences;
+      if (!reply) attempt->silent.push_back(member.name);
+      if (reply && LocalCopies::is_lasting(*reply->error)) attempt->name_is_barred = true;
       if (member.defect == Defect::Kind::disk && ++attempt->defects == most_refusals)
         look_further(*attempt);
       if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;

@@ -32,6 +32,8 @@ class Replicator {
     bool vouched =
         false;  ///< One of the `holders` has found a second, which this node can't reach.
     bool may_make_room = false;  ///< Enough of the full disks would have room without pieces.
+    bool is_cut_off = false;     ///< This and the next are as in a PutError.
+    bool name_is_barred = false;
   };
   using Done = std::function<void(const Result&)>;
   /// Which member is asked first: this node, or the one that the piece prefers.
@@ -54,7 +56,9 @@ class Replicator {
   /// `counted_on` are the machines that have confirmed, or are awaited.
   const Member* next_candidate(const Attempt& attempt,
                                const std::vector<std::string_view>& counted_on) const;
+  bool is_cut_off(const Attempt& attempt) const;
   bool is_slow(const NodeName& name) const;
+  void probe_candidates(const Attempt& attempt);
   void time_transfer(const std::weak_ptr<Attempt>& watched, const NodeName& name);
   void make_offer(const std::shared_ptr<Attempt>& attempt, const Member& member);
 
@@ -62,6 +66,7 @@ class Replicator {
   Peers& peers_;
   const Ring& ring_;
   TransferTimer timer_;
+  Duration next_probes_{};
   /// Who last confirmed the pieces for which it had to look further.
   std::map<PieceId, std::set<NodeName>> far_holders_;
   Lifetime lifetime_;

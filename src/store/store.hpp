@@ -29,6 +29,8 @@ struct PutError {
     other,
     lacks_room,           ///< It would fail on any node, since the disks are full or fail.
     lacks_room_for_good,  ///< The same, where removing pieces would not help.
+    cut_off,              ///< Several members that are up don't answer this node.
+    name_is_barred,       ///< A disk will never take the piece under this name.
   };
   Kind kind = Kind::other;
   std::string reason;  ///< In words for the user.

@@ -10,7 +10,7 @@ model::Guarded BeatData::guarded_samples() const {
 
 model::Guarded BeatData::guarded_checkpoints() const {
   model::Guarded guarded{"checkpoints"};
-  for (const Bytes& checkpoint : checkpoints) guarded.add(checkpoint.view());
+  for (const CodedState& checkpoint : checkpoints) guarded.add(checkpoint.memory());
   return guarded;
 }
 

@@ -6,12 +6,13 @@
 #include "base/bytes.hpp"
 #include "model/equation.hpp"
 #include "model/guarded.hpp"
+#include "sweep/coded_state.hpp"
 
 namespace adhex::sweep {
 
 struct BeatData {
   std::vector<model::Sample> samples;
-  std::vector<Bytes> checkpoints;  ///< By slot. Each is held to its state's hash when it is used.
+  std::vector<CodedState> checkpoints;  ///< By slot. A restored one is held to its state's hash.
   std::vector<model::Sample> seeds;
   Fields gradient;                  ///< Padded, and without what the stepper's accumulators hold.
   std::vector<Bytes> final_states;  ///< From a save, on their way into the registers.

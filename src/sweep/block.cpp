@@ -66,7 +66,8 @@ const Request* Block::resume() {
   } catch (const halo::Corrupted& error) {
     corrupted_ = true;
     throw halo::Corrupted(
-        fmt::format("block {}, by tick {}: {}", info_.id, context_.tick, error.what()));
+        fmt::format("block {}, by tick {}: {}", info_.id, context_.tick, error.what()),
+        error.spares_saves);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "sweep/guard.hpp"
 
+#include <bit>
+
 namespace adhex::sweep {
 
 Guard::Guard(const model::Stepper& stepper, const BeatData& beat,
@@ -22,7 +24,14 @@ std::vector<model::Guarded> Guard::arrays() const {
 }
 
 void Guard::check() const {
-  for (const model::Guarded& array : arrays()) array.check();
+  std::optional<std::string_view> flipped;
+  for (const model::Guarded& array : arrays()) {
+    const int bits = std::popcount(array.difference());
+    if (bits > 1) model::throw_corrupted(array.name);
+    if (bits == 1 && !flipped) flipped = array.name;
+  }
+  if (flipped) model::throw_corrupted(*flipped, has_passed_);
+  has_passed_ = true;
 }
 
 }  // namespace adhex::sweep

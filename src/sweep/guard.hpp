@@ -2,6 +2,10 @@
 //
 // A flip also reaches the neighbours, through their ghosts. But a save or a pass counts only when
 // every block has finished it, and each block checks itself first.
+//
+// So a flip in an array that has passed an earlier check came after the block's last save, and the
+// job can go on from there as after a crash. Only a parity that is off by one bit shows such a
+// flip. Any other difference may be a late effect of some older fault.
 #pragma once
 
 #include "model/stepper.hpp"
@@ -16,7 +20,10 @@ class Guard {
         const std::vector<const halo::Route*>& routes);
 
   /// Whether the pass that is under way is a reverse one, with its recomputations.
-  void set_reverse(bool reverse) { reverse_ = reverse; }
+  void set_reverse(bool reverse) {
+    reverse_ = reverse;
+    has_passed_ = false;
+  }
 
   /// Between two rounds: all on which that pass depends.
   std::vector<model::Guarded> arrays() const;
@@ -28,6 +35,7 @@ class Guard {
   const BeatData& beat_;
   model::Guarded routes_{"routes"};
   bool reverse_ = false;
+  mutable bool has_passed_ = false;  ///< A check, in this pass.
 };
 
 }  // namespace adhex::sweep

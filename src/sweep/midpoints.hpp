@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "base/bytes.hpp"
+#include "sweep/coded_state.hpp"
 
 namespace adhex::sweep {
 
@@ -25,15 +25,15 @@ class Midpoints {
   /// `state` is coded, and is that before `round`.
   void keep(int round, const Bytes& state) {
     bytes_ += state.size();
-    states_[round] = state;
+    states_[round] = CodedState(state);
   }
   Bytes take(int round) {
     bytes_ -= states_.at(round).size();
-    return states_.extract(round).mapped();
+    return states_.extract(round).mapped().checked();
   }
 
  private:
-  std::map<int, Bytes> states_;
+  std::map<int, CodedState> states_;
   std::uint64_t bytes_ = 0;
   bool wanted_ = false;
 };

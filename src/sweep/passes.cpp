@@ -163,7 +163,7 @@ bool Passes::is_kept_midpoint(int round) const {
 
 std::uint64_t Passes::stored_bytes() const {
   std::uint64_t stored = 0;
-  for (const Bytes& checkpoint : beat_.checkpoints) stored += checkpoint.size();
+  for (const CodedState& checkpoint : beat_.checkpoints) stored += checkpoint.size();
   return stored;
 }
 
@@ -220,15 +220,16 @@ Routine Passes::next_rounds() {
       co_await load(action.first, loaded);
     } else if (action.kind == Kind::store) {
       // The one that it replaces may be on its way to the disks, and there is no memory for both.
-      Bytes& slot = beat_.checkpoints.at(action.slot);
-      if (!slot.empty() && saver_.is_writing()) co_await saver_.flush();
+      CodedState& slot = beat_.checkpoints.at(action.slot);
+      if (slot.size() > 0 && saver_.is_writing()) co_await saver_.flush();
       slot = {};
-      context_.timed(&Spent::recomputing,
-                     [&] { slot = loaded.empty() ? snapshots_.read_state(action.first) : loaded; });
+      context_.timed(&Spent::recomputing, [&] {
+        slot = CodedState(loaded.empty() ? snapshots_.read_state(action.first) : loaded);
+      });
       share_memory();
     } else if (action.kind == Kind::restore) {
       context_.timed(&Spent::recomputing, [&] {
-        snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot));
+        snapshots_.write_state(action.first, beat_.checkpoints.at(action.slot).checked());
       });
     } else if (action.kind == Kind::restore_midpoint) {
       context_.timed(&Spent::recomputing,

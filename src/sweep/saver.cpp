@@ -132,7 +132,7 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
     if (!checkpoint.tick) continue;
     if (checkpoint.round != context_.tick && planted("save-forgets-checkpoint")) continue;
     add(save, *checkpoint.tick, state_item(checkpoint.round), [&] {
-      return checkpoint.slot ? beat_.checkpoints.at(*checkpoint.slot)
+      return checkpoint.slot ? beat_.checkpoints.at(*checkpoint.slot).checked()
                              : snapshots_.read_state(checkpoint.round);
     });
   }

@@ -30,10 +30,12 @@ Fault fault_of(const std::exception& error, const NodeName& node) {
     return {Fault::Kind::unsound, node + " ran out of memory", {}, node};
   if (const auto* piece = dynamic_cast<const sweep::Unreadable*>(&error))
     return {Fault::Kind::unreadable, error.what(), piece->item};
+  const auto* corrupted = dynamic_cast<const halo::Corrupted*>(&error);
   return {.kind = Fault::Kind::unsound,
           .message = error.what(),
           .failed_on = node,
-          .corrupted = dynamic_cast<const halo::Corrupted*>(&error) != nullptr};
+          .corrupted = corrupted != nullptr,
+          .spares_saves = corrupted != nullptr && corrupted->spares_saves};
 }
 
 BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners)

@@ -149,7 +149,8 @@ void LocalBlocks::resume(std::size_t index) {
 void LocalBlocks::stopped(std::size_t index, const BlockTasks::Stop& stop) {
   if (stop.request != nullptr) return serve(index, *stop.request);
   if (!stop.fault) return finish(index);
-  if (!fault_ || !fault_->corrupted) fault_ = stop.fault;
+  if (!fault_ || !fault_->corrupted || (fault_->spares_saves && stop.fault->corrupted))
+    fault_ = stop.fault;
   changed_();
 }
 

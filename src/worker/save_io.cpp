@@ -12,6 +12,11 @@ constexpr Duration retry_delay = std::chrono::milliseconds(500);
 /// A node is stuck once it has failed for so many limits of silence.
 constexpr int limits_until_stuck = 5;
 using Status = store::Fetched::Status;
+using Kind = store::PutError::Kind;
+
+bool is_for_room(const store::PutError& error) {
+  return error.kind == Kind::lacks_room || error.kind == Kind::lacks_room_for_good;
+}
 
 }  // namespace
 
@@ -133,6 +138,7 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
     const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
       writing_.change(host_.now(), -1);
       note_ = error ? error->reason : "";
+      if (error && error->kind == Kind::cut_off) cut_off_at_ = host_.now();
       if (!error && is_new) note_written(id, size);
       done(error);
     };
@@ -153,9 +159,10 @@ void SaveIo::put_precious(std::size_t block, std::uint32_t save, const sweep::Sa
     const std::tuple key(block, save, piece.name);
     without_room_.erase(key);
     if (error) {
+      if (error->kind == Kind::name_is_barred)
+        unwritable_ = {Fault::Kind::unwritable, error->reason};
       // Another node would find no more room.
-      using Kind = store::PutError::Kind;
-      if (error->kind != Kind::other) without_room_[key] = error->kind == Kind::lacks_room;
+      if (is_for_room(*error)) without_room_[key] = error->kind == Kind::lacks_room;
       if (!without_room_.contains(key)) {
         if (!failing_since_) failing_since_ = host_.now();
       } else if (missing_.empty()) {
@@ -189,7 +196,7 @@ void SaveIo::write_next(std::size_t block) {
 }
 
 void SaveIo::note_failed_step(const store::PutError& error) {
-  if (error.kind != store::PutError::Kind::other) return failed_steps_.reset();
+  if (is_for_room(error)) return failed_steps_.reset();
   failed_steps_ = {failed_steps_ ? failed_steps_->first : host_.now(), host_.now()};
 }
 
@@ -225,6 +232,17 @@ void SaveIo::add_to(timeline::Reading& reading) const {
   reading.writing = writing_.above_zero(host_.now());
 }
 
+/// A node that is cut off says so at once, since its job runs on unsaved. It says so only briefly:
+/// if the job has nowhere to go now, the links may have healed by the time that it has.
+bool SaveIo::is_stuck() const {
+  const Duration now = host_.now();
+  const Duration failing =
+      std::max(now - failing_since_.value_or(now),
+               failed_steps_ ? failed_steps_->second - failed_steps_->first : Duration());
+  return failing > limits_until_stuck * setup_.silence ||
+         (cut_off_at_ && now - *cut_off_at_ < 2 * setup_.silence);
+}
+
 void SaveIo::add_to(Report& report) const {
   report.saves.assign(complete_.begin(), complete_.end());
   report.written = written_;
@@ -234,13 +252,10 @@ void SaveIo::add_to(Report& report) const {
   report.note = note_;
   report.lacks_room =
       std::ranges::any_of(without_room_, [](const auto& write) { return write.second; });
-  const Duration failing =
-      std::max(host_.now() - failing_since_.value_or(host_.now()),
-               failed_steps_ ? failed_steps_->second - failed_steps_->first : Duration());
-  if (failing > limits_until_stuck * setup_.silence) report.stuck = host_.name();
+  if (is_stuck()) report.stuck = host_.name();
   report.writing =
       std::ranges::any_of(writers_, [](const auto& of) { return !of.second.left.empty(); });
-  if (!report.fault) report.fault = damaged_;
+  if (!report.fault) report.fault = damaged_ ? damaged_ : unwritable_;
   for (const auto& [id, fault] : missing_) {
     if (!report.fault || report.fault->kind < fault.kind) report.fault = fault;
   }

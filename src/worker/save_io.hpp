@@ -68,6 +68,7 @@ class SaveIo {
   void write_next(std::size_t block);
   void note_failed_step(const store::PutError& error);
   void settle(std::uint32_t save);
+  bool is_stuck() const;
 
   Host& host_;
   ReadAhead& pieces_;
@@ -83,6 +84,8 @@ class SaveIo {
   WrittenItems written_;
   std::map<PieceId, Fault> missing_;
   std::optional<Fault> damaged_;
+  std::optional<Fault> unwritable_;
+  std::optional<Duration> cut_off_at_;     ///< When a write last failed for that reason.
   std::optional<Duration> failing_since_;  ///< To read, or to write what is precious.
   /// The first and the last time at which a step's save failed, though not for lack of room, since
   /// one last succeeded. It is not tried again, so the time after the last says nothing.

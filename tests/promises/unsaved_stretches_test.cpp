@@ -195,6 +195,21 @@ TEST(UnsavedStretches, ANodeWhoseSavesKeepFailingIsStuckUnlessTheDisksAreFull) {
   }
 }
 
+TEST(UnsavedStretches, ANodeThatIsCutOffSaysSoAtItsFirstFailedSave) {
+  Scene scene = small(JobKind::forward, 1, 1200);
+  const Outcome calm = outcome_of(scene);
+  scene.resources.save_every = 400;
+  Rig rig(cut(scene), 1);
+  slow_down(rig, 1, 100 / calm.seconds);
+  std::optional<Duration> failed;
+  rig.turned_away_as = store::PutError::Kind::cut_off;
+  rig.turns_away = [&](const PieceId&) { return (failed = rig.world.now()).has_value(); };
+  rig.run([&] { return failed && rig.world.now() > *failed + 1s; });
+  EXPECT_EQ(rig.standing().stuck, "n0");
+  rig.run([&] { return rig.world.now() > failed.value() + 10s; });
+  EXPECT_FALSE(rig.standing().stuck) << "its links may have healed since";
+}
+
 TEST(UnsavedStretches, VerifyGoesOnAfterEachRun) {
   for (const bool sleeps : {false, true}) {
     Scene scene = small(JobKind::verify, 2, 120);
@@ -365,6 +380,8 @@ TEST_F(FullDisks, FramesTakeTheSavedStepsRoomAsTheLastResort) {
   run_to_save(Phase::forward, 150);
   rig->assign();
   rig->run([&] { return rig->progress->position.step == 0 || rig->world.now() > 20min; });
+  EXPECT_EQ(rig->progress->position.step, 0);
+  EXPECT_GT(rig->world.now(), 5min);
   run_for(10min);
 }
 

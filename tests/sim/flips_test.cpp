@@ -33,6 +33,8 @@ struct Ending {
   Kind kind = Kind::crashed;
   Hash digest;
   bool blames_another = false;  ///< A failed check named a node other than the flip's.
+  bool keeps_step = false;      ///< It went on from a saved step after a failed check.
+  bool repeats_pass = false;
   std::size_t arrays = 0;
   std::array<std::size_t, 16> ends{};  ///< Of each array among the values. The first is the loss.
   std::array<double, 1 << 17> values{};
@@ -46,6 +48,8 @@ void describe(const Errand& errand, const NodeName& flipped_on, Ending& ending) 
   for (const Recovery& recovery : errand.outcome().recoveries) {
     ending.blames_another |= recovery.cause.starts_with("a check failed on") &&
                              !recovery.cause.starts_with("a check failed on " + flipped_on);
+    ending.keeps_step |= recovery.cause.starts_with("a check failed") && recovery.saved.step > 0;
+    ending.repeats_pass |= recovery.cause.find("the pass began again") != std::string::npos;
   }
   std::map<std::string, Values> arrays{{"", {errand.outcome().loss}}};
   for (const auto& [piece, bytes] : errand.pieces())
@@ -99,6 +103,9 @@ struct Tally {
   int without_result = 0;
   int crashed = 0;  ///< A real cluster would go on without that node.
   int blame_another = 0;
+  int keep_step = 0;
+  int repeat_pass = 0;
+  int wrong_from_step = 0;
 };
 
 class Campaign {
@@ -139,10 +146,13 @@ class Campaign {
 
   const Tally& total() { return tallies_["all"]; }
   void print() const {
-    fmt::print("array         flips matter repaired wrong no-result crashed blames-another\n");
+    fmt::print(
+        "array         flips matter repaired wrong no-result crashed blames-another keeps-step "
+        "repeats-pass\n");
     for (const auto& [name, of] : tallies_) {
-      fmt::print("{:13} {:5} {:6} {:8} {:5} {:9} {:7} {:14}\n", name, of.flips, of.matter,
-                 of.repaired, of.wrong, of.without_result, of.crashed, of.blame_another);
+      fmt::print("{:13} {:5} {:6} {:8} {:5} {:9} {:7} {:14} {:10} {:12}\n", name, of.flips,
+                 of.matter, of.repaired, of.wrong, of.without_result, of.crashed, of.blame_another,
+                 of.keep_step, of.repeat_pass);
     }
   }
 
@@ -186,6 +196,9 @@ class Campaign {
          : ending.kind == Ending::Kind::crashed ? tally->crashed
                                                 : tally->without_result);
       tally->blame_another += ending.blames_another ? 1 : 0;
+      tally->keep_step += ending.keeps_step ? 1 : 0;
+      tally->wrong_from_step += ending.keeps_step && !is_right ? 1 : 0;
+      tally->repeat_pass += ending.repeats_pass ? 1 : 0;
     }
     if (!matters || is_right || !has_result) return;
     fmt::print("seed {}: bit {} of {:016x} in {} moved the result by {:.1e}\n", seed, flip.bit,
@@ -203,13 +216,16 @@ class Campaign {
 };
 
 /// ADHEX_FLIPS=100-199 gives other seeds. Each has a job of its own.
-Tally campaign_of(const Draw& draw, int flips = flips_per_job) {
+Tally campaign_of(const Draw& draw, int flips = flips_per_job, std::optional<int> save_every = {}) {
   const char* given = std::getenv("ADHEX_FLIPS");
   const std::string seeds = given != nullptr ? given : "0-3";
   const std::uint64_t last = std::stoull(seeds.substr(seeds.find('-') + 1));
   Campaign campaign;
-  for (std::uint64_t seed = std::stoull(seeds); seed <= last; ++seed)
-    campaign.strike(banded_workload(seed), flips, seed, draw);
+  for (std::uint64_t seed = std::stoull(seeds); seed <= last; ++seed) {
+    Workload workload = banded_workload(seed);
+    if (save_every) workload.job.resources.save_every = save_every;
+    campaign.strike(workload, flips, seed, draw);
+  }
   campaign.print();
   return campaign.total();
 }
@@ -219,6 +235,17 @@ TEST(Flips, InAnyArrayOfValuesAreRepaired) {
       campaign_of([](const Arrays& arrays, Random& random) { return draw_flip(arrays, random); });
   EXPECT_GE(all.matter, all.flips / 10);
   EXPECT_EQ(all.repaired, all.matter);
+}
+
+/// So often that saves are recorded between a flip and its discovery.
+constexpr int often = 16;
+
+TEST(Flips, BetweenFrequentSavesAreRepairedAndMostlyFromTheLastOne) {
+  const Tally all =
+      campaign_of([](const Arrays& arrays, Random& random) { return draw_flip(arrays, random); },
+                  flips_per_job, often);
+  EXPECT_EQ(all.repaired, all.matter);
+  EXPECT_GT(all.keep_step, all.matter / 2);
 }
 
 struct Target {
@@ -261,12 +288,19 @@ TEST(Flips, OfAWeightyValueAreRepaired) {
   }
 }
 
-// The two tests below are off, since their flips crash processes, which the sanitizers report. Run
+// The four tests below are off, since their flips crash processes, which the sanitizers report. Run
 // them with --gtest_also_run_disabled_tests after a change of the checks: they show what those
 // miss. See journal/flip-campaign.md.
 TEST(Flips, DISABLED_InIndicesTooGiveNoWrongResult) {
   const Tally all = campaign_of(
       [](const Arrays& arrays, Random& random) { return draw_flip(arrays, random, true); });
+  EXPECT_EQ(all.wrong + all.without_result, 0);
+}
+
+TEST(Flips, DISABLED_InIndicesBetweenFrequentSavesGiveNoWrongResult) {
+  const Tally all = campaign_of(
+      [](const Arrays& arrays, Random& random) { return draw_flip(arrays, random, true); },
+      flips_per_job, often);
   EXPECT_EQ(all.wrong + all.without_result, 0);
 }
 
@@ -294,6 +328,10 @@ std::optional<Flip> anywhere(const Arrays& /*arrays*/, Random& random) {
 TEST(Flips, DISABLED_AnywhereInMemorySeldomGiveAWrongResult) {
   const Tally all = campaign_of(anywhere, 4 * flips_per_job);
   EXPECT_GE(all.repaired, 0.97 * (all.repaired + all.wrong));
+}
+
+TEST(Flips, DISABLED_AnywhereInMemoryAreNeverHiddenByAKeptSave) {
+  EXPECT_EQ(campaign_of(anywhere, 4 * flips_per_job, often).wrong_from_step, 0);
 }
 
 TEST(LeaderFlips, InASavesItemsDeleteNothing) {

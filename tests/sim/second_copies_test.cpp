@@ -265,6 +265,15 @@ class TwoMachines : public SecondCopies {
   }
 };
 
+TEST_F(TwoMachines, AWriteThatHangsHoldsNoResult) {
+  start_job();
+  SimDisk& disk = cluster.nodes().back().host.disk();
+  disk.next_to_stick = "precious-";
+  finish_job();
+  EXPECT_EQ(disk.stuck.size(), 1U);
+  EXPECT_EQ(status().summary.state, JobState::done);
+}
+
 TEST_F(TwoMachines, NoLaterStepIsShownOnceACheckpointIsFoundDamaged) {
   start_job();
   ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));

@@ -41,6 +41,10 @@ void SimDisk::set_hung(bool hung) {
 
 void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
                     std::function<void(std::optional<std::string>)> done) {
+  if (!next_to_stick.empty() && name.find(next_to_stick) != std::string::npos) {
+    next_to_stick.clear();
+    stuck.insert(name);
+  }
   if (stuck.contains(name)) return;
   const Bytes whole = joined(parts);
   enqueue(latency + random_.up_to(9 * latency) + time_for(whole.size()), [=, this] {

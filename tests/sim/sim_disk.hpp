@@ -60,6 +60,7 @@ class SimDisk final : public Disk {
   bool lists = true;
   bool ends_listings = true;
   std::set<std::string> stuck;  ///< No read or write of these files ends.
+  std::string next_to_stick;    ///< The next file to be written with this in its name joins them.
   bool syncs = true;            ///< If not, a write fails, and leaves its file unsynced.
 
  private:

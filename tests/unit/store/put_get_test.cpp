@@ -137,6 +137,23 @@ TEST(Put, SaysByItsKindWhetherRoomIsLacking) {
   EXPECT_EQ(put(10).value().kind, PutError::Kind::other);
 }
 
+PutError::Kind kind_of_failed_put(StoreCluster& cluster) {
+  const auto put = [&](auto done) {
+    cluster.stores["n0"]->put(piece, small, Worth::precious, done);
+  };
+  return cluster.await<std::optional<PutError>>(put).value().kind;
+}
+
+TEST(Put, SoonSaysThatItsNodeIsCutOffIfSeveralSilentMembersAreUp) {
+  StoreCluster cluster("abcdefgh");
+  for (int node = 1; node < 8; ++node) cluster.world.host(fmt::format("n{}", node)).pause();
+  EXPECT_EQ(kind_of_failed_put(cluster), PutError::Kind::cut_off);
+  EXPECT_LT(cluster.world.now(), 3s);
+  for (int node = 2; node < 8; ++node)
+    cluster.announce(fmt::format("n{}", node), Member::State::down);
+  EXPECT_EQ(kind_of_failed_put(cluster), PutError::Kind::other);
+}
+
 TEST(Put, SendsASlowPieceOnce) {
   StoreCluster cluster("abc");
   cluster.world.network.bytes_per_second = 400e3;

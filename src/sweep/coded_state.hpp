@@ -1,0 +1,32 @@
+// A coded state that rests in memory, as a checkpoint or a midpoint.
+#pragma once
+
+#include <bit>
+
+#include "base/bytes.hpp"
+#include "model/guarded.hpp"
+
+namespace adhex::sweep {
+
+class CodedState {
+ public:
+  CodedState() = default;
+  explicit CodedState(Bytes bytes) : bytes_(std::move(bytes)), parity_(actual_parity()) {}
+
+  std::size_t size() const { return bytes_.size(); }
+  std::string_view memory() const { return bytes_.view(); }
+  /// For any use of it, so a flip that this finds has reached no save. Throws halo::Corrupted.
+  const Bytes& checked() const {
+    if (const Parity difference = parity_ ^ actual_parity())
+      model::throw_corrupted("checkpoints", std::has_single_bit(difference));
+    return bytes_;
+  }
+
+ private:
+  Parity actual_parity() const { return parity_of(std::as_bytes(std::span(memory()))); }
+
+  Bytes bytes_;
+  Parity parity_ = 0;
+};
+
+}  // namespace adhex::sweep
