@@ -4,9 +4,7 @@
 
 **How it showed.** Reverse step 1,024 of 4,000 was saved when a bit of a conductivity flipped. The job went back to step 0 and redid 10,432 steps. A kill there redid 48.
 
-**Cause.** Every failed check gives up the beat's saves.
-
-**Still open.** `residue/one_flip_in_reverse_costs_the_whole_run` shows it. The result is late, but right.
+**Cause.** Every failed check gave up the beat's saves.
 
 **A failed attempt.** After a first failed check of memory, the job went on from its last save. The guess was that a block runs every such check before it hands over its part of a save.
 It does not, and the job returned wrong gradients and frames: [steps-1](steps-1.md). So the change was undone.
@@ -16,4 +14,24 @@ It does not, and the job returned wrong gradients and frames: [steps-1](steps-1.
 - Trust is granted check by check, and not by the exception's type. The parity of the padded vectors can fail at a pass's end from any earlier misplaced write, so it says nothing of when the flip came.
 - A test flips bits all over a block's memory, lets a save be recorded before the flip is found, and compares the result's bits.
 
-**No second attempt.** Flips were since found in more memory that no check read: [wardens-7](wardens-7.md) and [wardens-8](wardens-8.md). So the first of those needs is still not shown to be met.
+**A second attempt** does not need every save to check everything. It asks of each failed check whether it proves that its own flip came after the last save. If so, going on from that save is what a crash at that moment would have done. Three checks prove it, and only if the parity is off by exactly one bit, since any other difference may be a late effect of an older fault:
+
+- `sweep/guard`, if the same arrays have passed it earlier in this pass. Each save runs it, and a wrong running parity stays wrong. The first check of a pass proves nothing: the tissue, for one, is read before the forward pass and checked only in reverse.
+- The tape. Only the round that checks a record reads it.
+- Checkpoints and midpoints, which now have a parity (`sweep/coded_state`). It is compared whenever one is restored or saved.
+
+If another block reports a flip with no such proof, that one counts.
+
+**Tests.** `Flips.BetweenFrequentSavesAreRepairedAndMostlyFromTheLastOne`, and `residue/one_flip_in_reverse_costs_the_whole_run`, which now redoes 512 steps. Three campaigns ran with a save every 16 steps, and compared the digest and all values:
+
+| flips | in | would have mattered | went on from a step | began the pass again | crashed | wrong |
+|---|---|---|---|---|---|---|
+| 775 | arrays of values | 120 | 81 | 39 | 0 | 0 |
+| 500 | indices too | 81 | 44 | 25 | 12 | 0 |
+| 600 | the whole heap | 41 | 17 | 11 | 13 | 0 |
+
+Their jobs are cardiac, with sleeping tiles. No campaign has had a stencil model or signals.
+
+**Cost.** A checkpoint is read once more when it is made, restored or saved. Two messages have one more flag.
+
+**Still open.** A flip in a register, a table of cells, a cached ghost, a padded vector or the driver still costs the beat: `residue/flipped_table_costs_the_whole_run`.
