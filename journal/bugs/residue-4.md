@@ -18,3 +18,6 @@ Now a write whose holder misses a poll probes the other candidates, and waits fo
 The cost: a cut of 3 s from all holders during a save moves the job, and a silent holder causes up to 32 small calls every 2 s.
 
 **Rejected.** Probing between saves. A passing cut would then cost the work since the last save, where now it costs nothing.
+
+**Still open.** The case still failed in two of the first six runs. In neither was the job on the cut node when it crashed, and no save had failed. It had a save in the forward pass, and none yet in a reverse pass of about 6 s.
+The likely cause is that a sound node offers pieces to the cut one again after 5 s, and waits 2 s each time. The disks were also busy with other work.
