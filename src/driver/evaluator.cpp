@@ -84,15 +84,18 @@ void Evaluator::add_digests_of_frames(sweep::Totals& totals) const {
 /// What the finished beats of this evaluation have left for later.
 sweep::Names Evaluator::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
-  sweep::Names names = outputs_of_beats(problem_, wants_maps(reverse) ? finished : 0);
+  sweep::Names names =
+      outputs_of_beats(problem_, wants_maps(reverse) && linearised_ == nullptr ? finished : 0);
   for (const std::string& name : variables(problem_)) {
     if (!reverse || finished == 0) break;
     names.push_back(model::gradient_name(name));
     if (keeps_remainders()) names.push_back(sweep::remainder_name(names.back()));
   }
-  for (int beat = 0; reverse && std::cmp_less(beat, finished); ++beat) {
-    std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
-    if (assignment_.job.kind == JobKind::verify) names.push_back(pull_name(beat));
+  const bool leaves_pulls =
+      linearised_ != nullptr ? !reverse : reverse && assignment_.job.kind == JobKind::verify;
+  for (int beat = 0; std::cmp_less(beat, finished); ++beat) {
+    if (reverse) std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
+    if (leaves_pulls) names.push_back(pull_name(beat));
   }
   return names;
 }
@@ -117,12 +120,16 @@ void Evaluator::plan_evaluation(bool reverse) {
 Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   const bool reverse = request.reverse;
   smoothing_ = request.least_smoothing;
+  linearised_ = request.linearises;
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
   stages_.position = {state_.evaluations, batch().first, Phase::forward};
   co_await prepare(request);
-  while (state_.evaluation.beats.size() < problem_.beats.size())
-    co_await run_batch(reverse, request.screens);
+  while (state_.evaluation.beats.size() < problem_.beats.size()) {
+    Routine next =
+        linearised_ != nullptr ? run_linearised_beat(reverse) : run_batch(reverse, request.screens);
+    co_await next;
+  }
   state_.receipt.add(state_.evaluation.receipt);
   state_.dense_reruns += state_.evaluation.dense_reruns;
   beats = std::exchange(state_.evaluation, {}).beats;
@@ -139,7 +146,7 @@ Routine Evaluator::prepare(Request& request) {
       if (hands_out) ops[team].emplace_back(sweep::HandOut{name});
     }
     ops[team].emplace_back(op);
-    ops[team].emplace_back(sweep::Settle{team == 0});
+    ops[team].emplace_back(sweep::Settle{team == 0 && linearised_ == nullptr});
   }
   // The jumps of a narrower band would spoil a finite difference.
   const bool gauges = problem_.sleeps && !request.trial_tolerance && request.shift == 0;
@@ -205,9 +212,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     ops[0].emplace(ops[0].begin(), saves_.show(outputs_of_beats(problem_)));
   sweep::Totals totals;
   co_await stages_.run_sharing(std::move(ops), totals, turning_tick, turning_tick);
-  stages_.position = plan_.at_tick(stages_.position, (reverse ? 2 : 1) * problem_.rounds());
-  co_await stages_.port.ask(AwaitSaved());
-  saves_.end_beat(now.end() == std::ssize(problem_.beats));
+  co_await end_batch(now, reverse);
   state_.evaluation.receipt.add(totals.receipt);
   for (int team = 0; team < now.beats; ++team) {
     const model::Beat& beat = problem_.beats[now.first + team];
@@ -225,6 +230,37 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     state.misfit_as_before = screened[team].misfit_as_before;
     state.sites = std::move(screened[team].sites);
   }
+}
+
+Routine Evaluator::end_batch(const Batch& batch, bool reverse) {
+  stages_.position = plan_.at_tick(stages_.position, (reverse ? 2 : 1) * problem_.rounds());
+  co_await stages_.port.ask(AwaitSaved());
+  saves_.end_beat(batch.end() == std::ssize(problem_.beats));
+}
+
+/// A verification has one team.
+Routine Evaluator::run_linearised_beat(bool reverse) {
+  const Batch now = batch();
+  const BeatState& own = linearised_->beats[now.first];
+  const int tick = saves_.first_tick();
+  stages_.position = {state_.evaluations, now.first, Phase::forward};
+  sweep::Forward pass = saves_.begin_beat(point_(), now.end(), carried(reverse), reverse);
+  pass.beat = now.first;
+  pass.dense = own.outcome.ran_densely;
+  pass.width = linearised_->width;
+  pass.width.is_far = own.passage.is_far;
+  sweep::Totals totals;
+  if (reverse) {
+    Ops forward{pass};
+    co_await stages_.run(std::move(forward), totals, tick);
+    Ops back{sweep::Reverse{change_name(now.first)}, sweep::Settle{}};
+    co_await stages_.run(std::move(back), totals, std::max(tick, problem_.rounds()));
+  } else {
+    Ops tangent{sweep::Tangent{pass, pull_name(now.first)}, sweep::Settle{}};
+    co_await stages_.run(std::move(tangent), totals, tick);
+  }
+  co_await end_batch(now, reverse);
+  state_.evaluation.beats.push_back(own);
 }
 
 /// They are then written during the last reverse pass, and not after it. A recovery in that pass
@@ -340,7 +376,7 @@ bool Evaluator::has_plain_adjoint() const {
 /// Whether the beats' gradients are added in two doubles, since they may cancel.
 bool Evaluator::keeps_remainders() const {
   return problem_.beats.size() > 1 && assignment_.job.kind != JobKind::fit &&
-         equation_of(problem_).info().wide_adjoint;
+         linearised_ == nullptr && equation_of(problem_).info().wide_adjoint;
 }
 
 /// It is 0 unless the beat slept and its gradient is handed out.

@@ -30,6 +30,10 @@ class Evaluator {
     std::optional<double> trial_tolerance;
     /// Only of a gradient that is then held to its bound.
     std::optional<model::Care> care;
+    /// If set, this is no evaluation of the loss, but the tangent of that run of `verify`. It
+    /// leaves each beat's change in its pull_name(). With `reverse` it is the tangent's transpose,
+    /// from each change_name() to the gradients.
+    const saves::Verification* linearises = nullptr;
   };
 
   /// `point` describes the job as it stands, for a save. All others must outlive it.
@@ -70,9 +74,11 @@ class Evaluator {
   /// Also chooses the band.
   Routine prepare(Request& request);
   Routine run_batch(bool reverse, bool screens);
+  Routine run_linearised_beat(bool reverse);
   TeamOps forward_ops(const Batch& batch, bool reverse);
   /// Runs the opening of these forward passes, and leaves their rest in `ops`.
   Routine find_far_beats(const Batch& batch, TeamOps& ops);
+  Routine end_batch(const Batch& batch, bool reverse);
   Routine pause(sweep::Totals& measured);
   bool has_plain_adjoint() const;
   bool keeps_remainders() const;
@@ -102,7 +108,8 @@ class Evaluator {
   std::map<int, std::map<std::string, Digest>> frame_digests_;  ///< Likewise.
   Awake awake_;
   int beats_at_once_ = 1;
-  double smoothing_ = 0;  ///< The present request's least.
+  double smoothing_ = 0;                             ///< The present request's least.
+  const saves::Verification* linearised_ = nullptr;  ///< By the present request.
   model::TissueSizes tissue_;
   model::BandWidth width_;
   bool follows_paths_ = false;  ///< Whether each beat that sleeps gets its Passage::paths.

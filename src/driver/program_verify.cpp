@@ -1,7 +1,7 @@
 // `verify`: the inner-product tests of the exchange and of the whole linearised run, the gradient
 // against the tangent run, a Taylor test, and a job that sleeps against a dense run. L is the map
-// from a change of the parameters to the change of the readouts. It is saved between its runs, and
-// within those that are evaluations.
+// from a change of the parameters to the change of the readouts. Each run is an evaluation, and
+// is saved like any other.
 #include <algorithm>
 #include <cmath>
 
@@ -71,12 +71,6 @@ double noise_of(const model::Problem& problem, double loss, double slope) {
   return noise;
 }
 
-model::BandWidth width_of_beat(const saves::Verification& verification, int beat) {
-  model::BandWidth width = verification.width;
-  width.is_far = verification.beats[beat].passage.is_far;
-  return width;
-}
-
 }  // namespace
 
 Routine Program::verify() {
@@ -131,12 +125,10 @@ Routine Program::commit_verification() {
   co_await stages_.run(std::move(ops), totals);
 }
 
-/// The tangent run and its transpose have the parameters of the run before them.
 Routine Program::recall_verification() {
   const Next next = verification().next;
   if (next == (problem_.sleeps ? Next::dense_run : Next::run)) co_return;
-  Ops ops{sweep::Prepare{state_.evaluations - 1}, sweep::Settle{false},
-          sweep::Recall{kept_in_verify()}};
+  Ops ops{sweep::Recall{kept_in_verify()}};
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
 }
@@ -234,14 +226,14 @@ void Program::append_dots_with_direction(Ops& ops) const {
 
 Routine Program::verify_tangent(bool observed) {
   const int beats = static_cast<int>(problem_.beats.size());
+  Evaluator::Request request{.linearises = &verification()};
+  co_await evaluate(std::move(request));
   Ops ops;
   for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Tangent{beat, change_name(beat),
-                                    verification().beats[beat].outcome.ran_densely,
-                                    width_of_beat(verification(), beat)});
+    ops.emplace_back(sweep::Copy{pull_name(beat), change_name(beat)});
+    ops.emplace_back(fit::Drop{{pull_name(beat)}});
     if (observed) ops.emplace_back(sweep::Dot{kept_pull_name(beat), change_name(beat)});
   }
-  ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   if (!observed) co_return;
@@ -252,18 +244,12 @@ Routine Program::verify_tangent(bool observed) {
 
 Routine Program::verify_transpose() {
   const int beats = static_cast<int>(problem_.beats.size());
+  Evaluator::Request request{.reverse = true, .linearises = &verification()};
+  co_await evaluate(std::move(request));
   Ops ops;
-  for (int beat = 0; beat < beats; ++beat) {
-    ops.emplace_back(sweep::Forward{.beat = beat,
-                                    .shape = plan_.whole().shape,
-                                    .reversed = true,
-                                    .dense = verification().beats[beat].outcome.ran_densely,
-                                    .width = width_of_beat(verification(), beat)});
-    ops.emplace_back(sweep::Reverse{change_name(beat)});
+  for (int beat = 0; beat < beats; ++beat)
     ops.emplace_back(sweep::Dot{change_name(beat), change_name(beat)});
-  }
   append_dots_with_direction(ops);
-  ops.emplace_back(sweep::Settle{});
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   const std::span<const ExactSum> sums = totals.sums;

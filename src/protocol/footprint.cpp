@@ -216,7 +216,10 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
       print.fixed += std::max(memory_of_paths(block), unused) - unused;
     }
   }
-  if (job.kind == JobKind::verify) print.fixed += kernel.tangent + longest * (2 * wanted + 2);
+  if (job.kind == JobKind::verify) {
+    print.fixed += kernel.tangent + longest * (2 * wanted + 2);
+    save = std::max(save, 2 * (state + samples));
+  }
   print.disk_of_saves = longest * outputs + 2 * samples + print.disk_of_steps;
   print.disk = print.disk_of_inputs + owned * kept + print.disk_of_saves;
   print.disk += owned * problem.frame_count();

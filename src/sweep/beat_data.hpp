@@ -1,6 +1,7 @@
 // What a block has computed of a beat, beside the stepper's own vectors.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -16,6 +17,9 @@ struct BeatData {
   std::vector<model::Sample> seeds;
   Fields gradient;                  ///< Padded, and without what the stepper's accumulators hold.
   std::vector<Bytes> final_states;  ///< From a save, on their way into the registers.
+  /// Only in a tangent pass: the change of each sample.
+  std::optional<std::vector<model::Sample>> tangents;
+  Bytes saved_tangent;  ///< From a save, on its way into the stepper.
 
   Parity samples_parity = 0;
   Parity seeds_parity = 0;

@@ -306,9 +306,13 @@ Routine Block::run(const Prepare& op) {
   fields.check();
 }
 
-Routine Block::run(const Forward& op) {
+void Block::note_carried(const Forward& op) {
   for (const std::string& name : op.reused) registers_.check_as_saved(name);
   for (const std::string& name : op.carried) registers_.note_saved(name);
+}
+
+Routine Block::run(const Forward& op) {
+  note_carried(op);
   co_await passes_->forward(op);
   for (const auto& [name, digest] : passes_->digests_of_frames()) totals_.add_digest(name, digest);
   totals_.bands.resize(context_.team.number + 1);

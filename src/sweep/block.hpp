@@ -128,6 +128,8 @@ class Block {
   /// These cover the coarse block that it hosts too. See fit::Registers.
   void seal_registers();
   void check_registers() const;
+  /// Of the earlier beats' registers that the pass's saves hold.
+  void note_carried(const Forward& op);
   /// Whether its copies of the problem are as it was given them, or as it last changed them.
   bool has_its_problem() const;
   std::uint64_t problem_fingerprint() const;

@@ -56,6 +56,7 @@ Routine Block::run(const Direct& /*op*/) {
 }
 
 Routine Block::run(const Tangent& op) {
+  note_carried(op.pass);
   InTransit direction;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (!parameter.differentiate) continue;
@@ -65,9 +66,9 @@ Routine Block::run(const Tangent& op) {
   if (registers_.contains(of_sources))
     direction.parity ^= parity_of_values(direction.padded[model::sources_name] = get(of_sources));
   std::vector<model::Sample> tangents;
-  co_await passes_->tangent(op, direction.padded, tangents);
+  co_await passes_->tangent(op.pass, direction.padded, tangents);
   direction.check();
-  const model::Readout readout(*problem_, op.beat, *cells_);
+  const model::Readout readout(*problem_, op.pass.beat, *cells_);
   Values& change = registers_[op.into] = readout.tangent(passes_->samples(), tangents);
   passes_->ends().end_tangent(std::span(change).subspan(readout.start(model::Output::states)));
 }

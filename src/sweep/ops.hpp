@@ -144,11 +144,9 @@ struct Direct {
 
 /// Writes the change of a beat's readout along the direction into a register.
 struct Tangent {
-  int beat = 0;
+  Forward pass;  ///< It is not reversed.
   std::string into;
-  bool dense = false;  ///< This and the next are as in Forward.
-  model::BandWidth width;
-  ADHEX_FIELDS(beat, into, dense, width)
+  ADHEX_FIELDS(pass, into)
 };
 
 /// Sum: the exact inner product of two registers.

@@ -91,11 +91,6 @@ Routine Passes::forward(Forward op) {
   if (op_.from.tick < end) co_await first_sweep(op_.from.tick, end);
 }
 
-void Passes::clear_samples() {
-  beat_.samples.clear();
-  beat_.samples_parity = 0;
-}
-
 void Passes::start_beat(Forward op) {
   guard_.set_reverse(false);
   in_reverse_ = blew_up_ = false;
@@ -108,7 +103,9 @@ void Passes::start_beat(Forward op) {
   movie_.begin_beat(op_);
   band_.start(op_.beat, op_.dense, op_.width);
   beat_.checkpoints.assign(op_.shape.slots, {});
-  clear_samples();
+  beat_.samples.clear();
+  beat_.samples_parity = 0;
+  beat_.tangents.reset();
   beat_.samples.reserve(model::Readout(problem_, op_.beat, cells_).size());
   snapshots_.hashes() = {};
   cursor_.reset();
@@ -336,25 +333,28 @@ void Passes::advance(std::vector<Sample>* samples) {
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
-Routine Passes::tangent(Tangent op, const Fields& direction, std::vector<Sample>& tangents) {
-  op_.from = {};  // The last pass may have gone on from a save.
-  ghosts_.set_beat(op.beat);
-  guard_.set_reverse(false);
-  band_.start(op.beat, op.dense, op.width);
-  stepper_.start(op.beat, {});
+Routine Passes::tangent(Forward op, const Fields& direction, std::vector<Sample>& tangents) {
+  start_beat(std::move(op));
+  std::vector<Sample>& changes = beat_.tangents.emplace();
+  const int first = op_.from.tick;
+  if (first > 0) co_await saver_.restore_samples();
+  Bytes loaded;
+  co_await load(first, loaded);
+  loaded = {};
   stepper_.start_tangent(direction);
-  ends_.set_beat(op.beat);
-  ends_.start_state();
-  ends_.start_tangent();
-  clear_samples();
-  for (int round = 0; round < problem_.rounds(); ++round) {
-    const model::Round steps = steps_of(round);
+  first == 0 ? ends_.start_tangent()
+             : snapshots_.write_tangent(first, std::exchange(beat_.saved_tangent, {}));
+  for (int round = first; round < problem_.rounds(); context_.tick = ++round) {
+    if (round > first && saver_.is_due(round)) {
+      Saver::Checkpoints checkpoints(1, {round, round});
+      co_await saver_.save_forward(std::move(checkpoints));
+    }
     co_await fill_ghosts(Pass::tangent, round);
     context_.timed(&Spent::computing,
-                   [&] { stepper_.advance_tangent(steps, beat_.samples, tangents); });
+                   [&] { stepper_.advance_tangent(steps_of(round), beat_.samples, changes); });
     count(Pass::tangent, round);
-    context_.tick = round + 1;
   }
+  tangents = std::move(changes);
 }
 
 }  // namespace adhex::sweep

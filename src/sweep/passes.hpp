@@ -27,7 +27,7 @@ class Passes {
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
   /// The stepper's tangent starts from `direction`.
-  Routine tangent(Tangent op, const Fields& direction, std::vector<model::Sample>& tangents);
+  Routine tangent(Forward op, const Fields& direction, std::vector<model::Sample>& tangents);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   /// `final_pull` is on the final states.
   Routine reverse(std::vector<model::Sample> seeds, std::span<const double> final_pull,
@@ -62,7 +62,6 @@ class Passes {
   std::uint64_t stored_bytes() const;
   /// Counts the checkpoints, the cache and the saves against the limit of the node's pool.
   void count_memory();
-  void clear_samples();
   /// Holds a recomputed state to its hash.
   void check_state(int round);
   model::Round steps_of(int round) const;

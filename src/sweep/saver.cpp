@@ -29,7 +29,11 @@ struct SamplesPiece {
   Bytes band;
   StateHashes::Packed hashes;
   std::vector<Bytes> final_states;  ///< Only in reverse.
-  ADHEX_FIELDS(numerics, ledger, listed_hashes, samples, band, hashes, final_states)
+  Bytes tangent;                    ///< This and the next only in a tangent pass.
+  Bytes tangents_of_samples;
+  ADHEX_FIELDS(numerics, ledger, listed_hashes, samples, band, hashes, final_states, tangent,
+               tangents_of_samples)
+  std::uint32_t unwritten_fields() const { return tangents_of_samples.empty() ? 2 : 0; }
 };
 
 struct AdjointPiece {
@@ -161,6 +165,10 @@ Bytes Saver::samples_piece(const halo::Ledger& ledger) {
                      .samples = new_samples(),
                      .band = band_.save(beat_.samples),
                      .hashes = snapshots_.hashes().pack()};
+  if (beat_.tangents) {
+    piece.tangent = snapshots_.read_tangent(context_.tick);
+    piece.tangents_of_samples = encode_samples(*beat_.tangents);
+  }
   const std::optional<model::EndStates>& states = problem_.beats[op_.beat].states;
   if (!states || context_.tick < problem_.rounds()) return encode(piece);
   for (const std::string& state : states->written) {
@@ -187,8 +195,9 @@ Bytes Saver::adjoint_piece(int round) {
   return encode(piece);
 }
 
+/// A tangent pass keeps no parities, since no result comes from it.
 Routine Saver::hand_over(Save& save) {
-  context_.timed(&Spent::saving, [&] { guard_.check(); });
+  if (!beat_.tangents) context_.timed(&Spent::saving, [&] { guard_.check(); });
   co_await context_.port.ask(&save);
 }
 
@@ -233,8 +242,10 @@ Routine Saver::restore_samples() {
   }
   beat_.samples_parity = beat_.guarded_samples().actual_parity();
   beat_.final_states = piece.final_states;
+  beat_.saved_tangent = piece.tangent;
   ledger_ = piece.ledger;
   reading(samples_item, [&] {
+    if (beat_.tangents) decode_samples(piece.tangents_of_samples, *beat_.tangents);
     snapshots_.hashes() = StateHashes(piece.hashes);
     band_.restore(piece.band, beat_.samples.size());
   });

@@ -5,6 +5,8 @@
 //   tick 2R - r   samples_item, as at tick R; state_item() of each checkpoint below r;
 //                 adjoint_item: the adjoint, the partial gradient and the ledger, as one
 //
+// In a tangent pass, samples_item also has the tangents of the state and of all samples.
+//
 // Both also hold the registers carried over from earlier beats, and a chunk_item() for each of
 // chunk_ends(). A chunk has what is new since the chunks before it, up to the save that writes it:
 // samples in the forward pass, and the gradient's change in reverse. If a save writes several, the

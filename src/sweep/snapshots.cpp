@@ -61,6 +61,15 @@ void Snapshots::write_state(int round, const Bytes& from) {
   hold_to(round, write(Vector::state, state_at(round), from));
 }
 
+Bytes Snapshots::read_tangent(int round) {
+  const Copy tangent = read(Vector::tangent, state_at(round));
+  return encode_field(tangent.values, strides_);
+}
+
+void Snapshots::write_tangent(int round, const Bytes& from) {
+  write(Vector::tangent, state_at(round), from);
+}
+
 bool Snapshots::state_is_finite() {
   const Copy state = read(Vector::state, band_.awake_at(problem_.steps - 1));
   return std::ranges::all_of(state.values, [](double x) { return std::isfinite(x); });

@@ -23,6 +23,10 @@ class Snapshots {
   Bytes read_first_state(int round);
   void write_state(int round, const Bytes& from);
 
+  /// These go with the state of the same round.
+  Bytes read_tangent(int round);
+  void write_tangent(int round, const Bytes& from);
+
   /// After the last step.
   bool state_is_finite();
 

@@ -199,6 +199,22 @@ TEST(Sources, ASaveHasThoseOfItsLastIterationOnly) {
   EXPECT_EQ(history[2].sources.size(), 3U * model::source_numbers);
 }
 
+TEST(Sources, VerifyGivesTheSameFiguresAfterCrashesInItsTangentRunAndTranspose) {
+  Rig rig(with_sources(JobKind::verify), 3);
+  for (const int run : {1, 2}) {
+    rig.run([&] {
+      const Position at = rig.progress.value_or(Progress()).position;
+      return at.evaluation == run && at.beat == 1 && at.step > 0;
+    });
+    ASSERT_FALSE(rig.outcome);
+    rig.restart(2);
+    rig.assign();
+  }
+  rig.run();
+  EXPECT_EQ(encode(rig.outcome.value().checks).view(),
+            encode(undisturbed(JobKind::verify).checks).view());
+}
+
 /// The Taylor test moves them, in blocks that the next epoch keeps.
 TEST(Sources, VerifyGivesTheSameFiguresAfterACrashInTheTaylorTest) {
   Rig rig(with_sources(JobKind::verify), 3);
@@ -206,7 +222,7 @@ TEST(Sources, VerifyGivesTheSameFiguresAfterACrashInTheTaylorTest) {
   rig.assign(nodes);
   rig.run([&] {
     const Position at = rig.standing().position;
-    return at.evaluation == 1 && at.beat == 1;
+    return at.evaluation == 3 && at.beat == 1;
   });
   ASSERT_FALSE(rig.outcome);
   rig.restart(2);

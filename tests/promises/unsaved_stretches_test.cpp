@@ -5,6 +5,7 @@
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "saves/fixed_saves.hpp"
+#include "saves/job_state.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
@@ -239,13 +240,36 @@ TEST(UnsavedStretches, VerifyGoesOnWithinItsRuns) {
   }
 }
 
+TEST(UnsavedStretches, VerifyGoesOnWithinItsTangentRunAndItsTranspose) {
+  using Next = saves::Verification::Next;
+  for (const auto& pass :
+       {std::pair(Next::tangent, Phase::forward), std::pair(Next::transpose, Phase::forward),
+        std::pair(Next::transpose, Phase::reverse)}) {
+    Scene scene = small(JobKind::verify, 2, 120);
+    scene.resources.save_every = 50;
+    Rig rig(cut(scene), 3);
+    slow_down(rig, 3, 100);
+    rig.run([&] {
+      return rig.progress && rig.progress->position.beat == 1 &&
+             rig.progress->position.phase == pass.second &&
+             saves::decode_state(rig.progress->state).verification.value().next == pass.first;
+    });
+    ASSERT_FALSE(rig.outcome);
+    rig.restart(1);
+    rig.assign();
+    rig.run();
+    expect_same(rig, outcome_of(scene));
+    EXPECT_GT(rig.outcome.value().recoveries.at(0).saved.step, 0);
+  }
+}
+
 TEST(UnsavedStretches, VerifySavesNoStepBesideWhatAnEarlierRunHadKept) {
   Scene scene = small(JobKind::verify, 1, 120);
   scene.resources.save_every = 50;
   Rig rig(cut(scene), 3);
   slow_down(rig, 3, 1000);
   rig.turns_away = [&](const PieceId& id) {
-    return id.item.name == "kept.pull_0" && rig.standing().position.evaluation < 1;
+    return id.item.name == "kept.pull_0" && rig.standing().position.evaluation < 3;
   };
   rig.run([&] {
     return rig.progress && rig.progress->position.evaluation > 0 && rig.progress->position.step > 0;

@@ -12,7 +12,7 @@ with cluster(4) as c:
     assert code == 0, calm
     for id in range(2, 5):  # Again, if the kill came too late.
         running = c.start("verify", path)
-        s = wait(c, id, lambda s: s["evaluation"] >= 2 and s["step"] > 0, 60)
+        s = wait(c, id, lambda s: s["evaluation"] >= 4 and s["step"] > 0, 60)
         victim = next(n for n in s["nodes"] or c.nodes if n != s["leader"])
         if s["state"] not in ENDED:
             c.kill(victim)

@@ -9,11 +9,12 @@ from cases.residue.kit import CONTROL, now, seen
 
 
 def has_begun(s):
-    return (s["phase"], s["step"]) == ("reverse", 0)
+    """The job's own run is evaluation 0, and those two runs are the next."""
+    return s["evaluation"] > 0
 
 
 def is_past(s):
-    return s["evaluation"] > 1
+    return s["evaluation"] > 3
 
 
 with lab(3) as c:
