@@ -31,6 +31,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 #include <tuple>
@@ -42,6 +43,10 @@
 
 namespace adhex::model {
 
+/// Those that a jump in a model's rates is known to put off their secants: see jumps.hpp. `late`
+/// are all but those of activation times in tissue that starts at rest.
+enum class RoughGradients : std::uint8_t { none, late, all };
+
 struct CellSummary {
   std::string_view name;
   std::string_view version;  ///< Change it with the arithmetic.
@@ -50,6 +55,7 @@ struct CellSummary {
   int round_steps = 4;  ///< The k that suits it: less for a costly step, which ghosts repeat.
   /// ms. A job with no dt gets no longer one: a stable step can be too long to follow the upstroke.
   double longest_step = 0.1;
+  RoughGradients rough_gradients = RoughGradients::none;  ///< A job that wants them is doubted.
 };
 
 struct CellState {
@@ -118,6 +124,7 @@ struct ScalarCell {
   /// Null unless the gates are rewindable.
   double (*fastest_gate)(const double* parameters);
   std::optional<CellBand> (*band)(const double* parameters, double threshold);
+  RoughGradients rough_gradients = RoughGradients::none;
 };
 
 template <class Model>
@@ -159,15 +166,13 @@ struct OnScalars {
   }
 
   static constexpr ScalarCell cell() {
+    ScalarCell scalar{step, reverse, stiffness, nullptr, band, Model::summary.rough_gradients};
     if constexpr (HasRewindableGates<Model>) {
-      return {step, reverse, stiffness,
-              [](const double* parameter) -> double {
-                return Model::fastest_gate(plain<parameters>(parameter));
-              },
-              band};
-    } else {
-      return {step, reverse, stiffness, nullptr, band};
+      scalar.fastest_gate = [](const double* parameter) -> double {
+        return Model::fastest_gate(plain<parameters>(parameter));
+      };
     }
+    return scalar;
   }
 };
 

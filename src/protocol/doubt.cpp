@@ -21,6 +21,7 @@ const std::vector<std::string>& doubt_names() {
       "orientation",
       "repeated-activation",
       "rested-velocity",
+      "rough-gradient",
       "sample-marks",
       "table-rows",
       "thin-tissue",

@@ -153,10 +153,15 @@ def test_a_parameter_may_be_named_as_jobs_write_it(tmp_path):
     assert CellFile(saved(tmp_path)).cell(["g_na", "cell.g_K"]).defaults == {"g_na": 12, "g_k": 0.4}
 
 
-def test_a_jump_on_another_state_is_named_and_a_kink_is_not(tmp_path):
-    for rate, jumps in ("if(n < 0.2, 100, 50)", True), ("if(n < 0.2, 100, 500 * n)", False):
-        file = saved(tmp_path, CELL.replace("dot(n) = 100", f"dot(n) = {rate}"))
+def test_a_jump_on_another_state_is_blended_or_named_and_a_kink_is_not(tmp_path):
+    for above, blended, jumps in (
+        ("50", True, False),
+        ("99.9", False, True),
+        ("500 * n", False, False),
+    ):
+        file = saved(tmp_path, CELL.replace("dot(n) = 100", f"dot(n) = if(n < 0.2, 100, {above})"))
         notes = convert(file, "toy", ["leak"])[1]
+        assert any("the rates of n were widened" in note for note in notes) == blended
         assert any("the rates of n still jump" in note for note in notes) == jumps
         assert "constants that stay parameters: leak" in notes
 

@@ -7,7 +7,7 @@ from adhex._cellml.conversion import convert
 from adhex._cellml.quotients import without_zero_by_zero
 from adhex._cellml.reading import CellFile
 from adhex._cellml.terms import ONE, VOLTAGE, evaluated, make, symbol
-from harness import adhex_json
+from harness import adhex, adhex_json
 from model_jobs import write
 from test_cellml import saved
 
@@ -32,6 +32,13 @@ dot(h) = (1 - up) * (1 - h) / 60 - up * h / 40
 release = 1 / (1 + exp(-(inward - 0.3) / 0.03))
 dot(u) = release * (1 - u) / 8 - u / 200
 """
+JUMPING = CELL.replace("release * (1 - u)", "if(inward > 0.3, 1, 0) * (1 - u)")
+# As in Faber and Rudy's cell, a timer skips its window on the way up. If blended, it would not.
+TIMED = CELL.replace("membrane.u = 0", "membrane.u = 0\nmembrane.timer = 0").replace(
+    "dot(u) = release * (1 - u) / 8",
+    "dot(timer) = if(inward > 0.3, 500 * (1 - timer), 0) - timer / 5\n"
+    "dot(u) = if(timer > 0.18 and timer < 0.2, 100 * (1 - u), 0)",
+)
 # Two switches that stay closed. Their exponentials overflow.
 CLOSED = " + 1 / (1 + exp(500 * (2 - u))) + 1 - exp(700 * (2 - u)) / (1 + exp(700 * (2 - u)))"
 # Its fast current opens by a switch of the voltage.
@@ -58,21 +65,34 @@ def notes_on(folder, text, *parameters):
     return "\n".join(convert(saved(folder, text), "toy", list(parameters))[1])
 
 
-def test_steep_and_closed_switches_leave_gradients_near_their_secants(tmp_path, monkeypatch):
-    file = saved(tmp_path, CELL.replace("0.03", "0.001").replace("u / 200", "u / 200" + CLOSED))
-    notes = adhex_json("models", "import", file, "--out", tmp_path / "models")["notes"]
-    monkeypatch.setenv("ADHEX_MODELS", str(tmp_path / "models"))
+def imported(folder, monkeypatch, text):
+    notes = adhex_json("models", "import", saved(folder, text), "--out", folder / "models")["notes"]
+    monkeypatch.setenv("ADHEX_MODELS", str(folder / "models"))
+    return notes
+
+
+def strip(sigma_l=0.2, **beat):
+    pace = {"lo": [0, 0, 0], "hi": [1.5, 1, 0], "duration": 1, "amplitude": 60}
+    return {
+        "kind": "gradient",
+        "grid": {"shape": [32, 2, 1], "spacing": 0.15},
+        "time": {"duration": 100},
+        "model": {"name": "toy"},
+        "tissue": {"sigma_l": sigma_l, "sigma_t": 0.1},
+        "beat": [{"stimulus": [pace], **beat}],
+    }
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [CELL.replace("0.03", "0.001").replace("u / 200", "u / 200" + CLOSED), JUMPING],
+    ids=["sigmoids", "branch"],
+)
+def test_steep_and_closed_switches_leave_gradients_near_their_secants(cell, tmp_path, monkeypatch):
+    notes = imported(tmp_path, monkeypatch, cell)
 
     def run(sigma_l):
-        pace = {"lo": [0, 0, 0], "hi": [1.5, 1, 0], "duration": 1, "amplitude": 60}
-        job = {
-            "kind": "gradient",
-            "grid": {"shape": [32, 2, 1], "spacing": 0.15},
-            "time": {"duration": 100},
-            "model": {"name": "toy"},
-            "tissue": {"sigma_l": sigma_l, "sigma_t": 0.1},
-            "beat": [{"stimulus": [pace], "repolarisation_cotangent": 1}],
-        }
+        job = strip(sigma_l, repolarisation_cotangent=1)
         out = tmp_path / str(sigma_l)
         loss = adhex_json("run", write(tmp_path, "job", job), "--out", out, "--threads=1")["loss"]
         return loss, np.load(out / "grad_sigma_l.npy").sum()
@@ -94,9 +114,26 @@ def test_a_switch_that_sets_the_speed_of_fronts_stays_as_it_is(tmp_path):
     assert "widened" not in notes_on(tmp_path, FAST_CELL)
 
 
-def test_a_slope_that_stays_off_its_secant_is_told(tmp_path):
-    jumping = CELL.replace("release * (1 - u)", "if(inward > 0.3, 1, 0) * (1 - u)")
-    assert "off its secant" in notes_on(tmp_path, jumping)
+def test_a_switch_between_two_powers_is_widened(tmp_path):
+    below = "(exp((V - 60) / 90) + exp(-(V + 30) / 0.02))"
+    notes = notes_on(tmp_path, CELL.replace("(1 + exp(-(inward - 0.3) / 0.03))", below))
+    assert "rates of u were widened" in notes
+    assert "secant" not in notes
+
+
+def test_a_slope_that_stays_off_its_secant_is_told_and_doubted(tmp_path, monkeypatch):
+    assert "off its secant" in imported(tmp_path, monkeypatch, TIMED)[-1]
+    monkeypatch.delenv("ADHEX_ACCEPT", raising=False)
+    late = strip(repolarisation_cotangent=1)
+    for job in late, strip(final_cotangent={"v": 1}), strip(cotangent=1, initial={"h": 0.9}):
+        assert "rough-gradient" in adhex("check", write(tmp_path, "job", job), code=2).stderr
+    forward = strip(repolarisation=True) | {"kind": "forward"}
+    for job in (
+        forward,
+        strip(cotangent=1, repolarisation=True),
+        late | {"accept": "rough-gradient"},
+    ):
+        adhex("check", write(tmp_path, "job", job))
 
 
 def test_a_constant_that_sets_an_initial_value_is_no_parameter(tmp_path):

@@ -1,6 +1,7 @@
 """The steps of an import, and what the user is told of each."""
 
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 from . import trial
@@ -9,7 +10,7 @@ from .cell import Cell
 from .header import header_of
 from .quotients import poles, without_zero_by_zero
 from .reading import CellFile
-from .switches import strides, widened, without_overflows
+from .switches import Switch, branch_strides, sigmoid_strides, widened, without_overflows
 
 # mV on either side of a jump. The widest is taken that keeps the action potential's length.
 REACHES = (5.0, 2.5, 1.0)
@@ -20,7 +21,7 @@ LARGEST_DRIFT, LARGEST_DELAY = 0.05, 0.002
 LARGEST_ERROR, AIMED_ERROR = 0.01, 0.003
 # How far the argument of a switch that is steep moves in a step, and that of one that was widened.
 STEEP, WIDENED = 1.5, (0.5, 1.0)
-MOST_WIDENINGS, MOST_HALVINGS = 2, 2
+MOST_HALVINGS = 2
 
 
 def _listed(voltages: list[float]) -> str:
@@ -50,46 +51,64 @@ def _is_same_tissue(cell: Cell, other: Cell, dt: float) -> bool:
     return abs(new_rest - rest) < LARGEST_DRIFT and abs(new_time / time - 1) < LARGEST_DELAY
 
 
+def _branches(cell: Cell, beat: trial.Beat) -> dict[Switch, float]:
+    return branch_strides(cell.rates, beat.path)
+
+
+def _steepest_sigmoids(cell: Cell, beat: trial.Beat) -> dict[Switch, float]:
+    moves = sigmoid_strides(cell.rates, beat.path)
+    least = max(STEEP * trial.STEPS[0] / beat.dt, max(moves.values(), default=0) / 4)
+    return {one: move for one, move in moves.items() if move > least}
+
+
 def _wider(
-    given: Cell, cell: Cell, beat: trial.Beat, duration: float
+    given: Cell, first: trial.Beat, cell: Cell, moves: dict[Switch, float]
 ) -> tuple[Cell, trial.Beat] | None:
-    """With its steepest switches as wide as keeps the given cell's duration, rest and fronts."""
-    in_a_step = beat.dt / trial.STEPS[0]
-    moves = {one: move * in_a_step for one, move in strides(cell.rates, beat.path).items()}
-    least = max(STEEP, max(moves.values(), default=0) / 4)
-    steep = {one: move for one, move in moves.items() if move > least}
-    for stride in WIDENED if steep else ():
-        widths = {one: move / stride for one, move in steep.items()}
+    """With these switches as wide as keeps the given cell's first beat, its rest and its fronts."""
+    for stride in WIDENED if moves else ():
+        widths = {one: move * first.dt / trial.STEPS[0] / stride for one, move in moves.items()}
         wide = replace(cell, rates=widened(cell.rates, widths))
-        new = trial.beat_of(wide, beat.dt)
-        lasts_as_long = new and abs(new.duration - duration) < LARGEST_SHIFT
-        if new and lasts_as_long and _is_same_tissue(given, wide, beat.dt):
+        new = trial.beat_of(wide, first.dt)
+        lasts_as_long = new and abs(new.duration - first.duration) < LARGEST_SHIFT
+        if new and lasts_as_long and _is_same_tissue(given, wide, first.dt):
             return wide, new
     return None
 
 
-def _resolved(given: Cell, beat: trial.Beat, notes: list[str]) -> tuple[Cell, trial.Beat]:
-    """Widens switches, and then halves the step, if that brings its slopes to their secant."""
-    cell, duration, error = given, beat.duration, trial.slope_error(given, beat)
-    for _ in range(MOST_WIDENINGS):
-        wider = _wider(given, cell, beat, duration) if error > AIMED_ERROR else None
-        if not (wider and (left := trial.slope_error(*wider)) < 0.8 * error):
-            break
-        (cell, beat), error = wider, left
-    rates = zip(given.initial, given.rates, cell.rates, strict=True)
-    if names := ", ".join(name for name, old, new in rates if new is not old):
-        notes.append(f"steep switches in the rates of {names} were widened, to take several steps")
+def _resolved_at_step(given: Cell, first: trial.Beat) -> tuple[Cell, trial.Beat, float]:
+    """Widens switches if that brings its slopes to their secant. Also gives the error left."""
+    cell, beat, error = given, first, trial.slope_error(given, first)
+    tried: list[dict[Switch, float]] = []
+    for find in 2 * [_steepest_sigmoids, _branches]:
+        if error <= AIMED_ERROR or (moves := find(cell, beat)) in tried:
+            continue
+        tried.append(moves)
+        wider = _wider(given, first, cell, moves)
+        if wider and (left := trial.slope_error(*wider)) < 0.8 * error:
+            (cell, beat), error = wider, left
+    return cell, beat, error
+
+
+def _resolved(given: Cell, first: trial.Beat) -> tuple[Cell, trial.Beat, float]:
+    """The step is halved only if the slopes need it, and then come right."""
+    shorter = [dt for dt in trial.STEPS if dt < first.dt][:MOST_HALVINGS]
+    beats = (trial.beat_of(given, dt) for dt in shorter)
+    longest = _resolved_at_step(given, first)
+    options = chain([longest], (_resolved_at_step(given, beat) for beat in beats if beat))
+    return next((option for option in options if option[-1] < LARGEST_ERROR), longest)
+
+
+def _rough_gradients(cell: Cell, dt: float, error: float, notes: list[str]) -> str:
+    """Those that a job must accept, as the engine's RoughGradients names them."""
     if error < LARGEST_ERROR:
-        return cell, beat
-    shorter = [] if trial.jumping_states(cell, beat) else [dt for dt in trial.STEPS if dt < beat.dt]
-    for dt in shorter[:MOST_HALVINGS]:
-        if (finer := trial.beat_of(cell, dt)) and trial.slope_error(cell, finer) < LARGEST_ERROR:
-            return cell, finer
+        return "none"
+    has_true_fronts = trial.front_error(cell, dt) < LARGEST_ERROR
+    spared = ", but for those of activation times" if has_true_fronts else ""
     notes.append(
-        f"in one cell, a slope of the repolarisation is {error:.0%} off its secant; "
-        "`adhex verify` measures that for a job"
+        f"in one cell, a slope of the repolarisation is {error:.0%} off its secant, "
+        f"so its gradients raise `rough-gradient`{spared}"
     )
-    return cell, beat
+    return "late" if has_true_fronts else "all"
 
 
 def convert(path: Path, name: str, parameters: list[str]) -> tuple[str, list[str]]:
@@ -99,7 +118,11 @@ def convert(path: Path, name: str, parameters: list[str]) -> tuple[str, list[str
     cell.rates, quotients = without_zero_by_zero(without_overflows(cell.rates), cell.defaults)
     if quotients:
         notes.append(f"quotients that reach 0 / 0 were given a series: {quotients}")
-    cell, beat = _resolved(*_smoothed(cell, notes), notes)
+    given, beat = _smoothed(cell, notes)
+    cell, beat, error = _resolved(given, beat)
+    rates = zip(given.initial, given.rates, cell.rates, strict=True)
+    if names := ", ".join(state for state, old, new in rates if new is not old):
+        notes.append(f"steep switches in the rates of {names} were widened, to take several steps")
     gates = ", ".join(gate.name for gate in cell.gates())
     notes.append(f"gates that take Rush-Larsen steps: {gates or 'none'}")
     notes.append(f"constants that stay parameters: {', '.join(cell.defaults) or 'none'}")
@@ -113,4 +136,5 @@ def convert(path: Path, name: str, parameters: list[str]) -> tuple[str, list[str
             f"the rates of {', '.join(jumping)} still jump, which can bias a gradient; "
             "`adhex verify` measures that for a job"
         )
-    return header_of(cell, name, beat.dt, trial.stiffness(cell, beat), notes), notes
+    rough = _rough_gradients(cell, beat.dt, error, notes)
+    return header_of(cell, name, beat.dt, trial.stiffness(cell, beat), rough, notes), notes

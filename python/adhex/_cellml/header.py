@@ -49,7 +49,8 @@ $voltage_terms
 };
 
 struct Imported {
-  static constexpr CellSummary summary{$name, "1", $summary, $threshold, 1, $longest_step};
+  static constexpr CellSummary summary{
+      $name, "1", $summary, $threshold, 1, $longest_step, RoughGradients::$rough};
   static constexpr std::array<CellState, $state_count> states{{$states}};
   static constexpr std::array<CellParameter, $parameter_count> parameters{{$parameters}};
 
@@ -141,7 +142,7 @@ def _indented(lines: list[str]) -> str:
 
 
 def header_of(
-    cell: Cell, name: str, longest_step: float, stiffness: float, notes: list[str]
+    cell: Cell, name: str, longest_step: float, stiffness: float, rough: str, notes: list[str]
 ) -> str:
     steps = cell.next_states()
     tabulated = _voltage_terms(steps)
@@ -157,6 +158,7 @@ def header_of(
         summary=json.dumps(f"cells with {len(steps)} states, from a CellML file"),
         threshold=THRESHOLD,
         longest_step=longest_step,
+        rough=rough,
         state_count=len(steps),
         states=",".join(f'\n      {{"{name}", {value!r}}}' for name, value in cell.initial.items()),
         parameter_count=len(cell.parameters),

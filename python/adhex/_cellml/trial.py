@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -71,10 +72,14 @@ class Beat:
     level: float = math.nan  # The voltage that ends it.
 
 
+def _smooth_step(x: float) -> float:
+    x = min(max(x, 0.0), 1.0)
+    return x - math.sin(math.tau * x) / math.tau
+
+
 def _charge(time: float) -> float:
     """The share of the pulse that has flowed. It is smooth, so it may begin between two steps."""
-    x = min(max(time / PULSE, 0.0), 1.0)
-    return x - math.sin(math.tau * x) / math.tau
+    return _smooth_step(time / PULSE)
 
 
 def beat_of(
@@ -120,42 +125,65 @@ def accurate_beat(cell: Cell) -> Beat:
     )
 
 
-def rest_and_crossing(cell: Cell, dt: float) -> tuple[float, float]:
+def rest_and_crossing(cell: Cell, dt: float, coupling: float = COUPLING) -> tuple[float, float]:
     """The voltage of unpaced tissue, and the time that a front then takes along a short cable.
 
-    That is infinite if no front arrives.
+    That is a mean over the last cell's rise, so it has no kinks of its own. It is infinite if no
+    front arrives.
     """
     step, state = _compiled_step(cell, dt), list(cell.initial.values())
     for _ in range(round(WAIT / dt)):
         state = step(state)
-    rest, cable = state[0], [state] * CABLE
+    rest, cable, time = state[0], [state] * CABLE, 0.0
     for n in range(round(SLOWEST / dt)):
         before = [one[0] for one in (cable[0], *cable, cable[-1])]
         cable = [step(one) for one in cable]
         pulse = (EXCITED - rest) * (_charge((n + 1) * dt) - _charge(n * dt))
         for i, one in enumerate(cable):
-            one[0] += dt * COUPLING * (before[i] - 2 * before[i + 1] + before[i + 2])
+            one[0] += dt * coupling * (before[i] - 2 * before[i + 1] + before[i + 2])
             one[0] += pulse * (i < PACED)
+        if not math.isfinite(cable[-1][0]):
+            break
+        time += dt * _smooth_step((EXCITED - before[-1]) / (EXCITED - rest))
         if before[-1] < EXCITED <= cable[-1][0]:
-            return rest, dt * (n + (EXCITED - before[-1]) / (cable[-1][0] - before[-1]))
+            return rest, time
     return rest, math.inf
 
 
+def front_error(cell: Cell, dt: float) -> float:
+    """By what share that time's slope by the coupling is off its secant over 1%."""
+
+    def slope(coupling: float, step: float) -> float:
+        above, below = (rest_and_crossing(cell, dt, coupling * (1 + h))[1] for h in (step, -step))
+        return (above - below) / step
+
+    pairs = [(slope(one, 1e-6), slope(one, 0.01)) for one in (COUPLING, 0.9 * COUPLING)]
+    return _worst([(narrow - wide) / wide if wide else math.inf for narrow, wide in pairs])
+
+
 def slope_error(cell: Cell, beat: Beat) -> float:
-    """How far the repolarisation's slope by the stimulus's start is from its wide secant.
+    """By what share the repolarisation's slope by the stimulus's start is off its wide secant.
 
-    That secant spans a whole step, and is near 1. Within the step, the slope also
-    follows each rate that the steps don't resolve. In tissue, every gradient has this factor.
+    That secant spans a whole step, and is 1 unless the cell drifts from its initial state. Within
+    the step, the slope also follows each rate that the steps don't resolve. In tissue, every
+    gradient has this factor.
     """
-    nudge = 1e-3 * beat.dt
+    nudge = 1e-3
 
-    def end(start: float) -> float:
-        later = beat_of(cell, beat.dt, start, beat.level) if start else beat
-        return later.duration if later else math.inf
+    @cache
+    def end(start: float) -> float:  # Both are in steps.
+        later = beat_of(cell, beat.dt, start * beat.dt, beat.level)
+        return later.duration / beat.dt if later else math.inf
 
-    secant = (end(beat.dt) - end(0)) / beat.dt
-    starts = [beat.dt * share for share in (0, 0.3, 0.6)]
-    return max(abs((end(start + nudge) - end(start)) / nudge - secant) for start in starts)
+    def error(start: float) -> float:
+        secant = end(1) - end(0) + (start - 0.5) * (end(2) - 2 * end(1) + end(0))
+        return ((end(start + nudge) - end(start)) / nudge - secant) / max(abs(secant), 1)
+
+    return _worst([error(start) for start in (0, 0.3, 0.6)])
+
+
+def _worst(errors: list[float]) -> float:
+    return max(math.inf if math.isnan(error) else abs(error) for error in errors)
 
 
 def stiffness(cell: Cell, beat: Beat) -> float:

@@ -3,6 +3,8 @@
 #include <functional>
 
 #include "base/numerics.hpp"
+#include "model/cell_model.hpp"
+#include "model/observables/observable.hpp"
 #include "model/tissue.hpp"
 #include "setup/doubts/pacing.hpp"
 #include "setup/doubts/units.hpp"
@@ -12,6 +14,29 @@ namespace {
 
 /// The recordings' apparent speed is a rough figure, and scar or a detour lowers it.
 constexpr double benefit_of_doubt = 1.25;
+
+/// Whether its loss depends on more than the first upstroke of rested cells.
+bool reads_late_voltages(const model::Beat& beat) {
+  const bool is_rested = !beat.states || beat.states->initial.empty();
+  return std::ranges::any_of(model::observables_of(beat), [&](const model::Observable& yielded) {
+    return yielded.term(beat).observation != model::Observation::none &&
+           (yielded.kind() != model::Output::times || !is_rested);
+  });
+}
+
+std::optional<Doubt> doubt_rough_gradient(const Job& job) {
+  using enum model::RoughGradients;
+  const model::RoughGradients rough = equation_of(job.problem).scalar_cell()->rough_gradients;
+  if (job.kind == JobKind::forward || rough == none) return std::nullopt;
+  if (rough == late && std::ranges::none_of(job.problem.beats, reads_late_voltages))
+    return std::nullopt;
+  return Doubt{"rough-gradient",
+               fmt::format("a rate of the model {} changes too abruptly for its steps, so this "
+                           "job's gradient may be far from the slope of its loss",
+                           job.problem.model),
+               rough == late ? "Use another model, or only activation times of tissue at rest"
+                             : "Use another model"};
+}
 
 /// A wrong unit or a mark for "no time" would mislead the later doubts, so those come first.
 class Examination {
@@ -26,6 +51,7 @@ class Examination {
   }
 
   void run() {
+    raise(doubt_rough_gradient(job_));
     if (tissue_.conducts()) {
       raise(doubt_scales(job_.problem, file_.time, tissue_));
       raise(doubt_threshold(tissue_));
