@@ -327,25 +327,29 @@ Routine Program::verify_taylor(double loss) {
 }
 
 /// A step of a hundredth spans many of the small jumps that the model's jump puts into the loss.
-/// Near a fit, the loss's cubic term outweighs the gradient over that step. So if the difference
-/// fails, one over twice the step takes that term out.
+/// Where those matter, the gradient and the differences scatter, and two may agree by chance. So
+/// the differences over several steps must all agree, and `check` is the worst.
 Routine Program::compare_wide_difference(model::Jump jump, std::size_t& runs, Check& check) {
-  constexpr double step = 0.01;
+  static constexpr std::array steps{0.01, 0.007, 0.005, 0.003, 0.002};
   constexpr double tolerance = 0.01;
   const std::string name = fmt::format(
       "wide difference = gradient times direction, though the rate of {} jumps at {} = {:.4g}",
       jump.state, equation_of(problem_).info().states.front().name, jump.voltage);
-  double slope = 0;
-  for (int steps = 1; steps <= 2; ++steps) {
-    double above = 0;
-    double below = 0;
-    co_await shifted_misfit(variables_and_states(problem_), steps * step, runs, above);
-    co_await shifted_misfit(variables_and_states(problem_), -steps * step, runs, below);
-    const double difference = (above - below) / (2 * steps * step);
-    slope = steps == 1 ? difference : (4 * slope - difference) / 3;
-    Check found = agreement(name, slope, verification().slope, tolerance);
-    if (steps == 1 || found.passed) check = std::move(found);
-    if (check.passed) break;
+  for (const double step : steps) {
+    Check own;
+    // Near a fit, the loss's cubic term outweighs the gradient. Twice the step takes it out.
+    for (int times = 1; times <= 2 && !own.passed; ++times) {
+      double above = 0;
+      double below = 0;
+      co_await shifted_misfit(variables_and_states(problem_), times * step, runs, above);
+      co_await shifted_misfit(variables_and_states(problem_), -times * step, runs, below);
+      const double difference = (above - below) / (2 * times * step);
+      const double slope = times == 1 ? difference : (4 * own.left - difference) / 3;
+      Check found = agreement(name, slope, verification().slope, tolerance);
+      if (times == 1 || found.passed) own = std::move(found);
+    }
+    if (!own.passed || own.error >= check.error) check = std::move(own);
+    if (!check.passed) break;
   }
 }
 

@@ -12,13 +12,14 @@ LEAPING = (
     .replace(
         'CellParameter{"a"',
         'CellParameter{"leap", "1/ms", 0, any_sign, ""}, '
+        'CellParameter{"k", "", 1e7, any_sign, ""}, '
         'CellParameter{"flip", "1/ms", 0, any_sign, ""}, CellParameter{"a"',
     )
-    .replace("[gain, a, tau]", "[gain, leap, flip, a, tau]")
+    .replace("[gain, a, tau]", "[gain, leap, k, flip, a, tau]")
     .replace(
         "* (1 - v);",
         "* (1 - v) + where(v > 0.3, leap * (1 - v), 0 * leap * v)"
-        " + flip * (1 - v) / (1 + exp((0.3 - v) * 1e7));",
+        " + flip * (1 - v) / (1 + exp((0.3 - v) * k));",
     )
 )
 
@@ -30,7 +31,7 @@ def models(tmp_path_factory):
     return folder
 
 
-def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025, true_sigma_l=None):
+def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025, true_sigma_l=None, **keys):
     stimulus = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": amplitude}
     job = {
         "kind": "gradient",
@@ -40,7 +41,7 @@ def wide_checks(folder, model, code=0, amplitude=0.5, dt=0.025, true_sigma_l=Non
         "model": model,
         "tissue": {"sigma_l": 0.3, "sigma_t": 0.2},
         "beat": [{"cotangent": 1, "stimulus": [stimulus]}],
-    }
+    } | keys
     if true_sigma_l:
         job["differentiate"], job["beat"] = ["sigma_l"], [{"stimulus": [stimulus]}]
         truth = job | {"kind": "forward", "tissue": job["tissue"] | {"sigma_l": true_sigma_l}}
@@ -64,6 +65,15 @@ def test_so_does_a_switch_that_flips_within_a_step(models, tmp_path, monkeypatch
     monkeypatch.setenv("ADHEX_MODELS", str(models))
     [check] = wide_checks(tmp_path, {"name": "fitzhugh", "flip": 0.1}, code=3)
     assert "the rate of v jumps" in check["name"]
+    assert not check["passed"]
+
+
+@pytest.mark.parametrize("sigma_l", [0.326, 0.344])
+def test_one_difference_that_agrees_by_chance_is_not_enough(sigma_l, models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    model = {"name": "fitzhugh", "flip": 0.3, "k": 1e4}
+    tissue = {"sigma_l": sigma_l, "sigma_t": 0.2}
+    [check] = wide_checks(tmp_path, model, code=3, tissue=tissue, differentiate=["sigma_l"])
     assert not check["passed"]
 
 
