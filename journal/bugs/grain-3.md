@@ -12,6 +12,6 @@
 
 **Cost.** The client reads each given field twice.
 
-**Left.** A field with another large constant in each part of the tissue loses only the least.
+**Left.** [digits-6](digits-6.md), which is fixed.
 
 **Wrong guesses.** With the same bits as the reference ([grain-1](grain-1.md)) the case held already. But a constant of 100 still left 2e-11, so it has to go.

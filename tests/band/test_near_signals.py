@@ -58,3 +58,23 @@ def test_a_random_one_keeps_its_bounds(seed: int, tmp_path: Path) -> None:
         print(f"residual {residual:.1e}, off by {max(errors.values()):.1e}")
         assert max(errors.values()) <= 1e-12, errors
         assert errors["signals_0"] == 0
+
+
+@pytest.mark.parametrize("constants", [(1, 0), (-1, 1)])
+def test_each_piece_of_tissue_may_have_a_constant_of_its_own(
+    constants: tuple[int, int], tmp_path: Path
+) -> None:
+    x, y, _ = np.indices(SHAPE)
+    np.save(tmp_path / "mask.npy", x != 40)
+    np.save(tmp_path / "z.npy", np.where(x < 40, *constants) + 1 / np.hypot(x - 200, y + 1600))
+    job = strip(
+        grid={"shape": SHAPE, "spacing": SPACING, "mask": "mask.npy", "blocks": [3, 1, 1]},
+        time={"steps": 1000, "trace_interval": 1},
+        signals={"lead_fields": ["z.npy"]},
+    )
+    beat = {"stimulus": job["beat"][0]["stimulus"]}
+    truth = Run(tmp_path, job | {"kind": "forward", "beat": [beat]}).arrays["signals_0"]
+    np.save(tmp_path / "ecg.npy", np.random.default_rng(0).normal(truth, 0.05 * truth.std()))
+    job["beat"] = [beat | {"observed_signals": "ecg.npy"}]
+    run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
+    assert error(run.arrays["grad_sigma_l"], reference.arrays["grad_sigma_l"]) <= 1e-12

@@ -4,27 +4,61 @@
 #include <mutex>
 
 namespace adhex::setup {
+namespace {
+
+Islands islands_of_elements(const ForEachBlock& blocks) {
+  Grid grid;
+  std::vector<CellRun> all;
+  std::mutex mutex;
+  blocks([&](const Block& block) {
+    std::vector<CellRun> runs;
+    block.cells.for_each(block.cells.owned(), [&](Index cell, auto) {
+      if (block.cells.element_active(cell)) append_cell(runs, cell);
+    });
+    const std::lock_guard lock(mutex);
+    grid = block.cells.grid();
+    all.insert(all.end(), runs.begin(), runs.end());
+  });
+  return {grid, std::move(all)};
+}
+
+}  // namespace
 
 LeadConstants::LeadConstants(const LeadCutter& leads, const ForEachBlock& blocks) : leads_(leads) {
   if (leads.signals().lead_fields == 0) return;
+  islands_ = islands_of_elements(blocks);
   std::mutex mutex;
-  const auto note = [&](const std::string& name, const Bytes& piece) {
-    const Values values = piece.to_vector<double>();
-    if (values.empty()) return;
-    const auto [low, high] = std::ranges::minmax(values);
-    const std::lock_guard lock(mutex);
-    auto& [least, most] = ranges_.try_emplace(name, low, high).first->second;
-    least = std::min(least, low);
-    most = std::max(most, high);
-  };
-  blocks([&](const Block& block) { leads.cut({block.id, block.cells, note}); });
+  blocks([&](const Block& block) {
+    const std::vector<std::size_t> islands = islands_of(block.cells);
+    const auto note = [&](const std::string& name, const Bytes& piece) {
+      const Values values = piece.to_vector<double>();
+      std::map<std::size_t, Spread> ranges;
+      for (std::size_t i = 0; i < values.size(); ++i) ranges[islands[i]].add(values[i]);
+      const std::lock_guard lock(mutex);
+      for (const auto& [island, range] : ranges) ranges_[name][island].add(range);
+    };
+    leads.cut({block.id, block.cells, note});
+  });
+}
+
+std::vector<std::size_t> LeadConstants::islands_of(const Cells& cells) const {
+  std::vector<std::size_t> islands(cells.owned_count());
+  if (islands_.count() <= 1) return islands;
+  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+    islands[i] = island_of_corner(islands_, cell).value();
+  });
+  return islands;
 }
 
 void LeadConstants::cut(const Block& block) const {
+  const std::vector<std::size_t> islands = islands_of(block.cells);
   const auto emit = [&](const std::string& name, const Bytes& piece) {
-    const auto [least, most] = ranges_.at(name);
+    const auto& ranges = ranges_.at(name);
     Values values = piece.to_vector<double>();
-    for (double& value : values) value -= std::clamp(0.0, least, most);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      const Spread& range = ranges.at(islands[i]);
+      values[i] -= std::clamp(0.0, range.least, range.most);
+    }
     block.emit(name, Bytes::adopt(std::move(values)));
   };
   leads_.cut({block.id, block.cells, emit});

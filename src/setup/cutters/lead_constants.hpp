@@ -1,11 +1,12 @@
-// The part of each given lead field that all simulated cells have in common. K is blind to a
-// constant only in exact numbers, so it is taken off, as it is for a point: see
+// The part of each given lead field that all cells of a piece of tissue have in common. K is blind
+// to such a constant only in exact numbers, so it is taken off, as it is for a point: see
 // model/lead_field.hpp.
 #pragma once
 
 #include <map>
 
 #include "setup/cutters/leads.hpp"
+#include "setup/doubts/islands.hpp"
 
 namespace adhex::setup {
 
@@ -18,8 +19,13 @@ class LeadConstants {
   void cut(const Block& block) const;
 
  private:
+  /// For each owned cell.
+  std::vector<std::size_t> islands_of(const Cells& cells) const;
+
   const LeadCutter& leads_;
-  std::map<std::string, std::pair<double, double>> ranges_;  ///< Of each field's values.
+  Islands islands_{{}, {}};  ///< Of the active elements.
+  /// Of each field's values on each island.
+  std::map<std::string, std::map<std::size_t, Spread>> ranges_;
 };
 
 }  // namespace adhex::setup
