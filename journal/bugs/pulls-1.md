@@ -12,4 +12,4 @@
 
 **Cost.** That part of caveats-2's fix is undone for functions: a wholly unreached point drags their fitted offset. With such points the function is not the `misfit` that the engine's fit reports.
 
-**Left.** A reading still jumps if the run's end passes a corner that is over 5 ms behind the others, as in a scar. A recorded duration does if the end passes a corner's activation.
+**Left.** Counting dead corners caused [notebooks-7](notebooks-7.md), whose fix replaces that fading. A recorded duration still jumps if the end passes a corner's activation.

@@ -224,3 +224,23 @@ def test_a_fits_function_does_not_jump_where_the_run_ends(local: adhex.Cluster) 
     np.testing.assert_allclose(np.diff(values), expected, rtol=0.1)
     nearby = [function([sigma + 1e-8])[0] for sigma in sigmas[::5]]
     np.testing.assert_allclose((nearby - values[::5]) / 1e-8, slopes[::5], rtol=1e-4)
+
+
+def test_a_fits_function_reads_no_dead_cell_in_a_run_that_just_suffices(
+    local: adhex.Cluster,
+) -> None:
+    shape = local.run(sheet()).activation().shape
+    x, y, _ = np.indices(shape)
+    sigma = np.where(np.hypot(x - 0.7 * shape[0], y - 0.7 * shape[1]) < 5, 0.0002, 0.2)
+    tissue = {"sigma_l": sigma, "sigma_t": sigma}
+    times = local.run(sheet(tissue=tissue)).activation()
+    rows = electrodes(times, every=1) + np.array([-0.1, -0.1, 0, 0])
+    job = sheet(
+        kind="fit",
+        tissue=tissue,
+        time={"duration": np.nanmax(times) + 1.5},
+        beat=[{"stimulus": [pace()], "observed": rows[np.isfinite(rows[:, 3])]}],
+        fit=FIT | {"bounds": {"sigma_l": [1e-4, 0.4]}, "pinned": True, "screen": False},
+    )
+    value, _ = adhex.value_and_grad(job, ["sigma_l"], local)(sigma[None])
+    assert value == pytest.approx(local.run(job).info["misfit"], rel=1e-6)

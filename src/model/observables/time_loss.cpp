@@ -43,10 +43,10 @@ std::vector<Centre> checked_centres(const Values& piece, const Cells& cells) {
   return centres;
 }
 
-/// The others get their shares, if any is left. Returns how much that is.
-double leave_out_unreached_corners(const Beat& beat, const Centre& centre,
-                                   const std::array<std::size_t, 8>& places, const double* times,
-                                   std::array<double, 8>& shares) {
+/// The others get their shares, if any is left.
+void leave_out_unreached_corners(const Beat& beat, const Centre& centre,
+                                 const std::array<std::size_t, 8>& places, const double* times,
+                                 std::array<double, 8>& shares) {
   std::array<double, 8> kept = shares;
   double sum = 0;
   for (std::size_t i = 0; i < kept.size(); ++i) {
@@ -54,9 +54,8 @@ double leave_out_unreached_corners(const Beat& beat, const Centre& centre,
       kept[i] = 0;
     sum += kept[i];
   }
-  if (kept == shares || sum == 0) return 0;
+  if (kept == shares || sum == 0) return;
   for (std::size_t i = 0; i < kept.size(); ++i) shares[i] = kept[i] / sum;
-  return 1 - sum;
 }
 
 }  // namespace
@@ -64,7 +63,7 @@ double leave_out_unreached_corners(const Beat& beat, const Centre& centre,
 /// One observation: a weighted mean of the times at one place, or at eight.
 struct TimeLoss::Reading {
   std::span<const std::size_t> places;
-  std::span<const double> shares;
+  std::span<double> shares;  ///< In the end, the derivatives of `time` by their times.
   double observed;
   double weight;
   bool held_out;
@@ -72,17 +71,43 @@ struct TimeLoss::Reading {
   const Centre* listed = nullptr;  ///< Null for a map's cell.
   std::uint64_t cell = 0;          ///< That one's global index.
   double time = 0;
-  double gain = 1;  ///< The derivative of `time` by that mean.
   bool reached = true;
 
-  /// Near the run's end, the corners that were left out may only be late. Their share then counts
-  /// at the end, so that `time` does not jump when the end passes one. Further off it fades away.
-  void add_late_corners(double share, double end) {
-    constexpr double longest_crossing = 5;  // ms, of one element by a front
-    const double left = end - time;
-    if (left >= 2 * longest_crossing) return;
-    time += share * std::min(left, 2 * longest_crossing - left);
-    gain += left < longest_crossing ? -share : share;
+  /// The mean jumps when a corner comes within the run, and so gets its share. This spreads each
+  /// such jump over the run's last millisecond. All corners with a share must have a time.
+  void spread_jumps(const Values& times, double end) {
+    constexpr double width = 1;  // ms
+    const auto time_of = [&](std::size_t i) { return times[places[i]]; };
+    const auto is_late = [&](std::size_t place) { return times[place] > end - width; };
+    if (std::ranges::none_of(places, is_late)) return;
+    std::vector<std::size_t> order;
+    for (std::size_t i = 0; i < shares.size(); ++i) {
+      if (shares[i] > 0) order.push_back(i);
+    }
+    std::ranges::stable_sort(order, {}, time_of);
+
+    // The mean of the earliest corners, as each next one joins them.
+    std::array<double, 8> in_mean{};
+    in_mean[order.front()] = 1;
+    std::array<double, 8> slopes = in_mean;
+    double joined = shares[order.front()];
+    double mean = time = time_of(order.front());
+    for (const std::size_t next : std::span(order).subspan(1)) {
+      joined += shares[next];
+      const double share = shares[next] / joined;
+      const double jump = share * (time_of(next) - mean);
+      const double x = std::min((end - time_of(next)) / width, 1.0);
+      const double taken = x * x * (3 - 2 * x);
+      mean += jump;
+      time += taken * jump;
+      slopes[next] -= 6 * x * (1 - x) / width * jump;
+      for (const std::size_t i : order) {
+        const double change = share * ((i == next ? 1 : 0) - in_mean[i]);
+        in_mean[i] += change;
+        slopes[i] += taken * change;
+      }
+    }
+    std::copy_n(slopes.begin(), shares.size(), shares.begin());
   }
 };
 
@@ -136,14 +161,14 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
   const bool is_continuous = beat_.skips_dead_cells() && !beat_.parts_unreached();
   // A cell that has activated is not dead, so its duration is only cut short.
   const double* const signs_of_life = is_continuous && starts != nullptr ? starts : times.data();
-  const auto interpolate = [&](Reading term, double left_out = 0) {
+  const auto interpolate = [&](Reading term) {
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const double time = times[term.places[i]];
       const double start = starts == nullptr ? 0 : or_end(starts[term.places[i]]);
       term.time += term.shares[i] * (or_end(time) - start);
       if (std::isnan(time) && term.shares[i] > 0) term.reached = false;
     }
-    if (is_continuous && starts == nullptr) term.add_late_corners(left_out, end);
+    if (is_continuous && starts == nullptr && term.reached) term.spread_jumps(times, end);
     visit(term);
   };
   for (const Centre& listed : listed_) {
@@ -156,17 +181,15 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
       shares[i] = corners[i].second;
       places[i] = cells_.padded_index(shares[i] == 0 ? electrode.element : corners[i].first);
     }
-    double left_out = 0;
     if (beat_.skips_dead_cells() || is_centred())
-      left_out = leave_out_unreached_corners(beat_, listed, places, signs_of_life, shares);
+      leave_out_unreached_corners(beat_, listed, places, signs_of_life, shares);
     const bool held_out = is_centred() ? is_held_out(beat_, cells_.grid(), listed.pixel)
                                        : is_held_out(beat_, cells_.grid(), electrode);
     interpolate({places, shares, electrode.observed - clock, electrode.weight, held_out,
-                 listed.pixel, &listed},
-                left_out);
+                 listed.pixel, &listed});
   }
   if (observed_ == nullptr) return;
-  const double whole = 1;
+  double whole = 1;
   cells_.for_each(box, [&](Index cell, auto) {
     const std::size_t i = cells_.owned_index(cell);
     const double observed = (*observed_)[i];
@@ -252,7 +275,7 @@ Values TimeLoss::pull(const Values& times, const Alignment& alignment, double to
                              ? term.weight
                              : term.weight * (term.time + offset - term.observed) / total_weight;
     for (std::size_t i = 0; i < term.places.size(); ++i) {
-      pull[term.places[i]] += term_weight * slope * term.shares[i] * term.gain;
+      pull[term.places[i]] += term_weight * slope * term.shares[i];
     }
   });
   return pull;
@@ -265,8 +288,7 @@ Values TimeLoss::weights_by_place(const Values& times, std::optional<double> off
     const double factor = offset ? term.time + *offset - term.observed : 1;
     for (std::size_t i = 0; i < term.places.size(); ++i) {
       const std::size_t place = term.places[i];
-      if (!std::isnan(times[place]))
-        weights[place] += factor * term.weight * term.shares[i] * term.gain;
+      if (!std::isnan(times[place])) weights[place] += factor * term.weight * term.shares[i];
     }
   });
   return weights;
