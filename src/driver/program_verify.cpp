@@ -318,7 +318,14 @@ Routine Program::verify_taylor(double loss) {
     if (!check.passed) break;
   }
   if (!told) co_return;
-  const std::optional<model::Jump> jump = told->passed ? model::find_jump(problem_) : std::nullopt;
+  std::map<std::size_t, Values> extremes;
+  for (const std::size_t field : model::cell_fields(problem_)) {
+    Ops ops{sweep::Gauge{.name = problem_.parameters[field].name}};
+    sweep::Totals totals;
+    co_await stages_.run(std::move(ops), totals);
+    extremes[field] = {totals.maxima[0], 1 / totals.maxima[1]};
+  }
+  const auto jump = told->passed ? model::find_jump(problem_, extremes) : std::nullopt;
   std::optional<Check> wide;
   if (jump) co_await compare_wide_difference(*jump, runs, wide.emplace());
   // Not before the last run, since a save holds the checks.

@@ -110,9 +110,15 @@ class JumpSearch {
   int tries_ = 0;
 };
 
+std::optional<Jump> jump_at(const Problem& problem, std::vector<StepTrial::Range> values) {
+  const StepTrial trial(equation_of(problem), std::move(values));
+  return JumpSearch(trial, action_potential(trial, problem)).found();
+}
+
 }  // namespace
 
-std::optional<Jump> find_jump(const Problem& problem) {
+std::optional<Jump> find_jump(const Problem& problem,
+                              const std::map<std::size_t, Values>& magnitudes) {
   const Equation& equation = equation_of(problem);
   if (equation.scalar_cell() == nullptr) return std::nullopt;
   std::vector<StepTrial::Range> values;
@@ -121,8 +127,27 @@ std::optional<Jump> find_jump(const Problem& problem) {
         problem.parameters[p].uniform.value_or(equation.info().parameters[p].fallback.value_or(1));
     values.push_back({value, value});
   }
-  const StepTrial trial(equation, std::move(values));
-  return JumpSearch(trial, action_potential(trial, problem)).found();
+  std::optional<Jump> jump = jump_at(problem, values);
+  for (const auto& [p, sizes] : magnitudes) {
+    std::vector<StepTrial::Range> changed = values;
+    for (const double size : sizes) {
+      for (const double value : {size, -size}) {
+        changed[p] = {value, value};
+        if (!jump && std::isfinite(value) && allows(equation.info().parameters[p].sign, value))
+          jump = jump_at(problem, changed);
+      }
+    }
+  }
+  return jump;
+}
+
+std::vector<std::size_t> cell_fields(const Problem& problem) {
+  std::vector<std::size_t> places;
+  if (equation_of(problem).scalar_cell() == nullptr) return places;
+  for (std::size_t p = first_cell_parameter; p < problem.parameters.size(); ++p) {
+    if (!problem.parameters[p].uniform) places.push_back(p);
+  }
+  return places;
 }
 
 }  // namespace adhex::model

@@ -5,8 +5,10 @@
 // the slope of one stair, which may be far from the slope of the staircase.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/equation.hpp"
 
@@ -18,7 +20,12 @@ struct Jump {
 };
 
 /// The largest that one excited cell meets within the job's duration, beside that state's fastest
-/// change. A parameter that is a field has its default value. A stencil model has none.
-std::optional<Jump> find_jump(const Problem& problem);
+/// change. It is sought with the fields at their defaults, and with each at these magnitudes, by
+/// the parameter's place. A stencil model has none.
+std::optional<Jump> find_jump(const Problem& problem,
+                              const std::map<std::size_t, Values>& magnitudes);
+
+/// The places of the cell model's own parameters that are fields.
+std::vector<std::size_t> cell_fields(const Problem& problem);
 
 }  // namespace adhex::model

@@ -1,5 +1,6 @@
 """`verify` names a rate that jumps, and fails it if the jump misleads the gradient."""
 
+import numpy as np
 import pytest
 from harness import adhex_json
 from model_jobs import write
@@ -59,6 +60,13 @@ def test_a_jump_that_misleads_the_gradient_fails_and_is_named(models, tmp_path, 
     assert check["name"].endswith("the rate of v jumps at v = 0.3")
     assert not check["passed"]
     assert check["error"] > 0.05
+
+
+def test_so_does_one_that_only_a_part_of_a_field_has(models, tmp_path, monkeypatch):
+    monkeypatch.setenv("ADHEX_MODELS", str(models))
+    np.save(tmp_path / "leap.npy", 0.1 * (np.indices((24, 20, 1))[0] > 4))
+    [check] = wide_checks(tmp_path, {"name": "fitzhugh", "leap": "leap.npy"}, code=3)
+    assert not check["passed"]
 
 
 def test_so_does_a_switch_that_flips_within_a_step(models, tmp_path, monkeypatch):
