@@ -35,7 +35,7 @@ So the plug-in's summary says which gradients are rough, and a gradient job or f
 
 **Its tests.** The `branch` case of `test_steep_and_closed_switches_leave_gradients_near_their_secants`, `test_a_switch_between_two_powers_is_widened` and `test_a_slope_that_stays_off_its_secant_is_told_and_doubted`.
 
-**Its cost.** ToR-ORd and Paci's atrial cell get half their step. Switches are widened anew at each step that is tried, so such imports simulate more beats.
+**Its cost.** ToR-ORd and Paci's atrial cell get half their step, and Aslanidi's Purkinje cell and the CiPA cell twice theirs. Switches are widened anew at each step that is tried, so such imports simulate more beats.
 
 **Left.** Hund-Rudy's strip was 1.3% off. The measure is of one cell at its default parameters. A header from an earlier import has no such mark until its file is imported again.
 

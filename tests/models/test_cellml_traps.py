@@ -6,6 +6,7 @@ from adhex import BadInputError
 from adhex._cellml.conversion import convert
 from adhex._cellml.quotients import without_zero_by_zero
 from adhex._cellml.reading import CellFile
+from adhex._cellml.switches import sigmoid_strides
 from adhex._cellml.terms import ONE, VOLTAGE, evaluated, make, symbol
 from harness import adhex, adhex_json
 from model_jobs import write
@@ -119,6 +120,11 @@ def test_a_switch_between_two_powers_is_widened(tmp_path):
     notes = notes_on(tmp_path, CELL.replace("(1 + exp(-(inward - 0.3) / 0.03))", below))
     assert "rates of u were widened" in notes
     assert "secant" not in notes
+
+
+def test_a_denominator_that_may_reach_0_is_no_switch():
+    power, path = make("exp", VOLTAGE), {"v": np.linspace(-80, 20, 30), "k": 1.0}
+    assert not sigmoid_strides([ONE / (power - 1), ONE / (power + symbol("k"))], path)
 
 
 def test_a_slope_that_stays_off_its_secant_is_told_and_doubted(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from .quotients import factors_of
+from .quotients import VOLTAGES, factors_of
 from .terms import VOLTAGE, Term, evaluated, line_in, make, ordered, rewritten, with_value
 
 FLIPPING = 4.0  # The |z| within which a sigmoid is 2% to 98% open, and a branch is blended.
@@ -28,12 +28,19 @@ class Sigmoid(NamedTuple):
 Switch = Sigmoid | Term  # Or a comparison, in a branch's condition.
 
 
+def _is_positive(term: Term) -> bool:
+    """At every voltage. One that depends on anything else may not be."""
+    if not term.symbols <= VOLTAGE.symbols:
+        return False
+    return bool(np.all(evaluated([term], {VOLTAGE.name: VOLTAGES})[term] > 0))
+
+
 def _sigmoids_in(below: Term) -> Iterator[Sigmoid]:
     def is_power(term: Term) -> bool:
         return term.operation == "exp"
 
     for power in filter(is_power, ordered([below], is_power)):
-        if line := line_in(below, power):
+        if (line := line_in(below, power)) and _is_positive(line[0] * line[1]):
             yield Sigmoid(power, *line)
 
 
