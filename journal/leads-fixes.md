@@ -8,7 +8,6 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Once: disks that were rolled back gave an id again. `restore --archive` then dropped the new, confirmed job. It now lists that job: [hunches-4](bugs/hunches-4.md).
 - A cluster of one machine needs no second view of its archive, so [vault-6](bugs/vault-6.md) stands there.
 - `LostResults` looks for no input but the mask.
-- A leader whose process has had no view yet asks for no witness. One in the smaller zone counts its own member as a witness.
 - `Cluster(archive=).submit` with `future.result()` parks nothing on SIGTERM. A notice between two `srun` steps reaches nobody.
 
 ## Answers

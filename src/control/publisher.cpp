@@ -66,6 +66,7 @@ void Publisher::flush() {
     update.notices.push_back(std::move(notice));
   }
   publish_(update);
+  if (update.since == 0) recorder_.note_first_view();
 }
 
 }  // namespace adhex::control

@@ -59,8 +59,14 @@ void Recorder::change(Change change) {
 
 void Recorder::then(Callback confirmed) {
   then_in_any_zone([this, saved = Callback(askers_.value().bind(std::move(confirmed)))] {
-    records_.once_in_two_zones(saved);
+    before_first_view_ ? before_first_view_->push_back(saved) : records_.once_in_two_zones(saved);
   });
+}
+
+void Recorder::note_first_view() {
+  const auto held = std::exchange(before_first_view_, std::nullopt);
+  ADHEX_CHECK(held.has_value());
+  for (const Callback& saved : *held) records_.once_in_two_zones(saved);
 }
 
 void Recorder::then_in_any_zone(Callback confirmed) {

@@ -34,6 +34,8 @@ class Recorder {
   /// For news of the members, without which no second zone could be seated or given up. It waits
   /// for none, so it may overtake then().
   void then_in_any_zone(Callback confirmed);
+  /// Once the records have this leader's view, by which they tell the zones. then() waits for it.
+  void note_first_view();
   /// Later changes share no transaction with earlier ones. Call it before taking back a change that
   /// a waiting answer may tell of, or that change would never be recorded.
   void end_transaction();
@@ -64,6 +66,7 @@ class Recorder {
   Callback deposed_;
   RecordParts parts_;
   std::deque<Entry> entries_;
+  std::optional<std::vector<Callback>> before_first_view_{std::in_place};
   std::optional<Transaction> in_flight_;
   std::size_t entries_in_flight_ = 0;
   Duration ticked_ = host_.now();

@@ -45,6 +45,15 @@ TEST_F(Faults, SoDoesAKilledDriver) {
   expect_recovery_without(nodes[0], 1700ms);
 }
 
+TEST_F(Faults, ANewLeaderCountsNothingAsSavedUntilTheRecordsKnowTheZones) {
+  records.bytes_per_second = 10'000;  // So a waiting call shares the leader's first transaction.
+  for (int round = 0; round < 5; ++round) {
+    for (int node = 0; node < 5; ++node) restart(name(node));
+    submit(bob, job_taking(1, {1, 1, 1}));
+  }
+  EXPECT_EQ(records.saved_by_an_old_view, 0);
+}
+
 TEST_F(Faults, SoDoesAPausedNode) {
   world.host(nodes[2]).pause();
   expect_recovery_without(nodes[2], 1700ms);

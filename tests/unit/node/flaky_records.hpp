@@ -24,6 +24,7 @@ struct SharedTable {
   bool lone = false;
   std::set<NodeName> replaced;
   std::map<NodeName, Line> lines;  ///< That each node knows of.
+  int saved_by_an_old_view = 0;    ///< Or by none, so that the zones were not known.
 };
 
 class FlakyRecords final : public Records {
@@ -56,7 +57,11 @@ class FlakyRecords final : public Records {
   bool follows(const Line& other) const override {
     return other.leads_to(line().marks) || kin_of(other.marks, line().marks) == Kin::later;
   }
-  void set_view(const View& /*view*/) override {}
+  void set_view(const View& view) override { leader_in_view_ = view.leader; }
+  void once_in_two_zones(const Callback& saved) override {
+    if (leader_in_view_ != host_.name()) ++shared_.saved_by_an_old_view;
+    saved();
+  }
   RecordsHealth health() const override {
     return {.keepers = shared_.keepers, .lone = shared_.lone, .replaced = shared_.replaced};
   }
@@ -99,6 +104,7 @@ class FlakyRecords final : public Records {
   sim::World& world_;
   Host& host_;
   SharedTable& shared_;
+  NodeName leader_in_view_;
 };
 
 }  // namespace adhex::node
