@@ -18,15 +18,21 @@ namespace {
 
 constexpr int data_format = 1;
 
+/// It decides between the other two, for a node that is given no name.
+constexpr const char* third_identity = "identity-third";
+
+NodeName name_in_file(const std::filesystem::path& file) {
+  std::string word;
+  NodeName name;
+  return std::ifstream(file) >> word >> name && word == "node" ? name : "";
+}
+
 /// Empty for a new folder.
 NodeName name_in_folder(const std::filesystem::path& data) {
-  std::set<NodeName> names;
-  for (const char* file : {"identity", "identity-again"}) {
-    std::string word;
-    if (NodeName name; std::ifstream(data / file) >> word >> name && word == "node")
-      names.insert(name);
-  }
+  std::set<NodeName> names{name_in_file(data / "identity"), name_in_file(data / "identity-again")};
+  names.erase("");
   if (names.size() > 1) {
+    if (NodeName third = name_in_file(data / third_identity); names.contains(third)) return third;
     bad_input("{} is damaged, and names both {:.63} and {:.63}; give --name", data.string(),
               *names.begin(), *names.rbegin());
   }
@@ -150,15 +156,18 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
   if (first != ours && second != ours) {
     if (failure) fail("cannot tell whose folder {} is: {}", data.string(), *failure);
     os::write_file(data / "identity", ours);
-    return os::write_file(data / "identity-again", ours);
+    os::write_file(data / "identity-again", ours);
   }
-  if (first == second) return;
-  const std::filesystem::path other = data / (first == ours ? "identity-again" : "identity");
-  try {
-    os::write_file(other, ours);
-    if (first != ours) spdlog::warn("{} was damaged, and is written again", other.string());
-  } catch (const std::exception& error) {
-    spdlog::warn("{} is damaged, and can't be written again: {}", other.string(), error.what());
+  for (const char* copy : {"identity", "identity-again", third_identity}) {
+    if (read(copy) == ours) continue;
+    const std::filesystem::path file = data / copy;
+    try {
+      os::write_file(file, ours);
+      if (file.filename() == "identity")
+        spdlog::warn("{} was damaged, and is written again", file.string());
+    } catch (const std::exception& error) {
+      spdlog::warn("{} is damaged, and can't be written again: {}", file.string(), error.what());
+    }
   }
 }
 

@@ -68,10 +68,40 @@ def test_the_first_file_finds_a_cluster_that_its_nodes_have_left(way, start_node
     assert all(process.poll() is None for process in newcomers)
 
 
+def test_a_flipped_bit_in_a_folders_name_is_outvoted(cluster, start_node, tmp_path):
+    cluster.signal("n2")
+    wait_until(lambda: cluster.member("n2")["state"] == "down")
+    shutil.move(cluster.data("n2"), tmp_path / "moved")
+    identity = tmp_path / "moved/identity"
+    sound = identity.read_text()
+    identity.write_text(sound.replace("n2", "n0"))
+    node = start_node(cluster.file, "moved")
+    wait_until(lambda: node.poll() is not None or cluster.member("n2")["state"] == "up")
+    assert node.poll() is None
+    assert identity.read_text() == sound
+
+
+def test_a_keeper_starts_without_room_for_a_whole_file_of_etcds_log(tmp_path):
+    disk = f'mount -t tmpfs -o size=40m none {tmp_path}/data && exec "$@"'
+    machine = ["unshare", "--map-root-user", "--mount", "sh", "-c", disk, "sh"]
+    (tmp_path / "data").mkdir()
+    if subprocess.run([*machine, "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        cluster.cut_power()
+        node = [PROGRAM, "node", "--cluster", cluster.file, "--name", "n0", "--threads", "1"]
+        with subprocess.Popen([*machine, *node, "--data", tmp_path / "data"]) as process:
+            try:
+                wait_until(lambda: cluster.count_up() == 1)
+            finally:
+                process.terminate()
+
+
 def test_a_listed_nodes_folder_gives_its_name_unless_that_is_damaged(cluster, start_node, tmp_path):
     cluster.signal("n2")
     wait_until(lambda: cluster.member("n2")["state"] == "down")
     shutil.move(cluster.data("n2"), tmp_path / "moved")
+    (tmp_path / "moved/identity-third").unlink()  # Release 0.4.0 wrote none.
     identity = tmp_path / "moved/identity"
     identity.write_text(identity.read_text().replace("n2", "n0"))
     assert "give --name" in cluster.run("node", "--data", identity.parent, code=2).stderr
