@@ -37,7 +37,7 @@ Models left these after testing and reading. A model settled them, by reading un
 | Seed 5530 of `ForkFaults.OneOldOrEmptyDisk...` failed | The test's mistake, as with seed 2009. Two keepers were left, and only the copy showed that. They wait for the fork to be ended, as the manual says. It now reads the copies too |
 | Seed 2759 of `ForkFaults.WhatAnOrderDropsIsSetAside` fails | Open, and not excused. The write that gives a second keeper its vote reaches only that keeper's disk, and both stop. The first restarts alone, and takes another second. The former one stays apart, since its disk looks as it would had the two saved and the first then got an old disk. Nothing is lost, and the others serve. A fix needs a step before the vote that makes a restart wait for that learner. Not tried, nor shown on real etcd |
 | An order on another node counts that node as its own witness | It takes an earlier order, whose founder knows of its line too. So as many disks know. By reading |
-| `unaware_keepers` asks for one witness if only two of five keepers noted the order | Not settled |
+| `unaware_keepers` asks for one witness if only two of five keepers noted the order | Fixed as [duties-7](bugs/duties-7.md) |
 | One of five keepers whose disk hangs answers as `opening`, and is never passed over | Not run. Stopping that node lets the four go on |
 | The fix of orders-10 adds no mark if the lost disk's keeper has no seat in the new roster, so its unnoted order might still replace later saves | Not settled, and not tried |
 | A keeper that is away for two replaced disks counts as set back; an unreadable `identity` looks like a replaced disk | Not settled, and not tried |

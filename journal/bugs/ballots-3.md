@@ -6,7 +6,7 @@
 
 **Cause.** The only witness gave up a member that had lagged for 10 s, even though no other could start on that disk.
 
-**Fix.** That rule is gone, and its test with it. So seats-3 is open again: a wait of two minutes is better than an outage without end.
+**Fix.** That rule is gone, and its test with it. seats-3 has since got another fix.
 
 **Failed attempts.** The view's `disk_fails` can't tell the two apart, since a hang shows there only while pieces are in use. Next, a lagging witness wrote to its disk before each look at its member, and began its 10 s only once such a write had returned. The case then still failed in one run of two, for a cause that was not found.
 

@@ -31,3 +31,20 @@ They lie outside `state/`, so that no leader loads those of finished jobs.
 **Cost.** A large record takes a second load. A fault while its result waits for its turn begins another epoch. A submission whose caller has given up may still become a job when its turn comes.
 
 **Left.** The case has little slack: a waiting caller sends its 4 MiB again every 20 s. A large save, and the preview of a refused fit, are still written in their change's place, but the preview inherits its job's parts.
+
+## When it failed again
+
+**Open in part.** The case with `delay` failed on busy cores, and so does 0.4.0.
+
+**Cause.** Mostly not the load, but which keeper had won etcd's election. The leader writes through its own member. If another leads etcd, each part and each of its two confirming writes takes a second hop. Of three runs side by side, the one with both leads on one node took 18 s a record, and held. The other two took 28 and 46 s, and failed.
+
+**Fix.** etcd's leader hands that lead to the cluster's leader, if a round trip to it takes over 10 ms and all keepers have served for six looks. It tries once in a term, since a hand-over that fails holds up all writes. The case then held in seven runs of seven, three clusters at a time on three cores, beside a compiler.
+
+**Test.** `Keeper.EtcdsLeadGoesToALeaderThatIsFarAway`, on real etcd.
+
+**Tried.** Handing it over always, and at once. Every lost leader would then cost an election of etcd's too, the lead once went to a leader that had just been deposed, and the case of bits-7 could not part the two leads.
+
+**Cost.** On slow links, the loss of the leader is also that of etcd's, which adds a second or two.
+
+**Left.** With seven clusters and two test programs on three cores, the case failed in five runs of five, and leaders were deposed. The program that delays its packets is starved then too. One run beside them in which that program had real-time priority held, which points to the harness but does not prove it.
+Not tried: sparing parts their receipts, and keeping a waiting caller from sending its job again.

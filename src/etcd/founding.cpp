@@ -63,16 +63,26 @@ NodeName source_among(const Reports& reports, const Report& best) {
   return source->seat.node;
 }
 
+/// A node that has named itself loses that name with its disk. So a new node at a silent keeper's
+/// address stands in for it, as one with its name would. It counts among the bad disks.
+NodeName node_for(const Seat& seat, const Reports& reports) {
+  if (reports.contains(seat.node)) return seat.node;
+  for (const auto& [node, report] : reports) {
+    if (report.is_new && report.seat.address == seat.address) return node;
+  }
+  return seat.node;
+}
+
 /// The roster's holders, and the seats of any later generation that was begun: it may have served.
 std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   std::set<NodeName> needed;
-  for (const Seat& seat : holders(roster)) needed.insert(seat.node);
+  for (const Seat& seat : holders(roster)) needed.insert(node_for(seat, reports));
   for (const auto& [node, report] : reports) {
     const Roster& entered = report.holding.entered;
     const Kin kin = kin_of(entered, roster);
     if (kin == Kin::later ||
         (kin != Kin::earlier && entered.position.generation > roster.position.generation)) {
-      for (const Seat& seat : holders(entered)) needed.insert(seat.node);
+      for (const Seat& seat : holders(entered)) needed.insert(node_for(seat, reports));
     }
   }
   return needed;

@@ -86,17 +86,24 @@ std::unique_ptr<Gateway::Connection> Gateway::take_connection() {
   return connection;
 }
 
+Pulse pulse_of(Gateway& gateway) {
+  const auto asked = std::chrono::steady_clock::now();
+  try {
+    const Json status = gateway.call("maintenance/status", Json::object(), call_timeout);
+    const bool leads = status.value("leader", Json()) == status.at("header").at("member_id");
+    return leads ? Pulse::leads : Pulse::follows;
+  } catch (const Failure&) {
+    if (std::chrono::steady_clock::now() - asked < call_timeout / 2) throw;
+    return Pulse::silent;
+  }
+}
+
 bool has_leader(Gateway& gateway) {
   try {
     return gateway.call("maintenance/status", Json::object(), 1s).contains("leader");
   } catch (const Failure&) {
     return false;
   }
-}
-
-bool is_leader(Gateway& gateway) {
-  const Json status = gateway.call("maintenance/status", Json::object(), 1s);
-  return status.contains("leader") && status.at("leader") == status.at("header").at("member_id");
 }
 
 std::int64_t revision_learnt(Gateway& gateway) {

@@ -61,10 +61,11 @@ class Gateway {
   std::vector<std::unique_ptr<Connection>> spare_;
 };
 
+enum class Pulse : std::uint8_t { silent, follows, leads };
+/// By a question that needs no other member. Throws a Failure if it is refused, as at a start.
+Pulse pulse_of(Gateway& gateway);
 /// Whether the member answers, and knows of a raft leader.
 bool has_leader(Gateway& gateway);
-/// Whether the member takes itself for that leader.
-bool is_leader(Gateway& gateway);
 /// The member's revision if it is a learner, and else 0.
 std::int64_t revision_learnt(Gateway& gateway);
 

@@ -30,6 +30,13 @@ constexpr Duration damage_notice = 2s;
 constexpr Duration lag_limit = 4s;
 /// Longer than a call, so two in a row have failed.
 constexpr Duration vain_lead_limit = 4s;
+/// The first may be from before a hung disk or a paused machine went on.
+constexpr int looks_at_a_standstill = 3;
+/// Some keepers miss a dead node sooner than others, and a view may name a deposed leader.
+constexpr int looks_before_hand_over = 6;
+/// A leader that is this near to etcd's gains little from that lead, and is replaced sooner
+/// without.
+constexpr Duration short_round_trip = 10ms;
 /// A node whose member has lagged is the last choice for a seat for this long.
 constexpr Duration lag_remembered = 45s;
 /// For a rival line's seats to show that it is dead.
@@ -270,6 +277,9 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   nodes.insert(standoff_.asked.begin(), standoff_.asked.end());
   if (obedience_) nodes.insert(obedience_->asked().begin(), obedience_->asked().end());
   if (life_.verdict.kind == Verdict::Kind::lost) nodes.merge(survey_.askers());
+  for (const Seat& seat : life_.verdict.roster.seats) {
+    if (!reports.contains(seat.node)) nodes.merge(survey_.nodes_at(seat.address));
+  }
   const auto add_one_of = [&](const std::vector<NodeName>& some) {
     if (!some.empty()) nodes.insert(some[host_.random() % some.size()]);
   };
@@ -279,7 +289,13 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
     nodes.insert(origin.keepers.begin(), origin.keepers.end());
     add_one_of(candidates(roster, view_));
-    if (has_several_zones(view_.members)) add_one_of(best_candidates(roster, view_, origin));
+    if (has_several_zones(view_.members)) {
+      const std::vector<NodeName> best = best_candidates(roster, view_, origin);
+      add_one_of(best);
+      const std::set<NodeName> silent = survey_.silent_for({});  // They count once they stay so.
+      std::ranges::copy_if(best, std::inserter(nodes, nodes.end()),
+                           [&](const NodeName& node) { return silent.contains(node); });
+    }
   }
   if (life_.verdict.kind == Verdict::Kind::canvass && life_.verdict.source == host_.name()) {
     for (std::size_t left = canvassed_at_once(origin); left > 0; --left) {
@@ -318,7 +334,8 @@ Report Guard::report() const {
              life_.learnt_at && host_.now() - *life_.learnt_at < short_silence,
              survey_.orders(),
              failures_,
-             life_.has_set_aside};
+             life_.has_set_aside,
+             began_empty_ && view_.members.empty()};
   if (obedience_) own.orders[host_.name()] = obedience_->order().id;
   return own;
 }
@@ -333,7 +350,8 @@ std::string Guard::warning(const Reports& reports) const {
         fmt::join(followers_of(standoff_.rival, all), ", "));
   }
   if (life_.state == State::serving) {
-    if (const auto unaware = unaware_keepers(life_.launch.roster, reports, view_); !unaware.empty())
+    const auto unaware = unaware_keepers(life_.launch.roster, reports, view_, settings_.origin);
+    if (!unaware.empty())
       return fmt::format(
           "only {} keeps the records, and nothing is saved until {} can hear that they were "
           "replaced. If those are gone for good, `adhex cluster forget` them",
@@ -555,6 +573,11 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)
     return "it is etcd's leader, and gets nothing confirmed";
 
+  // Saves wait for it, and its disk is fit for another.
+  if (life_.stood_still >= looks_at_a_standstill && others_serve &&
+      is_witness(host_.name(), launch.roster, view_))
+    return "it stands still";
+
   // One at a time, and only while the others can make up for it. The one before may be between
   // losing its seat and getting a new one.
   const bool refills = has_vacancy(launch.roster, view_, settings_.origin) &&
@@ -587,6 +610,8 @@ void Guard::inspected(const Standing& standing) {
   }
   holding_.entered = life_.launch.roster;
   life_.leads_in_vain = standing.leads_in_vain;
+  if (!standing.leads) life_.led_amiss = 0;
+  life_.stood_still = standing.stands_still && life_.has_served ? life_.stood_still + 1 : 0;
   if (standing.learnt > std::exchange(life_.learnt, standing.learnt)) life_.learnt_at = host_.now();
   if (!standing.roster) {
     life_.state = State::waiting;
@@ -640,6 +665,19 @@ void Guard::adopt(Roster roster) {
   learn(roster);
 }
 
+/// A hand-over that fails holds up all writes. So one that no witness needs is tried once in a
+/// term.
+void Guard::place_etcds_lead(const Situation& now) {
+  const std::optional<Seat> better = better_linked(now.self, now, view_);
+  const bool is_near = survey_.round_trip(view_.leader) < short_round_trip;
+  const std::optional<Seat> next = better || is_near ? better : leader_to_follow(now, view_);
+  life_.led_amiss = next ? life_.led_amiss + 1 : 0;
+  if (!next || life_.led_amiss % looks_before_hand_over != 0) return;
+  if (!better && std::exchange(life_.handed_lead_in, view_.term) == view_.term) return;
+  spdlog::info("records: etcd's lead is handed to {}", next->node);
+  replica_.hand_lead_to(next->life);
+}
+
 void Guard::tend(const Standing& standing) {
   const Situation now{host_.name(),
                       life_.launch,
@@ -649,7 +687,9 @@ void Guard::tend(const Standing& standing) {
                       survey_.silent_for(settings_.patience),
                       survey_.silent_for(patiences_without_candidate * settings_.patience),
                       life_.leaver_waited > patiences_for_successor * settings_.patience,
-                      life_.leaver_waited < notices_spread};
+                      life_.leaver_waited < notices_spread,
+                      survey_.missed_counts()};
+  if (standing.leads) place_etcds_lead(now);
   if (const auto change = next_change(now, view_, settings_.origin)) {
     replica_.change(*change, standing,
                     in_this_life([this, change](const std::optional<Roster>& roster) {

@@ -78,7 +78,10 @@ class Guard {
     Duration lag{};         ///< For which others have served, and it has not.
     bool leads_in_vain = false;
     Duration led_in_vain{};
-    Duration seats_changed{};  ///< When, or when a keeper's node restarted.
+    int stood_still = 0;  ///< At so many looks in a row.
+    int led_amiss = 0;    ///< Likewise: it has led etcd, though another keeper should.
+    std::optional<std::uint64_t> handed_lead_in;  ///< A term of the cluster's leader.
+    Duration seats_changed{};                     ///< When, or when a keeper's node restarted.
     /// Keepers that have just restarted or got their seats, until they are heard to serve.
     std::set<NodeName> awaited;
     std::set<NodeName> failing;  ///< See RecordsHealth.
@@ -126,6 +129,7 @@ class Guard {
   void seed_if_all_entered();
   void adopt(Roster roster);
   void tend(const Standing& standing);
+  void place_etcds_lead(const Situation& now);
 
   /// Makes a callback for the replica that does nothing once this life is over.
   template <class F>
@@ -147,7 +151,8 @@ class Guard {
   Current life_;
   Witnesses witnesses_{host_, life_.launch.roster,
                        std::bind_front(&Survey::ask_to_witness, &survey_)};
-  bool has_read_disk_ = false;    ///< Or has tried, and failed.
+  bool has_read_disk_ = false;  ///< Or has tried, and failed.
+  const bool began_empty_ = holding_.known.seats.empty();
   std::set<NodeName> strangers_;  ///< They follow rival lines.
   std::set<NodeName> introduced_;
   Standoff standoff_;

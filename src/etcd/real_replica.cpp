@@ -6,6 +6,7 @@
 
 #include "control/stored.hpp"
 #include "etcd/lines.hpp"
+#include "os/files.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -179,12 +180,18 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   if (!process_) return {.failure = start_failure_};
   if (const auto code = process_->exit_code()) return {.failure = server_.obituary(*code)};
   if (table->is_damaged()) return {.failure = "etcd's database is damaged"};
+  const Pulse pulse = pulse_of(gateway_);
+  if (pulse == Pulse::silent) {
+    os::write_file(member_folder_ / "probe", "");  // This waits for a disk that hangs.
+    return {.stands_still = true};
+  }
   relieve_quota(gateway_);
   std::optional<VersionedRoster> found;
   try {
     found = table->roster();
   } catch (const Failure&) {
-    return {.leads_in_vain = is_leader(gateway_), .learnt = revision_learnt(gateway_)};
+    return {.leads_in_vain = pulse_of(gateway_) == Pulse::leads,
+            .learnt = revision_learnt(gateway_)};
   }
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};
@@ -194,6 +201,7 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   history_.trim(gateway_);
   scrub(table);
   standing.damage = damage_;
+  standing.leads = pulse == Pulse::leads;
   standing.has_set_aside = folder_.has_set_aside();
   return standing;
 }
@@ -329,6 +337,16 @@ Roster RealReplica::apply(Table& table, const Change& change, const Standing& ba
     }
   }
   return current.roster;
+}
+
+void RealReplica::hand_lead_to(Life life) {
+  const auto work = [this, life] {
+    if (pulse_of(gateway_) != Pulse::leads) return false;
+    gateway_.call("maintenance/transfer-leadership", {{"targetID", list_members().at(life).id}},
+                  call_timeout);
+    return true;
+  };
+  background_.run(work, log_failure("hand etcd's lead on"));
 }
 
 void RealReplica::await(const Roster& roster, std::function<void(bool)> done) {

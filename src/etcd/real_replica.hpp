@@ -27,6 +27,7 @@ class RealReplica final : public Replica {
   void seed(Seed seed, std::function<void(bool)> done) override;
   void change(const Change& change, const Standing& basis,
               std::function<void(std::optional<Roster>)> done) override;
+  void hand_lead_to(Life life) override;
   void await(const Roster& roster, std::function<void(bool)> done) override;
   void remember(const Roster& known) override;
 

@@ -21,6 +21,8 @@ struct Standing {
   bool leads_in_vain = false;  ///< It is etcd's leader, and yet got nothing confirmed.
   std::int64_t learnt = 0;     ///< The revision that it has got to, if it is a learner.
   bool has_set_aside = false;  ///< The node keeps records that have lost to these.
+  bool stands_still = false;   ///< It answers nothing at all, although its disk takes a write.
+  bool leads = false;          ///< It is etcd's leader, and serves.
 };
 
 /// What a new generation begins with. Only `own_copy` is known to have every change.
@@ -47,6 +49,8 @@ class Replica {
   /// Leaves the roster alone if it has changed since `basis`. Gives the new one, once confirmed.
   virtual void change(const Change& change, const Standing& basis,
                       std::function<void(std::optional<Roster>)> done) = 0;
+  /// Makes that life's member etcd's leader, if this one is.
+  virtual void hand_lead_to(Life life) = 0;
   /// Notes it on disk as `entered`, and starts nothing.
   virtual void await(const Roster& roster, std::function<void(bool worked)> done) = 0;
   /// Notes it on disk as `known`. If no member runs, a copy that it sets back is set aside.

@@ -230,8 +230,9 @@ struct Report {
   std::map<NodeName, std::uint64_t> orders;
   int failures = 0;  ///< Of its etcd, since that last served.
   bool has_set_aside = false;
+  bool is_new = false;  ///< It started on an empty folder, and has heard no leader since.
   ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
-               has_set_aside)
+               has_set_aside, is_new)
 
   bool runs_a_member() const {
     return state == State::waiting || state == State::seeding || state == State::serving;

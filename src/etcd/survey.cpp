@@ -148,10 +148,28 @@ std::map<NodeName, std::uint64_t> Survey::orders() const {
 
 std::set<NodeName> Survey::askers() const {
   std::set<NodeName> nodes;
-  for (const auto& [node, at] : asked_at_) {
-    if (host_.now() - at <= freshness) nodes.insert(node);
+  for (const auto& [node, asked] : asked_by_) {
+    if (host_.now() - asked.at <= freshness) nodes.insert(node);
   }
   return nodes;
+}
+
+std::set<NodeName> Survey::nodes_at(const std::string& address) const {
+  std::set<NodeName> nodes;
+  for (const auto& [node, its] : told_) {
+    if (its == address) nodes.insert(node);
+  }
+  return nodes;
+}
+
+std::map<NodeName, std::size_t> Survey::missed_counts() const {
+  std::map<NodeName, std::size_t> counts{{host_.name(), silent_for(missed_after).size()}};
+  for (const NodeName& node : askers()) counts.emplace(node, asked_by_.at(node).missed);
+  return counts;
+}
+
+Duration Survey::round_trip(const NodeName& node) const {
+  return heard_.contains(node) ? heard_.at(node).took : Duration{};
 }
 
 std::set<NodeName> Survey::silent_for(Duration span) const { return at_least(span, silence_); }
@@ -224,7 +242,7 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const auto on_question = [&](const Question& question) {
     if (speaks_for(from, {question.disk, question.address})) heard_from(from, question.address);
     hooks_.heard_of(from, question.known);
-    asked_at_[from] = host_.now();
+    asked_by_[from] = {host_.now(), question.missed.size()};
     shown_.erase(from);
     if (question.order) shown_[from] = {host_.now(), *question.order};
     answer_to(question);
@@ -262,6 +280,7 @@ void Survey::take(const NodeName& from, Heard heard) {
   if (holding.copy) introduce(*holding.copy);
   introduce(holding.entered);
   hooks_.heard_of(from, line_of(holding));
+  heard.took = host_.now() - heard.asked;
   heard_[from] = std::move(heard);
 }
 

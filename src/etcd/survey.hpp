@@ -42,6 +42,12 @@ class Survey {
   std::map<NodeName, std::uint64_t> orders() const;
   /// Those that have lately asked this node. A former keeper is in no roster, and has a copy.
   std::set<NodeName> askers() const;
+  /// Those that have given this address as their own.
+  std::set<NodeName> nodes_at(const std::string& address) const;
+  /// For this node and its askers: how many nodes leave their questions unanswered.
+  std::map<NodeName, std::size_t> missed_counts() const;
+  /// How long its last answer took, or else 0.
+  Duration round_trip(const NodeName& node) const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
   /// Those that have been silent or reading their disks for this long.
@@ -58,10 +64,15 @@ class Survey {
   struct Heard {
     Duration asked{};
     std::optional<Report> report;
+    Duration took{};
   };
   struct Shown {
     Duration at{};
     std::uint64_t order = 0;
+  };
+  struct Asked {
+    Duration at{};
+    std::size_t missed = 0;
   };
   /// A disk and an address. They tell apart the processes of a name that no leader has given yet.
   using Process = std::pair<std::uint64_t, std::string>;
@@ -81,7 +92,7 @@ class Survey {
   std::uint64_t round_;
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Shown> shown_;
-  std::map<NodeName, Duration> asked_at_;
+  std::map<NodeName, Asked> asked_by_;
   std::map<NodeName, Duration> silence_;
   std::map<NodeName, Duration> unreadiness_;
   std::map<NodeName, std::map<Process, Spoken>> processes_;

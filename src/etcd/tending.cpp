@@ -98,6 +98,11 @@ std::string_view main_zone(const Roster& roster, const View& view) {
   return zone_of(view, most_crowded(roster, view).node);
 }
 
+bool needs_witness(const Roster& roster, const View& view) {
+  return has_several_zones(view.members) &&
+         std::cmp_greater(2 * seats_in(main_zone(roster, view), roster, view), roster.voters());
+}
+
 /// Those of `nodes` whose zones have the fewest seats.
 std::vector<NodeName> in_emptiest_zones(const std::vector<NodeName>& nodes, const Roster& roster,
                                         const View& view) {
@@ -138,6 +143,8 @@ bool is_my_turn(const Situation& now, const View& view) {
   if (roster.voters() == 1)
     return std::ranges::find_if(roster.seats, &Seat::votes)->node == now.self;
   std::vector<Seat> seats = roster.seats;
+  std::ranges::stable_partition(
+      seats, [&](const Seat& seat) { return !better_linked(seat.node, now, view); });
   std::ranges::stable_partition(seats,
                                 [&](const Seat& seat) { return !is_leaving(view, seat.node); });
   for (const Seat& seat : seats) {
@@ -290,6 +297,33 @@ bool has_vacancy(const Roster& roster, const View& view, const Origin& origin) {
   return !best_candidates(roster, view, origin).empty();
 }
 
+std::optional<Seat> better_linked(const NodeName& keeper, const Situation& now, const View& view) {
+  if (!now.missed.contains(keeper) || !needs_witness(now.launch.roster, view)) return std::nullopt;
+  std::optional<Seat> best;
+  for (const Seat& seat : now.launch.roster.seats) {
+    if (seat.votes() && state_of(seat, now.reports) == State::serving &&
+        now.missed.contains(seat.node) &&
+        now.missed.at(seat.node) < now.missed.at(best ? best->node : keeper))
+      best = seat;
+  }
+  return best;
+}
+
+std::optional<Seat> leader_to_follow(const Situation& now, const View& view) {
+  const Roster& roster = now.launch.roster;
+  const auto seat = std::ranges::find(roster.seats, view.leader, &Seat::node);
+  const auto missed = now.missed.find(view.leader);
+  if (seat == roster.seats.end() || seat->node == now.self) return std::nullopt;
+  if (missed == now.missed.end() || missed->second > now.missed.at(now.self)) return std::nullopt;
+  if (roster.voters() < roster.seats.size() || !all_voters_serve(roster, now.reports))
+    return std::nullopt;
+  return *seat;
+}
+
+bool is_witness(const NodeName& keeper, const Roster& roster, const View& view) {
+  return needs_witness(roster, view) && zone_of(view, keeper) != main_zone(roster, view);
+}
+
 bool is_only_witness(const NodeName& keeper, const Roster& roster, const View& view) {
   const std::string_view main = main_zone(roster, view);
   return zone_of(view, keeper) != main &&
@@ -307,7 +341,7 @@ bool all_voters_serve(const Roster& roster, const Reports& reports) {
 }
 
 std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
-                                      const View& view) {
+                                      const View& view, const Origin& origin) {
   std::vector<NodeName> unaware;
   std::size_t aware = 0;
   for (const NodeName& node : roster.past.noted_by) {
@@ -319,8 +353,10 @@ std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& repor
       unaware.push_back(node);
     }
   }
+  if (unaware.empty()) return {};
   // With this node, they must outnumber the bad disks that three or five keepers bear.
-  if (aware >= (roster.past.noted_by.size() > 2 ? 2 : 1)) unaware.clear();
+  const bool were_five = roster.past.noted_by.size() > 2 || wanted(roster, view, origin) >= 5;
+  if (aware >= (were_five ? 2 : 1)) unaware.clear();
   return unaware;
 }
 
@@ -330,7 +366,7 @@ std::optional<Change> next_change(const Situation& now, const View& view, const 
 
   const Roster& roster = now.launch.roster;
   if (roster.voters() < roster.seats.size() || !all_voters_serve(roster, now.reports) ||
-      view.members.empty() || !unaware_keepers(roster, now.reports, view).empty()) {
+      view.members.empty() || !unaware_keepers(roster, now.reports, view, origin).empty()) {
     return std::nullopt;
   }
   // A successor comes first, so that the roster outlasts as many faults as before all along.

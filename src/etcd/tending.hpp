@@ -46,7 +46,15 @@ struct Situation {
   std::set<NodeName> long_lost;
   bool leaver_is_overdue = false;  ///< It has waited long enough for a successor.
   bool leaver_is_new = false;      ///< So the news of other nodes' notices may be on its way.
+  std::map<NodeName, std::size_t> missed;  ///< How many nodes are silent to each.
 };
+
+/// Where one zone has most seats, nothing is saved unless a keeper elsewhere gets a seat and hears
+/// etcd's leader. So a keeper leaves that lead and the tending to one that misses fewer nodes.
+std::optional<Seat> better_linked(const NodeName& keeper, const Situation& now, const View& view);
+/// The cluster's leader writes through its own member, which takes twice as long unless that leads
+/// etcd. This is its seat, if it is another keeper, all serve, and its links are no worse.
+std::optional<Seat> leader_to_follow(const Situation& now, const View& view);
 
 /// The nodes that could take a seat, on machines that have none. Those with a defect count only
 /// if there is no other.
@@ -60,6 +68,8 @@ std::vector<NodeName> best_candidates(const Roster& roster, const View& view, co
 /// from a zone that has too many.
 bool has_vacancy(const Roster& roster, const View& view, const Origin& origin);
 
+/// Whether another zone has most seats, so that saves may wait for this keeper.
+bool is_witness(const NodeName& keeper, const Roster& roster, const View& view);
 /// Whether all other seats are in one other zone, so that nothing is saved without this keeper.
 bool is_only_witness(const NodeName& keeper, const Roster& roster, const View& view);
 bool has_leaver(const Roster& roster, const View& view);
@@ -69,7 +79,7 @@ bool all_voters_serve(const Roster& roster, const Reports& reports);
 /// gets no second voter and saves nothing, since they would restart without it if its disk were
 /// lost.
 std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
-                                      const View& view);
+                                      const View& view, const Origin& origin);
 
 /// Nothing if all is well, or if tending is another keeper's turn. Two may tend at once by
 /// mistake, which costs only needless changes.

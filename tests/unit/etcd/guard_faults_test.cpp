@@ -29,6 +29,13 @@ class Faults {
     cluster_.world.network.lateness = 4s;
   }
 
+  /// Every third node is in a second zone, and members must reach etcd's leader.
+  void use_two_zones() {
+    for (std::size_t index = 2; index < cluster_.nodes.size(); index += 3)
+      cluster_.nodes[index].zone = "b";
+    if (cluster_.begin() && cluster_.nodes[0].serves()) cluster_.nodes[0].replica->lead();
+  }
+
   Ending run() {
     for (int round = 0; round < 3; ++round) {
       spoiled_ = round == 0 ? bad_disks_ : 0;
@@ -120,6 +127,17 @@ bool some_seed_catches(std::string_view bug, int bad_disks) {
 TEST(GuardFaults, OneOldOrEmptyDiskCostsNothing) {
   for (const std::uint64_t seed : seeds(60)) {
     const Ending ending = run(seed, 1);
+    EXPECT_TRUE(ending.right) << "seed " << seed;
+    EXPECT_TRUE(ending.served) << "seed " << seed;
+  }
+}
+
+TEST(GuardFaults, NorDoesItInTwoZones) {
+  spdlog::set_level(spdlog::level::off);
+  for (const std::uint64_t seed : seeds(15)) {
+    Faults faults(seed, 1);
+    faults.use_two_zones();
+    const Ending ending = faults.run();
     EXPECT_TRUE(ending.right) << "seed " << seed;
     EXPECT_TRUE(ending.served) << "seed " << seed;
   }

@@ -52,6 +52,35 @@ TEST_F(GuardStory, EveryNodeLearnsOfTheFirstKeepers) {
   EXPECT_FALSE(node(5).guard->is_keeper());
 }
 
+TEST_F(GuardStory, AKeeperThatHasLostItsNameWithItsDiskStopsNoRestart) {
+  for (const int keepers : {2, 3}) {
+    cluster.emplace(story_seed(), keepers + 1, keepers, keepers);
+    ASSERT_TRUE(cluster->begin());
+    kill({0, 1, 2});
+    node(keepers).address = node(0).address;
+    start({1, 2, keepers});
+    EXPECT_TRUE(cluster->takes_a_write(30s)) << keepers;
+  }
+}
+
+TEST_F(GuardStory, ANewNodeAtAKeepersAddressCountsAsABadDisk) {
+  begin(4);
+  empty({0, 1, 3});
+  kill({2});
+  node(3).address = node(0).address;
+  start({1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(2), HasSubstr("the records of n0, n1 are gone"));
+}
+
+TEST_F(GuardStory, AnOldNodeThatGetsAKeepersAddressDoesNotStandInForIt) {
+  begin(4);
+  kill({0, 1, 2, 3});
+  node(3).address = node(0).address;
+  start({1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write());
+}
+
 TEST_F(GuardStory, ALeaderOfEtcdThatGetsNothingConfirmedMakesWay) {
   begin(3);
   const std::int64_t generation = node(0).disk.entered.position.generation;

@@ -313,6 +313,25 @@ TEST(Keeper, TheMachinesOwnSettingsForEtcdDoNotApply) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
+TEST(Keeper, EtcdsLeadGoesToALeaderThatIsFarAway) {
+  RealCluster cluster(3);
+  for (const int index : {0, 1, 2}) cluster.put(index, "a", "1");
+  const int leader = raft_leader(cluster) == 1 ? 2 : 1;
+  View view{.leader = cluster.config.nodes[leader].name};
+  EXPECT_TRUE(eventually([&] {
+    ++view.term;  // A hand-over may fail on busy cores.
+    for (const int index : {0, 1, 2}) {
+      cluster.ask<bool>(index, [&](Keeper& keeper, auto done) {
+        keeper.set_view(view);
+        if (index == leader) std::this_thread::sleep_for(150ms);  // So its answers come late.
+        done(true);
+      });
+    }
+    return raft_leader(cluster) == leader;
+  }));
+  EXPECT_EQ(cluster.contents(leader), (Texts{{"a", "1"}}));
+}
+
 TEST(Keeper, ItClaimsTheRoomForANewMemberWhileItHasNone) {
   RealCluster cluster(2);
   const auto claimed = [&] {

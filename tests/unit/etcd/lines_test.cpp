@@ -1007,6 +1007,22 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   }
 }
 
+TEST_F(Lines, NorUntilTwoOfFiveKeepersKnow) {
+  begin(8, 5);
+  calm_down({0});
+  cut_off({"n3", "n4"});
+  give(0, cluster->contents());
+  ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
+  cut_off({"n2", "n3", "n4"});
+  pass(100s);
+  // With empty disks in n0 and n1, which five keepers bear, the others would restart without it.
+  EXPECT_FALSE(cluster->roster().is_for_saving());
+  EXPECT_THAT(warning(0), HasSubstr("until n2 can hear"));
+  cut_off({"n3", "n4"});
+  pass(30s);
+  EXPECT_TRUE(cluster->roster().is_for_saving());
+}
+
 TEST_F(Lines, NorIfItIsGivenAgain) {
   begin(4);
   calm_down({0});

@@ -38,6 +38,7 @@ struct ModelNode {
   std::string zone;
   std::optional<Defect::Kind> defect;  ///< Beside that of an etcd that lags.
   bool has_notice = false;
+  std::string address = fmt::format("{:@>4}", host.name());
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
@@ -68,7 +69,7 @@ class ModelCluster {
     };
     node.guard = std::make_unique<Guard>(
         node.host, *node.replica,
-        GuardSettings{.origin = origin_, .address = "here", .catch_up = catch_up});
+        GuardSettings{.origin = origin_, .address = node.address, .catch_up = catch_up});
   }
 
   static void kill(ModelNode& node) {

@@ -97,11 +97,21 @@ bool ModelReplica::is_linked_to(const ModelReplica& other) const {
   return !other.host_.paused() && (linked || &other == this);
 }
 
+bool ModelReplica::reaches_leader() const {
+  const auto leader = generation_->running.find(generation_->leader);
+  return leader == generation_->running.end() || !generation_->members.contains(leader->first) ||
+         is_linked_to(*leader->second);
+}
+
+void ModelReplica::hand_lead_to(Life life) {
+  if (generation_ != nullptr && generation_->leader == life_) generation_->leader = life;
+}
+
 std::int64_t ModelReplica::learn() {
   const auto teaches = [&](const auto& other) {
     return is_linked_to(*other.second) && !other.second->quorum().empty();
   };
-  if (std::ranges::none_of(generation_->running, teaches)) return 0;
+  if (!reaches_leader() || std::ranges::none_of(generation_->running, teaches)) return 0;
   generation_->caught_up.insert(life_);
   disk_.member = generation_->contents;
   return generation_->contents.roster.position.revision;
@@ -109,7 +119,8 @@ std::int64_t ModelReplica::learn() {
 
 std::vector<ModelReplica*> ModelReplica::quorum() const {
   std::vector<ModelReplica*> reached;
-  if (generation_ == nullptr || !generation_->members.contains(life_)) return reached;
+  if (generation_ == nullptr || !generation_->members.contains(life_) || !reaches_leader())
+    return reached;
   for (const auto& [life, other] : generation_->running) {
     if (generation_->members.contains(life) && is_linked_to(*other)) reached.push_back(other);
   }
@@ -119,7 +130,7 @@ std::vector<ModelReplica*> ModelReplica::quorum() const {
 
 bool ModelReplica::commit(const std::function<void(ModelGeneration&)>& edit, bool is_save) {
   std::vector<ModelReplica*> holders = quorum();
-  if (holders.empty() || generation_->closed ||
+  if (holders.empty() || still_ == life_ || generation_->closed ||
       generation_->running.contains(generation_->stuck_leader))
     return false;
   const bool confirmed = !world_.random.chance(0.03) || is_lucky;
@@ -149,17 +160,18 @@ std::optional<Contents> ModelReplica::write(std::optional<int> value) {
 void ModelReplica::inspect(std::function<void(Standing)> done) {
   later([this, done = std::move(done)] {
     if (generation_ == nullptr) return done({.failure = "crashed"});
+    if (still_ == life_) return done({.stands_still = true});
     if (generation_->learners.contains(life_)) return done({.learnt = learn()});
     const Contents contents = generation_->contents;
     if (contents.roster.seats.empty() || !commit([](ModelGeneration&) {}))
       return done({.leads_in_vain = generation_->stuck_leader == life_});
     std::set<Life> members = generation_->members;
     members.insert(generation_->learners.begin(), generation_->learners.end());
-    done({"",
-          contents.roster,
-          contents.roster_version,
-          {members.begin(), members.end()},
-          is_damaged() ? "its log" : ""});
+    done({.roster = contents.roster,
+          .roster_version = contents.roster_version,
+          .members = {members.begin(), members.end()},
+          .damage = is_damaged() ? "its log" : "",
+          .leads = generation_->leader == life_});
   });
 }
 

@@ -53,6 +53,7 @@ struct ModelGeneration {
   std::set<Life> caught_up;  ///< Once, which is all that etcd asks of a learner.
   std::map<Life, ModelReplica*> running;
   Life stuck_leader = 0;  ///< While it runs, nothing is committed.
+  Life leader = 0;  ///< If a story sets it: while it runs, only members that reach it take part.
   bool closed = false;
   std::optional<ModelSetback> setback;
 };
@@ -74,6 +75,7 @@ class ModelReplica final : public Replica {
   void seed(Seed seed, std::function<void(bool)> done) override;
   void change(const Change& change, const Standing& basis,
               std::function<void(std::optional<Roster>)> done) override;
+  void hand_lead_to(Life life) override;
   void await(const Roster& roster, std::function<void(bool)> done) override;
   void remember(const Roster& known) override;
 
@@ -81,6 +83,12 @@ class ModelReplica final : public Replica {
   /// that is then held, if that is confirmed.
   std::optional<Contents> write(std::optional<int> value);
   std::size_t voters() const { return generation_->members.size(); }
+  void lead() { generation_->leader = life_; }
+  /// Its member's process is paused for good.
+  void stand_still() {
+    generation_->running.erase(life_);
+    still_ = life_;
+  }
   /// It becomes a leader whose heartbeats pass, and whose entries do not.
   void lead_in_vain() { generation_->stuck_leader = life_; }
   /// Its member finds damage in its log.
@@ -106,6 +114,7 @@ class ModelReplica final : public Replica {
   /// The members that this one can reach, if they are a majority.
   std::vector<ModelReplica*> quorum() const;
   bool is_linked_to(const ModelReplica& other) const;
+  bool reaches_leader() const;
   /// Copies the records from a voter that has a quorum. Returns their revision, or else 0.
   std::int64_t learn();
   /// A save that is confirmed has its receipt on the same disks.
@@ -118,6 +127,7 @@ class ModelReplica final : public Replica {
   bool is_read_only_ = false;
   Life life_ = 0;
   std::optional<Life> damaged_;
+  std::optional<Life> still_;
   Launch launch_;
   ModelGeneration* generation_ = nullptr;
   Duration busy_until_{};

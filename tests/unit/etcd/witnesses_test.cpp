@@ -9,15 +9,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The last of four nodes is alone in its zone, and is no keeper at first.
+/// One node is alone in its zone. By default it is the last of four, and no keeper at first.
 struct LoneWitness : ModelCluster {
-  LoneWitness() : ModelCluster(story_seed(), 4, 3) {
+  explicit LoneWitness(int size = 4, int lone = 3) : ModelCluster(story_seed(), size, 3) {
     spdlog::set_level(spdlog::level::off);
-    nodes[3].zone = "b";
+    nodes[lone].zone = "b";
   }
-  bool saves_within(Duration limit) {
+  bool saves_within(Duration limit, int leader = 0) {
     const auto saved = std::make_shared<bool>();
-    nodes[0].guard->once_in_two_zones([saved] { *saved = true; });
+    nodes[leader].guard->once_in_two_zones([saved] { *saved = true; });
     return world.run_until([&] { return *saved; }, limit);
   }
 };
@@ -59,6 +59,38 @@ TEST(Witness, WhoseDiskHangsKeepsItsVote) {
   cluster.nodes[3].replica->hangs = true;
   cluster.world.run_for(60s);
   EXPECT_TRUE(cluster.roster().has(seat.life));
+}
+
+TEST(Witness, WhoseEtcdStandsStillStartsAnother) {
+  LoneWitness cluster;
+  cluster.pass_to_calm(30s);
+  cluster.set_lucky(true);
+  cluster.nodes[3].replica->stand_still();
+  EXPECT_TRUE(cluster.saves_within(20s));
+}
+
+TEST(Witness, OutlastsACutLinkToTheKeeperThatLeadsEtcdAndTends) {
+  for (const int size : {3, 4, 6}) {
+    for (const bool restarts : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} nodes, restarts: {}", size, restarts));
+      LoneWitness cluster(size, 2);
+      ASSERT_TRUE(cluster.begin());
+      cluster.set_lucky(true);
+      cluster.nodes[0].replica->lead();
+      cluster.world.network.cuts = {{"n0", "n2"}, {"n2", "n0"}};
+      if (restarts) {
+        ModelCluster::kill(cluster.nodes[2]);
+        cluster.world.run_for(30s);
+        cluster.start(cluster.nodes[2]);
+        cluster.set_lucky(true);
+      }
+      cluster.world.run_for(20s);
+      for (int look = 0; look < 70; ++look) {  // Past the ten minutes that a silent seat is kept.
+        ASSERT_TRUE(cluster.saves_within(2s, 1)) << look;
+        cluster.world.run_for(10s);
+      }
+    }
+  }
 }
 
 TEST(Witness, ThatDiesIsReplacedEvenByANodeWithADefect) {
