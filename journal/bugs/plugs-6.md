@@ -14,4 +14,4 @@
 
 **Caused.** With an archive, `Future.write` first fetched a fit's arrays into memory. Now it does so only if the folder has a result to compare: `test_writing_to_a_new_folder_fetches_nothing_into_memory`.
 
-**Open again.** The case failed in two of three later runs, with the exit code 1. That is not traced.
+**The case was wrong too.** It later failed now and then, with the exit code 1 and nothing in the log, and so did its control. So did 1 of 14 scripts that only requeued themselves and ran no adhex: Slurm logged "Job credential revoked". The kit lifted Slurm's wait of two minutes within the second of the requeue. It now waits for the next second.

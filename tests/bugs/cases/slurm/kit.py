@@ -79,6 +79,8 @@ class Slurm:
     def release(self, hosts):
         """Starts the requeued job at once, on these machines."""
         self.until(lambda: self.state() == "PENDING")
+        # Slurm kills a job that starts within the second in which its old credential was revoked.
+        time.sleep(1.1)
         self("scontrol", "update", f"JobId={self.id}", f"ReqNodeList={hosts}", "StartTime=now")
 
 
