@@ -43,15 +43,12 @@ std::vector<std::string> Routes::for_jobs() const {
 
 std::vector<std::string> Routes::for_piece(const PieceId& id) const {
   constexpr std::size_t candidates = 8;
-  const std::scoped_lock lock(mutex_);
-  std::vector<std::string> addresses;
-  if (ring_) {
+  if (const std::scoped_lock lock(mutex_); ring_) {
+    std::vector<std::string> addresses;
     for (const Member* node : ring_->holders(id, candidates)) addresses.push_back(node->address);
+    if (!addresses.empty()) return least_suspect(std::move(addresses));
   }
-  if (addresses.empty()) {
-    for (const os::ListedNode& node : listed_) addresses.push_back(node.address);
-  }
-  return least_suspect(std::move(addresses));
+  return for_jobs();
 }
 
 bool Routes::all_have_failed() const {

@@ -111,6 +111,8 @@ bool Scheduler::gathering() const {
 }
 
 void Scheduler::reconsider() {
+  if (members_.nodes().size() < settings_.expected_nodes || members_.is_growing())
+    last_unjudged_ = job_table_.last_id();
   wanted_again_ = true;
   if (!busy_) trigger_.pull((members_.nodes().size() + blocks_held_) * 20us);
 }
@@ -475,7 +477,7 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
   if (takes_doubtful_nodes(live)) return;
   const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
-  const bool hopeless = has_never_fitted(live) || has_lost_its_model(live, pass);
+  const bool hopeless = has_never_fitted(live, pass) || has_lost_its_model(live, pass);
   if (never && knows_all_machines(live) && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {
     live.waiting.reason = never
@@ -496,11 +498,11 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
   }
   live.waiting.reason = "memory that other jobs hold";
   live.waiting.want = Want::memory;
-  if (pass.blocked) return;
+  // Behind a job that takes no memory from others, one that has started or is small may.
+  if (pass.blocked && (pass.squeezes || (live.run.epoch == 0 && !is_small(live)))) return;
   block(live, pass);
-  if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up)) {
-    make_room(live, *plan, pass.occupancy);
-  }
+  if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up))
+    pass.squeezes = make_room(live, *plan, pass.occupancy);
 }
 
 /// Restored records may lack the machines for which a job was taken, and new ones its plug-in.
@@ -508,11 +510,14 @@ bool Scheduler::knows_all_machines(const LiveJob& live) const {
   return members_.nodes().size() >= settings_.expected_nodes && !live.run.is_set_back();
 }
 
-/// As it is now. After an upgrade the nodes get the time to come back with more memory.
-bool Scheduler::has_never_fitted(const LiveJob& live) const {
-  return live.run.epoch == live.run.upgraded_after &&
-         (!live.job.problem.upgraded ||
-          host_.now() - live.waiting.wants_nodes_since > time_to_return);
+/// As it is now. One that fitted when it was taken waits for a machine in place of the one that has
+/// left. After an upgrade the nodes get the time to come back with more memory.
+bool Scheduler::has_never_fitted(const LiveJob& live, const Pass& pass) const {
+  if (live.run.epoch != live.run.upgraded_after) return false;
+  if (live.job.problem.upgraded)
+    return host_.now() - live.waiting.wants_nodes_since > time_to_return;
+  return live.id <= last_unjudged_ || !settings_.computes ||
+         pass.occupancy.candidates(live.job, Scope::empty).empty();
 }
 
 /// A started job that lacks memory waits, since a machine may be added. But a model's version that
@@ -543,8 +548,12 @@ bool Scheduler::some_node_may_return() {
 }
 
 /// A job that can soon have the memory of short jobs leaves that of the longer ones alone.
-void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  if (awaits_its_turn(live, plan, occupancy)) return wanted_.clear();
+/// Returns whether any job gives up memory.
+bool Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  if (awaits_its_turn(live, plan, occupancy)) {
+    wanted_.clear();
+    return false;
+  }
   std::map<NodeName, std::uint64_t> tight;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];
@@ -553,7 +562,7 @@ void Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
   }
   const double wait = seconds_until_it_fits(plan, occupancy);
   if (!gains_by_half(live, plan, occupancy)) tight.clear();
-  squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
+  return squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
 }
 
 /// The few nodes that are free may hold a job only if it computes twice as much or more. Gives the
@@ -595,7 +604,7 @@ bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
       if (shares[node].memory >= plan.weights[node].ample) continue;
       kept[plan.placement.nodes[node]] = 3 * (shares[node].memory - plan.weights[node].least());
     }
-    squeezes = squeeze(live, plan, kept, INFINITY);
+    pass.squeezes = squeezes = squeeze(live, plan, kept, INFINITY);
   }
   if (!squeezes && shortage.wait == 0) return false;
   blocks_held_ += live.demand.blocks.size();

@@ -34,7 +34,8 @@ class Scheduler {
     placement::Occupancy occupancy;  ///< It is made anew for each slice.
     double fair = 0;
     std::optional<placement::Leeway> blocked;  ///< That of the first job that waits for memory.
-    std::set<JobId> held;                      ///< The started jobs that it has found no place for.
+    bool squeezes = false;  ///< Whether running jobs are giving up memory for a waiting one.
+    std::set<JobId> held;   ///< The started jobs that it has found no place for.
     /// The rest of the waiting line, with each job's user.
     std::optional<std::deque<std::pair<std::string, JobId>>> turns;
     std::map<std::string, std::deque<JobId>> unseen;  ///< Each user's new jobs yet to be looked at.
@@ -72,10 +73,10 @@ class Scheduler {
   bool takes_doubtful_nodes(placement::LiveJob& live);
   void hold(placement::LiveJob& live, Pass& pass);
   bool knows_all_machines(const placement::LiveJob& live) const;
-  bool has_never_fitted(const placement::LiveJob& live) const;
+  bool has_never_fitted(const placement::LiveJob& live, const Pass& pass) const;
   bool has_lost_its_model(placement::LiveJob& live, const Pass& pass);
   bool some_node_may_return();
-  void make_room(const placement::LiveJob& live, const placement::Plan& plan,
+  bool make_room(const placement::LiveJob& live, const placement::Plan& plan,
                  const placement::Occupancy& occupancy);
   double wait_for_other_nodes(const placement::LiveJob& live, const placement::Plan& plan,
                               const placement::Occupancy& occupancy) const;
@@ -104,6 +105,7 @@ class Scheduler {
   /// The memory that the first job to wait for some needs on each node, and that job.
   std::map<NodeName, std::uint64_t> wanted_;
   JobId wanted_by_ = 0;
+  JobId last_unjudged_ = 0;  ///< The last job that was taken before all nodes had joined.
   std::map<JobId, std::string> refusals_;
   std::set<std::uint64_t> ended_;  ///< The incarnations that are known to have.
   control::Trigger trigger_;

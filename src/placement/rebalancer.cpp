@@ -121,13 +121,13 @@ int Rebalancer::look_around() {
 }
 
 /// The factor by which the job would be quicker for what it recomputes. Memory that has become free
-/// is first for the jobs that wait for some.
+/// is first for the jobs that wait for some, but for what a fault took from this one.
 double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
                                   const Occupancy& occupancy) const {
   const control::Demand& demand = live.demand;
   const double factor = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares) /
                         slowdown(demand, plan.weights, occupancy.shares(live, plan, {}));
-  return memory_is_wanted_ ? std::min(factor, 1.0) : factor;
+  return memory_is_wanted_ && !live.waiting.cramped ? std::min(factor, 1.0) : factor;
 }
 
 /// A job that must leave may go to nodes that it avoids, as it would if its own were lost. The
@@ -155,13 +155,19 @@ bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
     const bool stalls = member.health.stalls(host_.now());
     const bool drains = member.state() == Member::State::draining;
     if (!drains && (!stalls || std::exchange(has_tried, true))) continue;
-    std::optional<Plan> plan = way_out(live, occupancy, drains);
-    if (!plan && drains) return false;
-    if (!plan) continue;
     const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
-    move(live, fmt::format("{} {}", node, why), settle(live, std::move(*plan), occupancy),
-         moves_.at_a_save);
-    return true;
+    const std::string cause = fmt::format("{} {}", node, why);
+    if (std::optional<Plan> plan = way_out(live, occupancy, drains)) {
+      move(live, cause, settle(live, std::move(*plan), occupancy), moves_.at_a_save);
+      return true;
+    }
+    // The scheduler has other jobs give up their spare memory, as after the node's loss. Until
+    // then the heirs have no room to load anything.
+    if (auto plan = placer_.plan(live, occupancy.squeezed(), Occupancy::Scope::up)) {
+      moves_.at_a_save(live, cause, std::move(plan->placement));
+      return true;
+    }
+    if (drains) return false;
   }
   return false;
 }

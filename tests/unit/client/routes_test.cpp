@@ -49,6 +49,15 @@ TEST(Routes, SendAPieceToItsFirstHolderThatHasNotFailed) {
   }
 }
 
+TEST(Routes, AskDrainingNodesForAPieceThoughTheyAreNotListed) {
+  Routes routes = listed_routes();
+  View view = later_view();
+  for (Member& member : view.members) member.state = Member::State::left;
+  view.members.back().state = Member::State::draining;
+  routes.learn(view);
+  EXPECT_EQ(routes.for_piece({.content = {3, 4}}).front(), "d:1");
+}
+
 TEST(Routes, GiveEachOfManyNodesATurnAndTheKeeperEveryOne) {
   os::ClusterConfig cluster{.keepers = {"500"}};
   for (int i = 0; i < 1000; ++i)

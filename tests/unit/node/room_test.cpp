@@ -91,6 +91,19 @@ TEST(Memory, IsJudgedByTheSchedulerOnceAllNodesAreKnownAndItsQueueGoesOn) {
   EXPECT_THAT(refused.summary.reason, HasSubstr(format_bytes(least_of(fits) / 3) + " each"));
 }
 
+TEST(Memory, ThatAQueuedJobWasTakenForIsAwaitedAfterItsMachineIsForgotten) {
+  const Job job = job_taking(5, {1, 1, 1});
+  FakeCluster cluster({.nodes = 3, .memory = 1});
+  add(cluster, "old", 2 * least_of(job));
+  cluster.kill("old");
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, job);
+  cluster.ask(admin, jobs::ChangeNode{"old", jobs::ChangeNode::Action::forget});
+  cluster.world.run_for(1min);
+  add(cluster, "new", 2 * least_of(job));
+  EXPECT_EQ(cluster.wait(id, 10min).summary.state, JobState::done);
+}
+
 /// A fit runs, and a small job is behind it. Then its record becomes an earlier release's.
 class Upgraded : public ::testing::Test, public FakeCluster {
  protected:
@@ -478,6 +491,24 @@ TEST(InputBytes, CountTracesListsAndMasksAndEqualPiecesOnce) {
   const std::uint64_t row = job.problem.steps * sizeof(double);
   EXPECT_EQ(bytes_of("observed_0", {one, other}), 4 * row);
   EXPECT_EQ(bytes_of("observed_0", {one, one}), 2 * row);
+}
+
+TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
+  const Job job = job_taking(100, {1, 1, 1});
+  const Job wide = job_taking(10'000, {9, 1, 1});
+  const std::uint64_t block = placement::demand_of(wide).blocks[1].least();
+  FakeCluster cluster({.nodes = 3, .memory = 1});
+  add(cluster, "tight", block + mebibyte);
+  add(cluster, "roomy", 8 * block + mebibyte);
+  const JobId id = cluster.submit(alice, job);
+  EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes, ElementsAre("roomy"));
+  const JobId waiting = cluster.submit(bob, wide);
+  cluster.kill("roomy");
+  EXPECT_THAT(cluster.start_of(id, 2, 45s).assignment.placement.nodes, ElementsAre("tight"));
+  cluster.restart("roomy");
+  cluster.world.run_for(6s);
+  EXPECT_THAT(cluster.status(waiting).waits_for, HasSubstr("memory that other jobs hold"));
+  EXPECT_THAT(cluster.stage.starts[id].back().assignment.placement.nodes, ElementsAre("roomy"));
 }
 
 class Cramped : public ::testing::Test {

@@ -254,6 +254,29 @@ TEST(Sharing, ALongJobGivesUpSpareMemoryForOneThatThenEndsSooner) {
   }
 }
 
+TEST(Sharing, ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore) {
+  const Job job = job_taking(1000, {4, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(3.3, job)});
+  cluster.start_of(cluster.submit(alice, job));
+  const JobId wide = cluster.submit(bob, job_taking(1000, {12, 1, 1}));
+  cluster.world.run_for(5s);
+  EXPECT_THAT(cluster.status(wide).waits_for, HasSubstr("memory that other jobs hold"));
+  const JobId small = cluster.submit(admin, job_taking(6, {4, 1, 1}));
+  cluster.world.run_for(1min);
+  EXPECT_TRUE(cluster.status(small).released);
+}
+
+TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
+  const Job job = job_taking(1000, {1, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(2.6, job)});
+  const NodeName node = cluster.start_of(cluster.submit(bob, job)).assignment.placement.of(0);
+  for (int more = 0; more < 3; ++more) cluster.start_of(cluster.submit(alice, as_fit(job, 100)));
+  cluster.ask(admin, jobs::ChangeNode{node, jobs::ChangeNode::Action::drain});
+  cluster.world.run_for(30s);
+  ASSERT_GT(cluster.stage.starts[1].size(), 1U) << cluster.status(1).waits_for;
+  EXPECT_NE(cluster.stage.starts[1].back().assignment.placement.of(0), node);
+}
+
 /// Nodes with room for one block of `job` at full speed, and for `more` at the least.
 Layout roomy_for(const Job& job, double more) {
   return {.nodes = 4, .memory = placement::demand_of(job).blocks[1].ample + room_for(more, job)};
