@@ -268,7 +268,7 @@ TEST(Sharing, ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore) {
 
 TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
   const Job job = job_taking(1000, {1, 1, 1});
-  FakeCluster cluster({.nodes = 4, .memory = room_for(2.6, job)});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(6, job)});
   const NodeName node = cluster.start_of(cluster.submit(bob, job)).assignment.placement.of(0);
   for (int more = 0; more < 3; ++more) cluster.start_of(cluster.submit(alice, as_fit(job, 100)));
   cluster.ask(admin, jobs::ChangeNode{node, jobs::ChangeNode::Action::drain});
