@@ -28,6 +28,7 @@ ArchivedJob::ArchivedJob(const Surroundings& around, Dispatch& dispatch, JobId i
     : around_(around),
       id_(id),
       couriers_(around.host, around.members, dispatch),
+      probe_couriers_(around.host, around.members, dispatch),
       shelf_(shelf_of(around, couriers_, id)),
       pace_(around.host.now(), around.job_table.kept().at(id).archive.value().period) {
   LiveJob& live = around.job_table.live().at(id);
@@ -80,7 +81,8 @@ void ArchivedJob::look() {
   pace_.hear(live->standing.effort);
   if (const auto hang = couriers_.hang(); hang && is_busy_) warn_of_failure(hang->error);
   write_mark(*live);
-  if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live);
+  if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live, false);
+  seek_lost(*live);
   is_busy_ ? give_up_if_overdue(*live) : go_on(*live);
 }
 
@@ -158,7 +160,10 @@ void ArchivedJob::park() {
     return around_.job_table.drop(id_, JobState::cancelled,
                                   "it was told to end before it began. Its archive is as it was");
   }
-  if (!parks_) parks_since_ = around_.host.now();
+  if (!parks_) {
+    parks_since_ = around_.host.now();
+    probe_ = probe_couriers_.send(shelf_.place(), List(), [](const auto&, const auto&) {});
+  }
   parks_ = live->archiving.holds_job = true;
   if (live->can_yield()) around_.epochs.yield(*live, "it was told to end");
   look();
@@ -192,7 +197,8 @@ void ArchivedJob::give_up_if_overdue(LiveJob& live) {
     if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
   }
   if (!error_ || failed_ < couriers_.last_carried()) {
-    const auto outage = couriers_.outage();
+    auto outage = probe_couriers_.hang();
+    if (!outage || outage->began < couriers_.last_carried()) outage = couriers_.outage();
     if (!outage) return;
     note_failure(outage->error, outage->began);
   }

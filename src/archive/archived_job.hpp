@@ -27,8 +27,13 @@ class ArchivedJob {
   void take_up(Restorer::Restored restored);
   /// Whether the archive has a state beyond all that the job has, as after a loss of many nodes.
   bool is_behind(const placement::LiveJob& live) const;
-  void recall(placement::LiveJob& live);
-  void take_recalled(const Restorer::Restored& restored);
+  /// For a job that waits for a piece: its inputs, or a fit's iteration, may be on no node.
+  void seek_lost(const placement::LiveJob& live);
+  void unpack_inputs();
+  void seek_lost_iteration();
+  /// If the job's save `is_lost`, any state of the archive's will do.
+  void recall(placement::LiveJob& live, bool is_lost);
+  void take_recalled(const Restorer::Restored& restored, bool is_lost);
   void start_writer();
   void write_mark(placement::LiveJob& live);
   void go_on(placement::LiveJob& live);
@@ -50,13 +55,18 @@ class ArchivedJob {
   const Surroundings& around_;
   JobId id_;
   Couriers couriers_;
+  /// A large write may hang for minutes before it fails, so a notice sends a listing beside it.
+  Couriers probe_couriers_;
+  std::shared_ptr<void> probe_;
   Shelf shelf_;
   Pace pace_;
   std::optional<Restorer> restorer_;
   std::optional<Shelf> earlier_shelf_;
   std::optional<Restorer> earlier_restorer_;
   std::optional<Restorer> recaller_;
+  std::shared_ptr<void> unpacking_;
   bool is_recalling_ = false;
+  Duration next_search_{};       ///< For lost pieces.
   std::map<Rank, int> recalls_;  ///< How often it has tried to bring back each state.
   std::optional<Writer> writer_;
   std::optional<Stamp> origin_;
@@ -80,6 +90,7 @@ class ArchivedJob {
   Duration failed_{};  ///< When the last try did.
   int distrusts_ = 0;  ///< So far.
   bool is_marking_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace adhex::archive

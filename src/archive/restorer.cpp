@@ -43,6 +43,8 @@ std::map<NodeName, Unpack> deal_out(const Entry& entry, const State& old, const 
 Progress Restorer::Restored::save_for(placement::LiveJob& live, Duration now) const {
   auto save = std::get<Progress>(state.value());
   save.epoch = last_epoch;
+  // The job's own last save is held if it is further, in case its holders return.
+  save.holds_last = live.progress && saves::comes_before(save.position, live.progress->position);
   save.recoveries.push_back({"it went on from its archive", save.position, save.position});
   live.standing.position = save.position;
   live.age(now);

@@ -6,6 +6,11 @@
 namespace adhex::archive {
 namespace {
 
+struct Reading {
+  std::shared_ptr<void> errands;
+  Lifetime lifetime;
+};
+
 /// Each node gets a run of blocks, which mostly lie side by side in one pack.
 std::map<NodeName, Bytes> unpacking_work(const Entry& entry, const Job& job,
                                          const std::vector<NodeName>& nodes, bool only_checks) {
@@ -37,10 +42,6 @@ void Shelf::list(Listed listed, Failed failed) {
 
 std::shared_ptr<void> Shelf::read_packs(std::shared_ptr<const Entry> entry, bool only_checks,
                                         Archive::Done done) {
-  struct Reading {
-    std::shared_ptr<void> errands;
-    Lifetime lifetime;
-  };
   const auto reading = std::make_shared<Reading>();
   const std::vector<NodeName> nodes = couriers.nodes();
   if (nodes.empty()) {
@@ -61,6 +62,25 @@ std::shared_ptr<void> Shelf::read_packs(std::shared_ptr<const Entry> entry, bool
         return unpacking_work(*entry, *of, nodes, only_checks);
       },
       reading->lifetime.bind(send_out));
+  return reading;
+}
+
+std::shared_ptr<void> Shelf::read_entry(const Stamp& stamp, bool only_checks,
+                                        const Archive::Done& done) {
+  const auto reading = std::make_shared<Reading>();
+  const auto go_on = reading->lifetime.bind(
+      [=, this, &errands = reading->errands](std::variant<Entry, ArchiveError> read) {
+        if (const auto* error = std::get_if<ArchiveError>(&read)) return done(*error);
+        errands = read_packs(std::make_shared<const Entry>(std::get<Entry>(std::move(read))),
+                             only_checks, done);
+      });
+  const auto got = [=, this](const Bytes& object, const std::optional<ArchiveError>& error) {
+    if (error) return done(error);
+    store::process(
+        host, object.size(), [object, stamp, of = key] { return from_object(object, of, stamp); },
+        go_on);
+  };
+  archive->get(stamp.entry_name(), {}, reading->lifetime.bind(got));
   return reading;
 }
 

@@ -39,6 +39,9 @@ struct Shelf {
   /// later. Destroying what this returns gives it up.
   [[nodiscard]] std::shared_ptr<void> read_packs(std::shared_ptr<const Entry> entry,
                                                  bool only_checks, Archive::Done done);
+  /// Likewise, but it reads the entry first.
+  [[nodiscard]] std::shared_ptr<void> read_entry(const Stamp& stamp, bool only_checks,
+                                                 const Archive::Done& done);
 
   /// Runs `work`, which passes over all pieces of so many items, and gives `done` what it returns.
   /// For a large job it keeps `work` off the event thread.

@@ -43,27 +43,13 @@ void Writer::begin(const Catalogue& before) {
   const std::optional<Stamp> rival = attempt_.value().rival = rival_in(before);
   if (!rival) return pack(before);
   if (rival == sound_rival_) return rely_on_rival(before);
-  read_back(*rival, [this, before, stamp = *rival](const std::optional<ArchiveError>& error) {
-    if (error && error->is_of_object()) shelf_.unsound.insert(stamp);
-    if (error) return pack(before);
-    sound_rival_ = stamp;
-    rely_on_rival(before);
-  });
-}
-
-void Writer::read_back(const Stamp& stamp, const Archive::Done& done) {
-  const auto read_packs = [this, done](std::variant<Entry, ArchiveError> read) {
-    if (const auto* error = std::get_if<ArchiveError>(&read)) return done(*error);
-    attempt_.value().errands = shelf_.read_packs(
-        std::make_shared<const Entry>(std::get<Entry>(std::move(read))), true, done);
-  };
-  shelf_.archive->get(stamp.entry_name(), {}, [=, this](const Bytes& object, const auto& error) {
-    if (error) return done(error);
-    store::process(
-        shelf_.host, object.size(),
-        [=, key = shelf_.key] { return from_object(object, key, stamp); },
-        lifetime_.bind(read_packs));
-  });
+  attempt_.value().errands = shelf_.read_entry(
+      *rival, true, [this, before, stamp = *rival](const std::optional<ArchiveError>& error) {
+        if (error && error->is_of_object()) shelf_.unsound.insert(stamp);
+        if (error) return pack(before);
+        sound_rival_ = stamp;
+        rely_on_rival(before);
+      });
 }
 
 void Writer::rely_on_rival(const Catalogue& before) {

@@ -54,7 +54,6 @@ class Writer {
 
   std::optional<Stamp> rival_in(const Catalogue& listed) const;
   void begin(const Catalogue& before);
-  void read_back(const Stamp& stamp, const Archive::Done& done);
   void rely_on_rival(const Catalogue& before);
   void reuse_from_base(const Catalogue& before);
   static Deal deal(Entry& entry, const Job& job, const std::vector<NodeName>& nodes);

@@ -159,7 +159,9 @@ struct ForgottenRecord {
   /// Jobs whose results a restore has knowingly taken back, and up to which epoch.
   std::map<JobId, Epoch> revived;
   ArchiveFolders archive_folders;
-  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, archive_folders)
+  bool had_archive = false;  ///< One that may have jobs under the next ids, if the records are old.
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, archive_folders,
+               had_archive)
 
   /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;

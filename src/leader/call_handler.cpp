@@ -316,7 +316,8 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     if (!missing.empty()) return ask_for_inputs(call, queue, std::move(missing));
     record = resume(open.user, call);
     if (record == nullptr) {
-      if (context_.cluster_archive) context_.cluster_archive->make_next_id_safe();
+      context_.cluster_archive ? context_.cluster_archive->make_next_id_safe()
+                               : archive::skip_ids_of_former_archive(context_.job_table);
       record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);
       context_.archiver.adopt(record->summary.id);
     }

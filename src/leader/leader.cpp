@@ -154,13 +154,13 @@ class Leader::Parts {
 
  private:
   archive::Surroundings archive_surroundings() {
-    return {host_, members_, job_table_, epochs_, [this] { changed(); }};
+    return {host_, members_, job_table_, epochs_, context_.services, [this] { changed(); }};
   }
 
   void open_archive(const std::vector<Record>& records) {
     archive::ClusterArchive& archive = cluster_archive_.emplace(
         archive::ClusterContext{archive_surroundings(), context_.settings.archive, recorder_,
-                                publisher_, context_.services, results_, archiver_.dispatch()},
+                                publisher_, results_, archiver_.dispatch()},
         detector_.stamp().term);
     for (const Record& record : records) {
       if (record.key.starts_with(keys::removal)) archive.load(record);
@@ -312,7 +312,8 @@ void Leader::adopt_jobs() {
   for (const auto& [id, live] : job_table_.live()) {
     open_by([this, id = id] {
       job_table_.note_setback(id);
-      if (!job_table_.unread().contains(id)) job_table_.adopt(id);
+      if (!job_table_.unread().contains(id))
+        job_table_.adopt(id, !context_.settings.archive.empty());
     });
   }
   open_by([this] { start_serving(); });
@@ -320,7 +321,7 @@ void Leader::adopt_jobs() {
 
 void Leader::adopt(JobId id) {
   if (!parts_) return;  // adopt_jobs() is still to come.
-  job_table_.adopt(id);
+  job_table_.adopt(id, !context_.settings.archive.empty());
   parts_->adopt(id);
 }
 

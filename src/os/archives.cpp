@@ -86,8 +86,10 @@ class Operations {
     if (hung >= most_hung && host_.now() - last_tried_[folder] < patience_ * hung / most_hung)
       return end_soon(number, silence_of(folder));
     if (hung > 0) last_tried_[folder] = host_.now();
-    const Duration patience = patience_ / (hung > 0 ? impatience : 1) +
-                              std::chrono::seconds(bytes / slowest_bytes_per_second);
+    Duration patience = patience_ / (hung > 0 ? impatience : 1) +
+                        std::chrono::seconds(bytes / slowest_bytes_per_second);
+    // A bucket's transfers tell of their progress, so silence is no sign of a large one.
+    if (is_bucket(folder)) patience = std::min(patience, patience_);
     time_out(number, patience / time_out_steps, time_out_steps);
     const auto ended = lifetime_.bind(std::bind_front(&Operations::end, this, number));
     try {
@@ -110,7 +112,7 @@ class Operations {
     std::uint64_t overtaken_below = 0;
   };
   /// So a pause of the whole process counts for one step, and not for the archive's silence.
-  static constexpr int time_out_steps = 4;
+  static constexpr int time_out_steps = 10;
 
   static ArchiveError silence_of(const std::string& folder) {
     return {.reason = fmt::format("{} does not answer", folder)};
@@ -203,12 +205,10 @@ class RealArchive final : public Archive {
   }
 
   void remove(std::vector<std::string> names, Done done) override {
-    constexpr std::uint64_t like_bytes_for_each_name = slowest_bytes_per_second / 10;
-    const std::uint64_t like_bytes = names.size() * like_bytes_for_each_name;
-    const auto work = [place = place_, names = std::move(names)](const Callback&) {
-      place.store->remove(place.key, names);
+    const auto work = [place = place_, names = std::move(names)](const Callback& advanced) {
+      place.store->remove(place.key, names, advanced);
     };
-    operations_->run(place_, like_bytes, work, lifetime_.bind(std::move(done)));
+    operations_->run(place_, 0, work, lifetime_.bind(std::move(done)));
   }
 
  private:

@@ -82,8 +82,10 @@ class BucketStore final : public ObjectStore {
     }
   }
 
-  void remove(const std::string& key, const std::vector<std::string>& names) override {
+  void remove(const std::string& key, const std::vector<std::string>& names,
+              const Callback& advanced) override {
     for (const std::string& name : names) {
+      advanced();
       const S3Client::Request request = request_for("DELETE", key, name);
       try {
         body_of(client_.send(request), "remove", request);

@@ -48,8 +48,10 @@ class FolderStore final : public ObjectStore {
     return names;
   }
 
-  void remove(const std::string& key, const std::vector<std::string>& names) override {
+  void remove(const std::string& key, const std::vector<std::string>& names,
+              const Callback& advanced) override {
     for (const std::string& name : names) {
+      advanced();
       const fs::path file = root_ / key / name;
       if (::unlink(file.c_str()) != 0 && errno != ENOENT) fail_with_errno("remove", file.native());
     }

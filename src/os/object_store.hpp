@@ -20,13 +20,14 @@ class ObjectStore {
   /// Whether the first folder of the key is there. Only then can an object be missing.
   virtual bool is_prepared(const std::string& key) = 0;
 
-  // These three call `advanced` when they can tell that they have got further.
+  // These four call `advanced` when they can tell that they have got further.
   virtual void put(const std::string& key, const std::string& name, const std::vector<Bytes>& parts,
                    const Callback& advanced) = 0;
   virtual Bytes get(const std::string& key, const std::string& name, Archive::Range range,
                     const Callback& advanced) = 0;
   virtual std::vector<std::string> list(const std::string& key, const Callback& advanced) = 0;
-  virtual void remove(const std::string& key, const std::vector<std::string>& names) = 0;
+  virtual void remove(const std::string& key, const std::vector<std::string>& names,
+                      const Callback& advanced) = 0;
 };
 
 /// An archive as the user has named it, in the form that means the same on every machine. Throws a

@@ -74,6 +74,11 @@ void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms)
   recorded_.skipped_terms += terms;
 }
 
+void Forgotten::set_had_archive(bool had) {
+  if (std::exchange(recorded_.had_archive, had) != had)
+    recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
+}
+
 void Forgotten::note_archive_folders(const control::ArchiveFolders& folders) {
   if (recorded_.archive_folders == folders) return;
   recorded_.archive_folders = folders;

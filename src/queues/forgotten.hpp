@@ -25,6 +25,7 @@ class Forgotten {
   JobId add_gap(JobId known, JobId highest);
   /// Takes over the gaps of other records, and skips `terms`. The next add_gap() records that.
   void pass(const control::ForgottenRecord& other, std::uint64_t terms);
+  void set_had_archive(bool had);
   void note_archive_folders(const control::ArchiveFolders& folders);
   JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
   /// 0 for a job that came after the last setback.

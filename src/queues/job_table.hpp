@@ -35,7 +35,9 @@ class JobTable {
   void note_setback(JobId id);
   /// After that and load_spec(). A job of an earlier release begins its
   /// evaluation again in this one's arithmetic. One that nodes can't safely run is refused.
-  void adopt(JobId id);
+  /// With `may_recall`, a restored fit that can't be upgraded stays as it is until the cluster's
+  /// archive has given its iteration back. Call it again then.
+  void adopt(JobId id, bool may_recall);
   /// After the last note_setback().
   void finish_loading();
 

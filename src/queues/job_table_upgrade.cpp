@@ -21,15 +21,18 @@ const char* const cause = "adhex was upgraded";
 
 }  // namespace
 
-void JobTable::adopt(JobId id) {
+void JobTable::adopt(JobId id, bool may_recall) {
   placement::LiveJob& live = live_.at(id);
   const bool outdated = is_outdated(live.job);
   if (outdated && live.progress) drop_evaluation(live);
+  bool awaits_iteration = false;
   try {
     validate_numbers(live.job);
+    awaits_iteration = may_recall && live.run.is_set_back() && !live.progress &&
+                       !kept_.at(id).archive && !kept_.at(id).archive_news.has.empty();
     if (outdated) upgrade(live);
   } catch (const Failure& failure) {
-    drop(id, JobState::refused, failure.what());
+    if (!awaits_iteration) drop(id, JobState::refused, failure.what());
   }
 }
 

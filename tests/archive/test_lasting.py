@@ -146,11 +146,16 @@ def test_an_older_backup_takes_nothing_from_the_archive(fit, tmp_path):
         assert cluster.result(fitted, tmp_path / "third")["recoveries"] == result["recoveries"]
 
 
-def roll_back_past_a_job(job, tmp_path):
+def roll_back_past_a_job(job, tmp_path, knows_archive=True):
     """Leaves a cluster whose disks know one job, and whose archive knows two. Gives the second."""
-    with with_archive(tmp_path / "c", tmp_path / "archive") as cluster:
+    more = ("--archive", tmp_path / "archive") if knows_archive else ()
+    with lasting_cluster(tmp_path / "c", 3, more=more) as cluster:
         cluster.result(cluster.submit(job), tmp_path / "first")
     shutil.copytree(tmp_path / "c/nodes", tmp_path / "snapshot")
+    if not knows_archive:
+        (tmp_path / "archive/cluster").mkdir(parents=True, mode=0o700)
+        file = tmp_path / "c/cluster.toml"
+        file.write_text(f'archive = "{tmp_path}/archive"\n' + file.read_text())
     with lasting_cluster(tmp_path / "c", 3) as cluster:
         later = cluster.submit(write_job(tmp_path / "later", seed=2))
         digest = cluster.result(later, tmp_path / "later/out")["digest"]
@@ -198,8 +203,22 @@ def test_old_disks_give_no_id_twice_while_the_archive_fails(job, tmp_path):
             assert cluster.result(made, tmp_path / f"back{made}")["digest"] == digest
 
 
-def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_path):
+@pytest.mark.parametrize("setting", ["", 'archive = "{}"'], ids=["none", "empty"])
+def test_old_disks_give_no_id_twice_without_their_archive(job, tmp_path, setting):
     later, _ = roll_back_past_a_job(job, tmp_path)
+    (tmp_path / "empty/cluster").mkdir(parents=True, mode=0o700)
+    file = tmp_path / "c/cluster.toml"
+    text = file.read_text()
+    file.write_text(text.replace("archive = ", setting.format(tmp_path / "empty") + " # "))
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        newer = cluster.submit(write_job(tmp_path / "other", seed=3))
+        assert newer != later
+        file.write_text(text)
+        assert [job["id"] for job in restore(cluster)["forgotten"]] == [newer]
+
+
+def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_path):
+    later, _ = roll_back_past_a_job(job, tmp_path, knows_archive=False)
     file = tmp_path / "c/cluster.toml"
     text = file.read_text()
     file.write_text(text.replace("archive = ", "# archive = "))
@@ -210,7 +229,7 @@ def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_pat
 
 
 def test_an_id_that_was_given_again_without_the_archive_keeps_its_last_job(job, tmp_path):
-    later, _ = roll_back_past_a_job(job, tmp_path)
+    later, _ = roll_back_past_a_job(job, tmp_path, knows_archive=False)
     file = tmp_path / "c/cluster.toml"
     text = file.read_text()
     file.write_text(text.replace("archive = ", "# archive = "))

@@ -444,6 +444,33 @@ TEST_F(Archives, OneThatHangsDoesNotHoldAResultBeyondANotice) {
   EXPECT_LT(sitting.world.now() - told, 25s);
 }
 
+/// A large pack has minutes before its write counts as failed.
+TEST_F(Archives, OneThatHangsInALongWriteDoesNotHoldAResultBeyondANotice) {
+  Sitting sitting = sit({.seconds = 3});
+  archive.changed = [&] {
+    if (inspector.objects().rbegin()->first.starts_with("result")) archive.delay = 10h;
+  };
+  ASSERT_TRUE(sitting.run_until([&] { return archive.delay > 1h; }));
+  sitting.run_for(1s);
+  archive.hangs = true;
+  sitting.errand.change(jobs::ChangeJob::Action::park);
+  sitting.run_for(25s);
+  EXPECT_EQ(sitting.errand.status().summary.state, JobState::done);
+}
+
+TEST_F(Archives, ALastingClusterTakesLostInputsAndALostIterationFromIt) {
+  Sitting sitting = sit({.seconds = 600, .period = 1h});
+  ASSERT_TRUE(sitting.run_until([&] { return inspector.furthest() >= after(3); }));
+  for (SimNode& node : sitting.cluster.nodes()) {
+    sitting.cluster.cut_power(node);
+    for (const auto& [name, file] : std::exchange(node.host.disk().files, {}))
+      sitting.audit.excuse(name, node.machine);
+  }
+  for (SimNode& node : sitting.cluster.nodes()) sitting.cluster.start(node);
+  EXPECT_EQ(sitting.finish(), undisturbed);
+  EXPECT_THAT(sitting.news().taken_up, HasSubstr("iteration"));
+}
+
 TEST_F(Archives, OnlyTheOperatorCanNameAnArchive) {
   Sitting sitting = sit();
   ASSERT_TRUE(sitting.run_until([&] { return sitting.cluster.leader() != nullptr; }));

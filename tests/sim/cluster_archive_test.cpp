@@ -215,6 +215,21 @@ TEST_F(ClusterArchives, JobsComeBackOnOtherMachines) {
   EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3);
 }
 
+TEST_F(ClusterArchives, AFitThatCannotBeUpgradedIsRefusedWithItsIteration) {
+  lose_a_fleet();
+  Fleet next(2, archive);
+  const std::string key = control::keys::of(control::keys::spec, 2);
+  auto spec = control::from_record<control::SpecRecord>({key, next.restore().records.at(key)});
+  --spec.job.numerics;
+  spec.job.problem.model = "plug-in";
+  next.cluster.quorum().table.commit({.puts = {control::to_record(key, spec)}});
+  next.world.run_for(1min);
+  const JobSummary ended = next.ask(jobs::Status{2}).summary;
+  EXPECT_EQ(ended.state, JobState::refused);
+  EXPECT_THAT(ended.reason, HasSubstr("--preview"));
+  EXPECT_THAT(archived_record(2).outputs, testing::Not(IsEmpty()));
+}
+
 /// A new leader serves before it has read such a queue's jobs.
 TEST_F(ClusterArchives, ALongQueueIsArchivedAndRestoredWhileItIsRead) {
   Workload large = workload_of(JobKind::fit);

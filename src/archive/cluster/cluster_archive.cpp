@@ -11,6 +11,12 @@ constexpr Duration look_period = 250ms;
 
 }  // namespace
 
+void skip_ids_of_former_archive(queues::JobTable& jobs) {
+  if (!jobs.forgotten().recorded().had_archive) return;
+  jobs.skip_ids();
+  jobs.forgotten().set_had_archive(false);
+}
+
 ClusterArchive::ClusterArchive(ClusterContext context, std::uint64_t term)
     : context_(std::move(context)), survey_(context_, removals_, term) {
   context_.host.after({}, lifetime_.bind([this] { tick(); }));
@@ -23,7 +29,7 @@ void ClusterArchive::tick() {
   recaller_.look();
   for (const auto& folder : survey_.kept()) folder->go_on();
   note_doubt();
-  is_next_id_safe_ = is_next_id_safe_ || holds_for_all(&ClusterFolder::is_listed);
+  note_if_read();
   if (!survey_.unshared()) {
     removals_.forget_if([kept = survey_.kept()](JobId id) {
       return std::ranges::all_of(kept, [id](const auto& one) { return one->shows_removal(id); });
@@ -40,6 +46,13 @@ bool ClusterArchive::holds_for_all(const std::function<bool(const ClusterFolder&
 void ClusterArchive::note_doubt() {
   doubted_since_ = doubted_since_.value_or(context_.host.now());
   if (!survey_.doubt()) doubted_since_.reset();
+}
+
+void ClusterArchive::note_if_read() {
+  if (!holds_for_all(&ClusterFolder::is_listed)) return;
+  if (!std::exchange(is_next_id_safe_, true) && holds_for_all(&ClusterFolder::was_empty))
+    skip_ids_of_former_archive(context_.job_table);
+  if (holds_for_all(&ClusterFolder::is_ready)) context_.job_table.forgotten().set_had_archive(true);
 }
 
 void ClusterArchive::note_removal(const control::JobRecord& record) {
@@ -79,7 +92,8 @@ std::optional<std::string> ClusterArchive::obstacle_to_new_job() const {
 }
 
 void ClusterArchive::make_next_id_safe() {
-  if (std::exchange(is_next_id_safe_, true) || holds_for_all(&ClusterFolder::is_listed)) return;
+  note_if_read();
+  if (std::exchange(is_next_id_safe_, true)) return;
   context_.job_table.skip_ids();
   spdlog::warn("the archive has not been read, so the ids up to {} are skipped",
                context_.job_table.last_id());

@@ -8,6 +8,10 @@
 
 namespace adhex::archive {
 
+/// For a cluster whose archive has been taken away or emptied. Its disks may be old copies, so it
+/// skips the ids that the archive may have had, once.
+void skip_ids_of_former_archive(queues::JobTable& jobs);
+
 class ClusterArchive {
  public:
   /// Make it once the cluster's life is known, and before the scheduler sees the jobs.
@@ -36,6 +40,7 @@ class ClusterArchive {
   /// It is false unless one of the kept folders is shared.
   bool holds_for_all(const std::function<bool(const ClusterFolder&)>& holds) const;
   void note_doubt();
+  void note_if_read();
   std::optional<std::string> trouble() const;
   std::string has(JobId id) const;
 

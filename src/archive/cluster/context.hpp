@@ -12,7 +12,6 @@ struct ClusterContext : Surroundings {
   std::string location;
   control::Recorder& recorder;
   const control::Publisher& publisher;
-  control::LocalServices& services;
   queues::ResultReader& results;
   Dispatch& dispatch;
 

@@ -64,6 +64,7 @@ void Heads::forget() {
 
 void Heads::take_listing(const Archive::Done& done) {
   const std::vector<HeadName> heads = heads_among(listed_);
+  was_empty_ |= heads.empty();
   if (!heads.empty()) set_landmark(heads.front());
   const bool is_one_life =
       std::ranges::count(heads, last_.life, &HeadName::life) == std::ssize(heads);

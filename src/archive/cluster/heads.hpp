@@ -28,6 +28,8 @@ class Heads {
   bool was_anothers() const { return was_anothers_; }
   /// Whether the last listing has found another folder in its place.
   bool is_gone() const { return is_gone_; }
+  /// Whether a listing has shown no head.
+  bool was_empty() const { return was_empty_; }
   const std::optional<HeadName>& landmark() const { return landmark_; }
   /// Whether a listing of this folder since that time can have had this latest head, or none.
   bool may_have_been_latest(const std::optional<HeadName>& head, Duration since) const;
@@ -60,6 +62,7 @@ class Heads {
   std::map<std::optional<HeadName>, Duration> latest_until_;
   bool was_anothers_ = false;
   bool is_gone_ = false;
+  bool was_empty_ = false;
   std::optional<HeadName> established_;
   Owner owner_ = Owner::unknown;
   std::vector<std::string> listed_;

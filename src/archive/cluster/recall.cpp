@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/upgrade.hpp"
 #include "saves/save_tracker.hpp"
 
 namespace adhex::archive {
@@ -11,11 +12,6 @@ using placement::LiveJob;
 namespace {
 
 constexpr Duration between_looks_for_folders = 50ms;
-
-std::pair<Epoch, std::uint32_t> last_save_of(const LiveJob& live) {
-  if (!live.progress) return {};
-  return {live.progress->epoch, live.progress->save};
-}
 
 }  // namespace
 
@@ -100,12 +96,12 @@ void Recall::unpack_computed() {
       folder.iteration()->stamp == wish_.tried)
     return unpack(folder.end(), lacks_computed_, [this] { try_next_folder(); });
   Shelf& shelf = folder.shelf();
-  shelf.takes =
-      live->job.problem.upgraded ? Shelf::Takes::earlier_iterations : Shelf::Takes::iterations;
+  shelf.takes = live->job.problem.upgraded || is_outdated(live->job)
+                    ? Shelf::Takes::earlier_iterations
+                    : Shelf::Takes::iterations;
   restorer_.emplace(shelf, id_, std::bind_front(&Recall::take_up, this), live->run.last_used());
 }
 
-/// The fit's own last save is held if it is further, in case its holders return.
 void Recall::take_up(const Restorer::Restored& restored) {
   for (const std::string& warning : restored.warnings) spdlog::warn("job {}: {}", id_, warning);
   if (!restored.error && !restored.state) wish_.tried = folder_.value().iteration()->stamp;
@@ -117,9 +113,7 @@ void Recall::take_up(const Restorer::Restored& restored) {
   live->run.restored = restored.last_epoch;
   if (!restored.state || last_save_of(*live) != searched_save_) return;
   spdlog::info("job {} takes {} from the archive", id_, describe(*restored.state, live->job));
-  Progress save = restored.save_for(*live, context_.host.now());
-  save.holds_last = live->progress && saves::comes_before(save.position, live->progress->position);
-  context_.job_table.save(*live, save, false);
+  context_.job_table.save(*live, restored.save_for(*live, context_.host.now()), false);
 }
 
 void Recall::end(const std::optional<ArchiveError>& error) {

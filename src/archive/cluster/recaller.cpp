@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/upgrade.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::archive {
@@ -12,13 +13,7 @@ namespace {
 
 /// Beside those that somebody waits for.
 constexpr int most_recalls_at_once = 4;
-/// Holders that only restart are back by then.
-constexpr Duration wait_for_holders = 10s;
 constexpr Duration between_recalls = 2s;
-
-bool misses_a_piece(const LiveJob& live) {
-  return live.standing.lack != Lack::none || live.troubles.awaits_input;
-}
 
 }  // namespace
 
@@ -74,6 +69,7 @@ void Recaller::start(JobId id, Need& need, bool iteration_too) {
     if (!error) need.is_set_back = false;
     if (LiveJob* live = context_.find_live(id); live != nullptr && iteration_too) {
       live->archiving.holds_job = need.is_set_back;
+      if (!need.is_set_back && is_outdated(live->job)) context_.job_table.adopt(id, false);
       context_.changed();
     }
     for (const Archive::Done& waiter : std::exchange(need.waiting, {})) waiter(error);

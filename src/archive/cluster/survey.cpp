@@ -101,7 +101,7 @@ void Survey::release_if_emptied(const NodeName& node) {
   bool has_empty_successor = false;
   for (Sight& sight : sights_ | std::views::reverse) {
     if (has_empty_successor) sight.viewers.erase(node);
-    has_empty_successor |= sight.was_empty && is_shared(sight);
+    has_empty_successor |= sight.folder->was_empty() && is_shared(sight);
   }
 }
 
@@ -115,7 +115,6 @@ Survey::Sight& Survey::sight_of(const std::vector<HeadName>& heads, Duration ask
     }
   }
   Sight& found = add(names.front());
-  found.was_empty = heads.empty();
   found.folder->compare_all();  // A copy's head may be later than its jobs.
   for (const Sight& other : sights_) {
     if (&other != &found) split_if_copy(other, found, heads);

@@ -41,7 +41,6 @@ class Survey {
     std::set<NodeName> viewers;
     bool has_head = false;     ///< Folders without one can't be told apart, and share a Sight.
     bool is_recorded = false;  ///< By an earlier leader, or by a restore.
-    bool was_empty = false;
     bool was_shared = false;
     bool has_our_jobs = false;
     bool is_of_other_life = false;
