@@ -19,3 +19,5 @@ After an upgrade, a `verify` now starts again, as the manual says. It used to ke
 `UnsavedStretches.VerifyGoesOnWithinItsTangentRunAndItsTranspose`, `Sources.VerifyGivesTheSameFiguresAfterCrashesInItsTangentRunAndTranspose` and `residue/verify_crash_repeats_its_transpose` show it.
 
 **Its cost.** A `verify` may need memory for a larger save. Its status counts two more evaluations before the Taylor test. So two tests and two cases that aim at a run by its number now have other numbers, for the same runs.
+
+**The case is timed.** It held in eight of nine runs. The one that failed was not traced: each try had 1.4 s, its recovery included, on cores that three test programs shared. In four traced runs, no crash cost over 376 steps of 4,000.
