@@ -7,10 +7,12 @@
 #include <fstream>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "client/discovery.hpp"
 #include "client/lasting_cluster.hpp"
 #include "client/link.hpp"
+#include "os/caller.hpp"
 #include "os/socket.hpp"
 
 namespace adhex::app {
@@ -103,12 +105,49 @@ void check_stranger(const os::ClusterConfig& cluster, const os::HostSettings& se
   }
 }
 
+/// Where a node of this name answers, among `addresses`.
+std::optional<std::string> find_namesake(const os::ClusterConfig& cluster, const NodeName& name,
+                                         std::vector<std::string> addresses) {
+  while (!addresses.empty()) {
+    const os::Caller::Reached reached =
+        os::Caller(cluster).reach(addresses, std::chrono::seconds(2), true);
+    if (!reached.address || reached.name == name) return reached.address;
+    std::erase(addresses, *reached.address);
+  }
+  return std::nullopt;
+}
+
+/// The listed keepers would start a second cluster, if all came back to their addresses with empty
+/// folders. So none of them takes a name that has moved to another machine.
+void avoid_namesake(const os::ClusterConfig& cluster, os::HostSettings& settings, bool is_given) {
+  const os::ListedNode* listed = cluster.find(settings.name);
+  std::error_code damage;
+  if (listed == nullptr || std::ranges::count(cluster.keepers, settings.name) == 0 ||
+      (!settings.address.empty() && settings.address != listed->address) ||
+      std::filesystem::exists(settings.data / "records", damage))
+    return;
+  std::vector<std::string> others = client::Discovery(cluster).look(std::chrono::seconds(5));
+  for (const os::ListedNode& node : cluster.nodes) std::erase(others, node.address);
+  const std::optional<std::string> address = find_namesake(cluster, settings.name, others);
+  if (!address) return;
+  if (!is_given) {
+    settings.name = new_name();
+    return;
+  }
+  fmt::print(stderr, "{} runs at {}, so this node waits until that one stops\n", settings.name,
+             *address);
+  while (find_namesake(cluster, settings.name, {*address}))
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+}
+
 }  // namespace
 
 void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings) {
   if (!settings.address.empty()) settings.address = os::Address::parse(settings.address).text();
   if (settings.name.empty()) settings.name = name_in_folder(settings.data);
-  if (settings.name.empty()) settings.name = listed_name(cluster, settings.address);
+  const bool is_given = !settings.name.empty();
+  if (!is_given) settings.name = listed_name(cluster, settings.address);
+  avoid_namesake(cluster, settings, is_given);
   if (settings.name.empty()) settings.name = new_name();
   os::check_name("node", settings.name);
   if (!settings.address.empty()) return check_stranger(cluster, settings);

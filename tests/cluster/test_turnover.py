@@ -68,6 +68,29 @@ def test_the_first_file_finds_a_cluster_that_its_nodes_have_left(way, start_node
     assert all(process.poll() is None for process in newcomers)
 
 
+@pytest.mark.parametrize("name", [(), ("--name", "n0")])
+def test_a_listed_address_starts_no_second_cluster(name, start_node, job, tmp_path):
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        listed = cluster.member("n0")["address"]
+        with lasting_cluster(tmp_path / "ports", 1) as borrowed:
+            moved = borrowed.member("n0")["address"]
+        cluster.submit(job)
+    cluster.file.write_text(f'dns = "{moved}"\n' + cluster.file.read_text())
+    shutil.move(cluster.data("n0"), tmp_path / "moved")
+    start_node(cluster.file, "moved", "--address", moved)
+    wait_until(lambda: cluster.member("n0")["address"] == moved)
+    start_node(cluster.file, "empty", "--address", listed, *name)
+    log = tmp_path / "empty.log"
+    wait_until(
+        lambda: (
+            any(words in log.read_text() for words in ("waits until", "founding"))
+            or cluster.count_up() == 2
+        )
+    )
+    assert "founding" not in log.read_text()
+    cluster.run("status", 1)
+
+
 def test_a_flipped_bit_in_a_folders_name_is_outvoted(cluster, start_node, tmp_path):
     cluster.signal("n2")
     wait_until(lambda: cluster.member("n2")["state"] == "down")
