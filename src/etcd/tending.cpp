@@ -38,14 +38,24 @@ std::vector<Seat> staying(const Roster& roster, const View& view) {
   return seats;
 }
 
+/// The machines that have a seat or could get one now, by zone.
+using Seatable = std::map<std::string_view, std::set<std::string_view>>;
+
+Seatable seatable(const Roster& roster, const View& view) {
+  Seatable machines;
+  for (const Member& member : view.members) {
+    const bool is_away = member.state == Member::State::down && !roster.has(member.name);
+    if (member.state != Member::State::left && !is_away)
+      machines[member.zone].insert(member.machine);
+  }
+  return machines;
+}
+
 /// Whether two of exactly three zones have one machine each. Then three seats outlast the loss of
 /// any zone, and five don't. While some node has no zone, the zones are still being given out.
-bool has_two_tiny_zones(const View& view) {
+bool has_two_tiny_zones(const Roster& roster, const View& view) {
   if (!has_several_zones(view.members)) return false;
-  std::map<std::string_view, std::set<std::string_view>> machines;
-  for (const Member& member : view.members) {
-    if (member.state != Member::State::left) machines[member.zone].insert(member.machine);
-  }
+  const Seatable machines = seatable(roster, view);
   const auto is_tiny = [](const auto& zone) { return zone.second.size() == 1; };
   return machines.size() == 3 && !machines.contains("") &&
          std::ranges::count_if(machines, is_tiny) == 2;
@@ -65,7 +75,7 @@ std::size_t wanted(const Roster& roster, const View& view, const Origin& origin)
   for (const NodeName& node : origin.keepers) {
     if (!is_out(view, node)) machines.insert(machine_of(view, node));
   }
-  if (view.members.size() >= origin.nodes.size() && has_two_tiny_zones(view)) return 3;
+  if (view.members.size() >= origin.nodes.size() && has_two_tiny_zones(roster, view)) return 3;
   const std::size_t first = origin.keepers.size();
   return std::max({os::keepers_for(machines.size()), first <= machines.size() ? first : 0, least});
 }
@@ -164,7 +174,10 @@ bool should_lose(const Seat& seat, const Situation& now, const View& view) {
                     std::ranges::count(last_witnesses(roster, view), seat.node) == 0;
   if (!lost && !lags) return false;
   if (lost && (roster.seats.size() > 3 || is_leaving(view, seat.node))) return true;
-  const std::vector<NodeName> others = candidates(roster, view);
+  Roster rest = roster;  // A node that has lost its name may be back on the same machine.
+  const Member* member = find_member(view, seat.node);
+  if (member != nullptr && member->state == Member::State::down) std::erase(rest.seats, seat);
+  const std::vector<NodeName> others = candidates(rest, view);
   const std::vector<NodeName> witnesses = last_witnesses(roster, view);
   return std::ranges::any_of(others, [&](const NodeName& node) {
     return is_sound(view, node) ||

@@ -92,6 +92,31 @@ TEST_F(Seats, AreThreeIfFiveWouldCrowdOneOfThreeZones) {
   EXPECT_EQ(cluster->wrong_answers, 0);
 }
 
+TEST_F(Seats, MachinesThatAreGoneCrowdNoZone) {
+  for (const int left : {4, 5}) {
+    cluster.emplace(story_seed(), 16, 3);
+    for (int index = 0; index < 16; ++index)
+      node(index).zone = std::to_string(index == 4 ? 0 : index % 3);
+    pass(30s);
+    for (int index = 15; index >= left; --index) {
+      ModelCluster::kill(node(index));
+      pass(20s);
+    }
+    cluster->pass_to_calm(60s);
+    EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n1", "n2", testing::_)) << left;
+  }
+}
+
+TEST_F(Seats, ThatOfADeadNameGoesToAnotherNodeOfItsMachine) {
+  cluster.emplace(story_seed(), 4, 3, 3);
+  ASSERT_TRUE(cluster->begin());
+  ModelCluster::kill(node(2));
+  node(3).machine = "n2";
+  cluster->start(node(3));
+  cluster->pass_to_calm(30s);
+  EXPECT_THAT(cluster->keepers(), UnorderedElementsAre("n0", "n1", "n3"));
+}
+
 TEST_F(Seats, AllKeepersMayLeaveAtOnce) {
   cluster.emplace(story_seed(), 10, 5);
   ASSERT_TRUE(cluster->begin());
