@@ -1,7 +1,13 @@
 # merits-5: faster endocardium is a false wall
 
-**Found** by a model working as a tester. It is open.
+**Found** by a model working as a tester.
 
 **How it showed.** What [merits-2](merits-2.md) describes happens to a ventricle with a faster endocardium.
 
-**Test.** `merits/faster_endocardium_is_a_false_wall`, which is expected to fail.
+**Cause.** The fit does not resolve the wall's layers, so their difference stays in the residuals, where it looks like part of a lead.
+
+**Fix.** That of [merits-2](merits-2.md). Also, tissue that is no sheet or slab fails only if the fit has slowed its rim at all.
+
+**Test.** `merits/faster_endocardium_is_a_false_wall`, which is in the quick set.
+
+**Cost.** As for merits-2.

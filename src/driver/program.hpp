@@ -150,6 +150,7 @@ class Program {
   void add_trust_only_if_activated(Ops& ops) const;
 
   // In program_nearness.cpp.
+  Routine find_recorded_spans(int beat, std::map<int, Values>& spans);
   Routine count_electrodes(int beat, std::string into, Ops& ops);
   sweep::Weigh weighing(const Recording& of, const std::string& into) const;
   Routine add_density(Recording of, double worth, bool coarse, Ops& ops);
@@ -165,18 +166,24 @@ class Program {
 
   // In program_weak_sites.cpp.
   std::map<saves::SiteNumber, sweep::MarkSite> given_sites() const;
-  Routine find_usual_factor(std::string field, double& factor);
   /// May leave the Ending with a trial, which try_sites() runs.
   Routine suspect_sites();
+  Routine halve_stimuli(bool restored);
+  Routine search_with_doubled_stimuli(bool restored, double& preference);
+  Routine compare_searches(std::vector<saves::SiteNumber> weak, double preference, Ops ops);
   Routine try_sites(bool restored);
+  /// If the Ending has a rival, this register is 1 where their fields agree, and else 0.
+  static constexpr const char* agreed_name = "weak.agreed";
 
   // In program_rims.cpp.
   Routine check_rims();
 
   // In program_walls.cpp.
   /// If the recorded fronts go on where the simulated ones meet a wall, it takes the trust near
-  /// those walls away, and sets `found`.
-  Routine doubt_walls(bool& found);
+  /// those walls away, and sets `found`. `has_edges` is whether the tissue is a sheet or a slab.
+  Routine doubt_walls(bool has_edges, bool& found);
+  Routine measure_slowing(double& share);
+  Routine lower_trust_near(std::string walls, double left);
 
   // In program_error_bars.cpp.
   /// Adds to the result's `outputs`.

@@ -171,6 +171,7 @@ sweep::Names Program::kept_in_ending() {
   std::ranges::transform(names, names.begin(), sweep::fitted_name);
   if (!ending().has_trust) {
     std::ranges::copy(summed_squares(), std::back_inserter(names));
+    if (ending().has_rival) names.emplace_back(agreed_name);
     return names;
   }
   if (const sweep::Names& outputs = ending().outputs; !outputs.empty()) {
@@ -210,6 +211,10 @@ Routine Program::substitute(Ops ops, std::vector<sweep::Rerecord> recordings) {
   const std::map<std::string, std::string> made_up = replacements(problem_, recordings);
   sweep::Substitute op{made_up};
   op.by.merge(stand_ins());
+  if (state_.ending && ending().site_trial) {
+    op.stimuli = ending().site_trial.value().sites;
+    op.gain = ending().site_trial.value().gain;
+  }
   TeamOps all = stages_.for_first_team(std::move(ops));
   for (Ops& own : all) {
     for (const auto& [input, name] : made_up) own.emplace_back(sweep::HandOut{name});

@@ -48,8 +48,11 @@ Routine Program::recall_kept() {
   const auto is_coarse = [](const std::string& name) {
     return sweep::Item::named(name).kind == sweep::Item::Kind::coarse;
   };
-  // The trust makes its own coarse grid.
-  if (state_.ending && !ending().has_trust) std::erase_if(recall.registers, is_coarse);
+  if (state_.ending && ending().site_trial) {
+    co_await substitute(Ops(), {});  // A coarse grid takes the amplitudes that are in force.
+  } else if (state_.ending && !ending().has_trust) {
+    std::erase_if(recall.registers, is_coarse);  // The trust makes its own coarse grid.
+  }
   if (std::ranges::any_of(recall.registers, is_coarse)) co_await coarsen();
   Ops ops{std::move(recall)};
   if (assignment_.job.fit.planted)

@@ -39,7 +39,12 @@ double Program::fraction_of_fit(double run) const {
   if (ending().has_trust)
     return (starts + trust + ending().members + (optimiser_ ? fraction_of_search(run) : 0)) / whole;
   const double probe = stages_.position.evaluation == state_.evaluations ? run : 0;
-  return (starts + trust * (ending().probes + probe) / probes().count) / whole;
+  // A trial of the sites has the first part of the trust's share.
+  constexpr double of_trial = 0.25;
+  const double part = ending().site_trial
+                          ? of_trial * (optimiser_ ? 1 + fraction_of_search(run) : probe) / 2
+                          : std::lerp(of_trial, 1.0, (ending().probes + probe) / probes().count);
+  return (starts + trust * part) / whole;
 }
 
 /// The dense run and the job's own, the tangent run, its transpose, and the Taylor test's two

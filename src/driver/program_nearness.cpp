@@ -65,46 +65,66 @@ sweep::Op add_multiple(const std::string& to, double factor, const std::string& 
 
 }  // namespace
 
+/// For each electrode, the times in which a fitted lead of it has values, as in a fit::KeepWithin.
+/// Each time belongs to the sample that is nearest.
+Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
+  const model::Signals& signals = problem_.signals.value();
+  const fit::ListKnown listing{model::observed_signals_name(beat),
+                               static_cast<int>(signals.leads.size()),
+                               signals.samples_before(problem_.steps)};
+  Ops ops{listing};
+  Values words;
+  co_await add_up(std::move(ops), words);
+  std::map<int, std::vector<int>> leads_of;
+  for (int lead = 0; lead < listing.rows; ++lead) {
+    if (is_held_out(problem_.beats[beat], lead)) continue;
+    for (const model::Lead::Part& part : signals.leads[lead].parts)
+      leads_of[part.electrode].push_back(lead);
+  }
+  for (const auto& [electrode, leads] : leads_of) {
+    bool was_known = false;
+    for (int sample = 0; sample < listing.columns; ++sample) {
+      const bool is_known = std::ranges::any_of(
+          leads, [&](int lead) { return listing.is_known(words, lead, sample); });
+      if (std::exchange(was_known, is_known) != is_known)
+        spans[electrode].push_back((sample - 0.5) * signals.stride * problem_.dt);
+    }
+  }
+}
+
 /// An electrode hears each cell by the slope of its lead field there. It counts as one point if
 /// most of that lies in one small patch or region, and for less the more it is spread, as in an
-/// ECG.
+/// ECG. It hears nothing of a cell that the front passes while it is blanked.
 Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   const model::Signals& signals = problem_.signals.value();
-  const int leads = static_cast<int>(signals.leads.size());
-  ops.emplace_back(fit::CountKnown{model::observed_signals_name(beat), leads});
   for (int electrode = 0; electrode < signals.electrodes(); ++electrode) {
     ops.insert(ops.end(), {slopes_of_electrode(signals, electrode), fit::SumRegions{shares_name},
                            fit::SumRegions{shares_name, 0, shares_name}});
   }
   Values sums;
   co_await add_up(std::exchange(ops, {}), sums);
-  const double most_samples = *std::max_element(sums.begin(), sums.begin() + leads);
-  std::map<int, double> recorded;  // Each fitted electrode's share of those.
-  for (int lead = 0; lead < leads; ++lead) {
-    if (sums[lead] == 0 || is_held_out(problem_.beats[beat], lead)) continue;
-    for (const model::Lead::Part& part : signals.leads[lead].parts)
-      recorded[part.electrode] = std::max(recorded[part.electrode], sums[lead] / most_samples);
-  }
+  std::map<int, Values> recorded;
+  co_await find_recorded_spans(beat, recorded);
   const int regions = assignment_.job.fit.regions;
   const fit::Trust rating = trust();
-  const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[leads + 1] / regions : 0);
+  const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[1] / regions : 0);
   std::map<int, double> cells_heard;
-  for (const auto& [electrode, share] : recorded) {
-    const double sum = sums[leads + 4 * electrode];
-    const double squares = sums[leads + 4 * electrode + 2];
+  for (const auto& [electrode, spans] : recorded) {
+    const double sum = sums[4 * electrode];
+    const double squares = sums[4 * electrode + 2];
     if (squares > 0) cells_heard[electrode] = sum * sum / squares;
   }
   for (const auto& [electrode, cells] : cells_heard) {
     // Lead fields of one width span only a few shapes at each place, however many there are.
     constexpr double most_shapes = 9;
     double overlap = 0;
-    for (const auto& other : cells_heard)
-      overlap += std::min(cells, other.second) / sums[leads + 1];
-    const double points =
-        recorded[electrode] * std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
-    const double sum = sums[leads + 4 * electrode];
-    ops.insert(ops.end(), {slopes_of_electrode(signals, electrode),
-                           add_multiple(into, points / sum, shares_name)});
+    for (const auto& other : cells_heard) overlap += std::min(cells, other.second) / sums[1];
+    const double points = std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
+    const double sum = sums[4 * electrode];
+    ops.insert(ops.end(),
+               {slopes_of_electrode(signals, electrode),
+                fit::KeepWithin{shares_name, model::activation_name(beat), recorded[electrode]},
+                add_multiple(into, points / sum, shares_name)});
   }
   ops.emplace_back(fit::Drop{{shares_name}});
   fit::AnyOps spreading;

@@ -156,7 +156,8 @@ Routine Program::check_rims() {
   Ops withdrawal;
   std::vector<std::string> slow;
   int slowness = 0;
-  for (const Edge& edge : edges_of(problem_.grid, walls)) {
+  const std::vector<Edge> edges = edges_of(problem_.grid, walls);
+  for (const Edge& edge : edges) {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
       if (quickening(unknown) == 0 || settings.regions > 0) continue;  // Regions may differ.
@@ -172,7 +173,7 @@ Routine Program::check_rims() {
   }
   if (slowness < 2) {
     bool goes_on = false;
-    co_await doubt_walls(goes_on);
+    co_await doubt_walls(!edges.empty(), goes_on);
     if (!goes_on) co_return;
     ending().verdict = with_fault(ending().verdict,
                                   "The recorded fronts don't speed up before the tissue's edge as "

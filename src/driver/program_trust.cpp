@@ -225,6 +225,7 @@ Routine Program::find_trust(bool restored) {
   }
   for (const fit::Phase phase : fit::all_phases) co_await limit_trust_of_regions(phase, ops);
   add_trust_only_if_activated(ops);
+  if (ending().has_rival) add_trust_only_in(agreed_name, ops);
   const std::vector<fit::Iteration>& history = ending().history;
   const std::string moved = history.empty() ? "" : moved_sites(problem_, history.back().sources);
   if (!moved.empty() || ending().has_weak_site) {

@@ -3,12 +3,17 @@
 // sparse electrodes, spread that far inwards, where it looks like any other tissue. But they can't
 // follow so sharp a lead, which stays in the residuals. This looks for it there, in tissue of any
 // shape.
+//
+// A true wall's lead is never quite the model's either. So a wall is false only if most of the lead
+// is missing: that in the residuals, and that which the field has made up for, together.
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "driver/program.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -26,15 +31,35 @@ constexpr double least_lead_share = 0.05;
 constexpr double least_deviations = 2.5;
 constexpr double least_of_both = 0.4;
 
+// Those behind these are in journal/bugs/merits-2.md and caveats-21.md. All are shares of the lead.
+
+/// A window lacks about twice this.
+constexpr double least_missing = 1.0 / 3;
+/// A rim that makes up for less than the first has done no harm. Uneven tissue gives the second.
+constexpr double harmless_slowing = 0.03;
+constexpr double usual_slowing = 0.12;
+/// What the field of a window with few points leaves in the residuals, at least.
+constexpr double least_left = 0.1;
+
+/// A rim whose logarithm is 1 under that blurred by `width` makes up for `share`. Regions show only
+/// in the wide blur, and a scar further in spoils only that.
+struct Slowing {
+  double width;
+  double share;
+};
+constexpr std::array slowings{Slowing{approach_width, 15}, Slowing{doubted_width, 3}};
+
 const std::string lead_name = "wall.lead";
 const std::string leads_name = "wall.leads";
 const std::string sharp_name = "wall.sharp";
 const std::string weighed_name = "wall.weighed";
+const std::string slowed_name = "wall.slowed";
 
-void add_blurring(const std::string& name, double width, const Grid& grid, fit::AnyOps& ops) {
-  ops.emplace_back(fit::Copy{name, fit::solution_name});
+fit::AnyOps blurring(const std::string& name, double width, const Grid& grid) {
+  fit::AnyOps ops{fit::Copy{name, fit::solution_name}};
   fit::add_blur(width, grid, ops);
   ops.insert(ops.end(), {fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
+  return ops;
 }
 
 /// Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
@@ -61,25 +86,66 @@ struct Regression {
     square += worth * (sums[4] - sums[2] * sums[2] / weight);
     product -= worth * (sums[8] - sums[6] * sums[2] / weight);
   }
+  double share() const { return product / square; }
+  double deviation() const { return 1 / std::sqrt(square); }
   bool shows_the_lead() const {
-    if (!(square > 0)) return false;
-    const double share = product / square;
-    const double deviations = product / std::sqrt(square);
-    return share > least_lead_share &&
-           deviations > std::max(least_deviations, least_of_both / share);
+    return square > 0 && share() > least_lead_share &&
+           share() / deviation() > std::max(least_deviations, least_of_both / share());
+  }
+  /// Whether too few points lie at the walls to show what a window would leave.
+  bool is_blind() const {
+    return square > 0 &&
+           least_deviations * deviation() > std::max(least_lead_share, least_left - share());
   }
 };
 
 }  // namespace
 
-Routine Program::doubt_walls(bool& found) {
+/// The share of the leads that slow tissue before the walls makes up for. It also writes where.
+Routine Program::measure_slowing(double& share) {
+  Ops ops{fit::Combine{slowed_name}};
+  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+    const double sign = model::is_conductivity(unknown.name) ? 1 : unknown.lift();
+    if (sign == 0) continue;
+    for (const Slowing& slowing : slowings) {
+      ops.insert(ops.end(),
+                 {fit::Copy{unknown.targets.front(), sharp_name},
+                  fit::Map{fit::Map::log_size, sharp_name}, fit::Copy{sharp_name, lead_name}});
+      add_all(blurring(lead_name, slowing.width, problem_.grid), ops);
+      ops.insert(ops.end(),
+                 {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
+                  fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
+                  fit::SumRegions{leads_name}, fit::SumRegions{sharp_name},
+                  fit::Map{fit::Map::root, sharp_name}, fit::Map{fit::Map::square, sharp_name},
+                  fit::Combine{slowed_name, {{1, slowed_name}, {1, sharp_name}}}});
+      Values sums;
+      co_await add_up(std::exchange(ops, {}), sums);
+      if (sums[0] > 0) share = std::max(share, slowing.share * sums[2] / sums[0]);
+    }
+  }
+}
+
+/// Leaves that share of the trust near the cells in which `walls` is large.
+Routine Program::lower_trust_near(std::string walls, double left) {
+  Ops ops{fit::Copy{walls, lead_name}};
+  add_all(blurring(lead_name, doubted_width, problem_.grid), ops);
+  ops.insert(ops.end(), {fit::SumRegions{walls}, fit::SumRegions{walls, 0, lead_name}});
+  Values sums;
+  co_await add_up(std::exchange(ops, {}), sums);
+  ops.emplace_back(fit::Combine{lead_name, {{-1, lead_name}}, doubted_share * sums[2] / sums[0]});
+  if (assignment_.job.fit.regions > 0) co_await sum_over_regions(lead_name, ops);
+  ops.insert(ops.end(), {fit::Map{fit::Map::positive, lead_name},
+                         fit::Combine{lead_name, {{1 - left, lead_name}}, left}});
+  add_trust_only_in(lead_name, ops);
+  co_await add_up(std::move(ops), sums);
+}
+
+Routine Program::doubt_walls(bool has_edges, bool& found) {
   co_await substitute(Ops(), {});  // The probes have left their own recordings.
   const Grid& grid = problem_.grid;
   Ops ops{fit::Combine{leads_name}};
   const auto blur = [&](const std::string& name, double width) {
-    fit::AnyOps blurring;
-    add_blurring(name, width, grid, blurring);
-    add_all(blurring, ops);
+    add_all(blurring(name, width, grid), ops);
   };
   Regression regression;
   for (const Recording& of : all_recordings()) {
@@ -119,19 +185,26 @@ Routine Program::doubt_walls(bool& found) {
     co_await add_up(std::exchange(ops, {}), sums);
     regression.add(sums, of.points, noise_of_sums(ending().beats[of.beat].outcome));
   }
-  found = regression.shows_the_lead();
-  if (found) {
-    ops.emplace_back(fit::Copy{leads_name, lead_name});
-    blur(lead_name, doubted_width);
-    ops.insert(ops.end(), {fit::SumRegions{leads_name}, fit::SumRegions{leads_name, 0, lead_name}});
-    Values sums;
-    co_await add_up(std::exchange(ops, {}), sums);
-    ops.emplace_back(fit::Combine{lead_name, {{-1, lead_name}}, doubted_share * sums[2] / sums[0]});
-    if (assignment_.job.fit.regions > 0) co_await sum_over_regions(lead_name, ops);
-    ops.emplace_back(fit::Map{fit::Map::positive, lead_name});
-    add_trust_only_in(lead_name, ops);
+  if (regression.shows_the_lead() || (has_edges && regression.is_blind())) {
+    double slowing = 0;
+    co_await measure_slowing(slowing);
+    const double missing = regression.share() + slowing;
+    // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves
+    // them.
+    found = regression.shows_the_lead() && missing > least_missing &&
+            (has_edges || slowing > harmless_slowing);
+    const bool may_be_false = has_edges && regression.is_blind() && slowing > usual_slowing &&
+                              missing + least_deviations * regression.deviation() > least_missing;
+    if (found) {
+      co_await lower_trust_near(leads_name, 0);
+    } else if (may_be_false && !ending().has_weak_site) {
+      co_await lower_trust_near(slowed_name, 0.5);
+      ending().verdict +=
+          " Too few points lie at the tissue's edge to tell whether its slow rim is true, so that "
+          "has half the trust.";
+    }
   }
-  ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name}});
+  ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name, slowed_name}});
   Values none;
   co_await add_up(std::move(ops), none);
 }

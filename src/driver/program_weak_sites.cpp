@@ -1,14 +1,17 @@
-// Slow tissue drains less of a stimulus's charge. So where a given stimulus is too weak for the
-// true tissue, a fit lowers the conductivity until it fires, and delays the beat's other fronts to
-// match. No residual shows that.
+// Slow tissue drains less of a stimulus's charge. So the time that a barely sufficient stimulus
+// takes to fire depends on the tissue under it, and a fit bends that tissue, or delays the beat's
+// other fronts, to explain a latency. No residual shows that, and nor does the field: a true scar
+// may lie at a site.
 //
-// A beat that begins on such a patch is run once more, with the tissue at its stimuli healed.
-// Faster tissue delays no front unless a stimulus fails there, or any one piece of a region does.
+// So the fitted tissue is run with its stimuli halved. Those that then fail are doubled, which
+// leaves them no latency to speak of, and the search is made again. Unless the recordings rule that
+// second fit out, the first is trusted only where the two agree.
 #include <algorithm>
-#include <set>
 
+#include "driver/freedom.hpp"
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
+#include "fit/search.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -17,79 +20,83 @@ namespace {
 
 using fit::Combine;
 using fit::Map;
-using fit::Pair;
 
-/// Of the usual conductivity, at a cell whose nearness to the stimulus is over `at_the_site`.
-constexpr double lowered_below = 0.8;
-constexpr double at_the_site = 0.75;
-/// The nearness below which a cell shows what tissue surrounds the stimulus.
-constexpr double at_the_rim = 0.25;
-/// ms. A sound stimulus also fires a little later in faster tissue.
+// The figures behind these are in journal/bugs/pulls-3.md.
+
+/// A stimulus is barely sufficient if it is under so many times its threshold.
+constexpr double safe_factor = 2;
+/// ms. A halved stimulus has failed if it is later than by its own duration and this.
 constexpr double most_delay = 2;
-constexpr double fewest_late_cells = 3;
+/// Two fields agree within the first factor, and tell different stories beyond the second.
+constexpr double agreeing_ratio = 1.15;
+constexpr double contrary_ratio = 1.5;
+constexpr double fewest_cells = 3;
+/// Twice the logarithm of the odds at which the recordings decide between two fits.
+constexpr double decisive = 6;
+/// What a point that is set aside costs of the same.
+constexpr double cost_of_suspect = 9;
 
 const std::string near_name = "weak.near";
-const std::string patch_name = "weak.patch";
-const std::string usual_name = "weak.usual";
-const std::string late_name = "weak.late";
+const std::string marks_name = "weak.marks";
 const std::string spare_name = "weak.spare";
 
-fit::Drop drop_scratch() { return {{near_name, patch_name, usual_name, late_name, spare_name}}; }
+fit::Drop drop_scratch() { return {{near_name, marks_name, spare_name}}; }
 
-struct Conductivity {
-  std::string name;
-  std::optional<double> most;  ///< Its bound, unless that is on a factor.
-};
+sweep::Names fitted_conductivities(const fit::Settings& settings) {
+  sweep::Names found;
+  for (const fit::Unknown& unknown : settings.unknowns)
+    std::ranges::copy_if(unknown.targets, std::back_inserter(found), model::is_conductivity);
+  return found;
+}
 
-std::vector<Conductivity> fitted_conductivities(const fit::Settings& settings) {
-  std::vector<Conductivity> found;
-  for (const fit::Unknown& unknown : settings.unknowns) {
-    for (const std::string& target : unknown.targets) {
-      if (!model::is_conductivity(target)) continue;
-      found.push_back({target});
-      if (!unknown.is_factor()) found.back().most = unknown.bounds[1];
-    }
+/// Also marks the cells in which a fitted field is off `other` by over that ratio, either way.
+void add_differing(const std::string& field, const fit::Multiple& other, double ratio,
+                   sweep::Ops& ops) {
+  const fit::Multiple fitted{1, sweep::fitted_name(field)};
+  for (const auto& [high, low] : {std::pair(fitted, other), std::pair(other, fitted)}) {
+    ops.insert(ops.end(), {Combine{spare_name, {high, {-ratio * low.factor, low.name}}},
+                           Map{Map::positive, spare_name},
+                           Combine{marks_name, {{1, marks_name}, {1, spare_name}}},
+                           Map{Map::positive, marks_name}});
+  }
+}
+
+/// Two sums, of which the first counts the marked cells near the site.
+void add_count(const sweep::MarkSite& site, sweep::Ops& ops) {
+  ops.insert(ops.end(),
+             {site, Map{Map::positive, near_name}, fit::SumRegions{near_name, 0, marks_name}});
+}
+
+/// Those of the `sites` with marked cells near them, from the sums of each one's add_count().
+std::vector<saves::SiteNumber> marked(const std::vector<saves::SiteNumber>& sites,
+                                      const Values& sums) {
+  std::vector<saves::SiteNumber> found;
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    if (sums[2 * i] >= fewest_cells) found.push_back(sites[i]);
   }
   return found;
 }
 
-/// Marks as the patch the farthest of the cells that are near the site.
-void add_rim(const sweep::MarkSite& site, sweep::Ops& ops) {
-  ops.insert(ops.end(), {site, Combine{patch_name, {{-1, near_name}}, at_the_rim},
-                         Pair{patch_name, Pair::least, patch_name, near_name},
-                         Map{Map::positive, patch_name}});
+bool has_beat(const std::vector<saves::SiteNumber>& sites, int beat) {
+  return std::ranges::count(sites, beat, &saves::SiteNumber::first) > 0;
 }
 
-/// The guess, which has any known scar, times a site's factor.
-void add_usual(const Conductivity& field, double factor, sweep::Ops& ops) {
-  ops.emplace_back(Combine{usual_name, {{factor, fit::guess_name(field.name)}}});
-  if (!field.most) return;
-  ops.insert(ops.end(), {Combine{spare_name, {}, *field.most},
-                         Pair{usual_name, Pair::least, usual_name, spare_name}});
-}
-
-/// Marks in `into` the cells in which `name` is positive too. `name` is left as such a mark.
-void add_marks(const std::string& name, const std::string& into, sweep::Ops& ops) {
-  ops.insert(ops.end(), {Map{Map::positive, name}, Combine{into, {{1, into}, {1, name}}},
-                         Map{Map::positive, into}});
-}
-
-/// Two sums, of which the first counts the `marked` cells that are nearer to the site than that.
-void add_count(const sweep::MarkSite& site, double nearness, const std::string& marked,
-               sweep::Ops& ops) {
-  ops.insert(ops.end(),
-             {site, Combine{near_name, {{1, near_name}}, -nearness}, Map{Map::positive, near_name},
-              Pair{spare_name, Pair::product, near_name, marked}, fit::SumRegions{spare_name}});
-}
-
-/// Marks the cells that the beat's last run has activated later than the fitted one, or not at all.
-void add_late(int beat, sweep::Ops& ops) {
+/// Marks the cells that the beat's last run has activated so much later than the fitted one, or not
+/// at all.
+void add_late(int beat, double delay, sweep::Ops& ops) {
   const std::string now = model::activation_name(beat);
   const std::string fitted = sweep::fitted_name(now);
   ops.insert(ops.end(),
-             {Combine{late_name, {{1, fitted}, {-1, now}}, most_delay},
-              Map{Map::positive, late_name}, sweep::Copy{fitted, spare_name},
-              Map{Map::known, spare_name}, Combine{late_name, {{1, spare_name}, {-1, late_name}}}});
+             {Combine{marks_name, {{1, fitted}, {-1, now}}, delay}, Map{Map::positive, marks_name},
+              sweep::Copy{fitted, spare_name}, Map{Map::known, spare_name},
+              Combine{marks_name, {{1, spare_name}, {-1, marks_name}}}});
+}
+
+double suspects_in(std::span<const saves::BeatState> beats) {
+  std::uint64_t suspects = 0;
+  for (const saves::BeatState& beat : beats)
+    suspects += beat.outcome.findings.value_or(fit::Findings()).suspects;
+  return static_cast<double>(suspects);
 }
 
 }  // namespace
@@ -111,108 +118,123 @@ std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
   return sites;
 }
 
-/// What the fit has done to a whole field, or to the patch if that is less. Near half of the patch
-/// lies above its factor, so neither a scar nor fast tissue on one side sets it. Slow tissue that
-/// goes on beyond a stimulus's reach was not made for its sake.
-Routine Program::find_usual_factor(std::string field, double& factor) {
-  constexpr int halvings = 7;
-  constexpr double share_above = 0.4;
-  const std::string fitted = sweep::fitted_name(field);
-  const std::string guess = fit::guess_name(field);
-  Ops ops;
-  for (const std::string& name : {fitted, guess, patch_name})
-    ops.insert(ops.end(), {sweep::Copy{name, spare_name}, fit::SumRegions{spare_name}});
-  Values sums;
-  co_await add_up(std::exchange(ops, {}), sums);
-  factor = sums[2] > 0 ? sums[0] / sums[2] : 0;
-  const double cells = sums[4];
-  double below = 0;
-  for (int halving = 0; halving < halvings; ++halving) {
-    const double middle = (below + factor) / 2;
-    ops.insert(ops.end(),
-               {Combine{spare_name, {{1, fitted}, {-middle, guess}}},
-                Map{Map::positive, spare_name}, fit::SumRegions{spare_name, 0, patch_name}});
-    co_await add_up(std::exchange(ops, {}), sums);
-    (sums[0] >= share_above * cells ? below : factor) = middle;
-  }
-}
-
+/// A beat needs no trial if the fit has done no more at its sites than to the whole field.
 Routine Program::suspect_sites() {
-  const std::vector<Conductivity> fields = fitted_conductivities(assignment_.job.fit);
+  const sweep::Names fields = fitted_conductivities(assignment_.job.fit);
   if (!is_heart() || fields.empty() || ending().history.empty()) co_return;
   const auto sites = given_sites();
   if (sites.empty()) co_return;
-  Ops ops;
+  Ops ops{Combine{marks_name}};
   Values sums;
-  std::map<saves::SiteNumber, Values> factors;
-  for (const auto& [number, site] : sites) {
-    add_rim(site, ops);
+  for (const std::string& field : fields) {
+    const std::string guess = fit::guess_name(field);
+    ops.insert(ops.end(), {fit::SumRegions{sweep::fitted_name(field)}, fit::SumRegions{guess}});
     co_await add_up(std::exchange(ops, {}), sums);
-    for (const Conductivity& field : fields)
-      co_await find_usual_factor(field.name, factors[number].emplace_back());
+    add_differing(field, {sums[2] > 0 ? sums[0] / sums[2] : 0, guess}, agreeing_ratio, ops);
   }
+  saves::SiteTrial trial{.gain = 1 / safe_factor};
   for (const auto& [number, site] : sites) {
-    ops.emplace_back(Combine{patch_name});
-    for (auto factor = factors[number].begin(); const Conductivity& field : fields) {
-      add_usual(field, *factor++, ops);
-      ops.emplace_back(
-          Combine{usual_name, {{lowered_below, usual_name}, {-1, sweep::fitted_name(field.name)}}});
-      add_marks(usual_name, patch_name, ops);
-    }
-    add_count(site, at_the_site, patch_name, ops);
+    trial.sites.push_back(number);
+    add_count(site, ops);
   }
   ops.emplace_back(drop_scratch());
   co_await add_up(std::move(ops), sums);
-  std::set<int> beats;
-  for (std::size_t next = 0; const auto& [number, site] : sites) {
-    if (sums[2 * next++] > 0) beats.insert(site.beat);
-  }
-  saves::SiteTrial trial;
-  for (const auto& [number, site] : sites) {
-    if (!beats.contains(site.beat)) continue;
-    trial.sites.push_back(number);
-    std::ranges::copy(factors[number], std::back_inserter(trial.factors));
-  }
+  const std::vector<saves::SiteNumber> bent = marked(trial.sites, sums);
+  std::erase_if(trial.sites, [&](const auto& site) { return !has_beat(bent, site.first); });
   if (!trial.sites.empty()) ending().site_trial = std::move(trial);
 }
 
-Routine Program::try_sites(bool restored) {
-  const saves::SiteTrial trial = ending().site_trial.value();
+/// Leaves the trial with the sites that fail, doubled; or ends it.
+Routine Program::halve_stimuli(bool restored) {
+  saves::SiteTrial& trial = ending().site_trial.value();
   const auto sites = given_sites();
   Ops ops;
   if (!restored) co_await commit(ops);
   add_fitted(ops);
   co_await substitute(std::exchange(ops, {}), {});
-  auto factor = trial.factors.begin();
+  co_await evaluate(Ops(), false);
   for (const saves::SiteNumber& number : trial.sites) {
-    ops.insert(ops.end(), {sites.at(number), Map{Map::positive, near_name}});
-    for (const Conductivity& field : fitted_conductivities(assignment_.job.fit)) {
-      add_usual(field, *factor++, ops);
-      ops.insert(ops.end(),
-                 {Pair{usual_name, Pair::product, usual_name, near_name},
-                  Pair{spare_name, Pair::least, usual_name, field.name},
-                  Combine{field.name, {{1, usual_name}, {-1, spare_name}, {1, field.name}}}});
-    }
-  }
-  ops.emplace_back(drop_scratch());
-  co_await evaluate(std::exchange(ops, {}), false);
-
-  for (const saves::SiteNumber& number : trial.sites) {
-    add_late(number.first, ops);
-    add_count(sites.at(number), 0, late_name, ops);
+    const model::Stimulus& site = sites.at(number).site;
+    add_late(number.first, (site.end_step - site.first_step) * problem_.dt + most_delay, ops);
+    add_count(sites.at(number), ops);
   }
   ops.emplace_back(drop_scratch());
   Values sums;
   co_await add_up(std::move(ops), sums);
-  ending().site_trial.reset();
-  std::size_t worst = 0;
-  for (std::size_t i = 0; i < trial.sites.size(); ++i) {
-    if (sums[2 * i] > sums[2 * worst]) worst = i;
+  if (auto weak = marked(trial.sites, sums); weak.empty()) {
+    ending().site_trial.reset();
+  } else {
+    trial = {std::move(weak), safe_factor, std::exchange(state_.set_aside, {}),
+             std::exchange(state_.offset_gaps, {})};
   }
-  if (sums[2 * worst] < fewest_late_cells) co_return;
-  const auto [beat, stimulus] = trial.sites[worst];
-  ending().verdict = with_fault(ending().verdict, cure_of_site({beat, stimulus, true}));
-  ending().has_weak_site = true;
+}
+
+/// `preference` is how much the recordings prefer its fit to the job's own, as for `decisive`.
+Routine Program::search_with_doubled_stimuli(bool restored, double& preference) {
+  optimiser_ = fit::make_optimiser(started_settings(), state_.optimiser);
+  co_await substitute(Ops(), {});
+  co_await iterate(restored);
+  const double own = ending().history.back().loss;
+  const double other = optimiser_->history().empty() ? own : optimiser_->history().back().loss;
+  // Each loss is about half of the noise's variance.
+  const double saved = own + other > 0 ? 2 * (own - other) / (own + other) : 0;
+  preference = saved * freedom_of(problem_, started_settings(), ending().beats).points +
+               cost_of_suspect * (suspects_in(ending().beats) - suspects_in(beats_));
+}
+
+/// With the second search's fields in place, after `ops`.
+Routine Program::compare_searches(std::vector<saves::SiteNumber> weak, double preference, Ops ops) {
+  const auto mark = [&](double ratio) {
+    ops.emplace_back(Combine{marks_name});
+    for (const std::string& field : fitted_conductivities(assignment_.job.fit))
+      add_differing(field, {1, field}, ratio, ops);
+  };
+  std::vector<saves::SiteNumber> compared;
+  if (preference > -decisive) {
+    mark(agreeing_ratio);
+    ops.emplace_back(Combine{agreed_name, {{-1, marks_name}}, 1});
+    ending().has_rival = true;
+    mark(contrary_ratio);
+    for (const auto& [number, site] : given_sites()) {
+      compared.push_back(number);
+      add_count(site, ops);
+    }
+  }
+  ops.emplace_back(drop_scratch());
+  Values sums;
+  co_await add_up(std::move(ops), sums);
+  const std::vector<saves::SiteNumber> disputed = marked(compared, sums);
+  std::erase_if(weak, [&](const auto& site) { return !has_beat(disputed, site.first); });
+  if (weak.empty()) co_return;
+  const auto [beat, stimulus] = weak.front();
+  ending().has_weak_site = preference > decisive;
+  std::string fault = fmt::format(
+      "Stimulus {} of beat {} barely suffices. A stronger one explains the recordings as well with "
+      "other tissue around the sites, so that has no trust: check its amplitude and size.",
+      stimulus, beat);
+  if (ending().has_weak_site) fault = cure_of_site({beat, stimulus, true});
+  if (weak.size() > 1) fault += fmt::format(" The same may go for {} more.", weak.size() - 1);
+  ending().verdict = with_fault(ending().verdict, fault);
+}
+
+Routine Program::try_sites(bool restored) {
+  if (ending().site_trial.value().gain < 1) co_await halve_stimuli(std::exchange(restored, false));
+  if (ending().site_trial) {
+    double preference = 0;
+    co_await search_with_doubled_stimuli(restored, preference);
+    if (optimiser_->verdict().starts_with(fit::stopped_on_request)) {
+      preference = -decisive;
+      ending().verdict = with_fault(
+          ending().verdict, "It ended before it knew whether a weak stimulus has bent the fields.");
+    }
+    Ops ops;
+    end_search(ops);
+    saves::SiteTrial trial = std::exchange(ending().site_trial, std::nullopt).value();
+    state_.set_aside = std::move(trial.set_aside);
+    state_.offset_gaps = std::move(trial.offset_gaps);
+    co_await compare_searches(std::move(trial.sites), preference, std::move(ops));
+  }
+  co_await substitute(Ops(), {});
 }
 
 }  // namespace adhex::driver

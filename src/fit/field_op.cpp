@@ -295,13 +295,26 @@ class Block {
     return {};
   }
 
-  Sums operator()(const CountKnown& op) const {
+  Sums operator()(const ListKnown& op) const {
     const Values& table = registers_.read(op.name);
-    Sums sums(op.rows);
+    Sums sums(op.word_of(op.rows, 0));
     for (std::size_t i = 0; i < table.size(); ++i) {
-      if (!std::isnan(table[i])) sums.at(i * sums.size() / table.size()).add(1);
+      if (std::isnan(table[i])) continue;
+      const auto column = static_cast<int>(i % op.columns);
+      sums.at(op.word_of(static_cast<int>(i / op.columns), column))
+          .add(1U << column % ListKnown::word_bits);
     }
     return sums;
+  }
+
+  Sums operator()(const KeepWithin& op) {
+    Values& values = write(op.name);
+    const auto& times = read(op.times);
+    for (std::size_t i = 0; i < count_; ++i) {
+      const auto passed = std::ranges::upper_bound(op.spans, times[i]) - op.spans.begin();
+      if (!std::isnan(times[i]) && passed % 2 == 0) values[i] = 0;
+    }
+    return {};
   }
 
  private:

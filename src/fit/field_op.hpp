@@ -283,18 +283,37 @@ struct TakeSlopes {
   ADHEX_FIELDS(name, axis, into)
 };
 
-/// Sums, for each row of a table that one block holds, the values that are not NaN.
-struct CountKnown {
+/// Sums, for each row of a table that one block holds, words with a bit for each value that is not
+/// NaN.
+struct ListKnown {
+  static constexpr int word_bits = 32;
   std::string name;
   int rows = 0;
-  ADHEX_FIELDS(name, rows)
+  int columns = 0;
+  ADHEX_FIELDS(name, rows, columns)
+
+  std::size_t word_of(int row, int column) const {
+    return static_cast<std::size_t>(row) * (columns / word_bits + 1) + column / word_bits;
+  }
+  bool is_known(const Values& sums, int row, int column) const {
+    return (static_cast<std::uint32_t>(sums[word_of(row, column)]) >> column % word_bits & 1U) != 0;
+  }
 };
 
-using FieldOp = std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate,
-                             Record, Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen,
-                             SetBlur, Sweep, StepProducts, SumTorque, Rotate, CountCrossed,
-                             TurnLevels, TurnTargets, Displace, Appraise, Write, SumEntries,
-                             Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes, CountKnown>;
+/// Sets a register to 0 in the cells whose time lies in no span. One without a time is left.
+struct KeepWithin {
+  std::string name;
+  std::string times;
+  Values spans;  ///< The start and the end of each, in rising order.
+  ADHEX_FIELDS(name, times, spans)
+};
+
+using FieldOp =
+    std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
+                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
+                 StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
+                 Appraise, Write, SumEntries, Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes,
+                 ListKnown, KeepWithin>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

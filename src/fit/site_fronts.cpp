@@ -108,6 +108,11 @@ Front front_of_site(std::span<const double> leads) {
 
 }  // namespace
 
+bool stimuli_may_change(const model::Problem& problem, bool in_fit) {
+  return has_sources(problem) ||
+         (in_fit && std::ranges::any_of(problem.beats, &model::Beat::timed));
+}
+
 void spread_nearness(const Cells& cells, Values& nearness) {
   const Grid& grid = cells.grid();
   const double extent = Shells(grid).extent();

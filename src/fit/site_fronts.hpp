@@ -21,6 +21,9 @@ inline bool has_several_sites(const model::Beat& beat) {
   return beat.timed() && beat.stimuli.size() > 1;
 }
 
+/// Sources move, and a heart's fit may try other amplitudes.
+bool stimuli_may_change(const model::Problem& problem, bool in_fit);
+
 /// A region has no outline, so its shells follow from each cell's nearness to it. That is 1 in the
 /// region, and falls along the shortest way through the tissue, to 0 beyond the last shell.
 ///

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "fit/site_fronts.hpp"
 #include "model/beat_memory.hpp"
 #include "model/equation.hpp"
 #include "model/sources.hpp"
@@ -271,8 +272,10 @@ std::vector<Footprint> footprints(const Job& job) {
   const std::uint64_t shared = problem.upgraded ? 0
                                                 : memory_of_job(job) + memory_of_region_sums(job) +
                                                       memory_of_signal_sums(problem);
-  // A block has a problem of its own to move sources in, and another for a coarse grid.
-  const std::uint64_t copies = (has_sources(problem) ? 1 : 0) + (job.fit.coarse ? 1 : 0);
+  // A block has a problem of its own to change stimuli in, and another for a coarse grid.
+  const std::uint64_t copies =
+      (fit::stimuli_may_change(problem, job.kind == JobKind::fit) ? 1 : 0) +
+      (job.fit.coarse ? 1 : 0);
   const std::uint64_t own =
       copies * memory_of_copy(problem) + (reversed ? memory_of_hashes(preferred) : 0);
   const std::vector<model::BeatMemory> beats = beat_memory(with_widest_sources(job), reversed);

@@ -63,11 +63,14 @@ struct EvaluationState {
 
 using SiteNumber = std::pair<int, int>;  ///< A beat, and one of its stimuli.
 
-/// The given stimuli of the beats that begin on a slow patch. See driver/program_weak_sites.cpp.
+/// Given stimuli that run with another amplitude for now. See driver/program_weak_sites.cpp.
 struct SiteTrial {
   std::vector<SiteNumber> sites;
-  Values factors;  ///< Each fitted conductivity's mean, over that of its guess.
-  ADHEX_FIELDS(sites, factors)
+  double gain = 1;
+  /// Those of the JobState, which are put by during a second search.
+  std::vector<std::vector<std::uint64_t>> set_aside;
+  std::vector<fit::OffsetGap> offset_gaps;
+  ADHEX_FIELDS(sites, gain, set_aside, offset_gaps)
 };
 
 /// A fit whose search has ended, while it finds its trust and its error bars.
@@ -85,10 +88,11 @@ struct Ending {
   std::optional<double> loss;          ///< Of the fitted fields, if it is not the last iteration's.
   /// Once only the frames are left to write: the names of all other outputs.
   std::vector<std::string> outputs;
-  std::optional<SiteTrial> site_trial;  ///< While that is the evaluation in hand.
+  std::optional<SiteTrial> site_trial;  ///< While that is under way.
   bool has_weak_site = false;           ///< If so, nothing has any trust.
+  bool has_rival = false;               ///< Whether stronger stimuli fit about as well, or better.
   ADHEX_FIELDS(history, verdict, beats, unused, ended_early, radius, probes, has_trust, textures,
-               members, loss, outputs, site_trial, has_weak_site)
+               members, loss, outputs, site_trial, has_weak_site, has_rival)
 };
 
 /// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.

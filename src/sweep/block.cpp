@@ -5,6 +5,7 @@
 
 #include "base/fingerprint.hpp"
 #include "fit/registers.hpp"
+#include "fit/site_fronts.hpp"
 #include "fit/starts.hpp"
 #include "model/grain.hpp"
 #include "model/larchmont.hpp"
@@ -41,9 +42,11 @@ void note_extremes(std::span<const double> conductivities, BandTotals& totals) {
 
 }  // namespace
 
-Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index)
+Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index, bool in_fit)
     : given_problem_(problem),
-      own_problem_(has_sources(*problem) ? std::make_shared<model::Problem>(*problem) : nullptr),
+      own_problem_(fit::stimuli_may_change(*problem, in_fit)
+                       ? std::make_shared<model::Problem>(*problem)
+                       : nullptr),
       problem_(own_problem_ ? own_problem_ : std::move(problem)),
       info_(problem_->blocks[original_of(*problem_, index)]),
       equation_(exact_equation(*problem_)),
@@ -90,6 +93,18 @@ void Block::change_problem(const auto& change) {
   check_problem();
   change(*own_problem_);
   problem_fingerprint_ = problem_fingerprint();
+}
+
+void Block::set_amplitudes(const Substitute& op) {
+  ADHEX_CHECK(own_problem_ || op.stimuli.empty());
+  if (!own_problem_) return;
+  change_problem([&](model::Problem& own) {
+    for (std::size_t beat = 0; beat < own.beats.size(); ++beat) {
+      for (std::size_t i = 0; model::Stimulus & stimulus : own.beats[beat].stimuli)
+        stimulus.amplitude = given_problem_->beats[beat].stimuli[i++].amplitude;
+    }
+    for (const auto& [beat, i] : op.stimuli) own.beats.at(beat).stimuli.at(i).amplitude *= op.gain;
+  });
 }
 
 void Block::reset() {

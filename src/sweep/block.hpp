@@ -18,7 +18,7 @@ namespace adhex::sweep {
 class Block {
  public:
   /// `index` is its place among all teams' blocks.
-  Block(std::shared_ptr<const model::Problem> problem, std::size_t index);
+  Block(std::shared_ptr<const model::Problem> problem, std::size_t index, bool in_fit = false);
   Block(const Block&) = delete;
   Block& operator=(const Block&) = delete;
   ~Block() {
@@ -136,6 +136,7 @@ class Block {
   /// Throws halo::Corrupted unless they are, and the coarse block's too.
   void check_problem() const;
   void change_problem(const auto& change);
+  void set_amplitudes(const Substitute& op);
   /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.
   Parity put(const std::string& name, Values values, bool adds);
   /// The same, for adding to a register and its remainder.
@@ -153,7 +154,7 @@ class Block {
   }
 
   std::shared_ptr<const model::Problem> given_problem_;  ///< A coarse block has none.
-  /// Set if the problem has sources, which each Prepare moves. It is then the same as problem_.
+  /// Set if a Prepare or a Substitute may change the stimuli. It is then the same as problem_.
   std::shared_ptr<model::Problem> own_problem_;
   std::shared_ptr<const model::Problem> problem_;
   model::BlockInfo info_;

@@ -14,6 +14,19 @@ namespace {
 /// The register that holds an input while another stands in for it.
 std::string replaced_name(const std::string& input) { return "replaced." + input; }
 
+/// Whether a trace has a value as near to that step as its closest two are to each other.
+bool is_recorded_at(std::span<const double> trace, double step) {
+  double nearest = INFINITY;
+  double interval = INFINITY;
+  double last = -INFINITY;
+  for (int i = 0; i < std::ssize(trace); ++i) {
+    if (std::isnan(trace[i])) continue;
+    nearest = std::min(nearest, std::abs(i - step));
+    interval = std::min(interval, i - std::exchange(last, i));
+  }
+  return std::isfinite(interval) && (std::isnan(step) || nearest <= interval);
+}
+
 }  // namespace
 
 Routine Block::rerecord_times(const Rerecord& op, model::Output kind) {
@@ -81,6 +94,7 @@ void Block::restore_inputs() {
 
 Routine Block::run(const Substitute& op) {
   restore_inputs();
+  set_amplitudes(op);
   for (const auto& [input, name] : op.by) {
     registers_[replaced_name(input)] = std::exchange(registers_.at(input), get(name));
     substituted_.push_back(input);
@@ -132,18 +146,24 @@ Routine Block::run(const Weigh& op) {
 Routine Block::run(const CountReceivers& op) {
   const model::Beat& beat = problem_->beats[op.beat];
   std::span<const double> recorded = get(model::observed_traces_name(beat, op.beat));
+  ghosts_->set_beat(op.beat);
+  Values times(cells_->padded_count(), NAN);
+  if (beat.timed()) {
+    const std::string name = model::activation_name(op.beat);
+    times = cells_->pad(get(name));
+    co_await ghosts_->fill(name, times);
+  }
   Values counts(cells_->padded_count());
   for (const int number : model::receivers_in(beat, cells_->owned())) {
     const auto trace = std::exchange(recorded, recorded.subspan(problem_->steps));
-    const auto is_missing = [](double value) { return std::isnan(value); };
-    if (is_held_out(beat, number) || std::ranges::all_of(trace.first(problem_->steps), is_missing))
-      continue;
+    if (is_held_out(beat, number)) continue;
     const auto& [element, fraction] = beat.receivers[number];
     for (const auto& [cell, share] : model::shares_of(problem_->grid, element, fraction)) {
-      if (cells_->simulated(cell)) counts[cells_->padded_index(cell)] += share;
+      if (!cells_->simulated(cell)) continue;
+      const std::size_t i = cells_->padded_index(cell);
+      if (is_recorded_at(trace.first(problem_->steps), times[i] / problem_->dt)) counts[i] += share;
     }
   }
-  ghosts_->set_beat(op.beat);
   co_await ghosts_->scatter_add(op.into, counts);
   put(op.into, cells_->unpad(counts), true);
 }

@@ -301,7 +301,10 @@ struct Rerecord {
 /// Has copies of registers stand in for inputs, until the next Substitute or the epoch's end.
 struct Substitute {
   std::map<std::string, std::string> by;  ///< For each input's name.
-  ADHEX_FIELDS(by)
+  /// For as long, these stimuli have `gain` times their amplitude. Each is a beat and a number.
+  std::vector<std::pair<int, int>> stimuli;
+  double gain = 1;
+  ADHEX_FIELDS(by, stimuli, gain)
 };
 
 /// For a fit to the Larchmont run's planted fields: see model/larchmont.hpp.

@@ -112,7 +112,8 @@ void LocalBlocks::take_over(std::size_t index) {
   }
   try {
     if (!slot->block || slot->block->is_corrupted())
-      slot->block = std::make_shared<sweep::Block>(problem_, index);
+      slot->block =
+          std::make_shared<sweep::Block>(problem_, index, setup_.job.kind == JobKind::fit);
     slot->block->reset();
     slot->block->context().job = job_;
     slot->block->context().epoch = epoch_;

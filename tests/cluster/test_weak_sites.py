@@ -134,3 +134,34 @@ def test_a_scar_on_one_side_does_not_hide_a_weak_site() -> None:
     fit = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 150}
     weak = job(0.15, 0.42, observed=save(rows.reshape(-1, 4))) | {"kind": "fit", "fit": fit}
     assert "Stimulus 1 of beat 0 is too weak" in read_result(run(weak, "--threads=1"))["verdict"]
+
+
+X, Y, _ = 0.4 * np.indices((48, 48, 1))
+APART = np.hypot(X - 12, Y - 10)
+
+
+def fit_of_small_site(truth: Any, true_amplitude: float, amplitude: float) -> Path:
+    def job(sigma: Any, amplitude: float, **beat: Any) -> Keys:
+        beat["stimulus"] = [
+            pace((3, 3, 0), radius=2, pinned=True),
+            pace((12, 10, 0), radius=0.6, amplitude=amplitude, pinned=True),
+        ]
+        grid, time = {"shape": X.shape, "spacing": 0.4}, {"duration": 60, "dt": 0.04}
+        return sheet(grid=grid, time=time, tissue=paced(sigma)["tissue"], beat=[beat])
+
+    seen = np.random.default_rng(0).normal(activation(job(truth, true_amplitude)), 0.5)
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 150}
+    keys = job(0.15, amplitude, observed=save(seen)) | {"kind": "fit", "fit": fit}
+    return run(keys, "--threads=1")
+
+
+def test_a_site_that_is_only_a_little_late_is_named() -> None:
+    out = fit_of_small_site(0.4, 1.5, 0.8)
+    assert "Stimulus 1 of beat 0 is too weak" in read_result(out)["verdict"]
+    assert not np.load(out / "trust.npy").any()
+
+
+def test_a_true_stimulus_that_suffices_only_for_its_basin_passes() -> None:
+    out = fit_of_small_site(save(np.minimum(0.16 + 0.03 * APART, 0.4)), 0.35, 0.35)
+    assert read_result(out)["verdict"].startswith("Converged")
+    assert np.median(np.load(out / "trust.npy")) > 0.9

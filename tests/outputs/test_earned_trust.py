@@ -75,6 +75,26 @@ def test_electrograms_lend_trust_only_under_their_electrodes(local, kind):
     assert np.median(trust[FAR_END]) > 0.8
 
 
+@pytest.mark.parametrize("kind", ["signals", "traces"])
+def test_a_waveform_lends_trust_only_if_it_was_recorded_as_the_front_passed(local, kind):
+    places = CATHETER + [[x - 14, y, z] for x, y, z in CATHETER]
+    job, recorded = with_signals(local, positions=places)
+    beat = {}
+    if kind == "traces":
+        beat = {"receivers": [[x, y, 0] for x, y, _ in places]}
+        job = JOB.replace(time={"duration": 64, "trace_interval": 0.8}, beat=[BEAT | beat])
+        recorded = noisy(local.run(job).traces(), 0.02)
+
+    def trust(blanked):
+        seen = recorded.copy()
+        seen[len(CATHETER) :, blanked] = np.nan
+        fit = local.run(fit_of(beat | {f"observed_{kind}": seen}, "scale", job=job))
+        return fit["trust"][ON_THE_WAY].max()
+
+    passed = recorded.shape[1] * 2 // 5
+    assert trust(slice(passed)) < 0.6 < 0.75 < trust(slice(passed, None))
+
+
 def test_an_ecg_places_no_patch_but_settles_a_lone_region(local):
     job, recorded = with_signals(local, positions=[[-40, 5, 9], [60, 5, 9], [12, 50, 9]])
     beat = {"observed_signals": recorded}
