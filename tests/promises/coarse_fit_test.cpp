@@ -288,7 +288,10 @@ TEST(CoarseFit, ItsTrustGoesOnFromEachProbe) {
 
 TEST(CoarseFit, AFaultInItsTrustRedoesNoExactRun) {
   Rig rig(with_coarse_probes(), 2);
-  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).ending; });
+  rig.run([&] {
+    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
+    return ending && !ending->site_trial;
+  });
   ASSERT_EQ(rig.standing().position.phase, Phase::coarse);
   rig.assign();
   rig.run();

@@ -116,7 +116,7 @@ TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
   int in_trial = 0;
   const Outcome crashed = disturbed(job, [&](const Progress& saved) {
     const auto ending = saves::decode_state(saved.state).ending;
-    if (ending && ending->site_trial) ++in_trial;
+    if (ending && ending->site_trial && ending->site_trial->gain > 1) ++in_trial;
   });
   EXPECT_GT(in_trial, 1);
   EXPECT_EQ(crashed.digest, calm.outcome.value().digest);
