@@ -83,11 +83,14 @@ def fit(seed: int, options: argparse.Namespace, cluster: adhex.Cluster) -> float
     if options.scar:
         of_scale = np.linalg.norm(result["sigma_l"] / 0.6 - scale) / np.linalg.norm(1 - scale)
         line += f" and {of_scale:.2f} of the conductivity's"
+    is_right = abs(np.log(result["tau_close"] / tau_close)) < np.log(1.4)
     print(
         f"{line}, residual {result.info['beats'][0]['repolarisation_rms']:.2f} ms, "
         f"{len(result.info['beats'][0].get('repolarisation_set_aside', []))} set aside, "
         f"median trust {np.median(result['trust']):.2f}, "
-        f"{result.info['history'][-1]['evaluations']} gradients, {time.monotonic() - began:.0f} s",
+        f"{np.sum(is_right & (result['trust'] > 0.9))} cells rightly trusted, "
+        f"{result.info['history'][-1]['evaluations']} gradients, {time.monotonic() - began:.0f} s. "
+        f"{result.info['verdict'].split('.')[0]}",
         flush=True,
     )
     return float(left)

@@ -328,6 +328,7 @@ class Preparation {
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
     if (stencil_) stencil_->doubt(notes);
     if (heart_ && job_.kind == JobKind::fit) {
+      if (file_.purpose == formats::Purpose::run) require_level_of_durations(file_, job_);
       job_.provenance.speed_tables =
           tuning_ ? tuning_->tables : tables_for_result(file_, shelf_, problem, threads_);
     }

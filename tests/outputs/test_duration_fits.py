@@ -1,6 +1,7 @@
 """Default fits of `tau_close` to recorded durations."""
 
 import adhex
+import nibabel
 import numpy as np
 import pytest
 from brief_beats import sheet, written
@@ -74,3 +75,60 @@ def test_the_result_lists_each_point_and_what_was_held_out(tmp_path, key, listed
     if not listed and key == "observed_apd":
         held_out = np.load(tmp_path / "fit/held_out_0.npy")
         assert np.array_equal(held_out.ravel(), table["role"] == "held out")
+
+
+@pytest.mark.parametrize("weighted", [False, True])
+@pytest.mark.parametrize("key", ["observed_apd", "observed_repolarisation"])
+def test_each_pixel_is_one_electrode(tmp_path, durations, key, weighted):
+    pixels, centres = durations[1:30:3, 1:27:3], PLACES[1:30:3, 1:27:3]
+    affine = np.diag([3 * SPACING, 3 * SPACING, SPACING, 1])
+    affine[:2, 3] = SPACING
+    weights = np.random.default_rng(2).uniform(0.5 if weighted else 1, 1, pixels.shape)
+    images = {key: pixels} | ({"weights": weights} if weighted else {})
+    for name, values in images.items():
+        nibabel.save(nibabel.Nifti1Image(values, affine), tmp_path / f"{name}.nii")
+    rows = np.column_stack([centres.reshape(-1, 3), pixels.ravel(), weights.ravel()])
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}}
+    keys |= {"iterations": 1, "held_out": 0.2}
+    of_image, of_table = (
+        adhex.run(wider("fit", **beat).replace(fit=keys, grid={"origin": [0, 0, 0]}))
+        for beat in ({name: str(tmp_path / f"{name}.nii") for name in images}, {key: rows})
+    )
+    for score in ("repolarisation_rms", "held_out_repolarisation_rms"):
+        expected = of_table.info["beats"][0][score]
+        assert of_image.info["beats"][0][score] == pytest.approx(expected, rel=1e-6)
+    assert of_image["trust"] == pytest.approx(of_table["trust"], abs=1e-3)
+
+
+def test_a_fitted_clock_may_not_hide_the_level_of_the_durations(durations):
+    times = adhex.run(wider("forward", repolarisation=True)).repolarisation()
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}, "iterations": 1}
+    loose = wider("fit", observed_repolarisation=times + 5, offset="fit")
+    with pytest.raises(adhex.BadInputError, match="nothing would fix the level of tau_close"):
+        adhex.run(loose.replace(fit=keys))
+
+    beats = [*loose.keys["beat"], *wider("fit", observed_apd=durations).keys["beat"]]
+    adhex.run(loose.replace(fit=keys, beat=beats))
+    of_scale = keys | {"parameters": ["scale"], "bounds": {"scale": [0.5, 1.2]}}
+    (beat,) = adhex.run(loose.replace(fit=of_scale)).info["beats"]
+    assert beat["offset"] == pytest.approx(5, abs=0.1)
+
+
+def test_short_durations_dig_no_scar():
+    x, y, _ = 0.3 * np.indices((48, 36, 1))
+    patch = np.hypot(x - 9, y - 5) < 3
+
+    def job(kind, tau_close, **beat):
+        return sheet(kind, **beat).replace(
+            grid={"shape": patch.shape, "spacing": 0.3, "blocks": [1, 1, 1]},
+            time={"duration": 400},
+            model={"tau_close": tau_close},
+        )
+
+    truth = adhex.run(job("forward", np.where(patch, 75.0, 150.0), repolarisation=True))
+    dice = np.random.default_rng(0)
+    apd, times = dice.normal(truth.apd(), 2), dice.normal(truth.activation(), 2)
+    bounds = {"tau_close": [50, 300], "scale": [0.1, 2]}
+    keys = {"parameters": list(bounds), "bounds": bounds}
+    result = adhex.run(job("fit", 150, observed_apd=apd, observed=times).replace(fit=keys))
+    assert np.median(result["sigma_l"][patch]) == pytest.approx(0.3, rel=0.15)

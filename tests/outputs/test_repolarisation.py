@@ -113,11 +113,14 @@ def test_repolarisation_is_judged_on_a_fitted_clock_too(monkeypatch):
     truth = adhex.run(sheet(repolarisation=True))
     early, late = truth.activation(), truth.repolarisation()
 
-    def check(times, **beat):
-        sheet("fit", observed_repolarisation=times, offset="fit", **beat).replace(fit=FIT).check()
+    def check(times, fit=FIT, **beat):
+        sheet("fit", observed_repolarisation=times, offset="fit", **beat).replace(fit=fit).check()
 
     for shift in 0, 1e6, -30, -late.min(), -late.max():
-        check(np.round(late + shift))
+        check(np.round(late + shift), {"parameters": ["scale"], "bounds": {"scale": [0.5, 1.2]}})
+        # This refusal comes after all doubts about the times.
+        with pytest.raises(adhex.BadInputError, match="nothing would fix the level of tau_close"):
+            check(np.round(late + shift))
         check(late + shift, observed=early + shift)
     for times, beat, message in (
         (np.where(NOISE > 0.5, 0, late), {}, "a value of 0 ms"),

@@ -120,7 +120,7 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
     beat_.repolarisation =
         repolarisation_.emplace(file, number, shelf, problem, mask, threads).settings();
   }
-  if (spec_.weights && !beat_.weighted && beat_.of_repolarisation() != Observation::map)
+  if (spec_.weights && !beat_.weighted && !(repolarisation_ && repolarisation_->takes_weights()))
     bad_input("{} is for a map; electrodes have theirs in a fifth column", spec_.weights->key);
   if (const auto& recorded = spec_.electrodes ? spec_.electrodes : spec_.observed) {
     if (const ArrayPtr times = shelf.get(*recorded)) time_numbers_ = TimeNumbers::of(*times);

@@ -10,6 +10,8 @@
 #include "formats/inputs/side_values.hpp"
 #include "formats/limits.hpp"
 #include "formats/parallel.hpp"
+#include "setup/cutters/fitted_points.hpp"
+#include "setup/cutters/pixel_centres.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -210,6 +212,13 @@ std::string note_on_moves(std::string_view what, Values moves, const auto& numbe
       moves.size(), count, what, moves[moves.size() / 2], moves.back(), what, farthest);
 }
 
+ElectrodesByBlock by_block(PlacedElectrodes placed, const Partition& partition) {
+  ElectrodesByBlock found{std::move(placed), {}};
+  for (const model::Electrode& electrode : found.placed.electrodes)
+    found.lists[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
+  return found;
+}
+
 }  // namespace
 
 bool may_be_electrodes(const Array& array) {
@@ -314,14 +323,40 @@ ElectrodesByBlock read_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
                                   const Partition& partition, const std::optional<Field>& mask,
                                   double reach, int threads) {
   const ArrayPtr table = shelf.get(spec);
-  ElectrodesByBlock found;
+  PlacedElectrodes placed;
   blaming(describe(spec), [&] {
-    found.placed = place_electrodes(table, partition.grid, mask, reach, threads);
-    weigh_seams(found.placed.moves.given, partition.grid, shelf.reporter_for(spec));
+    placed = place_electrodes(table, partition.grid, mask, reach, threads);
+    weigh_seams(placed.moves.given, partition.grid, shelf.reporter_for(spec));
   });
-  for (const model::Electrode& electrode : found.placed.electrodes)
-    found.lists[partition.block_at(partition.place_of(electrode.element))].push_back(electrode);
-  return found;
+  return by_block(std::move(placed), partition);
+}
+
+ElectrodesByBlock pixels_as_electrodes(const Field& map, const std::optional<Field>& weights,
+                                       const Partition& partition, const std::optional<Field>& mask,
+                                       int threads) {
+  const Grid& grid = partition.grid;
+  const Locator locator(grid, mask);
+  std::vector<std::vector<model::Centre>> parts(partition.blocks().size());
+  parallel_for(parts.size(), threads, [&](std::size_t block) {
+    const Cells cells = cells_of(grid, partition.box(static_cast<BlockId>(block)), mask);
+    for (model::Centre& centre : centres_of(map, weights, mask, cells)) {
+      // A centre on the tissue's upper face names the element beyond it, which is not active.
+      model::Electrode& at = centre.electrode;
+      const Spot spot = locator.nearest(position_of(grid, at), INFINITY).value();
+      at.element = spot.element;
+      at.fraction = spot.fraction;
+      parts[block].push_back(centre);
+    }
+  });
+  std::vector<model::Centre> centres;
+  for (const auto& part : parts) centres.insert(centres.end(), part.begin(), part.end());
+  std::ranges::sort(centres, {}, &model::Centre::pixel);
+  PlacedElectrodes placed;
+  for (model::Centre& centre : centres) {
+    centre.electrode.number = static_cast<std::int32_t>(placed.electrodes.size());
+    placed.electrodes.push_back(centre.electrode);
+  }
+  return by_block(std::move(placed), partition);
 }
 
 }  // namespace adhex::setup

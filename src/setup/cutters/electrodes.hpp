@@ -50,6 +50,11 @@ ElectrodesByBlock read_electrodes(const FieldSpec& spec, ArrayShelf& shelf,
                                   const Partition& partition, const std::optional<Field>& mask,
                                   double reach, int threads);
 
+/// One for each pixel of a map that has_own_centres(), in the order of the pixels' cells.
+ElectrodesByBlock pixels_as_electrodes(const Field& map, const std::optional<Field>& weights,
+                                       const Partition& partition, const std::optional<Field>& mask,
+                                       int threads);
+
 /// Positions do not wrap, as stimuli don't. One beyond a periodic seam raises "moved-electrodes".
 void weigh_seams(const std::vector<Point>& given, const Grid& grid, const Reporter& reporter);
 

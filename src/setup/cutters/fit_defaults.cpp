@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/signatures.hpp"
+
 namespace adhex::setup {
 namespace {
 
@@ -60,6 +62,17 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
   }
 }
 
+/// Whether nothing but its repolarisation times sets its offset.
+bool has_loose_clock(const model::Beat& beat) {
+  return beat.fit_offset && beat.shifts_repolarisation() &&
+         beat.of_times() == model::Observation::none;
+}
+
+bool shows_durations(const model::Beat& beat) {
+  return (beat.has_recorded_repolarisation() && !has_loose_clock(beat)) ||
+         beat.has_recorded_signals() || beat.of_traces() == model::Observation::traces;
+}
+
 /// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
 Values smoothings_of(const JobFile& file, const Job& job) {
   constexpr int fewest_iterations = 12;
@@ -75,6 +88,22 @@ Values smoothings_of(const JobFile& file, const Job& job) {
 }
 
 }  // namespace
+
+// A loose clock makes up for any change that all durations share. So the level of a field that
+// acts only on them would stay at the guess, with nothing in the residuals to show it.
+void require_level_of_durations(const JobFile& file, const Job& job) {
+  const auto& beats = job.problem.beats;
+  const auto loose = std::ranges::find_if(beats, has_loose_clock);
+  if (loose == beats.end() || std::ranges::any_of(beats, shows_durations)) return;
+  for (const fit::Unknown& unknown : job.fit.unknowns) {
+    if (fit::only_conducts(unknown) || unknown.quickens != 0) continue;
+    bad_input(
+        R"({}.offset is "fit", but repolarisation times alone can't tell a later clock from )"
+        "longer durations, so nothing would fix the level of {}. Give the offset as a number, "
+        "which is the recording's time at the run's start, or add activation times or durations",
+        file.beats[loose - beats.begin()].key, unknown.name);
+  }
+}
 
 void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
   fit::Settings& settings = job.fit;

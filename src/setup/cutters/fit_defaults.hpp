@@ -12,4 +12,7 @@ namespace adhex::setup {
 /// Once all blocks are cut, and `job` has its beats.
 void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes);
 
+/// Refuses a fit in which fitted offsets would hide the level of a fitted field.
+void require_level_of_durations(const JobFile& file, const Job& job);
+
 }  // namespace adhex::setup

@@ -16,6 +16,14 @@ void check_weight(const Field& field, const Cells& cells, const Values& weights,
 
 }  // namespace
 
+void check_weights(const Field& map, const Field& weights, const Cells& cells) {
+  const Values times = map.read(cells, cells.owned());
+  const Values weight = weights.read(cells, cells.owned());
+  cells.for_each(cells.owned(), [&](Index /*cell*/, std::size_t i) {
+    if (!is_missing_time(times[i])) check_weight(weights, cells, weight, i);
+  });
+}
+
 /// One block's.
 struct RecordedTimes::Part {
   Spread fitted;

@@ -69,4 +69,7 @@ class RecordedTimes {
   std::atomic<std::uint64_t> points_ = 0;
 };
 
+/// Refuses a bad weight in any of the block's cells that has a time.
+void check_weights(const Field& map, const Field& weights, const Cells& cells);
+
 }  // namespace adhex::setup

@@ -1,6 +1,7 @@
 #include "setup/cutters/repolarisation.hpp"
 
 #include "model/observables/names.hpp"
+#include "setup/cutters/pixel_centres.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -39,6 +40,11 @@ RepolarisationCutter::RepolarisationCutter(const JobFile& file, int number, Arra
       spec.is_recorded() ? model::Observation::map : model::Observation::cotangent;
   map_.emplace(*spec.field, shelf, problem.grid);
   if (spec.is_recorded() && beat.weights) weights_.emplace(*beat.weights, shelf, problem.grid);
+  if (file.kind == JobKind::fit && spec.is_recorded() && has_own_centres(*map_, problem.grid)) {
+    settings_.observation = model::Observation::electrodes;
+    electrodes_ = pixels_as_electrodes(*map_, weights_, problem.partition(), mask, threads);
+    return;
+  }
   settings_.weighted = weights_.has_value();
 }
 
@@ -55,8 +61,9 @@ void RepolarisationCutter::cut(const Block& block) {
     cut_finite(map_.value(), "a cotangent", recorded, block);
   if (settings_.observation == model::Observation::map)
     times_.cut_map(map_.value(), weights_, std::nullopt, none, renamed);
-  if (settings_.observation == model::Observation::electrodes)
-    times_.cut_electrodes(electrodes_.of(block.id), none, renamed);
+  if (settings_.observation != model::Observation::electrodes) return;
+  if (weights_) check_weights(map_.value(), *weights_, block.cells);
+  times_.cut_electrodes(electrodes_.of(block.id), none, renamed);
 }
 
 void RepolarisationCutter::finish(Notes& notes) const {

@@ -14,6 +14,7 @@ class RepolarisationCutter {
                        int threads);
 
   const model::Repolarisation& settings() const { return settings_; }
+  bool takes_weights() const { return weights_.has_value(); }
   void cut(const Block& block);
 
   /// Once all blocks are cut. Refuses a recording that is of no use.
