@@ -6,6 +6,7 @@
 
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
+#include "placement/shortage.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -43,6 +44,16 @@ double share_spent_waiting(const LiveJob& live, const std::set<std::uint32_t>& s
   }
   std::ranges::sort(busy);
   return busiest > 0 ? 1 - busy[(busy.size() - 1) / 2] / busiest : 0;
+}
+
+/// Whether the scheduler would have the jobs on the plan's nodes make room, and they could.
+bool gets_spare_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
+  for (const NodeName& node : plan.placement.nodes) {
+    for (const auto& [id, use] : occupancy.of(node).jobs) {
+      if (!use.live->can_yield()) return false;
+    }
+  }
+  return gains_by_half(live, plan, occupancy);
 }
 
 double loading_seconds(const Plan& plan) {
@@ -163,7 +174,8 @@ bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
     }
     // The scheduler has other jobs give up their spare memory, as after the node's loss. Until
     // then the heirs have no room to load anything.
-    if (auto plan = placer_.plan(live, occupancy.squeezed(), Occupancy::Scope::up)) {
+    std::optional<Plan> plan = placer_.plan(live, occupancy.squeezed(), Occupancy::Scope::up);
+    if (plan && gets_spare_memory(live, *plan, occupancy)) {
       moves_.at_a_save(live, cause, std::move(plan->placement));
       return true;
     }

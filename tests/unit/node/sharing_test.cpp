@@ -277,6 +277,20 @@ TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
   EXPECT_NE(cluster.stage.starts[1].back().assignment.placement.of(0), node);
 }
 
+TEST(Sharing, ButGoesOnThereIfItWouldGetNone) {
+  for (const bool others_save : {false, true}) {
+    const Job job = job_taking(1000, {1, 1, 1});
+    Job other = as_fit(job, 100);
+    if (!others_save) other.resources.save_every = 0;
+    FakeCluster cluster({.nodes = 4, .memory = room_for(others_save ? 2.6 : 6, job)});
+    const NodeName node = cluster.start_of(cluster.submit(bob, job)).assignment.placement.of(0);
+    for (int more = 0; more < 3; ++more) cluster.start_of(cluster.submit(alice, other));
+    cluster.ask(admin, jobs::ChangeNode{node, jobs::ChangeNode::Action::drain});
+    cluster.world.run_for(30s);
+    EXPECT_EQ(cluster.status(1).waits_for, "");
+  }
+}
+
 /// Nodes with room for one block of `job` at full speed, and for `more` at the least.
 Layout roomy_for(const Job& job, double more) {
   return {.nodes = 4, .memory = placement::demand_of(job).blocks[1].ample + room_for(more, job)};
