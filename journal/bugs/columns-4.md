@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Through `initial`,** such an S2 still raised `rested-velocity`, since plain arrays do not say what made them. `final_state()` of a run in m/s now gives a `dict` that does, and the doubt is then a note, as with `initial_from`. `test_a_final_state_goes_on_in_the_velocities_that_made_it` and `columns/final_state_in_python_changes_the_tissue` show it.
+**Through `initial`,** such an S2 still raised `rested-velocity`, since plain arrays do not say what made them. `final_state()` of a run in m/s now notes its arrays, and the doubt is then a note, as with `initial_from`. `test_a_final_state_goes_on_in_the_velocities_that_made_it` and `columns/final_state_in_python_changes_the_tissue` show it.

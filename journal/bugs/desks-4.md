@@ -10,4 +10,4 @@
 
 **Test.** `test_so_do_maps_that_are_called_so`, and `desks/map_called_apd50_is_taken_for_apd90`, which is in the quick set, and failed before.
 
-**Cost.** A file such as `apd_10.npy`, for the tenth heart, needs `units` accepted.
+**Cost.** A file such as `apd_20.npy`, for the twentieth heart, needs `units` accepted.

@@ -6,7 +6,7 @@
 
 **Cause.** Any "voltage in" or "amplitude in" stated the values' unit, unless a few words came before it.
 
-**Fix.** A unit that has a figure of its own is that figure's, and so a doubt. So are the volts of a qualified voltage, as in `Lamp voltage in V`, above values that no heart gives in volts. Neither rule needs to know the word. Those of a stimulus or a pacer need no doubt.
+**Fix.** A unit that has a figure of its own is that figure's, and so a doubt. So are the volts of a qualified voltage, as in `Lamp voltage in V`, above values that no heart gives in volts. Neither rule needs to know the word.
 
 **Test.** `test_the_unit_of_a_setting_scales_no_values`, and `seams/stimulus_voltage_scales_the_ecg`.
 

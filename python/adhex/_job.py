@@ -7,7 +7,8 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from os import PathLike, fspath
 from pathlib import Path
 from types import MappingProxyType
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -59,7 +60,10 @@ _UNITS = {
 
 class StateInVelocities(dict[str, Any]):
     """The final state of a run in m/s. Beats that go on from one are as one long run, which does
-    not doubt its tired cells either."""
+    not doubt its tired cells either. Users hold a plain dict, since JAX takes no other."""
+
+    arrays: ClassVar[WeakValueDictionary[int, Any]] = WeakValueDictionary()
+    """Those of such states that users have been given, by their ids."""
 
 
 class Job:
@@ -232,7 +236,10 @@ def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> 
             name: map_values(item, change, f"{key}.{name}" if key else name)
             for name, item in value.items()
         }
-        return StateInVelocities(table) if isinstance(value, StateInVelocities) else table
+        is_such = bool(value) and all(id(one) in StateInVelocities.arrays for one in value.values())
+        return (
+            StateInVelocities(table) if is_such or isinstance(value, StateInVelocities) else table
+        )
     if isinstance(value, list | tuple) or (key == "accept" and isinstance(value, Set)):
         return [map_values(item, change, f"{key}[{i}]") for i, item in enumerate(value)]
     return None if value is None else change(value, key)

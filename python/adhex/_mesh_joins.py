@@ -62,7 +62,9 @@ def find_fault(
     if not active.any():
         return ""
     corners = corners[:, counted]
-    walls = pieces if ways.places is None else _touching(pieces, ways.places, grid.spacing)
+    walls = pieces
+    if ways.places is not None and not has_bath:
+        walls = _touching(pieces, ways.places, grid.spacing)
     between_pieces = np.where(np.ptp(walls[corners], axis=0) > 0, np.inf, 0)
     is_between = np.ptp(pieces[corners], axis=0) > 0
     apart = np.where(is_between, between_pieces, _spread(ways.graph, corners))

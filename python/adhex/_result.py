@@ -159,7 +159,9 @@ class Result:
         if states := {match[1]: self[match[0]] for match in found if match}:
             keys = self.info.get("keys") or {}
             given = {*keys.get("tissue", ()), *keys.get("model", ())}
-            return StateInVelocities(states) if given & CONDUCTIVITY_OF.keys() else states
+            if given & CONDUCTIVITY_OF.keys():
+                StateInVelocities.arrays.update({id(one): one for one in states.values()})
+            return states
         raise KeyError(f"beat {beat} has no final state; give it final_state=True")
 
     def traces(self, beat: int = 0) -> Array:

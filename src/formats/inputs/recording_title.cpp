@@ -112,7 +112,7 @@ std::string with_capital(std::string unit) {
 /// "lamp voltage in V", above values that no heart gives in volts.
 bool may_be_of_a_setting(const std::smatch& unit, const Array& array) {
   static const std::regex gives_unit(R"(\bin\W*$)");
-  static const std::regex own_figure(R"(^\W*\d[\d.,]* *($|[,;]))");
+  static const std::regex own_figure(R"(^\W*\d+([.,]\d+)? *($|[,;]))");
   static const std::regex of_something(R"([a-z] (amplitude|signal|voltage|potential)s? in\W*$)");
   const std::string label = unit.prefix();
   if (std::regex_search(label, gives_unit) && std::regex_search(unit.suffix().str(), own_figure))
@@ -160,7 +160,7 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
   static const std::regex states_it(
       R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
   static const std::regex of_something_else(
-      R"(((stim\w*|pac(ing|er)) ?(units?|(amplitude|voltage)s? in)|resolution ?units?)\W*$)");
+      R"((stim\w*|resolution) ?(units?|(amplitude|strength|output|level) in)\W*$)");
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");

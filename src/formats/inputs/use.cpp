@@ -195,12 +195,13 @@ std::optional<Use> use_of_state(const FieldSpec& spec, const EndStatesSpec& stat
 }  // namespace
 
 std::string other_level_in(const std::string& name) {
-  static const std::regex level(R"((?:^|[^a-z])(m?(?:apd|rt|repol[a-z]*)[ _-]?([1-9][05]))(?!\d))",
+  // Not as in "apd_30min", or in a result's "repolarisation_20", which is that of a beat.
+  static const std::regex level(R"((?:^|[^a-z])(m?(?:apd|rt)[ _-]?[2-9][05])(?![a-z\d]))",
                                 std::regex::icase);
   std::string last;  // A file's member comes after the file.
   for (std::sregex_iterator at(name.begin(), name.end(), level), end; at != end; ++at)
-    last = (*at)[2] == "90" ? "" : at->str(1);
-  return last;
+    last = at->str(1);
+  return last.ends_with("90") ? "" : last;
 }
 
 Use use_of(const FieldSpec& spec, const JobFile& file) {

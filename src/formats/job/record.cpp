@@ -82,9 +82,12 @@ std::string effect_of_unit(const std::string& unit) {
   return unit;
 }
 
+/// Only without those that change nothing.
 Names without_units(Names names) {
   for (std::string& name : names) {
-    if (!unit_in_brackets(name).empty()) name = trimmed(name.substr(0, name.find_last_of("([")));
+    const std::string unit = unit_in_brackets(name);
+    if (!unit.empty() && effect_of_unit(unit) == effect_of_unit(""))
+      name = trimmed(name.substr(0, name.find_last_of("([")));
   }
   return names;
 }
@@ -200,7 +203,8 @@ RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name) {
       if (later.points) add_recorded_values(*later.points, sum);
     }
     Names notes;  // The key that takes the array says what is to be said of it.
-    const std::string unit = voltage_unit_of(*array, {name, {"all"}, notes});
+    const std::string unit =
+        voltage_unit_of(with_clock_as_axis(*array, std::nullopt), {name, {"all"}, notes});
     return RecordingMark{sum.result().hex(), effect_of_unit(unit)};
   });
 }
