@@ -1,7 +1,5 @@
 #include "etcd/allowance.hpp"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include "os/own_folder.hpp"
@@ -21,13 +19,6 @@ std::uint64_t bytes_in(const fs::path& file) {
   return error ? 0 : size;
 }
 
-/// Without its holes.
-std::uint64_t bytes_taken_by(const fs::path& file) {
-  struct stat status {};
-  return ::stat(file.c_str(), &status) == 0 ? std::min(status.st_size, status.st_blocks * S_BLKSIZE)
-                                            : 0;
-}
-
 std::vector<fs::path> entries_in(const fs::path& folder) {
   std::vector<fs::path> entries;
   std::error_code error;
@@ -44,7 +35,7 @@ Allowance allowance_of(const Folder& folder) {
   std::uint64_t held = 0;
   for (const fs::path& member : entries_in(folder.file(""))) {
     records = std::max(records, bytes_in(member / "member/snap/db"));
-    for (const fs::path& log : entries_in(member / "member/wal")) held += bytes_taken_by(log);
+    for (const fs::path& log : entries_in(member / "member/wal")) held += bytes_in(log);
   }
   if (records == 0 && held == 0) return {};
   std::error_code ignored;
@@ -53,12 +44,6 @@ Allowance allowance_of(const Folder& folder) {
   // A new copy is written beside the old one, and a database may be copied to be read.
   const std::uint64_t whole = logs + 2 * records + small_files_bytes;
   return {whole, whole - std::min(held, logs)};
-}
-
-bool has_room_to_preallocate(const Folder& folder) {
-  std::error_code ignored;
-  return fs::space(folder.file(""), ignored).available >=
-         3 * log_file_bytes + 2 * bytes_in(folder.file("copy"));
 }
 
 void drop_spare_log(const fs::path& member) {

@@ -16,10 +16,6 @@ struct Allowance {
 /// Nothing for a node that has never kept the records. It blocks, and passes over disk errors.
 Allowance allowance_of(const Folder& folder);
 
-/// Whether a new member may allocate its log ahead. That room lets it start again should another
-/// program fill the disk. It would then leave none for its database, so it gets sparse files.
-bool has_room_to_preallocate(const Folder& folder);
-
 /// Removes the empty file that an ended member had ready for its log. On a full disk, that makes
 /// the room to read the rest.
 void drop_spare_log(const std::filesystem::path& member);

@@ -129,7 +129,6 @@ os::Command Server::member(const Seat& self, const Launch& launch, const Tls& tl
     peers.push_back(member_name(seat) + "=" + peer_url(seat));
   }
   os::Command member = command(data, tls);
-  member.may_preallocate = has_room_to_preallocate(folder_);
   add_flags(member,
             {"--name=" + member_name(self),
              "--listen-peer-urls=" + url_of({address_.listen_host(), address_.etcd_peer().port}),

@@ -1,18 +1,14 @@
 #include "os/process.hpp"
 
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <csignal>
-#include <cstddef>
 #include <sstream>
 #include <thread>
 
@@ -72,20 +68,7 @@ struct Launch {
   std::vector<Descriptor> descriptors;
   bool dies_with_parent;
   pid_t parent;
-  bool may_preallocate;
 };
-
-void forbid_preallocation() {
-  std::array<sock_filter, 4> steps{{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  }};
-  const sock_fprog filter{steps.size(), steps.data()};
-  ::prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L);
-  ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
-}
 
 [[noreturn]] void become(const Launch& launch) {
   constexpr int cannot_run = 127;
@@ -95,7 +78,6 @@ void forbid_preallocation() {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != launch.parent) ::_exit(cannot_run);
   }
-  if (!launch.may_preallocate) forbid_preallocation();
   int next = 0;
   for (const Descriptor& descriptor : launch.descriptors) ::dup2(descriptor.get(), next++);
   ::closefrom(next);
@@ -155,7 +137,7 @@ Process::Process(const Command& command) {
   arguments.insert(arguments.begin(), command.program);
   std::vector<std::string> environment = environment_of(command);
   pid_ = spawn({pointers_to(arguments), pointers_to(environment), child_descriptors(command),
-                command.dies_with_parent, ::getpid(), command.may_preallocate});
+                command.dies_with_parent, ::getpid()});
   if (pid_ < 0) fail_with_errno("start", command.program.native());
 }
 

@@ -25,8 +25,6 @@ struct Command {
   bool dies_with_parent = false;
   int input = -1;   ///< A descriptor for its stdin, in place of /dev/null.
   int output = -1;  ///< A descriptor for its output, in place of our stderr.
-  /// If not, fallocate() fails in the child, as on a file system that lacks it.
-  bool may_preallocate = true;
 };
 
 struct Pipe {

@@ -104,8 +104,8 @@ def test_a_flipped_bit_in_a_folders_name_is_outvoted(cluster, start_node, tmp_pa
     assert identity.read_text() == sound
 
 
-def test_a_keeper_starts_without_room_for_a_whole_file_of_etcds_log(tmp_path):
-    disk = f'mount -t tmpfs -o size=40m none {tmp_path}/data && exec "$@"'
+def test_a_keeper_that_starts_with_little_room_still_holds_its_reserve(tmp_path):
+    disk = f'mount -t tmpfs -o size=170m none {tmp_path}/data && exec "$@"'
     machine = ["unshare", "--map-root-user", "--mount", "sh", "-c", disk, "sh"]
     (tmp_path / "data").mkdir()
     if subprocess.run([*machine, "true"]).returncode != 0:
@@ -116,6 +116,8 @@ def test_a_keeper_starts_without_room_for_a_whole_file_of_etcds_log(tmp_path):
         with subprocess.Popen([*machine, *node, "--data", tmp_path / "data"]) as process:
             try:
                 wait_until(lambda: cluster.count_up() == 1)
+                seen = f"/proc/{process.pid}/root{tmp_path}/data"
+                wait_until(lambda: shutil.disk_usage(seen).used >= 128_000_000)
             finally:
                 process.terminate()
 

@@ -1,0 +1,13 @@
+# ushers-2: sparse logs left a keeper no reserve
+
+**Found** by a model that tested a fix of [seats-2](seats-2.md), which caused it. No release has it.
+
+**How it showed.** Keepers started with under 192 MB free, and another program later filled their disks. Nothing was served, and `status` said that too much was lost. A program that kept writing did the same to keepers that had started with room. Nothing was really lost.
+
+**Cause.** The room that etcd allocates for its log is the keeper's reserve, and such a member had sparse files for all its life.
+
+**Fix.** The sparse files are undone.
+
+**Tests.** `ushers/sparse_log_leaves_a_keeper_no_reserve`, also with `twice`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
+
+**Cost.** All of seats-2 is open again. It needs two zones and has a true warning, so it is the lesser bug.
