@@ -6,7 +6,7 @@
 
 **Cause.** An empty folder takes the name that is listed for its machine, and a first start asks only listed addresses. The real nodes were in the DNS name, but had the same names, so the two sides never met.
 
-**Fix.** Before a listed keeper starts at its listed address with no records, it greets every other address in the DNS name or the archive. If a node of its name answers, it draws a new name. If it was given its name, it says so and waits until that node stops. Only certificates are read, so the running cluster needs no quorum.
+**Fix.** Before a listed keeper starts at its listed address with no records, it greets every other address in the DNS name or the archive. If a node of its name answers, it draws a new name. If it was given its name, it says so and waits (see [ushers-3](ushers-3.md)). Only certificates are read, so the running cluster needs no quorum.
 
 **Tests.** `test_a_listed_address_starts_no_second_cluster`, and `porters/listed_addresses_start_a_second_cluster`.
 

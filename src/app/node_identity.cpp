@@ -13,6 +13,7 @@
 #include "client/lasting_cluster.hpp"
 #include "client/link.hpp"
 #include "os/caller.hpp"
+#include "os/files.hpp"
 #include "os/socket.hpp"
 
 namespace adhex::app {
@@ -117,26 +118,59 @@ std::optional<std::string> find_namesake(const os::ClusterConfig& cluster, const
   return std::nullopt;
 }
 
+bool are_one_address(const os::Address& one, const os::Address& other) {
+  try {
+    return one.port == other.port &&
+           (one.host == other.host ||
+            std::ranges::count(os::resolve_all(other.host), os::resolve(one.host)) > 0);
+  } catch (const os::Unreachable&) {
+    return false;
+  }
+}
+
+/// Only a leader can say so. A silent namesake may have stopped with its whole cluster.
+bool is_known_to_be_free(const os::ClusterConfig& cluster, const NodeName& name) {
+  try {
+    const View view =
+        client::Link(cluster, {.timeout = client::brief_timeout}).call(jobs::GetView{});
+    return std::ranges::none_of(view.members, [&](const Member& member) {
+      return member.name == name &&
+             (member.state == Member::State::up || member.state == Member::State::draining);
+    });
+  } catch (const Failure&) {
+    return false;
+  }
+}
+
 /// The listed keepers would start a second cluster, if all came back to their addresses with empty
 /// folders. So none of them takes a name that has moved to another machine.
 void avoid_namesake(const os::ClusterConfig& cluster, os::HostSettings& settings, bool is_given) {
   const os::ListedNode* listed = cluster.find(settings.name);
   std::error_code damage;
   if (listed == nullptr || std::ranges::count(cluster.keepers, settings.name) == 0 ||
-      (!settings.address.empty() && settings.address != listed->address) ||
       std::filesystem::exists(settings.data / "records", damage))
     return;
-  std::vector<std::string> others = client::Discovery(cluster).look(std::chrono::seconds(5));
-  for (const os::ListedNode& node : cluster.nodes) std::erase(others, node.address);
-  const std::optional<std::string> address = find_namesake(cluster, settings.name, others);
-  if (!address) return;
+  if (!settings.address.empty() &&
+      !are_one_address(os::Address::parse(settings.address), os::Address::parse(listed->address)))
+    return;
+  const std::filesystem::path note = settings.data / "namesake";  // It outlasts a power cut.
+  if (!std::filesystem::exists(note, damage)) {
+    std::vector<std::string> others = client::Discovery(cluster).look(std::chrono::seconds(5));
+    for (const os::ListedNode& node : cluster.nodes) std::erase(others, node.address);
+    const std::optional<std::string> address = find_namesake(cluster, settings.name, others);
+    if (!address) return;
+    os::make_folders(settings.data);
+    os::write_file(note, *address);
+  }
   if (!is_given) {
     settings.name = new_name();
     return;
   }
-  fmt::print(stderr, "{} runs at {}, so this node waits until that one stops\n", settings.name,
-             *address);
-  while (find_namesake(cluster, settings.name, {*address}))
+  fmt::print(stderr,
+             "{} has moved to {:.200}, so this node waits until the cluster serves without that "
+             "one. If it is gone for good, remove {} and start this node again\n",
+             settings.name, os::read_file(note).view(), note.string());
+  while (!is_known_to_be_free(cluster, settings.name))
     std::this_thread::sleep_for(std::chrono::seconds(1));
 }
 

@@ -91,6 +91,30 @@ def test_a_listed_address_starts_no_second_cluster(name, start_node, job, tmp_pa
     cluster.run("status", 1)
 
 
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_namesake_waits_on_while_its_cluster_is_stopped(host, start_node, tmp_path):
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        listed = cluster.member("n0")["address"].replace("127.0.0.1", host)
+        with lasting_cluster(tmp_path / "ports", 1) as borrowed:
+            moved = borrowed.member("n0")["address"]
+    cluster.file.write_text(f'dns = "{moved}"\n' + cluster.file.read_text())
+    shutil.move(cluster.data("n0"), tmp_path / "moved")
+    heir = start_node(cluster.file, "moved", "--address", moved)
+    wait_until(lambda: cluster.member("n0")["address"] == moved)
+    log = tmp_path / "empty.log"
+    for starts in (1, 2):
+        node = start_node(cluster.file, "empty", "--address", listed, "--name", "n0")
+        wait_until(
+            lambda n=starts: (
+                (said := log.read_text()).count("waits until") == n or "founding" in said
+            )
+        )
+        for process in heir, node:
+            process.terminate()
+            process.wait()
+        assert "founding" not in log.read_text()
+
+
 def test_a_flipped_bit_in_a_folders_name_is_outvoted(cluster, start_node, tmp_path):
     cluster.signal("n2")
     wait_until(lambda: cluster.member("n2")["state"] == "down")
