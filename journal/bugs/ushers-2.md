@@ -8,6 +8,6 @@
 
 **Fix.** The sparse files are undone.
 
-**Tests.** `ushers/sparse_log_leaves_a_keeper_no_reserve`, also with `twice`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
+**Tests.** `ushers/sparse_log_leaves_a_keeper_no_reserve`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
 
 **Cost.** All of seats-2 is open again. It needs two zones and has a true warning, so it is the lesser bug.

@@ -1,6 +1,6 @@
 """Three keepers start while another program's file leaves 170 MiB on each disk. That file is then
-removed, and jobs run. Later such a file fills the disks. A released result must still be served, and
-`remove` must work: a keeper "reserves 128 to 256 MB", and "a node can start on a full disk".
+removed, and jobs run. Later such a file fills the disks. A released result must still be served,
+and `remove` must work: a keeper "reserves 128 to 256 MB", and "a node can start on a full disk".
 
 With `control` the disks have room at the start. With `twice` they have too, but the other program
 takes all free room again every 20 s."""
