@@ -220,16 +220,12 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::Submit& call) {
   return std::nullopt;
 }
 
-bool CallHandler::awaits_nodes() const {
-  const membership::MemberTable& members = context_.members;
-  return members.nodes().size() < context_.settings.expected_nodes || members.is_growing();
-}
-
 /// Nodes that are down count. The scheduler judges a job that comes before all nodes have, and one
 /// whose model no node has.
 void CallHandler::check_fits(const Job& job) const {
-  if (awaits_nodes()) return;
-  const placement::Occupancy idle(context_.members, context_.host.name());
+  const membership::MemberTable& members = context_.members;
+  if (members.nodes().size() < context_.settings.expected_nodes || members.is_growing()) return;
+  const placement::Occupancy idle(members, context_.host.name());
   if (idle.candidates(job, placement::Occupancy::Scope::empty).empty()) return;
   if (const auto never = never_fits(job, placement::demand_of(job, {}), idle))
     bad_input("the job can't run, since {}", *never);
@@ -323,7 +319,6 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
       context_.cluster_archive ? context_.cluster_archive->make_next_id_safe()
                                : archive::skip_ids_of_former_archive(context_.job_table);
       record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);
-      context_.job_table.live().at(record->summary.id).waiting.came_before_nodes = awaits_nodes();
       context_.archiver.adopt(record->summary.id);
     }
     context_.named_inputs.add(call.job);

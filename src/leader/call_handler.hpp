@@ -76,7 +76,6 @@ class CallHandler {
   const placement::LiveJob* paused(JobId id) const;
   Served load_result(Open& open, JobId id,
                      std::function<jobs::Reply(const control::ResultRecord&)> make_reply);
-  bool awaits_nodes() const;
   void check_fits(const Job& job) const;
   Served repeat(Open& open, const control::JobRecord& made);
   const control::JobRecord* resume(const User& user, const jobs::Submit& call);

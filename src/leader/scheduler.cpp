@@ -111,6 +111,8 @@ bool Scheduler::gathering() const {
 }
 
 void Scheduler::reconsider() {
+  if (members_.nodes().size() < settings_.expected_nodes || members_.is_growing())
+    last_unjudged_ = job_table_.last_id();
   wanted_again_ = true;
   if (!busy_) trigger_.pull((members_.nodes().size() + blocks_held_) * 20us);
 }
@@ -514,7 +516,7 @@ bool Scheduler::has_never_fitted(const LiveJob& live, const Pass& pass) const {
   if (live.run.epoch != live.run.upgraded_after) return false;
   if (live.job.problem.upgraded)
     return host_.now() - live.waiting.wants_nodes_since > time_to_return;
-  return live.waiting.came_before_nodes || !settings_.computes ||
+  return live.id <= last_unjudged_ || !settings_.computes ||
          pass.occupancy.candidates(live.job, Scope::empty).empty();
 }
 

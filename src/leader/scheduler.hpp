@@ -105,6 +105,7 @@ class Scheduler {
   /// The memory that the first job to wait for some needs on each node, and that job.
   std::map<NodeName, std::uint64_t> wanted_;
   JobId wanted_by_ = 0;
+  JobId last_unjudged_ = 0;  ///< The last job that was taken before all nodes had joined.
   std::map<JobId, std::string> refusals_;
   std::set<std::uint64_t> ended_;  ///< The incarnations that are known to have.
   control::Trigger trigger_;

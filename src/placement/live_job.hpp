@@ -91,11 +91,10 @@ struct Waiting {
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
   /// It needs the first so many of the nodes that it avoids. A change of that list resets this.
   std::size_t needs_avoided = 0;
-  bool needs_doubtful = false;     ///< It does not fit without the nodes that stall or were stuck.
-  bool came_before_nodes = false;  ///< The CallHandler sets it: it could not judge the job's size.
-  bool cramped = false;            ///< A fault has left it with far less memory than it had.
-  JobId gave_memory_to = 0;        ///< The last job that it did, unless it was then given it back.
-  Duration gets_memory_until{};    ///< It is to get that back, and until then large jobs leave it.
+  bool needs_doubtful = false;   ///< It does not fit without the nodes that stall or were stuck.
+  bool cramped = false;          ///< A fault has left it with far less memory than it had.
+  JobId gave_memory_to = 0;      ///< The last job that it did, unless it was then given it back.
+  Duration gets_memory_until{};  ///< It is to get that back, and until then large jobs leave it.
 };
 
 /// What a job's archive asks of the rest of the leader. Its ArchivedJob writes it.
