@@ -1,6 +1,6 @@
 # ushers-2: sparse logs left a keeper no reserve
 
-**Found** by a model that tested a fix of [seats-2](seats-2.md), which caused it. No release has it.
+**Open in part.** **Found** by a model that tested a fix of [seats-2](seats-2.md), which caused the part that is fixed.
 
 **How it showed.** Keepers started with under 192 MB free, and another program later filled their disks. Nothing was served, and `status` said that too much was lost. A program that kept writing did the same to keepers that had started with room. Nothing was really lost.
 
@@ -11,3 +11,5 @@
 **Tests.** `ushers/sparse_log_leaves_a_keeper_no_reserve`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
 
 **Cost.** All of seats-2 is open again. It needs two zones and has a true warning, so it is the lesser bug.
+
+**Left.** The reserve is free between one member's end and the next one's start, and a program that writes then takes it. So `twice` still failed in one run of two. `ushers/steady_writer_takes_a_keepers_reserve` writes all the time, and is expected to fail. It also fails on fa9c4966, from before the sparse files. No fix was tried.
