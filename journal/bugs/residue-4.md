@@ -19,5 +19,8 @@ The cost: a cut of 3 s from all holders during a save moves the job, and a silen
 
 **Rejected.** Probing between saves. A passing cut would then cost the work since the last save, where now it costs nothing.
 
-**Still open.** The case still failed in two of the first six runs. In neither was the job on the cut node when it crashed, and no save had failed. It had a save in the forward pass, and none yet in a reverse pass of about 6 s.
-The likely cause is that a sound node offers pieces to the cut one again after 5 s, and waits 2 s each time. The disks were also busy with other work.
+**A third fix.** The case still failed in three of six runs, with the job on a sound node and no save in reverse. In a traced run, the forward save was shown 3 s after its step.
+A write waited 2.2 s for the member that it could not reach, and again whenever 5 s had passed. The pacer takes a save's time for its cost and doubles it, so by reading, the next was due only after nearly 6 s.
+Now a member that misses a poll and has sent nothing for 0.5 s counts as slow: another is asked as well, and the first to confirm counts.
+`Put.NeverWaitsOutTheSilenceOfAMemberIfAnotherAnswers` shows it, and the case held in six runs of six.
+The cost: a holder that stalls for 0.5 s during a write causes a third copy of that piece.

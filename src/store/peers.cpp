@@ -56,7 +56,8 @@ bool Peers::fell_silent_after(const NodeName& node, Duration time) const {
 
 bool Peers::misses_polls(const NodeName& node) const {
   const auto peer = peers_.find(node);
-  return peer != peers_.end() && peer->second.ticks_unanswered > 1 && !awaits_path(node);
+  return peer != peers_.end() && !peer->second.calls.empty() && peer->second.ticks_unanswered > 1 &&
+         !awaits_path(node);
 }
 
 void Peers::probe(const NodeName& node) {

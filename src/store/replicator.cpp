@@ -202,6 +202,9 @@ const Member* Replicator::next_candidate(const Attempt& attempt,
 
 bool Replicator::is_slow(const NodeName& name) const {
   if (timer_.was_late(name, host_.now())) return true;
+  // A member that sends nothing at all is late long before its calls fail.
+  if (peers_.misses_polls(name) && host_.last_heard(name) <= host_.now() - look_for_slowness)
+    return true;
   const Member* member = ring_.find(name);
   return member != nullptr &&
          (member->state == Member::State::down || member->is_slow_for(host_.name()));

@@ -102,6 +102,24 @@ TEST(Put, PassesOverSilentAndFullNodes) {
   EXPECT_LT(cluster.world.now() - before, 100ms) << "it waited for the silent node again";
 }
 
+// The time of a save sets the interval to the next, so such a wait would cost twice over.
+TEST(Put, NeverWaitsOutTheSilenceOfAMemberIfAnotherAnswers) {
+  StoreCluster cluster("abcd");
+  const NodeName first = cluster.preferred(piece, 1);
+  cluster.world.host(first).pause();
+  for (int save = 1; save <= 3; ++save) {
+    const Duration before = cluster.world.now();
+    for (int part = 0; part < 4; ++part)
+      EXPECT_EQ(cluster.put(item_piece("n0", 4 * save + part), some_bytes(2 * chunk_size)), "");
+    EXPECT_LT(cluster.world.now() - before, 1s) << save;
+    cluster.world.run_for(8s);
+  }
+  cluster.world.host(first).resume();
+  cluster.world.run_for(8s);
+  EXPECT_EQ(cluster.put(piece, small), "");
+  EXPECT_EQ(cluster.holders(piece), (Names{"n0", first}));
+}
+
 TEST(Put, PassesOverAHungDisk) {
   StoreCluster cluster("abc");
   cluster.disk("n0").latency = 1h;
