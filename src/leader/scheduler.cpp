@@ -46,6 +46,7 @@ constexpr Duration time_to_take_memory = 60s;
 double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
 
 bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes; }
+bool is_stranded(const LiveJob& live) { return live.standing.lack == Lack::stranded; }
 
 /// A third job would make all recompute more, and fill no waits. So it gets no memory from two
 /// users' jobs while the first of them is about to end.
@@ -148,6 +149,7 @@ void Scheduler::go_on() {
   const Slice slice;
   if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
     give_memory_back(*pass_);
+    serve_stranded(*pass_);
     pass_.reset();
   }
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
@@ -160,11 +162,27 @@ void Scheduler::go_on() {
 bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
   for (LiveJob& live : job_table_.started()) {
     if (live.run.active || live.archiving.holds_job || pass.held.contains(live.id)) continue;
+    if (is_stranded(live)) continue;
     if (slice.is_over()) return false;
     forget_wants(live);
     resume(live, pass);
   }
   return true;
+}
+
+/// A job that lacks a lost piece may never end, so it has nodes only while no other job waits for
+/// memory or for its turn.
+void Scheduler::serve_stranded(Pass& pass) {
+  const bool others_wait = pass.blocked || !pass.stopped.empty();
+  const Slice slice;
+  for (LiveJob& live : job_table_.started()) {
+    if (!is_stranded(live) || live.outcome()) continue;
+    if (others_wait && live.run.active) epochs_.set_aside(live);
+    if (live.run.active) continue;
+    forget_wants(live);
+    live.waiting.reason = "a lost copy to return";
+    if (!others_wait && !live.archiving.holds_job && !slice.is_over()) resume(live, pass);
+  }
 }
 
 bool Scheduler::admit_all(Pass& pass, const Slice& slice) {
@@ -475,7 +493,7 @@ bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
 /// Finds out why a job does not fit, and what would help.
 void Scheduler::hold(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
-  if (takes_doubtful_nodes(live)) return;
+  if (takes_doubtful_nodes(live) || is_stranded(live)) return;
   const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
   const bool hopeless = has_never_fitted(live, pass) || has_lost_its_model(live, pass);
   if (never && knows_all_machines(live) && hopeless) refusals_[live.id] = *never;

@@ -86,6 +86,7 @@ class Scheduler {
   bool squeeze(const placement::LiveJob& live, const placement::Plan& plan,
                const std::map<NodeName, std::uint64_t>& kept, double longest);
   void give_memory_back(Pass& pass);
+  void serve_stranded(Pass& pass);
   bool leaves_memory_to_owner(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
 
   Host& host_;

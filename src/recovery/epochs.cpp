@@ -31,6 +31,8 @@ constexpr std::size_t most_nodes_avoided = 64;
 constexpr std::size_t most_moves_when_stuck = 3;
 /// So many limits of silence show that a link loses long messages, though it passes probes.
 constexpr int limits_until_lost = 15;
+/// Within so many, the new driver of a stranded job says whether the piece is still lost.
+constexpr int limits_until_missed = 5;
 // How long a result waits for a piece that is on no sound disk: if every member says that it has
 // none, and if one that is silent, fails or is still listing its disk may have it.
 constexpr Duration wait_for_lost_piece = 3s;
@@ -146,6 +148,21 @@ void Epochs::move_now(LiveJob& live, const std::string& cause, Placement destina
   interrupt(live, cause, {});
 }
 
+void Epochs::set_aside(LiveJob& live) {
+  interrupt(live, "it gave way to other jobs while it lacked a piece", {});
+  live.standing.lack = Lack::stranded;
+  second_copies_.forget(live.id);
+}
+
+/// For a job that has no driver to do so.
+void Epochs::look_for_lost_copy(LiveJob& live) {
+  if (live.run.active || live.standing.lack != Lack::stranded) return;
+  if (!second_copies_.are_known(live, live.progress ? items_of(*live.progress) : NamedItems()))
+    return;
+  live.standing.lack = Lack::none;
+  live.standing.note.clear();
+}
+
 void Epochs::return_to(LiveJob& live, const Progress& save) {
   if (live.run.active) interrupt(live, "the pieces of its furthest save are back", {});
   job_table_.return_to(live, save);
@@ -194,6 +211,7 @@ void Epochs::tick() {
         host_.now() - *live.contact.overdue_since > limits_until_lost * detector_.silence()) {
       leave(live, live.run.placement.nodes.front(), "and the leader lose their long messages");
     }
+    look_for_lost_copy(live);
     if (has_lost_an_item(live)) send_order(live);
     job_table_.record_shown_save(live);
     const Duration silent = host_.now() - live.contact.heard;
@@ -320,7 +338,12 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
 void Epochs::hear(LiveJob& live, const Standing& standing) {
   live.contact.heard = host_.now();
   live.contact.assigning.restart(host_.now());
-  live.standing = standing;
+  const Standing before = std::exchange(live.standing, standing);
+  if (before.lack == Lack::stranded && standing.effort.dense_cell_steps == 0 &&
+      host_.now() - live.contact.placed_at < limits_until_missed * detector_.silence()) {
+    live.standing.lack = before.lack;
+    live.standing.note = before.note;
+  }
   if (placement::Contact& contact = live.contact; host_.now() >= contact.next_offered_at) {
     contact.offered = std::exchange(contact.next_offered, standing.position);
     contact.next_offered_at = host_.now() + placement::lag_of_offers;

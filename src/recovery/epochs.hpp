@@ -24,6 +24,8 @@ class Epochs {
   void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.
   void move_now(placement::LiveJob& live, const std::string& cause, Placement destination);
+  /// Ends the epoch of a stranded job. It stays stranded until its next, or until all is found.
+  void set_aside(placement::LiveJob& live);
   /// Ends its epoch at once. Unless it `keeps_pass`, its unfinished beats begin again.
   void interrupt(placement::LiveJob& live, const std::string& cause, Duration ago,
                  bool keeps_pass = true);
@@ -49,6 +51,7 @@ class Epochs {
 
  private:
   void tick();
+  void look_for_lost_copy(placement::LiveJob& live);
   void assign(JobId id, Epoch epoch);
   void hear(placement::LiveJob& live, const Standing& standing);
   void take(placement::LiveJob& live, const NodeName& from, const Progress& progress);

@@ -55,6 +55,8 @@ class SecondCopies {
   std::optional<Lack> lack(JobId id) const;
   /// Forgets the lack, since another manifest will be asked about.
   void look_anew(JobId id);
+  /// Forgets what was found too, since the job has missed a piece.
+  void forget(JobId id) { jobs_.erase(id); }
 
  private:
   struct Search {

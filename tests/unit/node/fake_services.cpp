@@ -150,10 +150,10 @@ void FakeServices::tick(JobId job, Epoch epoch) {
   run.moved_at = host_.now();
   if (host_.now() < run.ready_at) return;
   const std::vector<NodeName>& nodes = run.assignment.placement.nodes;
-  run.standing.lack = stage_.lack;
+  run.standing.lack = stage_.stranded.contains(job) ? Lack::stranded : stage_.lack;
   const auto stuck = std::ranges::find_first_of(nodes, stage_.stuck);
   run.standing.stuck = stuck == nodes.end() ? std::nullopt : std::optional(*stuck);
-  if (run.standing.stuck || stage_.lack != Lack::none) return;
+  if (run.standing.stuck || run.standing.lack != Lack::none) return;
   advance(run);
   const auto hanging = std::ranges::find_first_of(nodes, stage_.hanging);
   const auto short_one = std::ranges::find_first_of(nodes, stage_.short_of_memory);

@@ -39,6 +39,7 @@ struct Stage {
   Awake awake;                         ///< What every job finds.
   store::Fetched::Status pieces = store::Fetched::Status::found;  ///< What each search finds.
   Lack lack = Lack::none;                                         ///< What each driver says.
+  std::set<JobId> stranded;                                       ///< Theirs say that instead.
   std::set<NodeName> stuck;                                       ///< Jobs stand still there.
   Duration save_every = 1s;
   bool inherits = false;     ///< Whether saves name an item of the epoch before.

@@ -266,6 +266,39 @@ TEST(Sharing, ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore) {
   EXPECT_TRUE(cluster.status(small).released);
 }
 
+TEST(Sharing, AJobThatLacksALostCopyHoldsUpNoOtherAndGoesOnWhenThatReturns) {
+  for (const bool is_busy : {false, true}) {
+    const Job job = job_taking(100, {4, 1, 1});
+    FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
+    const JobId hers = cluster.submit(alice, job);
+    cluster.world.run_for(5s);
+    cluster.stage.restart_takes = 2s;
+    cluster.stage.stranded = {hers};
+    cluster.stage.on_one_machine = {hers};
+    cluster.stage.their_copies = 0;
+    cluster.world.run_for(5s);
+    const JobId his = cluster.submit(bob, job);
+    JobId last = his;
+    for (int more = 0; is_busy && more < 100; ++more) last = cluster.submit(bob, job);
+    cluster.start_of(his, 1, 3s);
+    for (int look = 0; look < 1200; ++look) {
+      ASSERT_EQ(cluster.status(hers).summary.state, JobState::refused);
+      cluster.world.run_for(100ms);
+    }
+    EXPECT_TRUE(cluster.status(his).released);
+    EXPECT_EQ(cluster.status(hers).epoch, is_busy ? 1U : 2U);
+
+    cluster.stage.stranded.clear();
+    cluster.stage.on_one_machine.clear();
+    cluster.world.run_for(4min);  // For the job of his that is running, and then hers.
+    const JobStatus status = cluster.status(hers);
+    EXPECT_EQ(status.summary.state, JobState::done)
+        << is_busy << ": epoch " << status.epoch << ", " << status.standing.fraction_done
+        << " done; " << status.waits_for;
+    EXPECT_NE(cluster.status(last).released, is_busy);
+  }
+}
+
 TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
   const Job job = job_taking(1000, {1, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(6, job)});
