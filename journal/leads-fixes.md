@@ -28,7 +28,6 @@ Models left these, working as testers and fixers. None has a case or is settled.
 - Once: after a drain to one machine, `status` both calls the node drained and warns to take no machine away.
 - Once: after `replace` has dropped an earlier result, `json.dumps(job.keys)` fails.
 - Twelve leads or 4,096 regions may be enough for tracks-4. A job most of whose nodes are slow never moves, since the yardstick is their median.
-- A keeper that named itself and returns with an empty disk may leave its seat dead for 600 s.
 
 ## From the testers of later fixes
 
