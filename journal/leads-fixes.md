@@ -61,3 +61,10 @@ In `suspects/steps_before_a_failed_check_return`, an assertion about the job's p
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 
 A short load of 286 jobs and 51 faults was checked against the promises. Nothing was lost or wrong, but one hanging archive was not named within 25 s: [hunches-3](bugs/hunches-3.md).
+
+Of the archive, from reading only:
+
+- The wait of [attics-1](bugs/attics-1.md) may also follow `accept-loss`, a lost last head or a new path, while a node is down.
+- With a bucket, a new leader always holds `submit` for 3 s.
+- Under a new leader, a dead node becomes a viewer of any copy that has the recorded head.
+- Nobody has tried a restore on mounts that cache listings, or `stop` of a restored plug-in's fit.

@@ -12,6 +12,6 @@
 
 **Test.** `RealArchive.ASilentBucketGetsNoMoreTimeForALargePack`, `Archives.OneThatHangsInALongWriteDoesNotHoldAResultBeyondANotice`, and `cellars/large_fit_outlasts_the_notice`.
 
-**Cost.** An upload that breaks off counts as failed unless its next try gets as far within 20 s. It is then written again.
+**Cost.** An upload that stands still counts as failed unless its next try soon gets as far: see [attics-3](attics-3.md). It is then written again.
 
 **Left.** A folder that answers the listing and hangs only in a large write looks like a slow one, which is waited for: see [wardens-1](wardens-1.md).

@@ -160,6 +160,9 @@ Curl::Response S3Client::send(const Request& request) {
     handle->set(CURLOPT_READDATA, &unsent);
     Curl::Response response = handle->perform(watch);
     if ((response.code != CURLE_OK || may_pass(response)) && --tries_left > 0) {
+      // The next try advances again once it has done more than fill buffers, unless this one hung.
+      constexpr curl_off_t buffered_bytes = 1 << 20;
+      if (response.code != CURLE_OPERATION_TIMEDOUT) furthest = std::min(furthest, buffered_bytes);
       // Nodes that were throttled together must not return together.
       std::this_thread::sleep_for(pause + pause * (std::random_device()() % 100) / 100);
       continue;

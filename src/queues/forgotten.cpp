@@ -43,6 +43,11 @@ Record Forgotten::add(const Record& setback, JobId known,
   if (!setback.value.empty()) {
     auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
+    // A restore from the archive names its head with no nodes, and supersedes the heads before it.
+    for (const auto& [head, nodes] : recorded_.archive_folders) {
+      control::ArchiveFolders& others = replaced.archive_folders;
+      if (nodes.empty()) others.erase(others.begin(), others.lower_bound(head));
+    }
     recorded_.update_archive_folders(replaced.archive_folders);
     for (const auto& [id, epoch] : replaced.revived) {
       if (!kept.contains(id) || kept.at(id).summary.state != JobState::done)

@@ -217,6 +217,16 @@ def test_old_disks_give_no_id_twice_without_their_archive(job, tmp_path, setting
         assert [job["id"] for job in restore(cluster)["forgotten"]] == [newer]
 
 
+def test_old_disks_give_no_id_twice_once_their_archive_is_emptied(job, tmp_path):
+    later, _ = roll_back_past_a_job(job, tmp_path)
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        wait_until(lambda: "later jobs" in cluster.run("status", "--json").stdout)
+        (tmp_path / "archive").rename(tmp_path / "aside")
+        (tmp_path / "archive/cluster").mkdir(parents=True, mode=0o700)
+        other = write_job(tmp_path / "other", seed=3)
+        assert cluster.submit(other) != later
+
+
 def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_path):
     later, _ = roll_back_past_a_job(job, tmp_path, knows_archive=False)
     file = tmp_path / "c/cluster.toml"

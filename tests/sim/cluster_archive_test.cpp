@@ -389,6 +389,25 @@ TEST_F(ClusterArchives, TheLastMachineKnowsItAfterRestoringAnOldBackup) {
   fleet.catch_up();
 }
 
+TEST_F(ClusterArchives, ARestoreOverOldDisksWaitsForNoDeadNode) {
+  Fleet fleet(1, archive, 4);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  const std::vector<Record> snapshot = fleet.back_up();
+  fleet.finish(fleet.submit(JobKind::forward, "second"));
+  fleet.world.run_for(2min);
+  fleet.set_back(snapshot, false);
+  std::vector<Record> restored;
+  const archive::Backup backup = archive::read_backup(archive, in_turn);
+  for (const auto& [key, value] : backup.records) restored.push_back({key, value});
+  std::ranges::copy_if(snapshot, std::back_inserter(restored),
+                       [](const Record& one) { return one.key.starts_with(control::keys::node); });
+  fleet.set_back(restored);
+  fleet.cluster.kill(fleet.cluster.nodes().back());
+  fleet.world.run_for(2min);
+  EXPECT_EQ(fleet.status().archive.value().jobs_behind, 0U);
+}
+
 TEST_F(ClusterArchives, OneThatHangsIsNamedWhileOtherNodesStillTry) {
   Fleet fleet(1, archive);
   fleet.finish(fleet.submit(JobKind::forward, "first"));
@@ -565,6 +584,26 @@ TEST_F(ClusterArchives, WhatItIsSaidToHaveIsInEachNodesFolder) {
     EXPECT_EQ(archive::read_backup(folders[0], in_turn).jobs, fleet.errands.size());
     EXPECT_EQ(fleet.audit.violation(), "");
   }
+}
+
+TEST_F(ClusterArchives, CachedListingsDoNotStarveASlowWrite) {
+  SimArchive cached;
+  cached.is_read_only = true;
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "first"));
+  fleet.catch_up();
+  archive.delay = 3s;
+  archive.unmounted[fleet.cluster.nodes().back().host.name()] = &cached;
+  fleet.submit(JobKind::forward, "second");
+  for (int refresh = 0; refresh < 30; ++refresh) {
+    cached.folders[archive::cluster_key] = archive.folders[archive::cluster_key];
+    cached.folders.insert(archive.folders.begin(), archive.folders.end());
+    const auto heads_in = [](SimArchive& one) { return one.list(archive::cluster_key); };
+    for (int waited = 0; waited < 60 && heads_in(cached) == heads_in(archive); ++waited)
+      fleet.world.run_for(1s);
+    fleet.world.run_for(20s);
+  }
+  EXPECT_THAT(objects(2, "result"), Contains(testing::Pair(testing::_, HasSubstr(".entry"))));
 }
 
 TEST_F(ClusterArchives, FoldersThatNoTwoMachinesShareAreNoArchive) {

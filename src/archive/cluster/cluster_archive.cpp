@@ -30,7 +30,7 @@ void ClusterArchive::tick() {
   for (const auto& folder : survey_.kept()) folder->go_on();
   note_doubt();
   note_if_read();
-  if (!survey_.unshared()) {
+  if (!survey_.unshared() && !survey_.has_put_off_a_listing()) {
     removals_.forget_if([kept = survey_.kept()](JobId id) {
       return std::ranges::all_of(kept, [id](const auto& one) { return one->shows_removal(id); });
     });
@@ -45,10 +45,15 @@ bool ClusterArchive::holds_for_all(const std::function<bool(const ClusterFolder&
 
 void ClusterArchive::note_doubt() {
   doubted_since_ = doubted_since_.value_or(context_.host.now());
-  if (!survey_.doubt()) doubted_since_.reset();
+  if (!survey_.doubt() && !survey_.has_put_off_a_listing()) doubted_since_.reset();
 }
 
 void ClusterArchive::note_if_read() {
+  // Their ids stay taken, even if the operator then empties the archive.
+  if (std::ranges::any_of(survey_.kept(), &ClusterFolder::has_later_jobs)) {
+    is_next_id_safe_ = false;
+    return context_.job_table.forgotten().set_had_archive(true);
+  }
   if (!holds_for_all(&ClusterFolder::is_listed)) return;
   if (!std::exchange(is_next_id_safe_, true) && holds_for_all(&ClusterFolder::was_empty))
     skip_ids_of_former_archive(context_.job_table);
@@ -124,7 +129,7 @@ void ClusterArchive::describe(ClusterStatus& status) {
 }
 
 std::string ClusterArchive::has(JobId id) const {
-  if (survey_.doubt()) return "";
+  if (survey_.doubt() || survey_.has_put_off_a_listing()) return "";
   std::vector<Holding> holdings;
   for (const auto& folder : survey_.kept()) holdings.push_back(folder->has(id));
   return std::ranges::min(holdings).text;

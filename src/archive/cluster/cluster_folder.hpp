@@ -27,6 +27,7 @@ class ClusterFolder {
   bool is_listed() const { return is_listed_; }
   bool has_answered() const { return is_listed_ || error_; }
   bool is_ready() const { return heads_.is_established() && has_begun_; }
+  bool is_busy() const { return copier_.is_busy(); }
   bool was_empty() const { return heads_.was_empty(); }
   bool has_later_jobs() const;
   bool may_have(JobId id) const { return sweeper_.may_have_folder(id); }

@@ -100,6 +100,10 @@ void Copier::read_back_next() {
   }
 }
 
+bool Copier::is_busy() const {
+  return std::ranges::any_of(copies_, [](const auto& copy) { return copy.second.is_busy(); });
+}
+
 Holding Copier::has(JobId id) const {
   if (copies_.contains(id)) return copies_.at(id).has();
   return complete_.contains(id) ? Holding::result() : Holding();

@@ -20,6 +20,7 @@ class Copier {
 
   const std::set<JobId>& complete() const { return complete_; }
   bool is_busy_with(JobId id) const { return copies_.contains(id) && copies_.at(id).is_busy(); }
+  bool is_busy() const;
   Holding has(JobId id) const;
   /// Fills in how far it is behind, and gives the cause if there is one. An archive that can't be
   /// read may have been deleted, so it is behind for every job.

@@ -12,6 +12,8 @@ constexpr Duration longest_beginning = 3s;
 constexpr Duration between_inquiries = 30s;
 /// For a node that sees no kept folder.
 constexpr Duration between_urgent_inquiries = 2s;
+/// NFS's default. That of sshfs is 20 s.
+constexpr Duration longest_cached_listing = 1min;
 
 }  // namespace
 
@@ -53,6 +55,9 @@ void Survey::look() {
   };
   for (Sight& sight : sights_) std::erase_if(sight.viewers, is_forgotten);
   std::erase_if(inquiries_, [&](const auto& inquiry) { return is_forgotten(inquiry.first); });
+  for (auto& [node, inquiry] : inquiries_) {
+    if (const auto listing = std::exchange(inquiry.put_off, std::nullopt)) take(node, *listing);
+  }
   std::erase_if(sights_, [](const Sight& sight) {
     const Heads& heads = sight.folder->heads();
     const bool is_anothers = heads.was_anothers() || sight.folder->has_later_jobs();
@@ -84,15 +89,44 @@ void Survey::hear(const NodeName& node, Duration asked, const std::optional<Erra
   if (result && result->error) {
     last_error_ = {result->error->kind, fmt::format("{}: {}", node, result->error->reason)};
     release_if_emptied(node);
-  } else if (result) {
-    const std::vector<HeadName> heads = heads_among(result->names);
-    inquiry.latest = heads.empty() ? HeadName() : heads.front();
-    Sight& sight = sight_of(heads, asked);
-    add_viewer(sight, node, result->names);
-    if (is_kept(sight)) rest = between_inquiries;
-    if (is_kept(sight) && !sight.folder->has_answered()) sight.folder->go_on();
+  } else if (result && take(node, {result->names, asked})) {
+    rest = between_inquiries;
   }
   inquiry.due = std::min(inquiry.due, context_.host.now() + rest);
+}
+
+/// A cached listing looks like a copy's. Taking it for one breaks off the folder's writes, and
+/// would do so again after each head.
+bool Survey::should_put_off(const Listing& listing) const {
+  const std::vector<HeadName> heads = heads_among(listing.names);
+  if (heads.empty()) return false;
+  const auto fits = [&](const Sight& sight) {
+    return sight.folder->heads().may_have_been_latest(heads.front(), listing.asked);
+  };
+  const auto would_disturb = [&](const Sight& sight) {
+    const Duration since = context_.host.now() - longest_cached_listing;
+    return sight.folder->heads().may_have_been_latest(heads.front(), since) &&
+           sight.folder->is_busy();
+  };
+  return std::ranges::none_of(sights_, fits) && std::ranges::any_of(sights_, would_disturb);
+}
+
+bool Survey::has_put_off_a_listing() const {
+  return std::ranges::any_of(inquiries_,
+                             [](const auto& one) { return one.second.put_off.has_value(); });
+}
+
+bool Survey::take(const NodeName& node, const Listing& listing) {
+  Inquiry& inquiry = inquiries_.at(node);
+  inquiry.put_off = should_put_off(listing) ? std::optional(listing) : std::nullopt;
+  if (inquiry.put_off) return false;
+  const std::vector<HeadName> heads = heads_among(listing.names);
+  inquiry.latest = heads.empty() ? HeadName() : heads.front();
+  Sight& sight = sight_of(heads, listing.asked);
+  add_viewer(sight, node, listing.names);
+  if (!is_kept(sight)) return false;
+  if (!sight.folder->has_answered()) sight.folder->go_on();
+  return true;
 }
 
 /// A node without the mount must not hold up an archive that has been emptied. Beside a copy it is

@@ -32,6 +32,8 @@ class Survey {
   std::optional<ArchiveError> unshared() const;
   /// Why the kept folders may not be the archive, if that is so.
   std::optional<ArchiveError> doubt() const;
+  /// No job counts as archived meanwhile, since that listing may be a copy's.
+  bool has_put_off_a_listing() const;
   /// For the user, if nodes see different folders.
   std::optional<std::string> difference() const;
 
@@ -45,7 +47,12 @@ class Survey {
     bool has_our_jobs = false;
     bool is_of_other_life = false;
   };
+  struct Listing {
+    std::vector<std::string> names;
+    Duration asked{};
+  };
   struct Inquiry {
+    std::optional<Listing> put_off;
     std::shared_ptr<void> errand;
     Duration due{};
     HeadName latest;           ///< In its last listing.
@@ -54,6 +61,9 @@ class Survey {
   Sight& add(const std::optional<HeadName>& head);
   void ask_those_due();
   void hear(const NodeName& node, Duration asked, const std::optional<ErrandResult>& result);
+  bool should_put_off(const Listing& listing) const;
+  /// Says whether its folder is kept.
+  bool take(const NodeName& node, const Listing& listing);
   void release_if_emptied(const NodeName& node);
   Sight& sight_of(const std::vector<HeadName>& heads, Duration asked);
   void split_if_copy(const Sight& known, Sight& found, const std::vector<HeadName>& heads);

@@ -2,8 +2,14 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "os/s3_client.hpp"
 #include "test_cluster.hpp"
 
 namespace adhex::os {
@@ -59,6 +65,44 @@ TEST(RealArchive, ASilentBucketGetsNoMoreTimeForALargePack) {
   });
   EXPECT_EQ(errors.take().value().reason, "s3://lab/key does not answer");
   node.on_host([&](Host& /*host*/) { archive.reset(); });
+}
+
+TEST(S3Client, APackThatIsSentAgainAdvances) {
+  constexpr ssize_t size = 4 << 20;
+  const Descriptor listener = listen_on({"127.0.0.1", 0});
+  ::fcntl(listener.get(), F_SETFL, 0);
+  std::atomic<int> answers = 0;
+  std::atomic<bool> has_advanced_again = false;
+  const std::jthread server([&] {
+    const Descriptor peer(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    for (const int status : {503, 200}) {
+      std::array<char, 1 << 16> buffer{};
+      for (ssize_t left = size; left > 0;) {
+        const ssize_t got = ::recv(peer.get(), buffer.data(), buffer.size(), 0);
+        ASSERT_GT(got, 0);
+        left -= std::count(buffer.begin(), buffer.begin() + got, '#');
+      }
+      // The client looks at its progress only while it waits.
+      for (int looks = 0; answers == 1 && !has_advanced_again && looks < 100; ++looks)
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      ++answers;
+      const std::string reply = fmt::format("HTTP/1.1 {} So\r\nContent-Length: 0\r\n\r\n", status);
+      ::send(peer.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+    }
+  });
+  ::setenv("no_proxy", "*", 1);  // NOLINT(concurrency-mt-unsafe)
+  S3Client client({.key_id = "tester",
+                   .secret = "none",
+                   .region = "here",
+                   .endpoint = fmt::format("http://127.0.0.1:{}", port_of(listener))});
+  client.send({.method = "PUT",
+               .bucket = "lab",
+               .object = "pack",
+               .body = {Bytes::adopt(std::string(size, '#'))},
+               .advanced = [&] {
+                 if (answers == 1) has_advanced_again = true;
+               }});
+  EXPECT_TRUE(has_advanced_again);
 }
 
 }  // namespace

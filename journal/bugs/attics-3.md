@@ -1,0 +1,17 @@
+# attics-3: a pack that was sent again counted as silence
+
+**Found** by a model that tested the fix of [cellars-4](cellars-4.md), which caused it.
+
+**How it showed.** A pack took over 20 s to upload. One 503 near a notice made `run` give up a working bucket, and exit with 3.
+
+**Cause.** A later try told of no progress until it had passed the one before.
+
+**Fix.** It tells of progress from its first MiB on, unless the try before it hung (`S3Client::send`).
+
+**Rejected.** Counting every byte of every try. A bucket that hangs takes the first bytes each time, so it would hold a preview past a notice.
+
+**Test.** `S3Client.APackThatIsSentAgainAdvances`, and `attics/resent_pack_counts_as_silence`.
+
+**Cost.** A bucket that takes a large pack and then slowly refuses it is waited for through all five tries.
+
+**Left.** A gateway that buffers 20 s of an upload still looks like a bucket that hangs (`attics/buffered_pack_counts_as_silence`). So does a long upload that has stood still for 15 s. The limit stays, since here the preview is written, and without it a notice could end with none.
