@@ -221,11 +221,21 @@ Routine Program::try_sites(bool restored) {
   if (ending().site_trial.value().gain < 1) co_await halve_stimuli(std::exchange(restored, false));
   if (ending().site_trial) {
     double preference = 0;
-    co_await search_with_doubled_stimuli(restored, preference);
-    if (optimiser_->verdict().starts_with(fit::stopped_on_request)) {
+    std::string undecided;
+    try {
+      co_await search_with_doubled_stimuli(restored, preference);
+      if (optimiser_->verdict().starts_with(fit::stopped_on_request))
+        undecided = "It ended before it knew whether a weak stimulus has bent the fields.";
+    } catch (const Failure& failure) {
+      // The job's own stimuli are sound. But nothing can follow a beat that is half run.
+      if (failure.kind() != FailureKind::refused || saves_.first_save()) throw;
+      undecided =
+          "A stimulus fails if halved and blows up if doubled, so nothing shows whether it has "
+          "bent the fields: make it wider and weaker, or time.dt smaller.";
+    }
+    if (!undecided.empty()) {
       preference = -decisive;
-      ending().verdict = with_fault(
-          ending().verdict, "It ended before it knew whether a weak stimulus has bent the fields.");
+      ending().verdict = with_fault(ending().verdict, undecided);
     }
     Ops ops;
     end_search(ops);
