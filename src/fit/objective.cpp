@@ -45,15 +45,8 @@ double Objective::pull_of_noise(const Unknown& unknown, const Evaluated& at) con
   const double on_field = unknown.lift() != 0 ? at.pull_on_speed : at.pull_on_size;
   const double of_traces = trace_share * on_field * extent_.radius;
   const double of_repolarisation = pull_of_repolarisation(unknown, at);
-  double pull = std::sqrt(of_times * of_times + of_traces * of_traces +
-                          of_repolarisation * of_repolarisation);
-  if (!at.repolarisation || unknown.lift() != 0 || unknown.is_fibre()) return pull;
-  // Uncoupling a patch sharpens its durations, as more contrast in this field would. If that
-  // contrast cost more than the conductivity's, the fit would dig a scar in its place.
-  for (const Unknown& other : settings_.unknowns) {
-    if (other.lift() != 0) pull = std::min(pull, pull_of_noise(other, at));
-  }
-  return pull;
+  return std::sqrt(of_times * of_times + of_traces * of_traces +
+                   of_repolarisation * of_repolarisation);
 }
 
 // A field that sets the speed moves repolarisation as it moves activation. Any other is taken to

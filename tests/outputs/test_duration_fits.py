@@ -114,21 +114,24 @@ def test_a_fitted_clock_may_not_hide_the_level_of_the_durations(durations):
     assert beat["offset"] == pytest.approx(5, abs=0.1)
 
 
-def test_short_durations_dig_no_scar():
-    x, y, _ = 0.3 * np.indices((48, 36, 1))
-    patch = np.hypot(x - 9, y - 5) < 3
+def test_noisy_durations_leave_the_fields_flat():
+    shape = (48, 36, 1)
 
-    def job(kind, tau_close, **beat):
+    def job(kind, **beat):
         return sheet(kind, **beat).replace(
-            grid={"shape": patch.shape, "spacing": 0.3, "blocks": [1, 1, 1]},
+            grid={"shape": shape, "spacing": 0.3, "blocks": [1, 1, 1]},
             time={"duration": 400},
-            model={"tau_close": tau_close},
+            model={"tau_close": 150},
         )
 
-    truth = adhex.run(job("forward", np.where(patch, 75.0, 150.0), repolarisation=True))
+    truth = adhex.run(job("forward", repolarisation=True))
     dice = np.random.default_rng(0)
-    apd, times = dice.normal(truth.apd(), 2), dice.normal(truth.activation(), 2)
+    cells = np.unravel_index(dice.choice(np.prod(shape), 200, replace=False), shape)
+    apd, times = (
+        np.column_stack([0.3 * np.transpose(cells), dice.normal(values[cells], noise)])
+        for values, noise in ((truth.apd(), 7), (truth.activation(), 1))
+    )
     bounds = {"tau_close": [50, 300], "scale": [0.1, 2]}
     keys = {"parameters": list(bounds), "bounds": bounds}
-    result = adhex.run(job("fit", 150, observed_apd=apd, observed=times).replace(fit=keys))
-    assert np.median(result["sigma_l"][patch]) == pytest.approx(0.3, rel=0.15)
+    result = adhex.run(job("fit", observed_apd=apd, observed=times).replace(fit=keys))
+    assert np.abs(result["tau_close"] / 150 - 1).max() < 0.05
