@@ -1,4 +1,4 @@
-# merits-2: sharper upstroke is a false wall
+# merits-2: sharper upstroke is a false wall (open)
 
 **Found** by a model working as a tester.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Any part of the lead that was missing beyond chance made a wall false. But no true wall's lead is quite the model's.
 
-**Fix.** Most of it must be missing (`driver/program_walls`). The residuals alone can't say that, since a field makes up for much of it. So the share in the residuals is added to that which a slow rim stands for, and the sum must exceed a third. In 120 random sheets and the cases, with the rim measured in NumPy, the fits that the old check failed had:
+**Tried, and undone** since it caused [wagers-3](wagers-3.md). Most of it had to be missing (`driver/program_walls`). The residuals alone can't say that, since a field makes up for much of it. So the share in the residuals was added to that which a slow rim stands for, and the sum had to exceed a third. In 120 random sheets and the cases, with the rim measured in NumPy, the fits that the old check failed had:
 
 | | in the residuals | with the rim's |
 |---|---|---|
@@ -17,8 +17,8 @@
 
 The fit with 0.45 had 15% of its cells over 20% off. In 80 more sheets, each with a scar, no window that the old rule finds was lost.
 
-**Test.** `merits/sharper_upstroke_is_a_false_wall`, which is in the quick set.
+**Test.** `merits/sharper_upstroke_is_a_false_wall`, which is expected to fail.
 
-**Cost.** Two blurs for each field, if the residuals show a lead or are too few to.
+**What to try.** Measure that share for each wall apart.
 
 **Left.** With a dense map, the field follows a sharper upstroke with a slightly slow rim, and the check of [lab-10](lab-10.md) may fail it, as in 0.4.0.

@@ -6,8 +6,8 @@
 
 **Cause.** The fit does not resolve the wall's layers, so their difference stays in the residuals, where it looks like part of a lead.
 
-**Fix.** That of [merits-2](merits-2.md). Also, tissue that is no sheet or slab fails only if the fit has slowed its rim at all.
+**Fix.** Tissue that is no sheet or slab fails only if the fit has slowed its rim at all.
 
 **Test.** `merits/faster_endocardium_is_a_false_wall`, which is in the quick set.
 
-**Cost.** As for merits-2.
+**Cost.** Two blurs for each field, if the residuals show a lead or are too few to.

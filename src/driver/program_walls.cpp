@@ -3,9 +3,6 @@
 // sparse electrodes, spread that far inwards, where it looks like any other tissue. But they can't
 // follow so sharp a lead, which stays in the residuals. This looks for it there, in tissue of any
 // shape.
-//
-// A true wall's lead is never quite the model's either. So a wall is false only if most of the lead
-// is missing: that in the residuals, and that which the field has made up for, together.
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -191,8 +188,7 @@ Routine Program::doubt_walls(bool has_edges, bool& found) {
     const double missing = regression.share() + slowing;
     // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves
     // them.
-    found = regression.shows_the_lead() && missing > least_missing &&
-            (has_edges || slowing > harmless_slowing);
+    found = regression.shows_the_lead() && (has_edges || slowing > harmless_slowing);
     const bool may_be_false = has_edges && regression.is_blind() && slowing > usual_slowing &&
                               missing + least_deviations * regression.deviation() > least_missing;
     if (found) {
