@@ -4,7 +4,7 @@
 
 **Cause.** Each field's regulariser had the weight that noise calls for, and that of `tau_close` was some thirty times that of `scale`. Uncoupling a patch sharpens its durations, so the cheap field stood in for the dear one.
 
-**Tried, and undone** since it caused [wagers-2](wagers-2.md). With recorded repolarisation, a field that sets no speed was weighed no more than any fitted field that does (`Objective::pull_of_noise`).
+**Tried, and undone** since it caused [wagers-1](wagers-1.md). With recorded repolarisation, a field that sets no speed was weighed no more than any fitted field that does (`Objective::pull_of_noise`).
 
 | weight of `tau_close`, over the old one | scale in the disc, 3 seeds |
 |---|---|

@@ -1,15 +1,13 @@
-# wagers-1: a doubled stimulus refused a finished fit
+# wagers-1: the noise of durations became tissue
 
 **Found** by a model working as a tester.
 
-**How it showed.** A sound fit with a fine, strong electrode converged, and was then refused: "the first guess gives a loss or a gradient that is not finite".
+**How it showed.** In a fit of `scale` and `tau_close` to a uniform sheet, durations with 7 ms of noise gave a `tau_close` of 104 to 300 ms, for 150. It was trusted and "Converged".
 
-**Cause.** The second search of [pulls-3](pulls-3.md) doubles a stimulus, which the job's time step need not bear. Its refusal was taken for the job's.
+**Cause.** The fix of [desks-1](desks-1.md) lowered the regulariser of `tau_close` to about a thirtieth of what noise calls for.
 
-**Fix.** That refusal ends only the trial (`Program::try_sites`). The fit gives its fields and trust, and its verdict says that the check could not be made, as after a stop.
+**Fix.** That is undone. Both bugs are wrong answers, but this one needs only noise.
 
-**Test.** `wagers/doubled_stimulus_refuses_a_finished_fit`, which is in the quick set.
+**Test.** `test_noisy_durations_leave_the_fields_flat`, and `wagers/noise_of_durations_becomes_tissue`.
 
-**Cost.** Such a fit does not say "Converged", even if it is right.
-
-**Left.** A forward-only run that blows up after the second search has begun well would still refuse the job, as it does in the first search. No input is known to do that.
+**Cost.** desks-1 is open again.
