@@ -63,6 +63,14 @@ sweep::Op add_multiple(const std::string& to, double factor, const std::string& 
   return fit::Combine{to, {{1, to}, {factor, name}}};
 }
 
+/// The time that the spans of a fit::KeepWithin cover. The last may be open until `end`.
+double length_of(const Values& spans, double end) {
+  double length = 0;
+  for (std::size_t i = 0; i < spans.size(); i += 2)
+    length += (i + 1 < spans.size() ? spans[i + 1] : end) - spans[i];
+  return length;
+}
+
 }  // namespace
 
 /// For each electrode, the times in which a fitted lead of it has values, as in a fit::KeepWithin.
@@ -94,7 +102,7 @@ Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
 
 /// An electrode hears each cell by the slope of its lead field there. It counts as one point if
 /// most of that lies in one small patch or region, and for less the more it is spread, as in an
-/// ECG. It hears nothing of a cell that the front passes while it is blanked.
+/// ECG, or the more of it is blanked. It hears nothing of a cell that the front passes then.
 Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   const model::Signals& signals = problem_.signals.value();
   for (int electrode = 0; electrode < signals.electrodes(); ++electrode) {
@@ -109,7 +117,10 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   const fit::Trust rating = trust();
   const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[1] / regions : 0);
   std::map<int, double> cells_heard;
+  const double end = problem_.steps * problem_.dt;
+  double longest = 0;
   for (const auto& [electrode, spans] : recorded) {
+    longest = std::max(longest, length_of(spans, end));
     const double sum = sums[4 * electrode];
     const double squares = sums[4 * electrode + 2];
     if (squares > 0) cells_heard[electrode] = sum * sum / squares;
@@ -119,7 +130,8 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
     constexpr double most_shapes = 9;
     double overlap = 0;
     for (const auto& other : cells_heard) overlap += std::min(cells, other.second) / sums[1];
-    const double points = std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
+    const double points = length_of(recorded[electrode], end) / longest *
+                          std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
     const double sum = sums[4 * electrode];
     ops.insert(ops.end(),
                {slopes_of_electrode(signals, electrode),

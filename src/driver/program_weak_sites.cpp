@@ -225,17 +225,21 @@ Routine Program::try_sites(bool restored) {
     try {
       co_await search_with_doubled_stimuli(restored, preference);
       if (optimiser_->verdict().starts_with(fit::stopped_on_request))
-        undecided = "It ended before it knew whether a weak stimulus has bent the fields.";
+        undecided = "the fit was stopped before it had tried a stronger one";
     } catch (const Failure& failure) {
       // The job's own stimuli are sound. But nothing can follow a beat that is half run.
       if (failure.kind() != FailureKind::refused || saves_.first_save()) throw;
-      undecided =
-          "A stimulus fails if halved and blows up if doubled, so nothing shows whether it has "
-          "bent the fields: make it wider and weaker, or time.dt smaller.";
+      undecided = "a trial with a stronger one blew up";
     }
     if (!undecided.empty()) {
       preference = -decisive;
-      ending().verdict = with_fault(ending().verdict, undecided);
+      const auto [beat, stimulus] = ending().site_trial.value().sites.front();
+      const std::string fault = fmt::format(
+          "Stimulus {} of beat {} fails if halved, and {}. It may have bent the fields, so nothing "
+          "has any trust: make it wider.",
+          stimulus, beat, undecided);
+      ending().verdict = with_fault(ending().verdict, fault);
+      ending().has_weak_site = true;
     }
     Ops ops;
     end_search(ops);

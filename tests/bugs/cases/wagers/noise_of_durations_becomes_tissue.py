@@ -1,8 +1,9 @@
 """A uniform sheet has 200 electrodes, whose times have 1 ms of noise, and their durations 7 ms.
 
-As in outputs.md, `scale` and `tau_close` are fitted with the default weights, and the first guess is
-the truth. fitting.md says that pure noise leaves a field flat. So a fit that says "Converged" must
-not have 5% of its `tau_close` over 15% off at a trust over 0.5. The control fits `tau_close` alone.
+As in outputs.md, `scale` and `tau_close` are fitted with the default weights, and the first guess
+is the truth. fitting.md says that pure noise leaves a field flat. So a fit that says "Converged"
+must not have 5% of its `tau_close` over 15% off at a trust over 0.5. The control fits `tau_close`
+alone.
 """
 
 import numpy as np
