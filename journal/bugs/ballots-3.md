@@ -13,3 +13,5 @@
 **Test.** `Witness.WhoseDiskHangsKeepsItsVote`, and `ballots/hung_witness_costs_the_majority`.
 
 **Left.** A hang of two minutes still costs the vote, as in 0.4.0.
+
+**Open again.** The case failed in 2 of 12 runs, both before and after the second fix of seats-3. In the one that was read, the hung keeper was etcd's leader. It gave up its member after 8 s for getting nothing confirmed, and so left two keepers. No fix has been tried for that.
