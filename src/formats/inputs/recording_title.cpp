@@ -114,7 +114,9 @@ bool may_be_of_a_setting(const std::smatch& unit, const Array& array) {
   static const std::regex gives_unit(R"(\bin\W*$)");
   static const std::regex own_figure(R"(^\W*\d+([.,]\d+)? *($|[,;]))");
   static const std::regex of_something(R"([a-z] (amplitude|signal|voltage|potential)s? in\W*$)");
+  static const std::regex of_pacing(R"(pac(ing|er) ?units?\W*$)");
   const std::string label = unit.prefix();
+  if (std::regex_search(label, of_pacing)) return true;
   if (std::regex_search(label, gives_unit) && std::regex_search(unit.suffix().str(), own_figure))
     return true;
   return unit[2].str().starts_with('v') && std::regex_search(label, of_something) &&

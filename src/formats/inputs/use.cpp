@@ -196,8 +196,9 @@ std::optional<Use> use_of_state(const FieldSpec& spec, const EndStatesSpec& stat
 
 std::string other_level_in(const std::string& name) {
   // Not as in "apd_30min", or in a result's "repolarisation_20", which is that of a beat.
-  static const std::regex level(R"((?:^|[^a-z])(m?(?:apd|rt)[ _-]?[2-9][05])(?![a-z\d]))",
-                                std::regex::icase);
+  static const std::regex level(
+      R"((?:^|[^a-z])((?:m?(?:apd|rt)[ _-]?|repol[a-z]*)[2-9][05])(?!\d|min|[un]m|c\b))",
+      std::regex::icase);
   std::string last;  // A file's member comes after the file.
   for (std::sregex_iterator at(name.begin(), name.end(), level), end; at != end; ++at)
     last = at->str(1);
