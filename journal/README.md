@@ -199,4 +199,4 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Leads on the keepers and the records](leads-records.md)
 - [Leads on saves](leads-saves.md)
 - [Leads from testing 0.4.0 and its fixes](leads-fixes.md)
-- [leads-later-fixes](leads-later-fixes.md): what the testers of later fixes left unsettled
+- [Leads from testing later fixes](leads-later-fixes.md)

@@ -17,6 +17,7 @@ Models left these, working as testers and fixers. None has a case. "Once" was se
 - Once: `verify` failed a harmless jump with `sigma_l` 0.01% from the truth, which fa9c4966 passed.
 - Once: `meanAPD50.npy` is taken for APD90. An attribute `sample_interval = 1000`, in microseconds, is refused and not doubted.
 - Once: `LAT valid` also acts on its row's APD. `APD valid` is refused for `observed`.
+- `repol_50.npy` passes for 90%, and `pacing amplitude in V` sets the unit if all values are under 0.2.
 - Two surfaces that touch anywhere may be joined everywhere. A bath that is marked at the nodes is not checked.
 - With oblique fibres, a kept velocity depends on the other conductivity, which a function's gradient may miss.
 - A fit that is stopped in its last member of the error bars, and then crashes, may write bars from a cut search.
@@ -50,3 +51,7 @@ These verdicts come from reading, unless a bug or a run is named.
 
 At fa9c4966, seeds 7000000 to 7001870 passed, and 7100000 to 7102393 with `--moves`. Seed 7001871 never ended: at 7.6 simulated seconds, all its time went into passing on the probes of a link's trial.
 A lap has 36 trips, and a bad network was repeating messages, so the probes probably multiply at each trip. That is not mended.
+
+## The long cases at 67c29f0e
+
+At a load of 80 to 170, `recovery/coarse_trust_is_never_saved` and `scale/kept_pieces_swamp_the_nodes` failed or gave no verdict. Neither is traced.

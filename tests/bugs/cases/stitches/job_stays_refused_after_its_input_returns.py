@@ -19,11 +19,10 @@ with cluster(3, "128MiB") as c:
     job["tissue"]["sigma_l"] = np.random.default_rng(1).uniform(0.25, 0.3, SHAPE)
     path = write(c.root / "hers", job)
     hers = c.one("submit", path, *ana)["id"]
-    print(c.until(hers, lambda s: s.get("saved") not in (None, True, False) or s["released"], 20))
+    c.until(hers, lambda s: (s.get("saved_step") or 0) > 0, 60)
     c.kill(*c.nodes)
     pieces = [file for node in c.nodes for file in c.data(node).glob("pieces-1/**/*")]
     lost = next(file.name for file in pieces if file.name.startswith("input-"))
-    print(sorted({f.name[:30] for f in pieces})[:12])
     for file in pieces:
         is_save = file.is_file() and not file.name.startswith("input-")
         if file.name == lost or (is_save and not CONTROL):
