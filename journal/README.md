@@ -189,6 +189,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [What we assumed of etcd, the formats and the libraries](assumptions.md)
 - [Folders, names and the size of the control plane](folders.md)
 - [A manual of 15 pages](short-manual.md)
+- [The manual of 0.5.0: its promises and its length](manual-and-promises.md)
+- [Details that left the manual](inner-workings.md)
 
 ## Suspicions that nobody has settled
 

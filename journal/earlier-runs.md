@@ -431,3 +431,25 @@ minutes of processor time (commit 08f4c3d).
 | `thread` | 152 | compiling |
 
 An empty compiler cache adds the time to compile three builds.
+
+## Later figures that left the manual
+
+These are of 0.2.0, unless they say otherwise.
+
+`adhex bench larchmont --shape 384 384 128 --nodes 4 --threads 8 --kind fit` took 252 s on a Zen 3 guest where that shape's gradient took 88 s, and 244 s with `--fields 1`. Each ran once, and includes 20 s to make the recording.
+They left 0.74 and 0.62 of the two fields' errors, and 0.16 of the one's.
+
+With [the fixes of 0.3.0](checks-of-the-fixes.md#the-main-job), that command's gradient took 89.5, 86.8 and 82.7 s, by turns with 0.2.0's 90.7, 94.5 and 83.9 s, on an idle 32-core EPYC guest. All six had one digest.
+
+A first `./run build` takes 9.6 to 10.2 processor-minutes (three fresh clones on a Zen 4 guest, with no compiler cache), and that of 0.3.0 took 18.7 once on the busy machine. 0.2.0's `./run test` took 220 in one busy run, or 14 minutes on 32 cores.
+
+`bench/fit_coarse.py CASE --seed 700 --fit '{}'` makes two default fits of each case, with [the coarse grid](../docs/fitting.md#the-coarse-grid). The error is a share of a uniform field's. The work and the time are in gradients of the same job, with the trust.
+
+| case | error | cell-steps | threads' busy time |
+|---|---|---|---|
+| `slab`: a smooth field | 0.34, 0.30 | 1.3, 1.3 | 1.4, 1.5 |
+| `slab-two-fields` | 0.55, 0.61 | 1.3, 1.0 | 1.6, 1.1 |
+| `thin-scar` | 0.79, 0.40 | 13, 15 | 29, 37 |
+| `channel` through a scar | 0.20, 0.18 | 19, 19 | 38, 38 |
+| `map`: uniform, then with a scar | -, 0.14 | 4, 17 | 6, 23 |
+| `electrodes`: the same, 2 mm apart | -, 0.28 | 4, 5 | 12, 8 |
