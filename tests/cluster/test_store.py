@@ -3,6 +3,8 @@
 import shutil
 import signal
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import disks
@@ -62,15 +64,26 @@ def test_a_result_is_done_only_while_a_copy_is_left(
     assert cluster.result(job_id, tmp_path / "after")["digest"] == digest
 
 
+@contextmanager
+def first_job_on_n3(folder: Path, job: Path) -> Iterator[tuple[LastingCluster, str]]:
+    """A new cluster of four, and the id of `job`, which runs on the node that is no keeper. A job
+    prefers that node, unless busy cores have made it seem slow. Then another cluster is made."""
+    for attempt in range(5):
+        with lasting_cluster(folder / f"cluster-{attempt}", nodes=4) as cluster:
+            job_id = cluster.submit(job)
+            wait_until(lambda job_id=job_id: cluster.json("status", job_id)["step"])
+            if "n3" in cluster.json("status", job_id)["nodes"]:
+                yield cluster, job_id
+                return
+    pytest.fail("the job has gone to a keeper each time")
+
+
 def test_a_node_that_slept_through_a_fresh_start_forgets_its_jobs(tmp_path: Path) -> None:
     old = write_endless_job(tmp_path / "old")
     new = write_job(tmp_path / "new", kind="forward", steps=3000, seed=1)
     digest = adhex_json("run", new, "--out", tmp_path / "calm", "--threads", 1)["digest"]
     keepers = "n0", "n1", "n2"
-    with lasting_cluster(tmp_path / "cluster", nodes=4) as cluster:
-        old_id = cluster.submit(old)
-        wait_until(lambda: cluster.json("status", old_id)["step"])
-        assert "n3" in cluster.json("status", old_id)["nodes"]
+    with first_job_on_n3(tmp_path, old) as (cluster, old_id):
         cluster.signal("n3", signal.SIGSTOP)
         for number in signal.SIGSTOP, signal.SIGKILL:
             for node in keepers:

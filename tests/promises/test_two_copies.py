@@ -1,7 +1,9 @@
 """A step is saved only on the disks of two machines, and a job outlives the loss of both."""
 
+import json
 import resource
 import shutil
+import subprocess
 from pathlib import Path
 
 import disks
@@ -39,13 +41,33 @@ def test_with_both_copies_gone_the_job_falls_back(
     assert any(item in recovery["cause"] for recovery in result["recoveries"])
 
 
+def submit_as_two_disks_fail(cluster: LastingCluster, job: Path) -> str:
+    """The job's id. Once the nodes have noticed, their copies of its inputs stop counting, and
+    `submit` rightly waits. If they were quicker than it, the disks are healed for a new try."""
+
+    def count_defective() -> int:
+        return sum("defective" in node["note"] for node in cluster.json("status")["nodes"])
+
+    for _ in range(3):
+        limit_files(cluster, cluster.nodes[1:], 0)
+        submit = start("submit", job, "--cluster", cluster.file, "--json")
+        try:
+            return json.loads(submit.communicate(timeout=30)[0])["id"]
+        except subprocess.TimeoutExpired:
+            submit.kill()
+            submit.communicate()
+        assert count_defective() == 2, "submit has waited for no failing disk"
+        limit_files(cluster, cluster.nodes[1:], resource.RLIM_INFINITY)
+        wait_until(lambda: count_defective() == 0)
+    pytest.fail("no job was confirmed before the disks were found to fail")
+
+
 def test_with_one_disk_that_works_nothing_is_saved_or_released(
     clean: Path, cluster: LastingCluster, tmp_path: Path
 ) -> None:
     """The inputs are on the disks from an earlier job, before two of those fail."""
     cluster.result(cluster.submit(SMALL.write(tmp_path / "short", steps=2)), tmp_path / "first")
-    limit_files(cluster, cluster.nodes[1:], 0)
-    job_id = cluster.submit(SMALL.write(tmp_path / "job"))
+    job_id = submit_as_two_disks_fail(cluster, SMALL.write(tmp_path / "job"))
 
     def waits_for_a_disk() -> bool:
         status = cluster.json("status", job_id)

@@ -318,12 +318,20 @@ TEST(Keeper, EtcdsLeadGoesToALeaderThatIsFarAway) {
   for (const int index : {0, 1, 2}) cluster.put(index, "a", "1");
   const int leader = raft_leader(cluster) == 1 ? 2 : 1;
   View view{.leader = cluster.config.nodes[leader].name};
+  // Its answers come late, also while the test is busy asking etcd who leads.
+  const std::jthread distance([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      cluster.ask<bool>(leader, [](Keeper&, auto done) {
+        done(true);  // First, so that the next sleep is posted during this one.
+        std::this_thread::sleep_for(150ms);
+      });
+    }
+  });
   EXPECT_TRUE(eventually([&] {
     ++view.term;  // A hand-over may fail on busy cores.
     for (const int index : {0, 1, 2}) {
       cluster.ask<bool>(index, [&](Keeper& keeper, auto done) {
         keeper.set_view(view);
-        if (index == leader) std::this_thread::sleep_for(150ms);  // So its answers come late.
         done(true);
       });
     }
