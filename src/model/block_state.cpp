@@ -104,9 +104,9 @@ void BlockState::place(Vector vector, std::span<double* const> arrays, std::size
 }
 
 Guarded BlockState::guarded(Vector vector) const {
-  ADHEX_CHECK(vector != Vector::tangent);
+  static constexpr std::array names{"state", "tangent", "adjoint"};
   const Arrays& arrays = vectors_[static_cast<int>(vector)];
-  Guarded guarded{vector == Vector::state ? "state" : "adjoint", arrays.parity};
+  Guarded guarded{names[static_cast<int>(vector)], arrays.parity};
   for (const double* start : arrays.starts) guarded.add(std::span(start, arrays.length));
   return guarded;
 }

@@ -50,7 +50,7 @@ class BlockState {
   void place(Vector vector, std::span<double* const> arrays, std::size_t length);
 
   /// The running parity of all those arrays. The stepper sets it when it starts the vector, and
-  /// adds its own changes. The tangent's is not kept, since no result comes from it.
+  /// adds its own changes.
   Parity& parity(Vector vector) { return vectors_[static_cast<int>(vector)].parity; }
   Guarded guarded(Vector vector) const;
 

@@ -121,9 +121,10 @@ class Stepper {
   virtual std::uint64_t computed_cells() const = 0;
 
   /// Between two rounds of a beat: the arrays on which a forward pass depends, and once
-  /// start_adjoint() has been called, the further ones of a reverse pass. A start, or new
-  /// parameters, hide a flip in the arrays that they overwrite.
+  /// start_tangent() or start_adjoint() has been called, the further ones of that pass. A start, or
+  /// new parameters, hide a flip in the arrays that they overwrite.
   virtual std::vector<Guarded> guarded() const = 0;
+  virtual std::vector<Guarded> guarded_in_tangent() const = 0;
   virtual std::vector<Guarded> guarded_in_reverse() const = 0;
 };
 

@@ -8,6 +8,12 @@ model::Guarded BeatData::guarded_samples() const {
   return guarded;
 }
 
+model::Guarded BeatData::guarded_tangents() const {
+  model::Guarded guarded{"samples", tangents_parity};
+  if (tangents) guarded.add(*tangents);
+  return guarded;
+}
+
 model::Guarded BeatData::guarded_checkpoints() const {
   model::Guarded guarded{"checkpoints"};
   for (const CodedState& checkpoint : checkpoints) guarded.add(checkpoint.memory());

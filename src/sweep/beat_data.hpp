@@ -22,10 +22,12 @@ struct BeatData {
   Bytes saved_tangent;  ///< From a save, on its way into the stepper.
 
   Parity samples_parity = 0;
+  Parity tangents_parity = 0;
   Parity seeds_parity = 0;
   Parity gradient_parity = 0;
 
   model::Guarded guarded_samples() const;
+  model::Guarded guarded_tangents() const;
   model::Guarded guarded_checkpoints() const;
   model::Guarded guarded_seeds() const;
   model::Guarded guarded_gradient() const;

@@ -65,12 +65,9 @@ Routine Block::run(const Tangent& op) {
   const std::string of_sources = direction_name(model::sources_name);
   if (registers_.contains(of_sources))
     direction.parity ^= parity_of_values(direction.padded[model::sources_name] = get(of_sources));
-  std::vector<model::Sample> tangents;
-  co_await passes_->tangent(op.pass, direction.padded, tangents);
-  direction.check();
-  const model::Readout readout(*problem_, op.pass.beat, *cells_);
-  Values& change = registers_[op.into] = readout.tangent(passes_->samples(), tangents);
-  passes_->ends().end_tangent(std::span(change).subspan(readout.start(model::Output::states)));
+  Values change;
+  co_await passes_->tangent(op.pass, direction, change);
+  put(op.into, std::move(change), false);
 }
 
 Routine Block::run(const Dot& op) {

@@ -17,9 +17,13 @@ Guard::Guard(const model::Stepper& stepper, const BeatData& beat,
 std::vector<model::Guarded> Guard::arrays() const {
   std::vector<model::Guarded> all = stepper_.guarded();
   all.insert(all.end(), {routes_, beat_.guarded_samples(), beat_.guarded_checkpoints()});
-  if (!reverse_) return all;
-  std::ranges::move(stepper_.guarded_in_reverse(), std::back_inserter(all));
-  all.insert(all.end(), {beat_.guarded_seeds(), beat_.guarded_gradient()});
+  if (pass_ == halo::Pass::tangent) {
+    std::ranges::move(stepper_.guarded_in_tangent(), std::back_inserter(all));
+    all.push_back(beat_.guarded_tangents());
+  } else if (pass_ == halo::Pass::reverse) {
+    std::ranges::move(stepper_.guarded_in_reverse(), std::back_inserter(all));
+    all.insert(all.end(), {beat_.guarded_seeds(), beat_.guarded_gradient()});
+  }
   return all;
 }
 

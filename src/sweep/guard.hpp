@@ -8,6 +8,7 @@
 // flip. Any other difference may be a late effect of some older fault.
 #pragma once
 
+#include "halo/message.hpp"
 #include "model/stepper.hpp"
 #include "sweep/beat_data.hpp"
 
@@ -19,9 +20,9 @@ class Guard {
   Guard(const model::Stepper& stepper, const BeatData& beat,
         const std::vector<const halo::Route*>& routes);
 
-  /// Whether the pass that is under way is a reverse one, with its recomputations.
-  void set_reverse(bool reverse) {
-    reverse_ = reverse;
+  /// A reverse pass includes its recomputations.
+  void begin(halo::Pass pass) {
+    pass_ = pass;
     has_passed_ = false;
   }
 
@@ -34,7 +35,7 @@ class Guard {
   const model::Stepper& stepper_;
   const BeatData& beat_;
   model::Guarded routes_{"routes"};
-  bool reverse_ = false;
+  halo::Pass pass_ = halo::Pass::forward;
   mutable bool has_passed_ = false;  ///< A check, in this pass.
 };
 

@@ -21,6 +21,10 @@ std::vector<const halo::Route*> routes_of(const Ghosts& ghosts, const Snapshots&
   return routes;
 }
 
+Parity parity_from(std::size_t first, std::span<const Sample> samples) {
+  return parity_of(std::as_bytes(samples.subspan(first)));
+}
+
 }  // namespace
 
 Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
@@ -92,7 +96,7 @@ Routine Passes::forward(Forward op) {
 }
 
 void Passes::start_beat(Forward op) {
-  guard_.set_reverse(false);
+  guard_.begin(Pass::forward);
   in_reverse_ = blew_up_ = false;
   op_ = std::move(op);
   ghosts_.set_beat(op_.beat);
@@ -104,7 +108,7 @@ void Passes::start_beat(Forward op) {
   band_.start(op_.beat, op_.dense, op_.width);
   beat_.checkpoints.assign(op_.shape.slots, {});
   beat_.samples.clear();
-  beat_.samples_parity = 0;
+  beat_.samples_parity = beat_.tangents_parity = 0;
   beat_.tangents.reset();
   beat_.samples.reserve(model::Readout(problem_, op_.beat, cells_).size());
   snapshots_.hashes() = {};
@@ -317,7 +321,7 @@ void Passes::advance(std::vector<Sample>* samples) {
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
     const std::size_t sampled = beat_.samples.size();
     stepper_.advance(steps, taped, samples);
-    beat_.samples_parity ^= parity_of(std::as_bytes(std::span(beat_.samples).subspan(sampled)));
+    beat_.samples_parity ^= parity_from(sampled, beat_.samples);
     beat_.samples_parity ^= stepper_.take_completions();
     const int end = round + 1;
     if (samples != nullptr && is_kept_midpoint(end)) {
@@ -333,7 +337,7 @@ void Passes::advance(std::vector<Sample>* samples) {
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
 }
 
-Routine Passes::tangent(Forward op, const Fields& direction, std::vector<Sample>& tangents) {
+Routine Passes::tangent(Forward op, const InTransit& direction, Values& change) {
   start_beat(std::move(op));
   std::vector<Sample>& changes = beat_.tangents.emplace();
   const int first = op_.from.tick;
@@ -341,7 +345,9 @@ Routine Passes::tangent(Forward op, const Fields& direction, std::vector<Sample>
   Bytes loaded;
   co_await load(first, loaded);
   loaded = {};
-  stepper_.start_tangent(direction);
+  stepper_.start_tangent(direction.padded);
+  direction.check();
+  guard_.begin(Pass::tangent);
   first == 0 ? ends_.start_tangent()
              : snapshots_.write_tangent(first, std::exchange(beat_.saved_tangent, {}));
   for (int round = first; round < problem_.rounds(); context_.tick = ++round) {
@@ -350,11 +356,20 @@ Routine Passes::tangent(Forward op, const Fields& direction, std::vector<Sample>
       co_await saver_.save_forward(std::move(checkpoints));
     }
     co_await fill_ghosts(Pass::tangent, round);
-    context_.timed(&Spent::computing,
-                   [&] { stepper_.advance_tangent(steps_of(round), beat_.samples, changes); });
+    context_.timed(&Spent::computing, [&] {
+      const std::size_t sampled = changes.size();
+      stepper_.advance_tangent(steps_of(round), beat_.samples, changes);
+      beat_.samples_parity ^= parity_from(sampled, beat_.samples);
+      beat_.tangents_parity ^= parity_from(sampled, changes);
+    });
     count(Pass::tangent, round);
   }
-  tangents = std::move(changes);
+  guard_.check();  // The readout follows the samples' indices.
+  const model::Readout readout(problem_, op_.beat, cells_);
+  change = readout.tangent(beat_.samples, changes);
+  ends_.end_tangent(std::span(change).subspan(readout.start(model::Output::states)));
+  guard_.check();
+  beat_.tangents.reset();
 }
 
 }  // namespace adhex::sweep

@@ -26,8 +26,8 @@ class Passes {
 
   /// Leaves the beat's samples in samples().
   Routine forward(Forward op);
-  /// The stepper's tangent starts from `direction`.
-  Routine tangent(Forward op, const Fields& direction, std::vector<model::Sample>& tangents);
+  /// Leaves the change of the beat's readouts along `direction`.
+  Routine tangent(Forward op, const InTransit& direction, Values& change);
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   /// `final_pull` is on the final states.
   Routine reverse(std::vector<model::Sample> seeds, std::span<const double> final_pull,

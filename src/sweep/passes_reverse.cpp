@@ -98,7 +98,7 @@ Routine Passes::reverse(std::vector<Sample> seeds, std::span<const double> final
   stepper_.start_adjoint();
   ends_.start_adjoint(final_pull);
   stepper_.preview_seeds(beat_.seeds);
-  guard_.set_reverse(true);
+  guard_.begin(Pass::reverse);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
   in_reverse_ = true;
   co_await ghosts_.tell_cached_rounds();

@@ -195,9 +195,8 @@ Bytes Saver::adjoint_piece(int round) {
   return encode(piece);
 }
 
-/// A tangent pass keeps no parities, since no result comes from it.
 Routine Saver::hand_over(Save& save) {
-  if (!beat_.tangents) context_.timed(&Spent::saving, [&] { guard_.check(); });
+  context_.timed(&Spent::saving, [&] { guard_.check(); });
   co_await context_.port.ask(&save);
 }
 
@@ -249,6 +248,7 @@ Routine Saver::restore_samples() {
     snapshots_.hashes() = StateHashes(piece.hashes);
     band_.restore(piece.band, beat_.samples.size());
   });
+  beat_.tangents_parity = beat_.guarded_tangents().actual_parity();
   for (const auto& [round, hash] : piece.listed_hashes) snapshots_.hashes().note(round, hash);
 }
 

@@ -40,9 +40,12 @@ struct Ending {
   std::array<double, 1 << 17> values{};
 };
 
+/// A verification has no arrays to fetch.
+bool is_over(const Errand& errand) { return errand.finished() || !errand.outcome().checks.empty(); }
+
 void describe(const Errand& errand, const NodeName& flipped_on, Ending& ending) {
   new (&ending) Ending{Ending::Kind::no_result};
-  if (!errand.finished() || errand.status().summary.state != JobState::done) return;
+  if (!is_over(errand) || errand.status().summary.state != JobState::done) return;
   ending.kind = Ending::Kind::result;
   ending.digest = errand.fingerprint().digest;
   for (const Recovery& recovery : errand.outcome().recoveries) {
@@ -54,6 +57,7 @@ void describe(const Errand& errand, const NodeName& flipped_on, Ending& ending) 
   std::map<std::string, Values> arrays{{"", {errand.outcome().loss}}};
   for (const auto& [piece, bytes] : errand.pieces())
     std::ranges::copy(bytes.to_vector<double>(), std::back_inserter(arrays[piece.first]));
+  for (const Check& check : errand.outcome().checks) arrays[check.name] = {check.left, check.right};
   std::size_t size = 0;
   for (const auto& [name, values] : arrays) {
     for (const double value : values) ending.values.at(size++) = value;
@@ -89,7 +93,7 @@ void run(const Workload& workload, const FlipMoments::Moment& moment,
   Errand errand(client, workload, {.token = "job", .job = workload.job});
   const FlipMoments moments(moment);
   errand.start();
-  world.run_until([&] { return errand.finished(); }, 10min);
+  world.run_until([&] { return is_over(errand); }, 10min);
   ended(errand);
 }
 
@@ -286,6 +290,23 @@ TEST(Flips, OfAWeightyValueAreRepaired) {
     EXPECT_GT(campaign.total().matter, 0) << target.array;
     EXPECT_EQ(campaign.total().repaired, campaign.total().matter) << target.array;
   }
+}
+
+TEST(Flips, InTheTangentRunOfAVerificationAreRepaired) {
+  Workload workload = banded_workload(0);
+  workload.job.kind = JobKind::verify;
+  workload.job.resources.save_every = often;
+  Campaign campaign;
+  campaign.strike(workload, 24, 0, [](const Arrays& arrays, Random& random) -> std::optional<Flip> {
+    if (std::ranges::count(arrays, "tangent", &model::Guarded::name) == 0 || random.chance(0.7))
+      return std::nullopt;
+    const Target target{.array = random.one_of(std::array{"tangent", "state", "samples"}),
+                        .near = 0.4 * random.fraction()};
+    return flip_at(target, arrays);
+  });
+  campaign.print();
+  EXPECT_GT(campaign.total().matter, 0);
+  EXPECT_EQ(campaign.total().repaired, campaign.total().matter);
 }
 
 // The four tests below are off, since their flips crash processes, which the sanitizers report. Run

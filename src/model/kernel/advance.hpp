@@ -98,6 +98,7 @@ class AdvancedCells {
   ADHEX_INLINE Crossing* finish() const {
     changes_.add_to(slice_.parities->vector);
     recorded_.add_to(slice_.parities->tape);
+    if constexpr (is_dual<N>) of_tangent_.add_to(slice_.parities->tangent);
     return crossings_;
   }
 
@@ -146,7 +147,10 @@ class AdvancedCells {
     unroll<states>([&](auto i) {
       changes_.replace_where(live, state_[i] + at, value_of(std::get<i>(now)),
                              widen<Lanes>(value_of(std::get<i>(next))));
-      if (is_dual<N>) store_where(live, changes(i) + at, change_of(std::get<i>(next)));
+      if constexpr (is_dual<N>) {
+        of_tangent_.replace_where(live, changes(i) + at, change_of(std::get<i>(now)),
+                                  change_of(std::get<i>(next)));
+      }
     });
     return std::get<0>(next);
   }
@@ -160,6 +164,7 @@ class AdvancedCells {
   Crossing* crossings_;
   LaneParity changes_;
   LaneParity recorded_;
+  LaneParity of_tangent_;
 };
 
 /// Calls visit(the form as a constant).

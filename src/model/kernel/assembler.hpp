@@ -4,6 +4,7 @@
 
 #include "model/kernel/lane_parity.hpp"
 #include "model/kernel/prefetch.hpp"
+#include "model/kernel/source.hpp"
 #include "model/numbers/or_zero.hpp"
 
 namespace adhex::model {
@@ -47,7 +48,8 @@ class Assembler {
     if (flat) return b.sum;
     const N above = upper_cell(b);
     const N below = held(std::exchange(*x_carry, above));
-    if constexpr (!is_dual<N>) x_changes_.add(below, above);
+    x_changes_.add(value_of(below), value_of(above));
+    if constexpr (is_dual<N>) x_changes_.add(change_of(below), change_of(above));
     return lower_cell(below, b);
   }
 

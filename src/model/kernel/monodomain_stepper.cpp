@@ -149,6 +149,8 @@ void MonodomainStepper::start_tangent(const Fields& padded_direction) {
   const auto sources = padded_direction.find(sources_name);
   stimuli_.set_direction(sources == padded_direction.end() ? Values() : sources->second);
   place(Vector::tangent, tangent_);
+  state_.parity(Vector::tangent) = 0;
+  changes_parity_ = guarded_coefficient_changes().actual_parity();
   arrays_.tangent = tangent_.data();
   arrays_.coefficient_changes = changes;
 }
@@ -193,6 +195,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
     strips[slice.strip].keep(rows_, slice.x, step, {first, end});
   });
   state_.parity(Vector::state) ^= total(parities, &Parities::vector);
+  if (pass == Pass::tangent) state_.parity(Vector::tangent) ^= total(parities, &Parities::tangent);
   if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
   if (samples == nullptr) return;
   crossings_.append(strips, *samples, tangents);
@@ -363,6 +366,12 @@ Guarded MonodomainStepper::guarded_coefficients() const {
   return coefficients;
 }
 
+Guarded MonodomainStepper::guarded_coefficient_changes() const {
+  Guarded changes{"direction", changes_parity_};
+  changes.add(tangent_.span().subspan(vector_size()));
+  return changes;
+}
+
 void MonodomainStepper::scale_grain(double factor) {
   constants_parity_ ^= guarded_constants().actual_parity();
   arrays_.voltage_shift = voltage_shift(problem_, factor);
@@ -402,6 +411,12 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
                            crossings_.guarded()};
   if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
   return all;
+}
+
+std::vector<Guarded> MonodomainStepper::guarded_in_tangent() const {
+  return {state_.guarded(Vector::tangent), guarded_coefficient_changes(),
+          parameters_.guarded_direction(), stimuli_.guarded_direction(),
+          parameters_.guarded_of_tissue()};
 }
 
 std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {

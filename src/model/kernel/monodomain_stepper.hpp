@@ -71,6 +71,7 @@ class MonodomainStepper final : public Stepper {
   Values source_gradient() const override { return stimuli_.gradient(rates_); }
   std::uint64_t computed_cells() const override { return rows_.computed_cells(); }
   std::vector<Guarded> guarded() const override;
+  std::vector<Guarded> guarded_in_tangent() const override;
   std::vector<Guarded> guarded_in_reverse() const override;
 
  private:
@@ -81,6 +82,7 @@ class MonodomainStepper final : public Stepper {
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
   Guarded guarded_coefficients() const;
+  Guarded guarded_coefficient_changes() const;
   Guarded guarded_constants() const;
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
@@ -120,6 +122,7 @@ class MonodomainStepper final : public Stepper {
   Pages tangent_;  ///< Their changes.
   Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
   Parity coefficients_parity_ = 0;
+  Parity changes_parity_ = 0;
   Parity accumulators_parity_ = 0;
   BlockState state_;
   Tape tape_;

@@ -97,6 +97,12 @@ Guarded Parameters::guarded_of_tissue() const {
   return values;
 }
 
+Guarded Parameters::guarded_direction() const {
+  Guarded values{"direction", direction_parity_};
+  values.add(direction_.span());
+  return values;
+}
+
 TissueValues Parameters::set_direction(const Fields& padded_direction) {
   const auto change_of = [&](const Parameter& parameter) {
     return change(parameter, rows_.cells(), padded_direction);
@@ -106,6 +112,7 @@ TissueValues Parameters::set_direction(const Fields& padded_direction) {
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     cell_[i].change = lay_out(change_of(of_cell(problem_)[i]), room);
   }
+  direction_parity_ = guarded_direction().actual_parity();
   TissueValues direction;
   std::ranges::transform(of_tissue(problem_), direction.begin(), change_of);
   return direction;

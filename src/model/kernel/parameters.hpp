@@ -35,6 +35,7 @@ class Parameters {
 
   Guarded guarded_of_cell() const;
   Guarded guarded_of_tissue() const;
+  Guarded guarded_direction() const;
 
  private:
   CellValues lay_out(PaddedValues values, double*& room) const;
@@ -46,6 +47,7 @@ class Parameters {
   Parity cell_parity_ = 0;
   Parity tissue_parity_ = 0;
   Pages direction_;
+  Parity direction_parity_ = 0;
   TissueValues tissue_;
   std::vector<CellParameterArrays> cell_;
 };

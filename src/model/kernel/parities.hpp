@@ -16,6 +16,7 @@ struct alignas(line_bytes) SpreadParity {
 
 struct Parities {
   SpreadParity vector;  ///< The state, or in reverse the adjoint.
+  SpreadParity tangent;
   SpreadParity accumulators;
   SpreadParity tape;  ///< What was recorded, or in reverse what was read.
 };

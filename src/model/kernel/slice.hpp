@@ -140,7 +140,7 @@ struct Slice {
   std::uint32_t places;       ///< How many they have.
   void* x_carries;
   void* y_carries;                 ///< For one full row.
-  SpreadParity* x_carries_parity;  ///< A running one. With a tangent it is not kept.
+  SpreadParity* x_carries_parity;  ///< A running one.
   Lookahead lookahead;
   Portion portion = Portion::whole;
   /// Unless it is whole: for each line of the list, what the plane's own elements add to K v.

@@ -82,6 +82,17 @@ Guarded Stimuli::guarded_cells() const {
   return cells;
 }
 
+void Stimuli::set_direction(Values direction) {
+  direction_ = std::move(direction);
+  direction_parity_ = guarded_direction().actual_parity();
+}
+
+Guarded Stimuli::guarded_direction() const {
+  Guarded direction{"direction", direction_parity_};
+  direction.add(direction_);
+  return direction;
+}
+
 void Stimuli::set_sums(Values sums) {
   sums_ = std::move(sums);
   sums_parity_ = guarded_sums().actual_parity();

@@ -34,7 +34,7 @@ class Stimuli {
   void force(Slice& slice, int step, bool with_tangent) const;
 
   /// The change of all sources' numbers, or nothing if they do not change.
-  void set_direction(Values direction) { direction_ = std::move(direction); }
+  void set_direction(Values direction);
 
   void start_adjoint() { set_sums(Values(2 * paced_.size())); }
   /// Call it before the slice is reversed.
@@ -44,8 +44,9 @@ class Stimuli {
   /// By all sources' numbers. Ghosts count too, since each holds a part of its owner's adjoint.
   Values gradient(const Rates& rates) const;
 
-  /// The cells of the beat's stimuli and of all regions, and the sums.
+  /// The cells of the beat's stimuli and of all regions, the direction, and the sums.
   Guarded guarded_cells() const;
+  Guarded guarded_direction() const;
   Guarded guarded_sums() const;
 
  private:
@@ -79,6 +80,7 @@ class Stimuli {
   Values sums_;  ///< For each of paced_: the adjoint times the amplitude, and times its slope.
   Values direction_;
   Parity cells_parity_ = 0;
+  Parity direction_parity_ = 0;
   Parity sums_parity_ = 0;
 };
 

@@ -298,6 +298,7 @@ struct Compiled {
 
   [[gnu::flatten]] static void advance_tangent(const Stretch& stretch, const Lines& tangent) {
     alignas(Lanes) static constexpr double zeros[group]{};
+    LaneParity parity;
     for (auto i = stretch.cells.begin; i < stretch.cells.end; i += group) {
       const Places values(stretch.lines, stretch.source, i);
       const Places changes(tangent, {zeros, 0}, i);
@@ -311,10 +312,12 @@ struct Compiled {
         };
         const auto next = step(input_at, stretch.dt);
         unroll<states>([&](auto s) {
-          store(changes.outputs[s] + place, live(place, derivative<0, Lanes>(std::get<s>(next))));
+          parity.replace(changes.outputs[s] + place,
+                         live(place, derivative<0, Lanes>(std::get<s>(next))));
         });
       });
     }
+    parity.add_to(stretch.parities->tangent);
   }
 
   /// Adds the taped slopes times the adjoints to the gradients, for the group at cell i.

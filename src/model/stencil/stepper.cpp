@@ -167,8 +167,11 @@ void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
 
 void StencilStepper::start_tangent(const Fields& padded_direction) {
   clear(Vector::tangent);
+  fill({of(Vector::tangent).next, layout_.size()}, 0);
+  state_.parity(Vector::tangent) = 0;
   lay_out(of(Vector::tangent), padded_direction,
           [](const Parameter& p) { return p.differentiate ? std::nullopt : std::optional(0.0); });
+  direction_parity_ = guarded_direction().actual_parity();
 }
 
 Interval StencilStepper::cells_in(int left, std::ptrdiff_t plane, Interval line) const {
@@ -238,6 +241,7 @@ void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector
     if (left > 0) note(visit.stage + 1, {cells.begin, cells.end});
   });
   state_.parity(Vector::state) ^= total(parities, &Parities::vector);
+  if (with_tangent) state_.parity(Vector::tangent) ^= total(parities, &Parities::tangent);
   if (slot != nullptr) slot->parity = total(parities, &Parities::tape);
   for (const Vector vector : vectors) {
     if (round.steps % 2 == 0) continue;
@@ -263,6 +267,16 @@ Guarded StencilStepper::guarded_parameters() const {
   for (const Pages& pages : of(Vector::state).parameter_pages) parameters.add(pages.span());
   for (const auto& live : live_) parameters.add(live);
   return parameters;
+}
+
+Guarded StencilStepper::guarded_direction() const {
+  Guarded direction{"direction", direction_parity_};
+  for (const Pages& pages : of(Vector::tangent).parameter_pages) direction.add(pages.span());
+  return direction;
+}
+
+std::vector<Guarded> StencilStepper::guarded_in_tangent() const {
+  return {state_.guarded(Vector::tangent), guarded_direction()};
 }
 
 std::vector<Guarded> StencilStepper::guarded() const {

@@ -40,6 +40,7 @@ class StencilStepper final : public Stepper {
   void set_accumulators(const Values& values) override;
   std::uint64_t computed_cells() const override { return layout_.extent(0).size(); }
   std::vector<Guarded> guarded() const override;
+  std::vector<Guarded> guarded_in_tangent() const override;
   std::vector<Guarded> guarded_in_reverse() const override;
 
  private:
@@ -66,6 +67,7 @@ class StencilStepper final : public Stepper {
   /// Tells `state_` where the arrays are.
   void place(Vector vector);
   Guarded guarded_parameters() const;
+  Guarded guarded_direction() const;
   /// `fields` has those parameters for which `uniform` gives nothing.
   void lay_out(Arrays& arrays, const Fields& fields, const Uniform& uniform);
   /// The offsets in a line of a plane that are in extent(left).
@@ -107,6 +109,7 @@ class StencilStepper final : public Stepper {
   std::vector<double*> gradients_;        ///< The accumulators: null unless a parameter is wanted.
   std::vector<double*> gradient_errors_;  ///< Their rounding errors, and those of the folds.
   Parity parameters_parity_ = 0;
+  Parity direction_parity_ = 0;
   Parity accumulators_parity_ = 0;
   Pages seams_;
   std::size_t arrays_made_ = 0;

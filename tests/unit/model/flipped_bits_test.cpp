@@ -88,6 +88,21 @@ TEST(FlippedBits, AreFoundInTheValuesOfEveryCellModelAndInstructionSet) {
   }
 }
 
+TEST(FlippedBits, AreFoundInATangentAndItsDirection) {
+  std::mt19937_64 random(6);
+  for (const std::string_view vectors : vectors_names) {
+    for (const std::string name : {"tangent", "direction"}) {
+      const CapVectors cap(vectors);
+      const TissueCase given = masked_case("mitchell-schaeffer", true);
+      SteppedBlocks blocks(given);
+      blocks.after_round = [&](bool /*reverse*/, int round, const Arrays& arrays) {
+        if (round == 2) flip(arrays, name, random, any_bit(random));
+      };
+      EXPECT_THAT(failure_of([&] { blocks.tangents(given.direction()); }), HasSubstr(name));
+    }
+  }
+}
+
 // A slot has gaps, where a flip does no harm and is not found.
 TEST(FlippedBits, OnTheTapeAreFoundIfTheyChangeTheGradient) {
   std::mt19937_64 random(2);
@@ -157,6 +172,8 @@ TEST(FlippedBits, AreFoundInWhatOneStripLeavesForTheNext) {
   SteppedBlocks blocks(given);
   const PlantBug plant("flip-between-strips");
   EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("carries"));
+  const PlantBug again("flip-between-strips");
+  EXPECT_THAT(failure_of([&] { blocks.tangents(given.direction()); }), HasSubstr("carries"));
 }
 
 TEST(FlippedBits, AreFoundInARoundsCopyOfTheReceiversSeeds) {
@@ -248,6 +265,26 @@ class Acoustic {
     check(arrays(true));
   }
 
+  /// Two passes, of which the second has a flip in the named arrays, if there are any.
+  void tangents(std::string_view name, std::mt19937_64& random) {
+    const auto stepper = equation_.stepper(problem_, cells_);
+    const int k = problem_.round_steps;
+    stepper->set_parameters({{"speed", Values(cells_.padded_count(), 1500)}});
+    for (const bool flips : {false, true}) {
+      stepper->start(0, {});
+      stepper->start_tangent({{"speed", Values(cells_.padded_count(), 1)}});
+      std::vector<Sample> samples;
+      std::vector<Sample> changes;
+      for (int r = 0; r < problem_.rounds(); ++r) {
+        stepper->advance_tangent({r * k, k}, samples, changes);
+        if (flips && r == problem_.rounds() / 2)
+          flip(stepper->guarded_in_tangent(), name, random, any_bit(random));
+      }
+      check(stepper->guarded());
+      check(stepper->guarded_in_tangent());
+    }
+  }
+
  private:
   static Problem problem_of(int round_steps, bool dense) {
     Problem problem{.grid = {{20, 18, 16}, {0.5, 0.5, 0.5}},
@@ -288,6 +325,18 @@ TEST(FlippedBits, AreFoundInAStencilModel) {
         if (name == "tape" && !block.is_dense()) continue;  // Its slots then have gaps.
         EXPECT_THAT(failure_of([&] { block.gradient(plant); }), HasSubstr(name));
       }
+    }
+  }
+}
+
+TEST(FlippedBits, AreFoundInAStencilModelsTangent) {
+  std::mt19937_64 random(7);
+  for (const std::string_view vectors : vectors_names) {
+    for (const int round_steps : {1, 2, 3}) {
+      const CapVectors cap(vectors);
+      Acoustic block(round_steps, round_steps == 3);
+      for (const std::string name : {"none", "tangent", "direction"})
+        EXPECT_THAT(failure_of([&] { block.tangents(name, random); }), HasSubstr(name));
     }
   }
 }

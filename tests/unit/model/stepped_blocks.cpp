@@ -43,8 +43,12 @@ Samples SteppedBlocks::tangents(const Fields& direction) {
     fill(Vector::state, r);
     fill(Vector::tangent, r);
     for (Block& block : blocks_) block.stepper->advance_tangent(round(r), values, block.samples);
+    if (after_round) after_round(false, r, blocks_[0].stepper->guarded_in_tangent());
   }
   check(false);
+  for (const Block& block : blocks_) {
+    for (const Guarded& array : block.stepper->guarded_in_tangent()) array.check();
+  }
   return all_samples();
 }
 

@@ -31,7 +31,7 @@ class SteppedBlocks {
   /// The accumulators and the adjoint's ghosts that gradient() saw, in order.
   const Values& trace() const { return trace_; }
 
-  /// If set, it gets the first block's arrays after each round of forward() and gradient().
+  /// If set, it gets the first block's arrays after each round of a pass.
   std::function<void(bool reverse, int round, const std::vector<Guarded>& arrays)> after_round;
 
  private:
