@@ -19,7 +19,7 @@ from ._job import Job
 from ._mesh_files import MM_PER_UNIT, VOLUME, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
 from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of, unbroken
 from ._mesh_job import STIMULUS, STIMULUS_RADIUS_MM, Beat
-from ._mesh_joins import find_fault
+from ._mesh_joins import balls_around, find_fault
 from ._result import Array
 
 _SIZES_MM = (2.0, 500.0)
@@ -85,8 +85,8 @@ def _write_job(
     grid, tissue = _voxelise(mesh, options, spacing)
     arrays = _arrays(mesh, grid, tissue, options, fibres)
     if options.thickness and mesh.bath(fibres).any() and not _accepts_thin_tissue(options):
-        dry = mesh.body(fibres, dry=True)[0]
-        if fault := find_fault(dry, grid, arrays["mask"], options.thickness, has_bath=True):
+        dry, wet = mesh.body(fibres, dry=True)[0], balls_around(mesh, mesh.bath(fibres))
+        if fault := find_fault(dry, grid, arrays["mask"], options.thickness, wet):
             raise _TooCoarseError(fault)
     cells = simulated(arrays["mask"])
     if not cells.any():

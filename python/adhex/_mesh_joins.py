@@ -38,10 +38,10 @@ class _Ways:
 
 
 def find_fault(
-    mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None, has_bath: bool = False
+    mesh: Mesh, grid: Grid, tissue: Mask, thickness: float | None, bath: Array | None = None
 ) -> str:
     """What is wrong with the grid, or "". Mere points don't say which of them are joined.
-    A bath has been cut out of the tissue, so no thickness is to blame if that closes."""
+    A `bath`, as balls, has been cut out of the tissue, so no thickness is to blame if it closes."""
     ways: _Ways | None
     if mesh.dimension == VOLUME:
         ways = _through_elements(mesh, grid)
@@ -62,20 +62,23 @@ def find_fault(
     if not active.any():
         return ""
     corners = corners[:, counted]
-    walls = pieces
-    if ways.places is not None and not has_bath:
-        walls = _touching(pieces, ways.places, grid.spacing)
+    walls = pieces if ways.places is None else _touching(pieces, ways.places, grid.spacing)
     between_pieces = np.where(np.ptp(walls[corners], axis=0) > 0, np.inf, 0)
     is_between = np.ptp(pieces[corners], axis=0) > 0
+    if bath is not None:
+        # Pieces that seem to touch may have a bath between them. A position is that of a corner.
+        joints = spatial.KDTree(grid.positions(active)[is_between])
+        distances, nearest = joints.query(bath[:, :3])
+        is_near = distances < bath[:, 3] + (thickness or 0) + 3 * grid.spacing
+        between_pieces[np.flatnonzero(is_between)[nearest[is_near]]] = np.inf
     apart = np.where(is_between, between_pieces, _spread(ways.graph, corners))
     detour = apart - 3 * grid.spacing - _CREASE * (thickness or 0)
     # Large elements' centres lie far apart without any gap, so half of it must be certain.
     excess = np.minimum(detour, 2 * (detour - 2 * ways.slack[corners].max(axis=0)))
     if excess.max() > _DETOUR_MM:
         place = grid.positions(active)[excess.argmax()].round(1).tolist()
-        cause = (
-            "the grid" if thickness is None or has_bath else f"a --thickness of {thickness:g} mm"
-        )
+        is_thickness = thickness is not None and bath is None
+        cause = f"a --thickness of {thickness:g} mm" if is_thickness else "the grid"
         return f"{cause} closes a gap that the mesh has at {place} mm"
     parts = ndimage.label(active, np.ones((3, 3, 3)))[0][active]
     _, first, counts = np.unique(parts, return_index=True, return_counts=True)
@@ -83,6 +86,14 @@ def find_fault(
     if len(set(large)) < len(large):
         return "the grid loses a bridge that is under two cells thick"
     return ""
+
+
+def balls_around(mesh: Mesh, chosen: Mask) -> Array:
+    """For each chosen element, its centre and the distance to its farthest node."""
+    (elements, nodes), centres = mesh.corners, mesh.centres
+    radii = np.zeros(len(centres))
+    np.maximum.at(radii, elements, np.linalg.norm(centres[elements] - mesh.nodes[nodes], axis=1))
+    return np.column_stack([centres, radii])[chosen]
 
 
 def _touching(pieces: NDArray[Any], places: Array, reach: float) -> NDArray[Any]:
