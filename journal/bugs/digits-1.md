@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Left.** Such a field in Python's memory still makes another job, so its key is refused and an interrupted fit starts again: `digits/key_of_a_lead_field_in_memory_is_lost`. Its recorded hash leaves out its axes' names and coordinates, so trusting it could return another job's result. The cure is to record the pieces' hashes before the constant is taken off.
+**A second fix.** Such a field in Python's memory still made another job. Its recorded hash leaves out its axes' names and coordinates, so trusting that could return another job's result.
+A job now records a hash of its lead fields' pieces before their constants are taken off, as `inputs.lead_fields`. The earlier job is the same if its stored pieces have that hash. That costs one more hash of each piece.
+`Stored.SoMayOneInMemoryWhosePiecesWereTheStoredOnes` shows it, and `digits/key_of_a_lead_field_in_memory_is_lost`, which failed before. With a field that is 1.4% smaller, that case's key is still refused.

@@ -62,8 +62,25 @@ class StateInVelocities(dict[str, Any]):
     """The final state of a run in m/s. Beats that go on from one are as one long run, which does
     not doubt its tired cells either. Users hold a plain dict, since JAX takes no other."""
 
-    arrays: ClassVar[WeakValueDictionary[int, Any]] = WeakValueDictionary()
-    """Those of such states that users have been given, by their ids."""
+    _arrays: ClassVar[WeakValueDictionary[int, Any]] = WeakValueDictionary()
+    _hashes: ClassVar[set[str]] = set()
+
+    @classmethod
+    def note(cls, state: Mapping[str, Any]) -> None:
+        """From now on, this process knows its arrays, and any with the same values."""
+        cls._arrays.update({id(one): one for one in state.values()})
+        cls._hashes.update(map(_core.hash_of, state.values()))
+
+    @classmethod
+    def knows(cls, table: Mapping[str, Any]) -> bool:
+        """Whether the table is such a state."""
+
+        def is_known(one: Any) -> bool:
+            if not cls._hashes or not isinstance(one, np.ndarray) or one.dtype != float:
+                return False
+            return id(one) in cls._arrays or _core.hash_of(one) in cls._hashes
+
+        return isinstance(table, cls) or (bool(table) and all(map(is_known, table.values())))
 
 
 class Job:
@@ -236,10 +253,8 @@ def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> 
             name: map_values(item, change, f"{key}.{name}" if key else name)
             for name, item in value.items()
         }
-        is_such = bool(value) and all(id(one) in StateInVelocities.arrays for one in value.values())
-        return (
-            StateInVelocities(table) if is_such or isinstance(value, StateInVelocities) else table
-        )
+        is_state = key.endswith((".initial", ".initial_from"))
+        return StateInVelocities(table) if is_state and StateInVelocities.knows(value) else table
     if isinstance(value, list | tuple) or (key == "accept" and isinstance(value, Set)):
         return [map_values(item, change, f"{key}[{i}]") for i, item in enumerate(value)]
     return None if value is None else change(value, key)

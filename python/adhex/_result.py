@@ -160,7 +160,7 @@ class Result:
             keys = self.info.get("keys") or {}
             given = {*keys.get("tissue", ()), *keys.get("model", ())}
             if given & CONDUCTIVITY_OF.keys():
-                StateInVelocities.arrays.update({id(one): one for one in states.values()})
+                StateInVelocities.note(states)
             return states
         raise KeyError(f"beat {beat} has no final state; give it final_state=True")
 

@@ -219,6 +219,8 @@ bool is_upkeep(std::string_view key);
 }  // namespace keys
 
 Hash checksum_of(Job job);
+/// Of those inputs' pieces. A job records what this would be without setup::LeadConstants.
+Hash hash_of_lead_fields(const Job& job);
 /// Whether one job file, with the same arrays, gave both. Two releases may prepare it differently.
 bool have_one_source(const Job& one, const Job& other);
 

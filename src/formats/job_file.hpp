@@ -236,6 +236,7 @@ struct FitSpec {
   bool keeps_ratio = false;  ///< Whether sigma_t follows that sigma_l in the first guess's ratio.
   /// For the name of each array of an earlier result, the first guess that it replaces, if any.
   std::map<std::string, std::optional<FieldSpec>> replaced;
+  std::string missing_image;  ///< A file that showed how that fit's plain arrays lie, and is gone.
   std::optional<double> earlier_step;  ///< That fit's.
   model::Quadrature earlier_quadrature = model::Quadrature::gauss;
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.

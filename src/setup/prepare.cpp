@@ -248,7 +248,8 @@ class Preparation {
     if (is_heart_tissue() && examines_)
       heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
     std::optional<LeadConstants> lead_fields;
-    if (leads_) lead_fields.emplace(*leads_, blocks);
+    if (leads_ && leads_->signals().lead_fields > 0)
+      given_leads_ = lead_fields.emplace(*leads_, blocks).hash_as_given(job_.problem);
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
       if (regions) regions->cut(block);
@@ -334,7 +335,8 @@ class Preparation {
     }
     return {job_,           parameters_->stable_step(), notes,
             shelf_.names(), shelf_.turned_names(),      {},
-            continued,      file_.fit.unfitted,         shelf_.follows_turned()};
+            continued,      file_.fit.unfitted,         shelf_.follows_turned(),
+            given_leads_};
   }
 
   /// With conductivities for its velocities once they are tuned, and with its sources.
@@ -351,6 +353,7 @@ class Preparation {
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;
   std::optional<LeadCutter> leads_;
+  std::optional<Hash> given_leads_;
   std::list<BeatCutter> beats_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;

@@ -1,5 +1,6 @@
 """A job of any kind takes all of the fit that it names: fields, sites, clocks and step."""
 
+import copy
 import itertools
 import json
 from pathlib import Path
@@ -429,17 +430,28 @@ def test_a_mask_stays_where_the_fits_recording_showed_it_to_lie(local, tmp_path)
     fit = local.run(job.replace(kind="fit", beat=[paced(A) | {"observed": tmp_path / "map.nii"}]))
     assert_same_map(local.run(forward(job, fit)).activation(), fit)
 
+    rows = np.stack([x, y, 0 * x, times], axis=-1)[np.isfinite(times)][::9]
+    by_electrodes = job.replace(kind="fit", beat=[paced(A) | {"electrodes": rows}])
+    for _ in range(2):
+        fit = local.run(by_electrodes.replace(fit={"continue_from": fit}))
+        assert_same_map(local.run(forward(job, fit)).activation(), fit)
+
+    (tmp_path / "map.nii").unlink()
+    with pytest.raises(adhex.BadInputError, match=r"map\.nii showed how its plain arrays lie"):
+        local.run(forward(job, fit))
+
 
 @pytest.mark.usefixtures("doubting")
 def test_a_final_state_goes_on_in_the_velocities_that_made_it(local):
     job = adhex.Job(sheet(time={"duration": 400}, beat=[paced(A) | {"final_state": True}]))
     in_metres = job.replace(tissue=None).replace(tissue=VELOCITIES)
 
-    def after(first):
-        beat = paced(A) | {"initial": local.run(first).final_state()}
+    def after(first, copied=lambda state: state):
+        beat = paced(A) | {"initial": copied(local.run(first).final_state())}
         return in_metres.replace(beat=[beat]).replace(time={"duration": 30}).check()["notes"]
 
     assert any("rested cells" in note for note in after(in_metres))
+    assert after(in_metres, copy.deepcopy) == after(in_metres)
     with pytest.raises(adhex.BadInputError, match="rested-velocity"):
         after(job)
 

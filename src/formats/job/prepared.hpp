@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,7 +23,8 @@ struct Prepared {
   /// Sources that a fit holds in their places count as taken.
   std::set<SourcePlace> continued_sources;
   std::vector<std::string> continued_fields;
-  bool follows_turned = false;  ///< Whether a plain array is indexed as one of `turned` is.
+  bool follows_turned = false;      ///< Whether a plain array is indexed as one of `turned` is.
+  std::optional<Hash> given_leads;  ///< See control::hash_of_lead_fields().
 };
 
 }  // namespace adhex::formats

@@ -220,9 +220,10 @@ std::vector<FieldSpec> recordings_of(const Entry& beat) {
 
 void read_inputs(const Entry& entry, JobFile& job) {
   Arrays& arrays = job.arrays;
-  // Only results use "continued_fields" and "recordings", and only 0.3.0 used "guesses".
-  const Section table = entry.section({"folder", "hashes", "model_versions", "replaced",
-                                       "continued_fields", "recordings", "guesses"});
+  // Only results and stored jobs use those after "replaced", and only 0.3.0 used "guesses".
+  const Section table =
+      entry.section({"folder", "hashes", "model_versions", "replaced", "continued_fields",
+                     "recordings", "orienting", "lead_fields", "guesses"});
   if (table["folder"]) arrays.folder /= table["folder"].text();
   for (const std::string& name : table["hashes"].names()) {
     arrays.hashes[name] = table["hashes"].peek(name).text();
@@ -266,6 +267,13 @@ void record(const JobFile& file, Prepared& prepared) {
       if (prepared.follows_turned && std::ranges::count(prepared.turned, name) > 0)
         marks[recording.key]["orients"] = true;
     }
+  }
+  if (prepared.given_leads) keys["inputs"]["lead_fields"] = prepared.given_leads->hex();
+  for (const FieldSpec& image : file.grid.replaced) {
+    const std::string& name = *image.array();
+    if (file.kind == JobKind::fit && prepared.follows_turned && image.key.starts_with("beat[") &&
+        !file.arrays.memory.contains(name) && std::ranges::count(prepared.turned, name) > 0)
+      keys["inputs"]["orienting"][name] = image.key;
   }
   const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
   if (hands_on) {

@@ -2,6 +2,7 @@
 #include "setup/continuing/continue_from.hpp"
 
 #include "formats/blame.hpp"
+#include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
 #include "setup/continuing/earlier_beats.hpp"
 #include "setup/continuing/earlier_fields.hpp"
@@ -82,8 +83,13 @@ void continue_from(const Section& table, JobFile& job) {
   const Names kept = read_kept(table["keep_own"], job);
   const EarlierResult earlier(table["continue_from"], job.arrays);
   job.fit.is_near_signals = has_fitted_sharp_signals(earlier);
-  std::ranges::copy(blaming(earlier.key(), [&] { return orienting_recordings(earlier); }),
-                    std::back_inserter(job.grid.replaced));
+  for (FieldSpec& image : blaming(earlier.key(), [&] { return orienting_recordings(earlier); })) {
+    if (has_array({}, *image.array())) {
+      job.grid.replaced.push_back(std::move(image));
+    } else {
+      job.fit.missing_image = *image.array();
+    }
+  }
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
   if (job.purpose == Purpose::step) return;
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);

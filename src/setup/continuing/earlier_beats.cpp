@@ -215,11 +215,14 @@ std::vector<FieldSpec> orienting_recordings(const EarlierResult& earlier) {
   for (std::size_t beat = 0; const WrittenBeat& written : written_beats(earlier.at("/keys"))) {
     for (const FieldSpec& recording : written.recordings) {
       const std::string file = folder / *recording.array();
-      if (earlier.at(path_of_mark(beat, recording) + "orients") == true && has_array({}, file))
+      if (earlier.at(path_of_mark(beat, recording) + "orients") == true)
         images.push_back({fmt::format("beat[{}].{}", beat, recording.key), file});
     }
     ++beat;
   }
+  const Entry handed_on = Entry(&earlier.at("/keys/inputs"), "inputs").peek("orienting");
+  for (const std::string& name : handed_on.names())
+    images.push_back({handed_on.peek(name).text(), (folder / name).string()});
   return images;
 }
 

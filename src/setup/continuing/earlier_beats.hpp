@@ -29,7 +29,8 @@ struct WrittenBeat {
 /// Those of a job's keys.
 std::vector<WrittenBeat> written_beats(const Json& keys);
 
-/// The files of a fit's flipped recordings, if they showed how its plain arrays lie.
+/// The files of flipped recordings that showed how a fit's plain arrays lie: its own, and those
+/// that it heard from the fits before it. They may be gone.
 std::vector<FieldSpec> orienting_recordings(const EarlierResult& earlier);
 
 struct BeatMatch {

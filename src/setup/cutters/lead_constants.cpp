@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "control/stored.hpp"
+
 namespace adhex::setup {
 namespace {
 
@@ -25,7 +27,6 @@ Islands islands_of_elements(const ForEachBlock& blocks) {
 }  // namespace
 
 LeadConstants::LeadConstants(const LeadCutter& leads, const ForEachBlock& blocks) : leads_(leads) {
-  if (leads.signals().lead_fields == 0) return;
   islands_ = islands_of_elements(blocks);
   std::mutex mutex;
   blocks([&](const Block& block) {
@@ -34,7 +35,9 @@ LeadConstants::LeadConstants(const LeadCutter& leads, const ForEachBlock& blocks
       const Values values = piece.to_vector<double>();
       std::map<std::size_t, Spread> ranges;
       for (std::size_t i = 0; i < values.size(); ++i) ranges[islands[i]].add(values[i]);
+      const Hash content = content_hash(piece);
       const std::lock_guard lock(mutex);
+      contents_[name][block.id] = content;
       for (const auto& [island, range] : ranges) ranges_[name][island].add(range);
     };
     leads.cut({block.id, block.cells, note});
@@ -62,6 +65,15 @@ void LeadConstants::cut(const Block& block) const {
     block.emit(name, Bytes::adopt(std::move(values)));
   };
   leads_.cut({block.id, block.cells, emit});
+}
+
+Hash LeadConstants::hash_as_given(const model::Problem& problem) const {
+  Job given;
+  for (const auto& [name, contents] : contents_) {
+    for (const model::BlockInfo& block : problem.blocks)
+      given.inputs[name].push_back(contents.at(block.id));
+  }
+  return control::hash_of_lead_fields(given);
 }
 
 }  // namespace adhex::setup

@@ -17,6 +17,8 @@ class LeadConstants {
 
   /// Cuts the fields, less their constants.
   void cut(const Block& block) const;
+  /// Of the fields' pieces with their constants. See control::hash_of_lead_fields().
+  Hash hash_as_given(const model::Problem& problem) const;
 
  private:
   /// For each owned cell.
@@ -26,6 +28,7 @@ class LeadConstants {
   Islands islands_{{}, {}};  ///< Of the active elements.
   /// Of each field's values on each island.
   std::map<std::string, std::map<std::size_t, Spread>> ranges_;
+  std::map<std::string, std::map<BlockId, Hash>> contents_;
 };
 
 }  // namespace adhex::setup

@@ -176,6 +176,12 @@ Values ParameterCutter::read_scalar(Source& source, const Cells& cells) const {
   Spread spread;
   for (std::size_t i = 0; i < values.size(); ++i) {
     const double value = values[i];
+    if (std::isnan(value) && !file_.fit.missing_image.empty() &&
+        source.field.name().starts_with("fit.continue_from")) {
+      reject(i, fmt::format("so that fit had no tissue there. {} showed how its plain arrays lie, "
+                            "and there is no such file: put it back",
+                            file_.fit.missing_image));
+    }
     if (!std::isfinite(value) || !allows(sign, value)) {
       reject(i, fmt::format("but {} must be finite{}{}", source.info->name,
                             sign == model::any_sign ? "" : fmt::format(" and {}", describe(sign)),

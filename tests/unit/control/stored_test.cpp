@@ -50,6 +50,20 @@ TEST(Stored, ALeadFieldOfTheSameFileMayHaveLostItsConstant) {
   EXPECT_FALSE(alike("sigma_l"));
 }
 
+TEST(Stored, SoMayOneInMemoryWhosePiecesWereTheStoredOnes) {
+  Job stored{.inputs = {{"lead_field_0", {Hash{1, 2}, Hash{3, 4}}}}};
+  stored.provenance.keys = R"({"signals": {"lead_fields": ["<in memory>"]}})";
+  const auto alike = [&](const Job& as_given) {
+    Job sent{.inputs = {{"lead_field_0", {Hash{5, 6}, Hash{7, 8}}}}};
+    sent.provenance.keys = fmt::format(
+        R"({{"signals": {{"lead_fields": ["<in memory>"]}}, "inputs": {{"lead_fields": "{}"}}}})",
+        hash_of_lead_fields(as_given).hex());
+    return have_one_source(stored, sent);
+  };
+  EXPECT_TRUE(alike(stored));
+  EXPECT_FALSE(alike({.inputs = {{"lead_field_0", {Hash{3, 4}, Hash{1, 2}}}}}));
+}
+
 TEST(Stored, AFitOfTheSameFilesMayLeaveOutOtherPointsAndStateThatItIsPinned) {
   const auto fit = [](const std::string& keys, const std::string& array, std::uint64_t observed) {
     Job job{.kind = JobKind::fit, .inputs = {{"observed_0", {Hash{observed, 2}}}}};
