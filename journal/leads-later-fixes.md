@@ -50,7 +50,7 @@ These verdicts come from reading, unless a bug or a run is named.
 ## The simulator
 
 At fa9c4966, seeds 7000000 to 7001870 passed, and 7100000 to 7102393 with `--moves`. Seed 7001871 never ended: at 7.6 simulated seconds, all its time went into passing on the probes of a link's trial.
-A lap has 36 trips, and a bad network was repeating messages, so the probes probably multiply at each trip. That is not mended.
+A lap has 36 trips, and a bad network was repeating messages, so the probes multiplied at each trip: [probes-1](bugs/probes-1.md).
 
 ## The long cases at 67c29f0e
 

@@ -24,6 +24,19 @@ bool explains_delay(const control::Traffic& own, const control::Traffic& other) 
 
 }  // namespace
 
+bool PassedLaps::is_repeat(const control::Probe& probe) {
+  constexpr std::size_t remembered = 8 * laps_in_a_trial;  // Those of two trials.
+  if (probe.route.size() < trips_in_a_lap) return false;
+  const Lap lap{probe.stamp.term, probe.stamp.time, probe.route[0], probe.route[1]};
+  const auto known = std::ranges::find(hops_, lap, [](const auto& of) { return of.first; });
+  if (known == hops_.end()) {
+    hops_.emplace_back(lap, probe.hop);
+    if (hops_.size() > remembered) hops_.pop_front();
+    return false;
+  }
+  return probe.hop <= std::exchange(known->second, std::max(known->second, probe.hop));
+}
+
 LinkTrials::LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads)
     : host_(host), term_(term), members_(members), loads_(std::move(loads)) {}
 

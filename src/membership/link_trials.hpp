@@ -8,8 +8,10 @@
 // beside one that carries less, unless that one has lately shown that it can carry more.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "membership/job_load.hpp"
 #include "membership/member_table.hpp"
@@ -18,6 +20,19 @@ namespace adhex::membership {
 
 /// No link is doubted or called slow for a round trip of this length.
 inline constexpr Duration quick_trip = std::chrono::milliseconds(5);
+
+/// The laps that a node has lately passed on. Messages may be repeated, and if repeats were passed
+/// on too, a probe would multiply at each trip.
+class PassedLaps {
+ public:
+  /// Notes the probe, and tells whether it is of a lap that has already got this far.
+  bool is_repeat(const control::Probe& probe);
+
+ private:
+  /// The term and the time at which it began, the witness, and the other end.
+  using Lap = std::tuple<std::uint64_t, Duration, NodeName, NodeName>;
+  std::deque<std::pair<Lap, std::uint32_t>> hops_;
+};
 
 class LinkTrials {
  public:

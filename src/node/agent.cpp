@@ -98,6 +98,7 @@ void Agent::unwrap(const NodeName& from, const control::InLine& wrapped) {
 }
 
 void Agent::pass_on(const NodeName& from, control::Probe probe) {
+  if (passed_laps_.is_repeat(probe)) return;
   if (probe.traffic && probe.hop == 1) probe.traffic = monitor_.traffic();
   if (++probe.hop < probe.route.size()) {
     send(host_, probe.route[probe.hop], probe);

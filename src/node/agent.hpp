@@ -10,6 +10,7 @@
 #include "membership/health_monitor.hpp"
 #include "membership/joiner.hpp"
 #include "membership/line_host.hpp"
+#include "membership/link_trials.hpp"
 #include "membership/packet_check.hpp"
 #include "membership/reach_check.hpp"
 #include "membership/speed_trials.hpp"
@@ -70,6 +71,7 @@ class Agent {
   membership::Joiner joiner_;
   membership::HealthMonitor monitor_;
   membership::PacketCheck packet_check_;
+  membership::PassedLaps passed_laps_;
   membership::ReachCheck reach_check_;
   membership::WarmLinks warm_links_;
   membership::CopyReporter copy_reporter_;

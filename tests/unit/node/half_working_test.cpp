@@ -40,6 +40,27 @@ TEST_F(HalfWorking, AStutteringLeaderMarksDownAStalledNodeAndNoOther) {
   EXPECT_EQ(down_for(first), 1U);
 }
 
+TEST_F(HalfWorking, ANetworkThatRepeatsMessagesMultipliesNoProbeOfALinksTrial) {
+  control::Probe lap{.stamp = {view("n0").term, 1s}, .traffic = control::Traffic{}};
+  for (int trip = 0; trip < 36; ++trip) lap.route.insert(lap.route.end(), {"n3", "n4"});
+  std::size_t passed_on = 0;
+  world.network.duplication = 0.3;
+  world.network.tap = [&](const sim::Message& sent) {
+    if (sent.channel != Channel::cluster) return true;
+    control::Message message = control::decode_message(sent.bytes);
+    if (const auto* wrapped = std::get_if<control::InLine>(&message))
+      message = control::decode_message(Bytes(wrapped->message));
+    const auto* probe = std::get_if<control::Probe>(&message);
+    return probe == nullptr || probe->route != lap.route || ++passed_on < 10'000;
+  };
+  for (const std::size_t laps : {1, 2}) {
+    lap.stamp.time += 1s;
+    control::send(world.host("n0"), "n3", lap);
+    world.run_for(5s);
+    EXPECT_EQ(passed_on, laps * lap.route.size());
+  }
+}
+
 TEST_F(HalfWorking, ALeaderGivesWayToAKeeperThatReachesMore) {
   const NodeName first = leader();
   cut(first, "n3");
