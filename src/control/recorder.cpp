@@ -14,6 +14,8 @@ constexpr std::size_t most_keys = 500;
 
 constexpr Duration retry_pause = 20ms;
 constexpr Duration slow_commit = 1s;
+/// A write of a piece gives a silent holder up after this long.
+constexpr Duration standstill = 2s;
 constexpr Duration longest_outage = 10s;
 
 std::size_t bytes_of(const Change& change) {
@@ -37,6 +39,7 @@ Recorder::Recorder(Host& host, Records& records, const LeaderId& self, Duration 
       revision_(static_cast<std::int64_t>(self.term)),
       deposed_(std::move(deposed)),
       parts_(self.term),
+      longest_gap_(std::max(lease, standstill)),
       begin_soon_(host, [this] { begin(); }) {
   lifetime_.repeat(host, lease / 5, [this, lease] {
     const Duration late = host_.now() - std::exchange(ticked_, host_.now()) - lease / 5;
@@ -95,6 +98,10 @@ void Recorder::step_ahead() {
                         finished->is_ready = true;
                         for (const Callback& ready : std::exchange(finished->waiting, {})) ready();
                       }});
+}
+
+Duration Recorder::steady_for() const {
+  return host_.now() - succeeded_ > longest_gap_ ? Duration{} : host_.now() - steady_since_;
 }
 
 void Recorder::forget() {
@@ -171,6 +178,8 @@ void Recorder::succeed(std::int64_t revision) {
   }
   ADHEX_CHECK(in_flight_ && entries_in_flight_ <= entries_.size());
   revision_ = revision;
+  if (host_.now() - std::exchange(succeeded_, host_.now()) > longest_gap_)
+    steady_since_ = succeeded_;
   for (; entries_in_flight_ > 0; --entries_in_flight_) {
     const Callback confirmed = std::move(entries_.front().confirmed);
     entries_.pop_front();

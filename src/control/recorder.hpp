@@ -42,6 +42,9 @@ class Recorder {
   /// Writes the parts of a record that a later change will put, one at a time, so that nothing else
   /// waits for more than one. Gives null if it has none, and then `ready` does not run.
   std::shared_ptr<const Ahead> write_ahead(Record record, Callback ready);
+  /// For how long its transactions have followed one another with no long gap, such as a pause of
+  /// this node or of most keepers leaves.
+  Duration steady_for() const;
   /// Forgets what waits, because those who asked for it are gone.
   void forget();
   /// For a leader that can't trust its memory. No further transaction begins, and `deposed` runs.
@@ -73,6 +76,9 @@ class Recorder {
   bool is_stepping_ahead_ = false;
   bool has_resigned_ = false;
   Duration begun_{};
+  Duration longest_gap_;
+  Duration succeeded_ = host_.now();
+  Duration steady_since_ = host_.now();
   Trigger begin_soon_;
   std::optional<Lifetime> askers_{std::in_place};  ///< It ends with forget().
   Lifetime lifetime_;

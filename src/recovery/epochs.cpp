@@ -27,6 +27,8 @@ constexpr int most_unsound = 20;
 /// Running out of memory on more nodes than this is the job's own fault.
 constexpr std::size_t most_nodes_excused = 16;
 constexpr std::size_t most_nodes_avoided = 64;
+/// A node says that it is stuck for two limits of silence after a write has found no holder.
+constexpr int limits_for_fresh_word = 3;
 /// If more nodes than this are stuck in turn, it is not they who are at fault.
 constexpr std::size_t most_moves_when_stuck = 3;
 /// So many limits of silence show that a link loses long messages, though it passes probes.
@@ -449,6 +451,8 @@ void Epochs::leave_stuck_node(LiveJob& live) {
   const std::optional<NodeName> stuck = live.standing.stuck;
   if (!stuck || live.standing.lack == Lack::stranded) return;
   if (live.standing.lack != Lack::none && members_.count(Member::State::down) > 0) return;
+  // While the lead stood still, nobody could mark the silent holders down.
+  if (recorder_.steady_for() < limits_for_fresh_word * detector_.silence()) return;
   std::set<std::string> machines;
   for (const auto& [name, node] : members_.nodes()) {
     if (name != *stuck && node.state() == Member::State::up && !node.defect)

@@ -87,6 +87,32 @@ TEST_F(Defects, AJobLeavesANodeThatCannotStoreItsResult) {
   EXPECT_EQ(wait(id, 1min).summary.state, JobState::done);
 }
 
+TEST(StuckNode, IsNotLeftForWhatItMetWhileMostKeepersWerePaused) {
+  for (const Duration pause : {3s, 6s, 15s}) {
+    for (const int sound : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("n{} ran on for {} s", sound, seconds(pause)));
+      FakeCluster cluster({.nodes = 3});
+      JobId id = 0;
+      while (id == 0 || cluster.start_of(id).assignment.placement.nodes[0] != cluster.name(sound))
+        id = cluster.submit(alice, job_taking(600, {1, 1, 1}));
+      cluster.world.run_for(10s);
+      const NodeName others[] = {cluster.name((sound + 1) % 3), cluster.name((sound + 2) % 3)};
+      for (const NodeName& node : others) cluster.world.host(node).pause();
+      cluster.records.stalled_until = cluster.world.now() + pause;
+      cluster.world.run_for(2s);
+      cluster.stage.stuck = {cluster.name(sound)};
+      cluster.world.run_for(pause - 2s);
+      for (const NodeName& node : others) cluster.world.host(node).resume();
+      cluster.world.run_for(2s);
+      cluster.stage.stuck.clear();
+      cluster.world.run_for(30s);
+      EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+      cluster.stage.stuck = {cluster.name(sound)};
+      EXPECT_NE(cluster.start_of(id, 2, 2s).assignment.placement.nodes[0], cluster.name(sound));
+    }
+  }
+}
+
 /// Whether it is the assignment that is lost, or the outcome.
 class LongMessages : public Defects, public ::testing::WithParamInterface<bool> {};
 
