@@ -20,7 +20,8 @@ struct TreeNode {
   std::uint64_t version = 0;  ///< Of the update that last changed it.
   /// By the records, it may have pieces from the time of one machine that lack a second copy.
   bool owes_copies = false;
-  ADHEX_FIELDS(member, slot, version, owes_copies)
+  bool lapsed = false;  ///< See NodeRecord.
+  ADHEX_FIELDS(member, slot, version, owes_copies, lapsed)
 
   bool answers() const {
     return member.state == Member::State::up || member.state == Member::State::draining;

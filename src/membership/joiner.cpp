@@ -87,7 +87,7 @@ bool Joiner::admitted() const {
   const control::TreeNode* tree_node = tree_.state().find(host_.name());
   return tree_.state().leader().term == leader_.term && tree_node != nullptr &&
          tree_node->member.incarnation == incarnation_ &&
-         tree_node->member.state != Member::State::down;
+         tree_node->member.state != Member::State::down && !tree_node->lapsed;
 }
 
 bool Joiner::owes_copies() const {

@@ -46,7 +46,7 @@ class Joiner {
   void resign() { resigned_ = leader_.name == host_.name(); }
   void receive(const NodeName& from, const control::Seek& seek);
   void receive(const NodeName& from, const control::Challenge& challenge);
-  /// Whether the present leader counts this process as a member that is not down.
+  /// Whether the present leader counts this process as a member that is neither down nor lapsed.
   bool admitted() const;
   /// Whether the leader has yet to record that this node's pieces have their second copies.
   bool owes_copies() const;

@@ -107,7 +107,8 @@ void MemberTable::write(const NodeName& name, control::NodeRecord& record) {
 void MemberTable::publish(const NodeName& name, const MemberEntry& node) {
   publisher_.tell(TreeNode{.member = member(name, node),
                            .slot = node.record.slot,
-                           .owes_copies = may_hold_single_copies(node.record)});
+                           .owes_copies = may_hold_single_copies(node.record),
+                           .lapsed = node.record.lapsed});
 }
 
 void MemberTable::store(const NodeName& name, MemberEntry& node) {

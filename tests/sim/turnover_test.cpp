@@ -60,6 +60,30 @@ TEST_F(Turnover, AnAbsenceAddsUpOverLeadersAndTheNodeMayReturn) {
   EXPECT_EQ(state_of(last), State::up);
 }
 
+TEST_F(Turnover, AForgottenNodeReturnsThoughItHasNothingNewToOffer) {
+  SimNode& idle = cluster.add_machine();
+  errand.change(jobs::ChangeJob::Action::remove);
+  world.run_for(1h);
+  cluster.start(idle);
+  world.run_for(2min);
+  cut_off(idle);
+  world.run_for(20min);
+  EXPECT_EQ(state_of(idle), State::left);
+  heal();
+  world.run_for(30s);
+  EXPECT_EQ(state_of(idle), State::up);
+}
+
+TEST_F(Turnover, ARunningNodeThatTheOperatorForgotStaysOut) {
+  using Action = jobs::ChangeNode::Action;
+  for (const Action action : {Action::drain, Action::forget}) {
+    client.ask(jobs::ChangeNode{last.name(), action}, [](const auto& /*reply*/) {});
+    world.run_for(2min);
+  }
+  world.run_for(30min);
+  EXPECT_EQ(state_of(last), State::left);
+}
+
 TEST_F(Turnover, TheOnlyHolderOfAPieceStaysUntilItsJobIsRemoved) {
   const std::string file = last.host.disk().files.begin()->first;
   for (SimNode& node : cluster.nodes()) {
