@@ -14,4 +14,9 @@
 
 **Left.** A hang of two minutes still costs the vote, as in 0.4.0.
 
-**Open again.** The case failed in 2 of 12 runs, both before and after the second fix of seats-3. In the one that was read, the hung keeper was etcd's leader. It gave up its member after 8 s for getting nothing confirmed, and so left two keepers. No fix has been tried for that.
+**Open again.** The case failed in 2 of 12 runs, both before and after the second fix of seats-3. In the one that was read, the hung keeper was etcd's leader. It gave up its member after 8 s for getting nothing confirmed, and so left two keepers.
+
+**A second fix.** That rule is for a leader whose heartbeats keep the others from an election. On a hung disk the heartbeats stop, and the others elect another, but the member still says that it leads. So it now counts as leading in vain only after its disk has taken a write, as with a member that stands still.
+`VainLeader.IsNotBlamedUntilItsDiskHasTakenAWrite` shows that on real etcd, with a disk that refuses the write. `ballots/hung_leader_of_etcd_costs_the_majority` hangs the disk of that leader every time. It failed in two runs of two, and holds in five of five.
+
+**Not chosen.** Keeping the member once others serve. If the second keeper dies as the hang begins (`early`), they never do.

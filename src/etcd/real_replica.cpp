@@ -176,13 +176,17 @@ void RealReplica::inspect(std::function<void(Standing)> done) {
                   });
 }
 
+/// A member is not given up for a disk that hangs: no other could start there, and its vote is of
+/// use again afterwards.
+void RealReplica::wait_for_disk() const { os::write_file(member_folder_ / "probe", ""); }
+
 Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   if (!process_) return {.failure = start_failure_};
   if (const auto code = process_->exit_code()) return {.failure = server_.obituary(*code)};
   if (table->is_damaged()) return {.failure = "etcd's database is damaged"};
   const Pulse pulse = pulse_of(gateway_);
   if (pulse == Pulse::silent) {
-    os::write_file(member_folder_ / "probe", "");  // This waits for a disk that hangs.
+    wait_for_disk();
     return {.stands_still = true};
   }
   relieve_quota(gateway_);
@@ -190,8 +194,9 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   try {
     found = table->roster();
   } catch (const Failure&) {
-    return {.leads_in_vain = pulse_of(gateway_) == Pulse::leads,
-            .learnt = revision_learnt(gateway_)};
+    const bool leads = pulse_of(gateway_) == Pulse::leads;
+    if (leads) wait_for_disk();  // Its heartbeats hang with the disk, and the others elect another.
+    return {.leads_in_vain = leads, .learnt = revision_learnt(gateway_)};
   }
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};

@@ -45,6 +45,7 @@ class RealReplica final : public Replica {
   bool has_copy_after(const Copy& backup) const;
   void keep_later_nodes(Copy& backup) const;
   Bytes describe_replaced(const Copy& backup) const;
+  void wait_for_disk() const;
   Standing look(const std::shared_ptr<Table>& table);
   struct Listed {
     std::string id;

@@ -18,7 +18,7 @@ struct Standing {
   std::int64_t roster_version = 0;
   std::vector<Life> members;   ///< By etcd's own list, read after the roster.
   std::string damage;          ///< What the member has on disk, and could not read again.
-  bool leads_in_vain = false;  ///< It is etcd's leader, and yet got nothing confirmed.
+  bool leads_in_vain = false;  ///< It leads etcd on a disk that works, and got nothing confirmed.
   std::int64_t learnt = 0;     ///< The revision that it has got to, if it is a learner.
   bool has_set_aside = false;  ///< The node keeps records that have lost to these.
   bool stands_still = false;   ///< It answers nothing at all, although its disk takes a write.
