@@ -76,8 +76,9 @@ TEST_F(Turnover, AForgottenNodeReturnsThoughItHasNothingNewToOffer) {
 
 TEST_F(Turnover, ARunningNodeThatTheOperatorForgotStaysOut) {
   using Action = jobs::ChangeNode::Action;
+  SimClient admin{cluster, audit, {"admin", true}};
   for (const Action action : {Action::drain, Action::forget}) {
-    client.ask(jobs::ChangeNode{last.name(), action}, [](const auto& /*reply*/) {});
+    admin.ask(jobs::ChangeNode{last.name(), action}, [](const auto& /*reply*/) {});
     world.run_for(2min);
   }
   world.run_for(30min);
