@@ -8,6 +8,8 @@
 
 **Not chosen.** Letting any node at the address stand in. Addresses may be dealt anew after a power cut, and a keeper that is only late would then use up the one bad disk that three keepers bear.
 
-**Not tried.** Noting on disk which seat had the node's address when its folder was made.
+**Failed attempt.** A node that began empty noted no roster in which another's seat had its address, so it was still new after a restart. Four lines in `Guard::learn` cured the case, also with `joined`.
+It was not kept, since it turned a wait into a loss on the model of etcd. There n2 lagged, the power was cut, n1 came back with an old disk, and a new node got the address of n0, which was only late. With a restart of that node the keepers now wait for n0. With the attempt they served without confirmed writes.
+Without that restart they do so already, which is the cost that [stewards-2](stewards-2.md) names. Nothing that the keepers can see tells that story from the case's, so any cure widens that cost, also a note of the seat on disk.
 
 **Test.** `ushers/stand_in_that_restarts_stops_the_cluster`, which is expected to fail.
