@@ -52,7 +52,8 @@ class VainLeader : public testing::Test {
 };
 
 TEST_F(VainLeader, IsNotBlamedUntilItsDiskHasTakenAWrite) {
-  const auto obstacle = folder.member(0, seat.life) / fmt::format(".probe{}", os::unfinished_suffix);
+  const auto obstacle =
+      folder.member(0, seat.life) / fmt::format(".probe{}", os::unfinished_suffix);
   std::filesystem::create_directories(obstacle / "file");
   EXPECT_FALSE(leads_in_vain());
   std::filesystem::remove_all(obstacle);
