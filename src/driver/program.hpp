@@ -164,6 +164,14 @@ class Program {
   Routine require_crossing_fronts(Ops& ops);
   Routine limit_trust_of_regions(fit::Phase phase, Ops& ops);
 
+  // In program_durations.cpp.
+  Routine count_recorded_recoveries(Recording of, int loose, double& count);
+  /// Takes all trust from fields whose level a fitted offset hides.
+  Routine check_level_of_durations();
+  void add_late_residuals(double& usual, Ops& ops) const;
+  /// Halves the trust where a patch of recorded repolarisation is left unexplained.
+  Routine doubt_flattened_patches();
+
   // In program_weak_sites.cpp.
   std::map<saves::SiteNumber, sweep::MarkSite> given_sites() const;
   /// May leave the Ending with a trial, which try_sites() runs.

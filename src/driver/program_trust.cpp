@@ -244,6 +244,8 @@ Routine Program::find_trust(bool restored) {
                     freedom.placed, freedom.unknowns));
   }
   co_await check_rims();
+  co_await doubt_flattened_patches();
+  co_await check_level_of_durations();
   ending().has_trust = true;
 }
 

@@ -251,6 +251,11 @@ struct Beat {
   bool shifts_repolarisation() const {
     return has_recorded_repolarisation() && !has_recorded_durations();
   }
+  /// Whether nothing but those times sets its offset.
+  bool has_loose_clock() const {
+    return fit_offset && shifts_repolarisation() && of_times() == Observation::none;
+  }
+  bool fixes_durations() const { return has_recorded_repolarisation() && !has_loose_clock(); }
   Observation of_traces() const {
     return traced() ? trace_observation.value_or(observation) : Observation::none;
   }

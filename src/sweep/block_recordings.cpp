@@ -148,8 +148,8 @@ Routine Block::run(const CountReceivers& op) {
   std::span<const double> recorded = get(model::observed_traces_name(beat, op.beat));
   ghosts_->set_beat(op.beat);
   Values times(cells_->padded_count(), NAN);
-  if (beat.timed()) {
-    const std::string name = model::activation_name(op.beat);
+  if (op.times || beat.timed()) {
+    const std::string name = op.times.value_or(model::activation_name(op.beat));
     times = cells_->pad(get(name));
     co_await ghosts_->fill(name, times);
   }

@@ -261,7 +261,8 @@ struct Weigh {
 struct CountReceivers {
   int beat = 0;
   std::string into;
-  ADHEX_FIELDS(beat, into)
+  std::optional<std::string> times;  ///< At which they need values. By default, of activation.
+  ADHEX_FIELDS(beat, into, times)
 };
 
 /// Writes each cell's nearness to one of a beat's stimuli, as in fit/site_fronts.hpp.

@@ -100,6 +100,31 @@ def test_each_pixel_is_one_electrode(tmp_path, durations, key, weighted):
     assert of_image["trust"] == pytest.approx(of_table["trust"], abs=1e-3)
 
 
+@pytest.mark.parametrize("patch", [{}, {"held_out_patch": 3}])
+def test_the_cells_of_held_out_pixels_are_marked(tmp_path, durations, patch):
+    pixels = durations[1:30:3, 1:27:3].copy()
+    pixels[4, 2:6] = np.nan
+    affine = np.diag([3 * SPACING, 3 * SPACING, SPACING, 1])
+    affine[:2, 3] = SPACING
+    nibabel.save(nibabel.Nifti1Image(pixels, affine), tmp_path / "apd.nii")
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}}
+    job = wider("fit", observed_apd=str(tmp_path / "apd.nii")).replace(
+        fit=keys | {"iterations": 1, "held_out": 0.3} | patch,
+        grid={"origin": [0, 0, 0], "blocks": [2, 2, 1]},
+    )
+    adhex_json("run", written(job, tmp_path), "--out", tmp_path / "fit")
+    table = np.genfromtxt(
+        tmp_path / "fit/residuals_repolarisation_0.csv", None, delimiter=",", names=True
+    )
+    expected = np.zeros(SHAPE)
+    for row in table[table["role"] == "held out"]:
+        i, j = (round(row[axis] / SPACING) for axis in "xy")
+        expected[i - 1 : i + 2, j - 1 : j + 2] = 1
+    assert expected.any()
+    assert np.array_equal(np.load(tmp_path / "fit/held_out_0.npy"), expected)
+    assert np.array_equal(adhex.run(job)["held_out_0"], expected)
+
+
 def test_a_fitted_clock_may_not_hide_the_level_of_the_durations(durations):
     times = adhex.run(wider("forward", repolarisation=True)).repolarisation()
     keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}, "iterations": 1}
@@ -112,6 +137,66 @@ def test_a_fitted_clock_may_not_hide_the_level_of_the_durations(durations):
     of_scale = keys | {"parameters": ["scale"], "bounds": {"scale": [0.5, 1.2]}}
     (beat,) = adhex.run(loose.replace(fit=of_scale)).info["beats"]
     assert beat["offset"] == pytest.approx(5, abs=0.1)
+
+
+@pytest.mark.parametrize("kind", ["signals", "traces"])
+@pytest.mark.parametrize("is_blanked", [False, True])
+def test_a_waveform_fixes_the_level_only_if_it_lasts_until_repolarisation(kind, is_blanked):
+    places = [[8, 6, 0], [5, 5, 0]]
+
+    def job(of, **beat):
+        if kind == "traces":
+            return wider(of, receivers=places, **beat)
+        signals = {"positions": np.add(places, [0, 0, 1]).tolist()}
+        return wider(of, **beat).replace(signals=signals, time={"trace_interval": 1})
+
+    truth = adhex.run(job("forward", repolarisation=True))
+    waves = np.array(truth[f"{kind}_0"])
+    if is_blanked:
+        waves[:, int(waves.shape[1] * (truth.repolarisation().min() - 5) / 105) :] = np.nan
+    beat = {f"observed_{kind}": waves, "observed_repolarisation": truth.repolarisation() + 5}
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}, "iterations": 1}
+    result = adhex.run(job("fit", offset="fit", **beat).replace(fit=keys))
+    assert ("any level of tau_close" in result.info["verdict"]) == is_blanked
+    assert result["trust"].max() == 0 if is_blanked else np.median(result["trust"]) > 0.5
+
+
+LONG_SHAPE = (48, 36, 1)
+FROM_PATCH = np.hypot(*(0.3 * np.indices(LONG_SHAPE)[:2].T - [9, 5]).T)
+
+
+def long_beat(kind, tau_close=150, **beat):
+    return sheet(kind, **beat).replace(
+        grid={"shape": LONG_SHAPE, "spacing": 0.3, "blocks": [1, 1, 1]},
+        time={"duration": 400},
+        model={"tau_close": tau_close},
+    )
+
+
+@pytest.mark.parametrize("in_patch", [75.0, 150.0])
+def test_a_flattened_patch_has_half_the_trust(in_patch):
+    patch = FROM_PATCH < 1.5
+    truth = adhex.run(long_beat("forward", np.where(patch, in_patch, 150), repolarisation=True))
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [50, 300]}, "iterations": 20}
+    apd = np.random.default_rng(0).normal(truth.apd(), 2)
+    result = adhex.run(long_beat("fit", observed_apd=apd).replace(fit=keys))
+    is_flattened = np.median(result["tau_close"][patch]) > 1.4 * in_patch
+    assert is_flattened == (in_patch < 150)
+    assert ("may have flattened" in result.info["verdict"]) == is_flattened
+    assert (result["trust"][patch].max() < 0.5) == is_flattened
+    assert np.median(result["trust"][FROM_PATCH > 6]) > 0.8
+
+
+def test_short_durations_make_no_slow_tissue():
+    patch = FROM_PATCH < 3
+    truth = adhex.run(long_beat("forward", np.where(patch, 75.0, 150), repolarisation=True))
+    dice = np.random.default_rng(0)
+    apd, times = dice.normal(truth.apd(), 2), dice.normal(truth.activation(), 2)
+    bounds = {"tau_close": [50, 300], "scale": [0.1, 2]}
+    keys = {"parameters": list(bounds), "bounds": bounds}
+    job = long_beat("fit", observed_apd=apd, observed=times).replace(fit=keys)
+    scale = adhex.run(job)["sigma_l"] / job.keys["tissue"]["sigma_l"]
+    assert np.median(scale[patch]) == pytest.approx(1, abs=0.12)
 
 
 def test_noisy_durations_leave_the_fields_flat():

@@ -84,9 +84,10 @@ void for_each_loss(const Result& result, int beat, model::Output kind, const Can
 std::optional<model::Output> held_out_map(const Result& result, int beat) {
   if (!(result.job.problem.beats[beat].held_out > 0)) return std::nullopt;
   for (const model::Output kind : timed_outputs) {
-    if (findings_of(result, beat, kind) != nullptr &&
-        observation_of(result, beat, kind) == Observation::map)
-      return kind;
+    const bool is_map = observation_of(result, beat, kind) == Observation::map ||
+                        (kind == model::Output::repolarisation &&
+                         result.job.inputs.contains(model::held_out_pixels_name(beat)));
+    if (is_map && findings_of(result, beat, kind) != nullptr) return kind;
   }
   return std::nullopt;
 }
@@ -170,6 +171,11 @@ void paint_held_out(const Result& result, int beat, const Canvas& canvas, int th
       if (!result.job.inputs.contains(name)) return Values();
       return owned_values(result.input(fitted_input(result, beat, name), place), cells, name);
     };
+    if (observation_of(result, beat, kind) == Observation::electrodes) {
+      const Values marks = read(model::held_out_pixels_name(beat));
+      cells.for_each(cells.owned(), [&](Index cell, std::size_t i) { canvas[cell] = marks[i]; });
+      return;
+    }
     const Values times = read(map_name(beat, kind));
     const Values pixels = kind == model::Output::times ? read(model::pixels_name(beat)) : Values();
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {

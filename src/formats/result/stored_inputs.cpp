@@ -129,7 +129,8 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   std::set<std::string> others;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     const model::Beat& own = problem.beats[beat];
-    others.insert({model::pixels_name(beat), model::centres_name(beat)});
+    others.insert(
+        {model::pixels_name(beat), model::centres_name(beat), model::held_out_pixels_name(beat)});
     for (const std::string& name : fit::inputs_of_start(beat))
       others.insert(fit::inside_name(name));
     if (own.of_traces() == model::Observation::traces && keys.contains(interval)) {

@@ -16,6 +16,10 @@ inline std::string observed_repolarisation_name(int beat) {
 inline std::string repolarisation_weights_name(int beat) {
   return "weights_" + repolarisation_name(beat);
 }
+/// 1 in the cells of the held-out pixels of such a map, if a fit takes those as electrodes.
+inline std::string held_out_pixels_name(int beat) {
+  return observed_repolarisation_name(beat) + "_held_out";
+}
 
 inline std::string initial_name(const std::string& state, int beat) {
   return fmt::format("initial_{}_{}", state, beat);

@@ -356,7 +356,9 @@ ElectrodesByBlock pixels_as_electrodes(const Field& map, const std::optional<Fie
     centre.electrode.number = static_cast<std::int32_t>(placed.electrodes.size());
     placed.electrodes.push_back(centre.electrode);
   }
-  return by_block(std::move(placed), partition);
+  ElectrodesByBlock electrodes = by_block(std::move(placed), partition);
+  std::ranges::transform(centres, std::back_inserter(electrodes.pixels), &model::Centre::pixel);
+  return electrodes;
 }
 
 }  // namespace adhex::setup

@@ -39,6 +39,7 @@ bool holds_electrodes(const ArrayPtr& array, const Grid& grid);
 struct ElectrodesByBlock {
   PlacedElectrodes placed;
   std::map<BlockId, std::vector<model::Electrode>> lists;
+  std::vector<std::uint64_t> pixels;  ///< If they are a map's: each one's, as in a model::Centre.
 
   std::vector<model::Electrode> of(BlockId block) const {
     return lists.contains(block) ? lists.at(block) : std::vector<model::Electrode>();

@@ -62,15 +62,35 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
   }
 }
 
-/// Whether nothing but its repolarisation times sets its offset.
-bool has_loose_clock(const model::Beat& beat) {
-  return beat.fit_offset && beat.shifts_repolarisation() &&
-         beat.of_times() == model::Observation::none;
+bool may_show_durations(const model::Beat& beat) {
+  return beat.fixes_durations() || beat.has_recorded_signals() ||
+         beat.of_traces() == model::Observation::traces;
 }
 
-bool shows_durations(const model::Beat& beat) {
-  return (beat.has_recorded_repolarisation() && !has_loose_clock(beat)) ||
-         beat.has_recorded_signals() || beat.of_traces() == model::Observation::traces;
+bool sets_speed(const fit::Unknown& unknown) {
+  return fit::only_conducts(unknown) || unknown.quickens != 0;
+}
+
+// Noise calls for a far stiffer regulariser on a field of durations than on one of speed. So slow
+// tissue, which uncouples neighbours, would be the cheaper way to sharpen their durations. A lower
+// weight leaves the speed to the activation times, and lowers the former regulariser alike.
+void limit_repolarisation_weights(Job& job, Notes& notes) {
+  constexpr double most = 0.1;  // See journal/bugs/desks-1.md.
+  const std::vector<fit::Unknown>& unknowns = job.fit.unknowns;
+  if (std::ranges::all_of(unknowns, sets_speed) || std::ranges::none_of(unknowns, sets_speed))
+    return;
+  double largest = 0;
+  for (const model::Beat& beat : job.problem.beats) {
+    if (beat.has_recorded_repolarisation())
+      largest = std::max(largest, beat.repolarisation.value().weight);
+  }
+  if (largest <= most) return;
+  for (model::Beat& beat : job.problem.beats) {
+    if (beat.has_recorded_repolarisation()) beat.repolarisation.value().weight *= most / largest;
+  }
+  notes.push_back(fmt::format(
+      "repolarisation_weight is lowered from {:g} to {}, so that the durations make no slow tissue",
+      largest, most));
 }
 
 /// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
@@ -93,10 +113,10 @@ Values smoothings_of(const JobFile& file, const Job& job) {
 // acts only on them would stay at the guess, with nothing in the residuals to show it.
 void require_level_of_durations(const JobFile& file, const Job& job) {
   const auto& beats = job.problem.beats;
-  const auto loose = std::ranges::find_if(beats, has_loose_clock);
-  if (loose == beats.end() || std::ranges::any_of(beats, shows_durations)) return;
+  const auto loose = std::ranges::find_if(beats, &model::Beat::has_loose_clock);
+  if (loose == beats.end() || std::ranges::any_of(beats, may_show_durations)) return;
   for (const fit::Unknown& unknown : job.fit.unknowns) {
-    if (fit::only_conducts(unknown) || unknown.quickens != 0) continue;
+    if (sets_speed(unknown)) continue;
     bad_input(
         R"({}.offset is "fit", but repolarisation times alone can't tell a later clock from )"
         "longer durations, so nothing would fix the level of {}. Give the offset as a number, "
@@ -129,6 +149,8 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
                        settings.weight != 0 && settings.regions == 0;
   settings.weighs_traces = settings.automatic && traced;
   if (settings.automatic) settings.blur = settings.grain;
+  if (settings.automatic && !settings.weight && settings.timed_beats > 0)
+    limit_repolarisation_weights(job, notes);
 }
 
 }  // namespace adhex::setup

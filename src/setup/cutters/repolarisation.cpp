@@ -1,5 +1,7 @@
 #include "setup/cutters/repolarisation.hpp"
 
+#include <algorithm>
+
 #include "model/observables/names.hpp"
 #include "setup/cutters/pixel_centres.hpp"
 
@@ -64,6 +66,22 @@ void RepolarisationCutter::cut(const Block& block) {
   if (settings_.observation != model::Observation::electrodes) return;
   if (weights_) check_weights(map_.value(), *weights_, block.cells);
   times_.cut_electrodes(electrodes_.of(block.id), none, renamed);
+  if (map_ && holding_out_.held_out > 0)
+    block.emit(model::held_out_pixels_name(number_), Bytes::adopt(held_out_pixels(block.cells)));
+}
+
+Values RepolarisationCutter::held_out_pixels(const Cells& cells) const {
+  const Values times = map_.value().read(cells, cells.owned());
+  const std::vector<std::uint64_t>& all = electrodes_.pixels;
+  Values marks = pixels_of(*map_.value().resampled(), cells);
+  for (std::size_t i = 0; i < marks.size(); ++i) {
+    const auto own = std::ranges::equal_range(all, static_cast<std::uint64_t>(marks[i]));
+    const bool is_held = !own.empty() && !is_missing_time(times[i]) &&
+                         is_held_out(holding_out_, cells.grid(),
+                                     electrodes_.placed.electrodes[own.begin() - all.begin()]);
+    marks[i] = is_held ? 1 : 0;
+  }
+  return marks;
 }
 
 void RepolarisationCutter::finish(Notes& notes) const {

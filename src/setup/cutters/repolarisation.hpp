@@ -24,6 +24,8 @@ class RepolarisationCutter {
   const std::string& name() const { return name_; }
 
  private:
+  Values held_out_pixels(const Cells& cells) const;
+
   int number_;
   model::Repolarisation settings_;
   std::string name_;
