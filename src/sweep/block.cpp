@@ -1,6 +1,7 @@
 #include "sweep/block.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/fingerprint.hpp"
@@ -85,8 +86,14 @@ bool Block::has_its_problem() const { return problem_fingerprint() == problem_fi
 
 void Block::check_problem() const {
   if (!has_its_problem()) model::throw_corrupted("copy of the job");
-  cell_tables_.check();  // The passes read them too, so no save may count before this.
+  check_cell_tables();  // The passes read them too, so no save may count before this.
   if (guest_) guest_->check_problem();
+}
+
+// They never change, and every save has checked them. So one flip came after the last: see Guard.
+void Block::check_cell_tables() const {
+  if (const Parity difference = cell_tables_.difference(); difference != 0)
+    model::throw_corrupted(cell_tables_.name, std::has_single_bit(difference));
 }
 
 void Block::change_problem(const auto& change) {
@@ -134,6 +141,9 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
       check_registers();  // A flipped bit may look like bad input, and must not refuse the job.
       check_problem();
       throw;
+    } catch (const halo::Corrupted& error) {
+      if (error.spares_saves) check_problem();  // No other check may speak for a fault of any age.
+      throw;
     } catch (const halo::Unsound&) {
       check_problem();  // If that is the cause, no other machine is to blame.
       throw;
@@ -153,7 +163,7 @@ void Block::seal_registers() {
 
 void Block::check_registers() const {
   registers_.check();
-  cell_tables_.check();  // They say which cell each value of a register belongs to.
+  check_cell_tables();  // They say which cell each value of a register belongs to.
   if (guest_) guest_->check_registers();
 }
 

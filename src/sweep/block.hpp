@@ -135,6 +135,7 @@ class Block {
   std::uint64_t problem_fingerprint() const;
   /// Throws halo::Corrupted unless they are, and the coarse block's too.
   void check_problem() const;
+  void check_cell_tables() const;
   void change_problem(const auto& change);
   void set_amplitudes(const Substitute& op);
   /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.

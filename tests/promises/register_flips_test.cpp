@@ -53,6 +53,27 @@ TEST(RegisterFlips, AreCaughtInTheTablesOfCells) {
   EXPECT_TRUE(rig.outcome);
 }
 
+TEST(RegisterFlips, InTheTablesOfCellsSpareTheSavesIfOneBitShows) {
+  Rig calm(two_beats(JobKind::gradient), 1);
+  calm.run();
+  for (const std::byte bits : {std::byte{1}, std::byte{3}}) {
+    Rig rig(two_beats(JobKind::gradient), 1);
+    bool flipped = false;
+    sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+      if (!rig.progress || rig.progress->position.phase != Phase::reverse) return;
+      round.cells.for_each_array([&](const auto& array) {
+        if (!std::exchange(flipped, true))
+          const_cast<std::byte&>(std::as_bytes(std::span(array)).back()) ^= bits;
+      });
+    };
+    rig.run();
+    sweep::round_observer() = {};
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_EQ(rig.troubles[0].spares_saves, bits == std::byte{1});
+    EXPECT_EQ(rig.outcome.value().digest.sum, calm.outcome.value().digest.sum);
+  }
+}
+
 TEST(RegisterFlips, AreCaughtInTheBoxOfABlocksCells) {
   Rig rig(two_beats(JobKind::forward), 1);
   bool flipped = false;

@@ -1,6 +1,6 @@
 """One bit flips in a block's table of cells, early in a reverse pass. A check finds it when the
 pass ends. The result must have the bits of a calm run. With `movie`, the job is a forward one
-with frames. In the control nothing is flipped."""
+with frames. With `map`, the bit is in a finished activation time. In the control nothing is flipped."""
 
 import ctypes
 import json
@@ -56,6 +56,8 @@ with cluster(3) as c:
     id = c.one("submit", path)["id"]
     s = c.until(id, lambda s: s["step"] if MOVIE else s["saved_phase"] == "reverse")
     rows = b"".join(struct.pack("iiQ", 0, LENGTH, (ROW + i) * LENGTH) for i in range(100))
+    if "map" in sys.argv:
+        rows = right["activation_0"][20, 20:24, :16].tobytes()
     pids = [c.pids(node)[0] for node in s["nodes"]]
     places = [(pid, at + 8) for pid in pids for at in places_of(rows, pid)]
     s = c.one("status", id)
