@@ -50,8 +50,11 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
     return write();
   } catch (const os::Interrupted&) {
     if (options.archive) {
-      const JobSummary parked = session.park();
-      if (parked.state != JobState::cancelled) return write();
+      const JobSummary parked = session.park(options.output.folder, options.output.format());
+      std::optional<formats::Result> result;
+      if (parked.state != JobState::cancelled) result = write();
+      session.remove_preview();
+      if (result) return std::move(*result);
       fail("the job has not finished: {}. The same command goes on from there", parked.reason);
     }
     if (!session.stop()) throw;

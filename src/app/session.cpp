@@ -6,6 +6,7 @@
 #include "app/progress.hpp"
 #include "app/terminal.hpp"
 #include "app/wiring.hpp"
+#include "archive/pace.hpp"
 #include "client/estimate.hpp"
 #include "os/caller.hpp"
 #include "protocol/limits.hpp"
@@ -152,10 +153,20 @@ bool Session::stop() {
   return true;
 }
 
-JobSummary Session::park() {
+// Nothing tells in time whether a slow write will end well, and a notice may have only 30 s.
+JobSummary Session::park(const std::filesystem::path& folder, formats::ArrayFormat format) {
   resume_after_interrupt();
   print_note("archiving the job where it stands; a second Ctrl-C gives that up");
-  return client_.park(job_, display_, &submission_).summary;
+  const auto due = client::Clock::now() + archive::longest_passing_error;
+  bool wants_preview = local_ != nullptr;
+  const auto watch = [&](const JobStatus& status) {
+    display_(status);
+    if (status.released || client::Clock::now() < due || !std::exchange(wants_preview, false))
+      return;
+    if (const std::string kept = write_preview(folder, format); !kept.empty())
+      print_note("the archive is taking long. " + kept);
+  };
+  return client_.park(job_, watch, &submission_).summary;
 }
 
 std::string Session::write_preview(const std::filesystem::path& folder,
@@ -164,12 +175,16 @@ std::string Session::write_preview(const std::filesystem::path& folder,
   const std::filesystem::path aside = place_beside(folder, "-preview");
   for (;;) {
     try {
-      if (client_.status(job_).history.size() < 2) return {};
-      deliver(aside, [&](const std::filesystem::path& place) {
-        client_.write_result(job_, place,
-                             {.preview = true, .format = format, .even_if_doubted = true});
-      });
-      return fmt::format("The last finished iteration is kept in {}", aside.string());
+      const std::size_t iterations = client_.status(job_).history.size();
+      if (iterations < 2) return {};
+      if (!preview_ || preview_->iterations != iterations) {
+        deliver(aside, [&](const std::filesystem::path& place) {
+          client_.write_result(job_, place,
+                               {.preview = true, .format = format, .even_if_doubted = true});
+        });
+        preview_ = {aside, iterations};
+      }
+      return fmt::format("The last finished iteration is kept in {}", preview_->place.string());
     } catch (const os::Interrupted&) {
       resume_after_interrupt();
       print_note("writing the fit's last finished iteration; a second Ctrl-C gives it up");
@@ -177,6 +192,12 @@ std::string Session::write_preview(const std::filesystem::path& folder,
       return fmt::format("As for the last finished iteration: {}", trouble.what());
     }
   }
+}
+
+void Session::remove_preview() {
+  std::error_code ignored;
+  if (preview_) std::filesystem::remove_all(preview_->place, ignored);
+  preview_.reset();
 }
 
 }  // namespace adhex::app

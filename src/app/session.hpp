@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "app/waiting.hpp"
@@ -49,13 +50,21 @@ class Session {
   /// After an interrupt: ends the job, a fit at its last finished iteration, and waits for its
   /// result. Returns false at once if there will be none.
   bool stop();
-  /// In place of stop(), for a job with an archive: see Client::park().
-  JobSummary park();
+  /// In place of stop(), for a job with an archive: see Client::park(). A temporary cluster goes
+  /// with this process, so if that takes long, it writes a fit's preview meanwhile.
+  JobSummary park(const std::filesystem::path& folder, formats::ArrayFormat format);
   /// For a job that gives no result: writes a fit's last finished iteration beside `folder`, and
   /// returns a sentence on that. It is empty if there is no such iteration.
   std::string write_preview(const std::filesystem::path& folder, formats::ArrayFormat format);
+  /// Once the archive or the result has made it needless.
+  void remove_preview();
 
  private:
+  struct Preview {
+    std::filesystem::path place;
+    std::size_t iterations;
+  };
+
   void submit();
 
   const client::Submission& submission_;
@@ -67,6 +76,7 @@ class Session {
   client::Client::Watcher display_;
   jobs::Tie tie_;
   bool delivered_ = false;
+  std::optional<Preview> preview_;  ///< The last that was written.
 };
 
 }  // namespace adhex::app

@@ -134,6 +134,32 @@ def test_a_node_repeats_a_write_only_briefly(bucket, tmp_path):
     assert max(puts.values()) == 5
 
 
+def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_path):
+    """The bucket's answer to the first write trickles in until the preview is there."""
+    preview, is_quick = tmp_path / "out-preview", threading.Event()
+
+    class Trickling(Bucket):
+        def do_PUT(self):
+            size = 3000 if "/inputs" in self.path else 0
+            self.send_response_only(self.answer()[0])
+            self.send_header("Content-Length", str(size))
+            self.end_headers()
+            for _ in range(size):
+                self.wfile.write(b" ")
+                is_quick.wait(0.1)
+
+    bucket.RequestHandlerClass = Trickling
+    fit = write_long_fit(tmp_path / "fit")
+    process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--threads", 1)
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    process.terminate()
+    assert any(f"kept in {preview}" in line for line in process.stderr)
+    assert len(read_result(preview)["history"]) >= 3
+    is_quick.set()
+    assert "Its archive has" in finish(process, 1).stderr
+    assert not preview.exists()
+
+
 def test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs(bucket, tmp_path):
     """It ends during its first write, which takes two nodes 25 s each to give up."""
     written, is_over = set(), threading.Event()
