@@ -15,3 +15,13 @@
 **Cost.** A bucket that takes a large pack and then slowly refuses it is waited for through all five tries.
 
 **Left.** A gateway that buffers 20 s of an upload still looks like a bucket that hangs (`attics/buffered_pack_counts_as_silence`). So does a long upload that has stood still for 15 s. The limit stays, since here the preview is written, and without it a notice could end with none.
+
+## A last attempt
+
+`run` now writes its preview without giving up ([stokers-1](stokers-1.md)), so the leader might simply wait. With `give_up_if_overdue` switched off, the case held in two runs of two, 66 s after the signal. It was not kept:
+
+- Those runs prove little. Neither sent its pack a third time, as the failing run did, so the kernel's buffers may have hidden less of the line. The case is therefore listed as racy. A gateway that hides 15 s fails every try, with or without a notice, unless that limit goes too.
+- For its first 30 s, such a gateway does exactly what the bucket of [cellars-4](cellars-4.md) does: it takes the bytes, says nothing, and answers listings. That case and the one of [retries-3](retries-3.md) demand that `run` has exited by then, and this one that it has not. No rule passes both, and their limits are not ours to change.
+- Python writes its preview only after the leader has given up.
+
+What is lost is the steps since the last iteration, and the ease of giving the same command again. The preview has the iterations.

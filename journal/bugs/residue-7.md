@@ -34,6 +34,20 @@ Their jobs are cardiac, with sleeping tiles. No campaign has had a stencil model
 
 **Cost.** A checkpoint is read once more when it is made, restored or saved. Two messages have one more flag.
 
-**Still open.** A flip in a register, a table of cells, a cached ghost, a padded vector or the driver still costs the beat: `residue/flipped_table_costs_the_whole_run`.
-
 **On real nodes,** a model that tested the fix made 1,246 flips in the mantissas of doubles, in 133 jobs. Of 274 recoveries, 256 kept their saves, and every result had its bits.
+
+## The tables of cells
+
+Since [retries-1](retries-1.md), every save checks them, and they never change. So a parity that is off by one bit proves a flip after the block's last save, even at a pass's first check (`Block::check_cell_tables`). It does not overrule another check of memory that has already failed without such proof.
+
+**Tests.** `RegisterFlips.InTheTablesOfCellsSpareTheSavesIfOneBitShows`, and `residue/flipped_table_costs_the_whole_run`. One campaign flipped bits of these tables alone, in 16 simulated jobs with a save every 16 steps. Of 400 flips, 193 would have mattered. 154 were repaired, 139 of them from a saved step. 39 crashed their process, and none gave a wrong result.
+
+**Cost.** None.
+
+## Still open
+
+A flip in a register, a cached ghost, a padded vector, the job's description or the driver still costs the beat: `residue/flipped_map_costs_the_whole_run`. None of their checks gives the proof:
+
+- A save checks only the registers that were read since the last check, and a pass may keep a pointer into one, such as a lead field. Sparing the saves would rest on an audit of every such pointer. That is the guess which gave [steps-1](steps-1.md).
+- The padded vectors have one running parity, which is compared at the pass's end.
+- The others have hashes, which can't tell one flipped bit from a late effect of an older fault.

@@ -1,6 +1,7 @@
 """One bit flips in a block's table of cells, early in a reverse pass. A check finds it when the
 pass ends. The result must have the bits of a calm run. With `movie`, the job is a forward one
-with frames. With `map`, the bit is in a finished activation time. In the control nothing is flipped."""
+with frames. With `map`, the bit is in a finished activation time. In the control nothing is
+flipped."""
 
 import ctypes
 import json
