@@ -25,19 +25,23 @@ with cluster(4) as c:
     )
 
     id, began, clock = c.one("submit", path)["id"], {}, Work(c)
+    furthest, submitted = 0, now()
     while (s := wait(c, id, lambda s: True, 20))["state"] not in ENDED:
+        furthest = max(furthest, s["evaluation"])
         if s["phase"] == "coarse":
             began.setdefault(s["evaluation"], (clock(), now()))
     last = max(began)
     work, seconds, calm = clock() - began[last][0], now() - began[last][1], result(c, id)
+    # The trust comes after the search, the final run and the trial of a weak stimulus.
     assert (
         work > 0.6
-        and last == calm["history"][-1]["evaluations"] + 1  # The final run comes before the trust.
+        and last == furthest >= calm["history"][-1]["evaluations"]
         and calm["history"][-1]["coarse_evaluations"] >= 32
     ), calm["history"][-1]
 
-    id, kills = c.one("submit", path)["id"], 0
-    s = wait(c, id, lambda s: s["phase"] == "coarse" and s["evaluation"] >= last, 80)
+    id, kills, limit = c.one("submit", path)["id"], 0, 80 + 3 * (now() - submitted)
+    s = wait(c, id, lambda s: s["phase"] == "coarse" and s["evaluation"] >= last, limit)
+    assert s["state"] not in ENDED and s["evaluation"] == last, s
     start = clock()
     while s["state"] not in ENDED and kills < 3:
         end = now() + 3 * seconds + 5

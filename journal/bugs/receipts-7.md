@@ -1,0 +1,11 @@
+# receipts-7: a job that never saves keeps its spare memory
+
+**Found** by a model working as a tester.
+
+**How it showed.** A gradient of hours with `save_every = 0` took nine tenths of the memory, and a job of a second waited. It is open, and no fix has been tried.
+
+**Cause.** A job gives up memory by ending its epoch at a save, and this one has none.
+
+**Cures that were weighed.** Ending its epoch anyway loses all its work. Giving it less from the start makes it recompute more on an empty cluster, and a larger small job would still wait. One save on demand breaks what `save_every = 0` promises.
+
+**Test.** `receipts/unsaved_job_takes_the_small_ones_memory`, which is expected to fail.
