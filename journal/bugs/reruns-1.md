@@ -12,4 +12,4 @@ A round has 2.4, of which a restart takes some, so whether one suffices is chanc
 
 **A cure** would save between the rating and `check_rims`. That needs a flag in `Ending`, and other names for the saved trust, since `check_rims` lowers it and a kept name never changes its bytes.
 
-**Test.** That case, which is expected to fail.
+**Test.** That case, which is expected to fail. On 0.2.0 it still shows recovery-6, with no save in the trust at all.

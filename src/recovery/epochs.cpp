@@ -159,8 +159,7 @@ void Epochs::set_aside(LiveJob& live) {
 /// For a job that has no driver to do so.
 void Epochs::look_for_lost_copy(LiveJob& live) {
   if (live.run.active || live.standing.lack != Lack::stranded) return;
-  if (!second_copies_.are_known(live, live.progress ? items_of(*live.progress) : NamedItems()))
-    return;
+  if (!second_copies_.are_known(live, irreplaceable_items(live))) return;
   live.standing.lack = Lack::none;
   live.standing.note.clear();
 }

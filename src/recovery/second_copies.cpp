@@ -58,6 +58,15 @@ NamedItems items_of(const Progress& save) {
   return items;
 }
 
+NamedItems irreplaceable_items(const LiveJob& live) {
+  if (!live.progress || live.job.kind == JobKind::verify) return {};
+  NamedItems items = items_of(*live.progress);
+  std::erase_if(items, [](const auto& item) {
+    return sweep::Item::named(item.second->name).lifetime() != sweep::Item::Lifetime::kept;
+  });
+  return items;
+}
+
 SecondCopies::SecondCopies(Host& host, control::LocalServices& services,
                            const membership::MemberTable& members,
                            std::function<void(JobId)> looked)

@@ -27,6 +27,8 @@ using NamedItems = std::vector<std::pair<const Manifest*, const ItemId*>>;
 /// All that a save needs, which includes the items of the beats that it has left over.
 NamedItems items_of(const Progress& save);
 NamedItems items_of(const Manifest& manifest);
+/// Those of the job's last save that its driver would wait for, since no pass makes them again.
+NamedItems irreplaceable_items(const placement::LiveJob& live);
 
 class SecondCopies {
  public:

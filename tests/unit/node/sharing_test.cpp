@@ -299,6 +299,34 @@ TEST(Sharing, AJobThatLacksALostCopyHoldsUpNoOtherAndGoesOnWhenThatReturns) {
   }
 }
 
+TEST(Sharing, SuchAJobWaitsOnlyForWhatItCannotComputeAgain) {
+  for (const bool is_checkpoint : {false, true}) {
+    const Job job = as_fit(job_taking(100, {4, 1, 1}), 10);
+    FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
+    cluster.stage.save_every = 1h;
+    const JobId hers = cluster.submit(alice, job);
+    const Assignment first = cluster.start_of(hers).assignment;
+    const ItemId lost{hers, first.epoch, 1, is_checkpoint ? "state.32" : "point.sigma_l.7"};
+    Progress save{first.epoch, 1};
+    save.manifest = {{lost}, {{first.epoch, first.placement}}};
+    cluster.services(first.placement.nodes.front()).leadership->record(hers, save, [] {});
+    cluster.world.run_for(1s);
+    cluster.stage.stranded = {hers};
+    cluster.stage.on_one_machine = {0};
+    cluster.stage.items_on_one_machine = {lost};
+    cluster.stage.their_copies = 0;
+    cluster.world.run_for(5s);
+    for (int more = 0; more < 100; ++more) cluster.submit(bob, job);
+    cluster.world.run_for(20s);
+    ASSERT_EQ(cluster.status(hers).summary.state, JobState::refused);
+
+    cluster.stage.stranded.clear();
+    cluster.stage.on_one_machine.clear();
+    cluster.world.run_for(10s);
+    EXPECT_EQ(cluster.status(hers).summary.state == JobState::refused, !is_checkpoint);
+  }
+}
+
 TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
   const Job job = job_taking(1000, {1, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(6, job)});
