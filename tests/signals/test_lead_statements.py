@@ -56,7 +56,15 @@ def test_a_stated_sampling_must_be_the_jobs(ecg, titled, form, leads):
 
 
 @pytest.mark.parametrize(
-    "form", ["# {hz} Hz", "filtered ECG, {hz} samples/s", "dt = {ms}", "Abtastung {ms} ms"]
+    "form",
+    [
+        "# {hz} Hz",
+        "filtered ECG, {hz} samples/s",
+        "dt = {ms}",
+        "Abtastung {ms} ms",
+        "Ts = 0.00{ms}",
+        "sampling: {hz}e-3 kS/s",
+    ],
 )
 def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
     assert not doubts(titled(form.format(ms=1, hz=1000), ecg), "clock")
@@ -131,6 +139,31 @@ def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
     job = titled(title, 1000 * ecg[leads])
     assert run(job).loss == pytest.approx(plain)
     assert not doubts(job, "units")
+
+
+@pytest.mark.parametrize(
+    ("unit", "factor"),
+    [("milli-volt", 1), ("Milli_Volts", 1), ("mVolt", 1), ("microV", 1000), ("uVolts", 1000)],
+)
+def test_a_prefix_counts_however_it_is_joined(run, ecg, titled, unit, factor):
+    values = factor * ecg
+    with_attribute = values.copy()
+    with_attribute.attrs["units"] = unit
+    for job in (
+        titled(f"# units: {unit}", values),
+        titled("", values.add_suffix(f" ({unit})")),
+        titled("", values.add_suffix(f"_{unit}")),
+        sheet(observed_signals=with_attribute),
+    ):
+        assert run(job).loss == pytest.approx(0, abs=1e-20)
+        assert not doubts(job, "units")
+
+
+def test_a_multiple_of_a_unit_is_a_doubt(ecg, titled):
+    for title in "Voltage unit = 1 uV", "units = 1e-6 V", "Unit: 10^-6 V", "units: 0.1 mV":
+        assert doubts(titled(title, ecg), "units")
+    for title in "unit: 1 mV", "Stimulus unit: 5 V", "noise 5 uV":
+        assert not doubts(titled(title, ecg), "units")
 
 
 def test_a_chest_lead_under_a_title_is_no_unit(run, ecg, titled):

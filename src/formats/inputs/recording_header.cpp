@@ -134,8 +134,10 @@ void settle_clock(Array& array, std::optional<double> interval) {
 
 std::string voltage_unit_of(const Array& array, const Reporter& reporter) {
   if (const std::string& stated = array.description.unit; !stated.empty()) {
-    const bool is_one_word = stated.find_first_of(" /*^0123456789") == std::string::npos;
     const std::string unit = stated == "v" ? "V" : voltage_unit_in(stated);
+    // Bare volts after a dash would have lost a prefix that is not known.
+    const char* separators = unit.starts_with('v') ? " /*^0123456789-_" : " /*^0123456789";
+    const bool is_one_word = stated.find_first_of(separators) == std::string::npos;
     return is_one_word && !unit.empty() ? unit : stated;
   }
   const auto unit_of = [](const std::string& name) {

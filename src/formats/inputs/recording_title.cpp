@@ -16,13 +16,18 @@
 namespace adhex::formats {
 namespace {
 
-/// In lower case, with "u" for micro. Underscores, tabs and quotes become spaces.
+/// In lower case, with "u" for micro, and with a voltage's prefix joined to it as a symbol or as a
+/// word. Underscores, tabs and quotes become spaces.
 std::string plain(std::string_view given) {
   constexpr std::size_t most_letters = 4096;  // std::regex recurses for each one.
   std::string text = lowercase(given.substr(0, most_letters));
   std::ranges::replace_if(
       text, [](char c) { return c == '_' || c == '\t' || c == '"' || c == '\''; }, ' ');
-  return replaced(replaced(text, "\u00b5", "u"), "\u03bc", "u");
+  text = replaced(replaced(text, "\u00b5", "u"), "\u03bc", "u");
+  static const std::regex after_a_word(R"((micro|milli|nano)[- ]?v(olts?)?\b)");
+  static const std::regex after_a_symbol(R"((^|[^a-z])([umn])-?volts?\b)");
+  text = std::regex_replace(text, after_a_word, "$1volts");
+  return std::regex_replace(text, after_a_symbol, "$1$2v");
 }
 
 /// A title that happens to have a cell for each column is among the array's lists.
@@ -49,7 +54,8 @@ std::optional<double> interval_of(double value, std::string unit) {
   static const std::regex per_second("[sf]ps|(sa|s|samples?|frames?) ?(/|per) ?s(ec|econd)?");
   if (unit.empty() || unit == "cs") return std::nullopt;  // That is the coronary sinus.
   if (unit == "hz" || std::regex_match(unit, per_second)) unit = "Hz";
-  if (unit == "khz") unit = "kHz";
+  if (unit == "khz" || (unit.starts_with('k') && std::regex_match(unit.substr(1), per_second)))
+    unit = "kHz";
   if (const auto to_khz = find_unit_change(unit, "kHz")) return 1 / (*to_khz)(value);
   if (const auto to_ms = find_unit_change(unit, "ms")) return (*to_ms)(value);
   return std::nullopt;
@@ -68,7 +74,7 @@ std::optional<Sampling> as_sampling(const std::string& label, double value, cons
   static const std::regex of_frames(R"(\W*\bframe ?(rate|freq\w*|interval|period))" + ending);
   static const std::regex of_interval(R"(\W*interval)" + ending);
   static const std::regex of_any_rate(
-      R"((rate|freq\w*|interval|period|step|\bdt|sampling|sample ?base)\W*$)");
+      R"((rate|freq\w*|interval|period|step|\bdt|\bts|sampling|sample ?base)\W*$)");
   static const std::regex of_something_else(
       R"(((filter|pass|cut.?off|band(width)?|notch|\b(low|high|[lh]pf?)|filtered at|pulse|width|)"
       R"(stim\w*|duration|delay|offset|heart|pacing)s?(\W+(at|of|rate|freq\w*|k?hz|ms))*\W*)"
@@ -85,7 +91,7 @@ std::optional<Sampling> as_sampling(const std::string& label, double value, cons
   }
   if (found.intervals.empty() &&
       (found.sure || is_likely || std::regex_search(label, of_any_rate))) {
-    static const std::regex of_time(R"((interval|period|step|dt|every)\W*$)");
+    static const std::regex of_time(R"((interval|period|step|dt|\bts|every)\W*$)");
     found.intervals = std::regex_search(label, of_time) ? std::vector{value, 1000 * value}
                                                         : std::vector{1000 / value, 1 / value};
   }
@@ -166,6 +172,7 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");
+  static const std::regex states_a_multiple(R"(\bunits?\W*([\d.]+(e|\^)[-+]?)?$)");
   static const std::regex scales_counts(R"(gain|resolution|(/|per) ?(lsb|bit|count|digit))");
   std::string stated;
   std::string contrary;   // A later line that states another.
@@ -191,6 +198,10 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       }
       const bool is_unit = is_unsure || unit != "V" || label.ends_with('(') || label.ends_with('[');
       if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
+      if (match[1].matched && (match[1] != "1" || factor != 1) &&
+          std::regex_search(label, states_a_multiple) &&
+          !std::regex_search(label, of_something_else))
+        mentioned = line;
       if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
         scale = line;
     }
