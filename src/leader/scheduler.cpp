@@ -378,12 +378,13 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   const std::optional<std::string> lack = queues::start_waits_for(job_table_, live, pass.occupancy);
   if (!lack) return false;
   const std::optional<std::string> never = outgrows_disks(live.demand, pass.occupancy);
-  if (never && knows_all_machines(live)) {
+  if (never && knows_all_machines(live) && has_never_fitted(live, pass)) {
     refusals_[live.id] = *never;
     return true;
   }
   if (!settings_.computes && !queues::is_behind_others(job_table_, live)) return false;
-  live.waiting.reason = lack;
+  live.waiting.reason = never ? "more nodes, since " + *never : lack;
+  if (never) live.waiting.want = Want::nodes;
   pass.short_of_disks[queue] = live.id;
   return true;
 }

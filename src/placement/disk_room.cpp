@@ -18,8 +18,8 @@ std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) 
   return capacity.room / part + *capacity.removable;
 }
 
-/// What the members' disks hold with a copy on each of two machines, or on the only one. Nothing if
-/// a member has not said.
+/// What the members' disks hold with a copy in each of two zones, or else on each of two machines,
+/// or on the only one. Nothing if a member has not said.
 std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
                                    const std::set<JobId>& without_saves_of = {}) {
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
@@ -34,19 +34,25 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   }
   sharers[0] = 1;
   std::map<std::string_view, std::uint64_t> machines;
+  std::map<std::string_view, std::uint64_t> zones;
+  std::map<std::string_view, std::string_view> zone_of_machine;  // Its first node's.
   std::uint64_t all = 0;
-  std::uint64_t largest = 0;
   for (const control::Offer* offer : offers) {
     const Capacity& capacity = offer->capacity;
     std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
     for (const auto& [id, taken] : capacity.checkpoints)
       bytes += without_saves_of.contains(id) * taken;
-    // The largest machine's share of the third copies can be given up by the others in its place.
+    // The largest one's share of the third copies can be given up by the others in its place.
     all += bytes + (when == When::now ? capacity.yieldable : 0);
-    largest = std::max(largest, machines[offer->machine] += bytes);
+    machines[offer->machine] += bytes;
+    zones[zone_of_machine.try_emplace(offer->machine, offer->zone).first->second] += bytes;
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
-  return machines.size() == 1 ? all : std::min(all / 2, all - largest);
+  if (machines.size() == 1) return all;
+  std::uint64_t largest = 0;
+  for (const auto& [name, bytes] : zones.size() > 1 ? zones : machines)
+    largest = std::max(largest, bytes);
+  return std::min(all / 2, all - largest);
 }
 
 }  // namespace
@@ -71,7 +77,8 @@ std::optional<std::string> outgrows_disks(const control::Demand& demand,
   if (needed <= most) return std::nullopt;
   return fmt::format(
       "it does not fit on the disks: its inputs and its result take {}, and even empty they hold "
-      "{} beside the second copies. Use more machines or larger disks, or split the job",
+      "{} beside the second copies, which need another machine or zone. Use more machines or "
+      "larger disks, or split the job",
       format_bytes(needed), format_bytes(most));
 }
 

@@ -122,6 +122,7 @@ class FakeCluster {
   std::map<NodeName, std::string> machines;    ///< From a node's next start. By default, its name.
   std::map<NodeName, std::uint64_t> memories;  ///< The same. By default, the layout's.
   std::map<NodeName, std::uint64_t> volumes;   ///< The same. By default, none.
+  std::map<NodeName, std::string> zones;       ///< The same.
   std::map<NodeName, JobId> crashes;           ///< The note that a node finds at its next start.
   int speed_trials = 0;                        ///< Counts each thread's.
 
@@ -150,6 +151,7 @@ class FakeCluster {
       settings.crash = {crash.mapped(), world.random.next()};
     if (layout_.tries_speeds) settings.speed_trial = [this] { return ++speed_trials > 0; };
     settings.volume = volumes[name];
+    settings.zone = zones[name];
     settings.computes = name != "leader";
     settings.has_memory = [this, name] { return !stage.without_memory.contains(name); };
     for (const NodeName& keeper : records.keepers) settings.seeds[keeper] = keeper + ":1";

@@ -184,6 +184,31 @@ TEST(Disks, ThatCannotHoldTwoCopiesEvenEmptyRefuseAJob) {
   EXPECT_THAT(objection(cluster, with_result_of(62)), HasSubstr("does not fit on the disks"));
 }
 
+TEST(Disks, OfTheSmallerZoneLimitWhatFits) {
+  FakeCluster cluster({.nodes = 3});
+  cluster.zones = {{"n0", "a"}, {"n1", "a"}, {"n2", "b"}};
+  for (const char* node : {"n0", "n1", "n2"}) cluster.restart(node);
+  set_disks(cluster, {60, 60, 60}, {60, 60, 20});
+  EXPECT_THAT(objection(cluster, with_result_of(62)), HasSubstr("does not fit on the disks"));
+  const JobId id = cluster.submit(alice, with_result_of(40));
+  EXPECT_THAT(cluster.wait(id, 20s).waits_for, HasSubstr("room on the disks"));
+  set_disks(cluster, {60, 60, 60}, {60, 60, 60});
+  EXPECT_TRUE(cluster.wait(id, 20s).released);
+}
+
+TEST(Disks, ThatAQueuedJobWasTakenForAreAwaitedAfterTheirMachineIsForgotten) {
+  FakeCluster cluster({.nodes = 3});
+  add(cluster, "n3", 1);
+  set_disks(cluster, {40, 40, 40, 40}, {40, 40, 40, 40});
+  cluster.kill("n3");
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, with_result_of(70));
+  cluster.ask(admin, jobs::ChangeNode{"n3", jobs::ChangeNode::Action::forget});
+  EXPECT_THAT(cluster.wait(id, 1min).waits_for, HasSubstr("more nodes, since it does not fit"));
+  set_disks(cluster, {80, 80, 80}, {80, 80, 80});
+  EXPECT_EQ(cluster.wait(id, 1min).summary.state, JobState::done);
+}
+
 TEST(Disks, OfAnUnknownSizeRefuseAndHoldNothing) {
   FakeCluster cluster({.nodes = 3});
   set_disks(cluster, {1, 1, 0}, {0, 0, 0});
