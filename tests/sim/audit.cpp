@@ -44,6 +44,13 @@ int coarse_evaluations(const Job& job, const Progress& save) {
   return fit::make_optimiser(job.fit, state.optimiser)->coarse_evaluations();
 }
 
+/// Also those of the search that tries a weak stimulus, which comes after the first has ended.
+int coarse_evaluations_in_all(const Job& job, const Progress& save) {
+  if (!job.fit.coarse) return 0;
+  const saves::JobState state = saves::decode_state(save.state);
+  return state.coarse_evaluations + (state.ending ? 1 : 0);
+}
+
 bool gives_up(const Job& job, const Progress& save, const Progress& last) {
   if (is_before(last.position, save.position)) return false;
   const auto holds = [&](const Progress& one) {
@@ -268,7 +275,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
     history.furthest_epoch = progress.epoch;
     last_advance_ = cluster_.world().now();
   }
-  if (const int done = coarse_evaluations(history.job, progress);
+  if (const int done = coarse_evaluations_in_all(history.job, progress);
       done > history.most_coarse_evaluations) {
     history.most_coarse_evaluations = done;
     last_advance_ = cluster_.world().now();
