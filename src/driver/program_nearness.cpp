@@ -115,7 +115,7 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   co_await find_recorded_spans(beat, recorded);
   const int regions = assignment_.job.fit.regions;
   const fit::Trust rating = trust();
-  const double patch = std::max(rating.cells_heard(), regions > 0 ? sums[1] / regions : 0);
+  const double region = regions > 0 ? sums[1] / regions : 0;
   std::map<int, double> cells_heard;
   const double end = problem_.steps * problem_.dt;
   double longest = 0;
@@ -130,8 +130,11 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
     constexpr double most_shapes = 9;
     double overlap = 0;
     for (const auto& other : cells_heard) overlap += std::min(cells, other.second) / sums[1];
+    // One that hears all cells alike places nothing, however small the tissue is.
+    const double in_patch = std::min(rating.cells_heard() / cells, 1.0) * (1 - cells / sums[1]);
     const double points = length_of(recorded[electrode], end) / longest *
-                          std::min(patch / cells, 1.0) * std::min(most_shapes / overlap, 1.0);
+                          std::clamp(std::max(in_patch, region / cells), 0.0, 1.0) *
+                          std::min(most_shapes / overlap, 1.0);
     const double sum = sums[4 * electrode];
     ops.insert(ops.end(),
                {slopes_of_electrode(signals, electrode),

@@ -103,6 +103,21 @@ def test_an_ecg_places_no_patch_but_settles_a_lone_region(local):
     assert local.run(fit_of(beat, "scale", job=job, regions=whole))["trust"].min() > 0.9
 
 
+@pytest.mark.parametrize("height", [1, 90])
+def test_only_near_electrodes_place_a_patch_in_small_tissue(local, height):
+    positions = [[x * height + 4, y * height + 4, height] for x in (-2, 0, 2) for y in (-2, 0, 2)]
+    job = JOB.replace(
+        grid={"shape": (16, 16, 1)},
+        signals={"positions": positions},
+        time={"duration": 32, "trace_interval": 0.8},
+        beat=[BEAT],
+    )
+    clean = local.run(job).signals()
+    beat = {"observed_signals": noisy(clean, 0.05 * clean.std())}
+    trust = local.run(fit_of(beat, "scale", job=job))["trust"]
+    assert trust.max() > 0.85 if height == 1 else trust.max() < 0.55
+
+
 def test_one_trace_vouches_for_no_other_region(local):
     receivers = {"receivers": [[22, 5, 0]]}
     truth = local.run(JOB.replace(beat=[BEAT | receivers]))
