@@ -234,6 +234,27 @@ TEST_P(ErrorBars, AnUpgradeKeepsNothingOfThemOrOfTheTrust) {
   EXPECT_EQ(rig.outcome.value().digest, calm.outcome.value().digest);
 }
 
+TEST_P(ErrorBars, AnUpgradeAmidTheFramesFindsThemAgain) {
+  CutJob fit = coarse_fit(1);
+  if (!GetParam()) fit.job.fit.coarse.reset();
+  fit.job.fit.members = 2;
+  fit.job.problem.beats[0].frames = {0, 8};
+  Rig calm(fit, 1);
+  calm.run();
+  Rig rig(fit, 1);
+  rig.run([&] {
+    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
+    return ending && !ending->outputs.empty();
+  });
+  ASSERT_FALSE(rig.outcome);
+  rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
+  rig.restart(0);
+  rig.assign();
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome.value().digest, calm.outcome.value().digest);
+}
+
 INSTANTIATE_TEST_SUITE_P(OnEitherGrid, ErrorBars, ::testing::Bool());
 
 TEST(CoarseFit, ItsSourcesSurviveGoingOnFromEverySave) {

@@ -9,7 +9,9 @@
 #include "fit/starts.hpp"
 #include "promises/rig.hpp"
 #include "promises/sources_seen.hpp"
+#include "saves/before_trust.hpp"
 #include "saves/job_state.hpp"
+#include "saves/save_tracker.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -102,7 +104,7 @@ TEST(Sources, TheirFitSurvivesACrashAfterEverySave) {
   EXPECT_EQ(crashed.digest, calm.digest);
 }
 
-TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
+CutJob fit_that_tries_its_sites() {
   CutJob job = cut({.grid = {{16, 12, 8}, {0.25, 0.27, 0.23}},
                     .blocks = {2, 2, 1},
                     .steps = 131,
@@ -111,6 +113,11 @@ TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
                     .resources = {.save_every = 70}});
   job.job.fit.iterations = 5;
   job.job.fit.members = 2;
+  return job;
+}
+
+TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
+  const CutJob job = fit_that_tries_its_sites();
   Rig calm(job, 1);
   calm.run();
   int in_trial = 0;
@@ -122,6 +129,32 @@ TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
   EXPECT_EQ(crashed.digest, calm.outcome.value().digest);
   EXPECT_EQ(crashed.verdict, calm.outcome->verdict);
   EXPECT_EQ(encode(crashed.receipt).view(), encode(calm.outcome->receipt).view());
+}
+
+/// As an upgrade does, and a recall from the archive of a fit that was once upgraded.
+TEST(Sources, AFitThatIsTakenBackBeforeItsTrustEndsAlike) {
+  CutJob job = fit_that_tries_its_sites();
+  job.job.problem.beats[0].frames = {40, 80};
+  Rig calm(job, 1);
+  calm.run();
+  const std::map<std::string, std::function<bool(const saves::Ending&)>> moments{
+      {"in the trial", [](const saves::Ending& at) { return at.site_trial.has_value(); }},
+      {"after it", [](const saves::Ending& at) { return at.has_rival && !at.site_trial; }},
+      {"with trust", [](const saves::Ending& at) { return at.has_rival && at.has_trust; }}};
+  for (const auto& [name, has_come] : moments) {
+    Rig rig(job, 1);
+    rig.run([&, &has_come = has_come] {
+      const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
+      return ending && has_come(*ending);
+    });
+    ASSERT_FALSE(rig.outcome) << name;
+    rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
+    rig.restart(0);
+    rig.assign();
+    rig.run();
+    ASSERT_TRUE(rig.outcome) << name << ": " << rig.refusal.value_or("");
+    EXPECT_EQ(rig.outcome.value().digest, calm.outcome.value().digest) << name;
+  }
 }
 
 /// Both beats with sources have a second start. There, the recording of the beats in `better` is
