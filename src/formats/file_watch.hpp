@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/fork.hpp"
+#include "base/hash.hpp"
 #include "formats/read_faults.hpp"
 
 namespace adhex::formats {
@@ -17,6 +18,8 @@ class FileWatch {
  public:
   /// To call before the file is first read.
   void add(const std::filesystem::path& file);
+  /// The same, and stores through a mapping count as changes too.
+  void add_with_mappings(const std::filesystem::path& file);
 
   /// Which file has since been written, replaced or removed, or could not be read.
   std::optional<std::string> find_change() const;
@@ -42,10 +45,8 @@ class FileWatch {
 
   mutable ForkSafeMutex mutex_;
   std::map<std::filesystem::path, Signature> files_;
+  std::map<std::filesystem::path, Hash> contents_;  ///< Of those whose times miss such stores.
   std::uint64_t faults_ = count_read_faults();
 };
-
-/// A store through a mapping sets a file's times only if its page is clean. This cleans them all.
-void notice_mapped_writes(const std::filesystem::path& file);
 
 }  // namespace adhex::formats

@@ -1,6 +1,8 @@
 """A function keeps the job that it was made from: its grid, step, inputs and loss."""
 
 import logging
+import shutil
+import tempfile
 from pathlib import Path
 
 import adhex
@@ -66,6 +68,13 @@ def test_a_write_through_a_mapping_is_noticed(local: adhex.Cluster, job: Path) -
     times += 1
     with pytest.raises(adhex.BadInputError, match=r"lat\.npy has changed"):
         objective([0.2])
+
+
+@pytest.mark.skipif(not Path("/dev/shm").is_dir(), reason="there is no tmpfs")
+def test_a_write_through_a_mapping_is_noticed_on_tmpfs(local: adhex.Cluster, job: Path) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        shutil.copytree(job.parent, folder, dirs_exist_ok=True)
+        test_a_write_through_a_mapping_is_noticed(local, Path(folder, job.name))
 
 
 def test_a_file_that_changes_under_a_function_is_refused(local: adhex.Cluster, job: Path) -> None:

@@ -61,8 +61,7 @@ ArrayPtr ArrayShelf::open(const FieldSpec& spec) {
       bad_input("it was an array in Python's memory. Put its file here, or use `adhex rerun`");
     }
     const std::filesystem::path file = array_file_of(arrays.folder / name);
-    if (arrays.memo) notice_mapped_writes(file);
-    arrays.watch().add(file);
+    arrays.memo ? arrays.watch().add_with_mappings(file) : arrays.watch().add(file);
     return open_array(arrays.folder / name, most_plain_values(spec, file_, turned()));
   };
   Array array =
