@@ -55,3 +55,7 @@ A lap has 36 trips, and a bad network was repeating messages, so the probes mult
 ## The long cases at 67c29f0e
 
 At a load of 80 to 170, `recovery/coarse_trust_is_never_saved` and `scale/kept_pieces_swamp_the_nodes` failed or gave no verdict. Neither is traced.
+
+## A finding with no case
+
+Wrong cells behind an unnamed weak site [did not show](last-findings.md#what-did-not-show). But fits that stop with "A stimulus may be too weak" kept their trust in up to 83% of cells that were off by a factor of 1.4.

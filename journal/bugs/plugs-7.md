@@ -12,4 +12,4 @@
 
 **Cost.** Making a function waits until its input files are on the disk.
 
-**Left.** By reading, tmpfs never cleans a page, so a write through a mapping is still missed there.
+**Since.** tmpfs never cleans a page: see [remnants-13](remnants-13.md).

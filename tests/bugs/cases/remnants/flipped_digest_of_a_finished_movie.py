@@ -32,5 +32,5 @@ with cluster(1) as c:
     got, s = fetch(id), c.one("status", id)
 end(
     got != calm,
-    f"the job is {s['state']}, with the recoveries {s['recoveries']}; `result` gives {got} for {calm}",
+    f"the job is {s['state']}, after {s['recoveries']}; `result` gives {got} for {calm}",
 )

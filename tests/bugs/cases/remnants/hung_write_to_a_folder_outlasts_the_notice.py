@@ -1,13 +1,14 @@
-"""As cellars-4, but the archive is a folder. Its large writes hang, while it can still be listed.
-SIGTERM comes 2 s after the first has hung. The preview must be written within the 30 s that Slurm
-allows at a preemption. In the control the listings hang too. Needs cc."""
+"""A Python program runs a fit whose archive is a folder. Its large writes hang, while it can
+be listed. SIGTERM comes 2 s after the first has hung. The preview must be written within the 30 s
+that Slurm allows at a preemption. In the control the listings hang too. Needs cc."""
 
 import os
 import subprocess
+import sys
 import time
 
 import numpy as np
-from cases.known.kit import ADHEX, scratch
+from cases.known.kit import scratch
 from cases.network.net import verdict
 from cases.outside.kit import CONTROL, evaluations, wait, write_fit
 
@@ -39,6 +40,7 @@ struct dirent* readdir(DIR* folder) {
   return ((struct dirent * (*)(DIR*)) dlsym(RTLD_NEXT, "readdir"))(folder);
 }
 """
+PROGRAM = 'import adhex; adhex.run("job.json", nodes=3, threads=1, archive="archive")'
 SHAPE = (144, 96, 64)
 
 with scratch() as folder, (folder / "log").open("w") as log:
@@ -48,8 +50,8 @@ with scratch() as folder, (folder / "log").open("w") as log:
     noise = np.random.default_rng(0).normal(0, 0.1, SHAPE)
     np.save(folder / "times.npy", np.hypot(x / 0.5, np.hypot(y, z) / 0.3) + noise)
     np.save(folder / "guess.npy", 0.25 + noise / 100)
-    job = write_fit(folder, steps=240, tissue={"sigma_l": "guess.npy", "sigma_t": 0.1})
-    words = [ADHEX, "run", job, "--out=out", "--archive=archive", "--threads=1", "--nodes=3"]
+    write_fit(folder, steps=240, tissue={"sigma_l": "guess.npy", "sigma_t": 0.1})
+    words = [sys.executable, "-c", PROGRAM]
     env = os.environ | {"LD_PRELOAD": str(folder / "hang.so"), "TMPDIR": str(folder)}
     run = subprocess.Popen(words, cwd=folder, env=env, stdout=log, stderr=log)
     try:
@@ -60,7 +62,7 @@ with scratch() as folder, (folder / "log").open("w") as log:
         assert run.poll() is None
         run.terminate()
         told = time.time()
-        has = wait((folder / "out-preview/result.json").exists, 120)
+        has = wait(lambda: list(folder.glob("*/result.json")), 120)
         took = time.time() - told
     finally:
         run.kill()

@@ -23,8 +23,8 @@ def findings(cluster):
     false = (np.abs(np.log(result["sigma_l"] / truth)) > np.log(1.4)) & (result["trust"] > 0.5)
     yield (
         ("weak" in result.info["verdict"]) != CONTROL,
-        f"the site reaches {reached:.0%} of the true tissue, and {false.mean():.1%} of the fit's is "
-        f"off by a factor of 1.4 and trusted: {result.info['verdict']!r}",
+        f"the site reaches {reached:.0%} of the true tissue, and {false.mean():.1%} of the fit's "
+        f"is off by a factor of 1.4 and trusted: {result.info['verdict']!r}",
     )
 
 

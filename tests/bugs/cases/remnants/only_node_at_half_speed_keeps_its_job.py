@@ -21,9 +21,8 @@ with lab(4) as c:
     for task in tasks:
         os.sched_setaffinity(task, [own])
     calm, _ = pace(c, id, 8)
-    nice = max(os.getpriority(os.PRIO_PROCESS, task) for task in tasks) - os.nice(0)
-    spin = ["nice", f"-n{nice}", "taskset", "-c", str(own), "sh", "-c", "while :; do :; done"]
-    hogs = [subprocess.Popen(spin) for _ in range(12 if CONTROL else 1)]
+    spin = ["taskset", "-c", str(own), "sh", "-c", "while :; do :; done"]
+    hogs = [subprocess.Popen(spin, start_new_session=True) for _ in range(12 if CONTROL else 1)]
     try:
         watch(c, id, lambda s: s["nodes"] != [node], 90)
         steps, s = pace(c, id, 10)

@@ -17,5 +17,5 @@ with lab(4) as c:
     steps, s = pace(c, id, 10)
     verdict(
         not {one, other} <= set(s["nodes"]),
-        f"the job was on {one} and {other}, and is on {s['nodes']} at {steps / calm:.0%} of its pace",
+        f"it was on {one} and {other}, and is on {s['nodes']} at {steps / calm:.0%} of its pace",
     )

@@ -21,4 +21,6 @@ with lab(12 if CONTROL else 26, disk_mib=320) as c:
         copies = collections.Counter(piece for node in c.nodes for piece in c.pieces(node))
         most.append(sum(count > 3 for count in copies.values()))
         time.sleep(10)
-verdict(not any(most), f"of {len(copies)} pieces, so many had over three copies, every 10 s: {most}")
+verdict(
+    not any(most), f"of {len(copies)} pieces, so many had over three copies, every 10 s: {most}"
+)

@@ -43,6 +43,6 @@ with cluster(7, "40MiB") as c:
 end(
     not status["released"],
     f"{sorted(down)} are down. After {waited:.0f} s Bob's job is {status['state']} "
-    f"({status['waits_for']!r}). Ana's is {other['state']} at step {other['step']} ({other['waits_for']!r}), and the nodes "
-    f"have reserved {[n['reserved_memory'] >> 20 for n in nodes]} of 40 MiB",
+    f"({status['waits_for']!r}). Ana's is {other['state']} at step {other['step']}, and the "
+    f"nodes have reserved {[n['reserved_memory'] >> 20 for n in nodes]} of 40 MiB",
 )
