@@ -6,6 +6,7 @@ The README listed these from reading, or from one run. A model tried each on the
 |---|---|---|---|
 | remnants-1 | [seams-3](bugs/seams-3.md) | A job that was shown as archived is lost with the machines. Beside the empty folder its id has jumped | The nodes see exactly what they see when an operator moves the archive or empties it, and both must work. A folder's device or inode would bar those too |
 | remnants-2 | [a lead](leads-fixes.md) | A flip in the driver's digest of a finished movie leaves the job `done`, and `result` refuses it | It is one of many such values, so a check of it would only fit the case |
+| remnants-3 | [passes-2](bugs/passes-2.md) | Step 1,024 was saved, and a crash goes back to 0. That is with 30 or 70 MiB left on each disk. With 9 or less, the job kept its step and waited | The other choice is to wait, perhaps for ever |
 | remnants-4 | [stokers-1](bugs/stokers-1.md) | Python's preview comes 39 s after the signal. The command's comes after 21 | not tried |
 | remnants-5 | [nurses-2](bugs/nurses-2.md) | One node of five is left, and another user's job is not served | `_exit` runs no handler. Not tried |
 | remnants-6 | [receipts-3](bugs/receipts-3.md) | Another user's job of 2 s is still queued after 120 | not tried |
@@ -24,6 +25,3 @@ The README listed these from reading, or from one run. A model tried each on the
 
 **Side-by-side beats with a record over 2 MiB** ([recovery-13](bugs/recovery-13.md)). A piece adds at most 8 bytes, so that takes 260,000 pieces. A beat keeps about the square root of its steps as checkpoints, and beats run side by side only if threads outnumber blocks.
 So it takes about 1,000 blocks and threads, and 65,000 steps. A try with 32 beats of 4 blocks would have reached a tenth of that size, and was given up.
-
-**Frames that take the saved step** ([passes-2](bugs/passes-2.md)). Three times, other files left 2.6 or 9 MiB of each disk for six or seven minutes. The job stood at a frame, kept its step, and went on from it after a crash.
-A job gives up its step only if that could make room, which those disks probably denied. `FullDisks.FramesTakeTheSavedStepsRoomAsTheLastResort` shows the loss in the simulator.
