@@ -239,6 +239,8 @@ struct FitSpec {
   std::string missing_image;  ///< A file that showed how that fit's plain arrays lie, and is gone.
   std::optional<double> earlier_step;  ///< That fit's.
   model::Quadrature earlier_quadrature = model::Quadrature::gauss;
+  /// Whether velocities are converted as they were up to 0.4.0, which made that fit.
+  bool tunes_as_before = false;
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.

@@ -1,5 +1,6 @@
 """Velocities in m/s, as guess, bounds and output, against fronts that the engine itself runs."""
 
+import json
 from typing import Any
 
 import numpy as np
@@ -374,6 +375,22 @@ def test_nor_can_it_serve_the_axes_and_the_diagonals_of_coarse_cubes() -> None:
 
     assert "in one direction across the fibres" in refusal(block(0.45), "coarse-grid")
     check(block(0.2))
+
+
+def test_a_held_velocity_is_converted_as_the_continued_fits_release_did() -> None:
+    grid = {"shape": (24, 24, 9), "spacing": 0.4}
+    tissue = {"velocity_l": 0.5, "velocity_t": 0.33, "fibres": [1, 0.5, 0]}
+    beat: Keys = {"stimulus": [pace((1, 1, 0), pinned=True)]}
+    job = sheet(grid=grid, tissue=tissue, beat=[beat], time={"duration": 60})
+    fit = {"parameters": ["velocity_l"], "bounds": {"velocity_l": [0.35, 0.7]}, "iterations": 1}
+    recorded = [beat | {"observed": save(activation(job))}]
+    out = run(job | {"kind": "fit", "beat": recorded, "fit": fit}, "--threads=1")
+    again = job | {"fit": {"continue_from": str(out)}}
+    assert "sigma_t = 0.193" in " ".join(check(again)["notes"])
+    result = read_result(out)
+    result["job"]["numerics"] = 4
+    (out / "result.json").write_text(json.dumps(result))
+    assert "sigma_t = 0.190" in " ".join(check(again)["notes"])
 
 
 def test_tired_cells_are_doubted_and_change_no_conductivity() -> None:

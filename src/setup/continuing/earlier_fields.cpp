@@ -11,6 +11,9 @@
 namespace adhex::setup {
 namespace {
 
+/// Since this version a velocity is converted for the diagonals too, and for the usual speed.
+constexpr int numerics_of_tuning = 5;
+
 /// Whether a fit of 0.3.0 took the field from a fit before it. Its result does not hold that field.
 bool took_without_writing(const EarlierResult& earlier, const std::string& name) {
   const Json& from = earlier.at("/keys/fit/continue_from");
@@ -144,6 +147,10 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
     job.fit.earlier_quadrature = model::Quadrature::nodal;
   note_other_model(earlier, job);
   if (job.fit.unfitted.empty()) return;
+  // A new fit converts anew, since the jobs that continue it will.
+  const Json& numerics = earlier.at("/job/numerics");
+  job.fit.tunes_as_before =
+      job.kind != JobKind::fit && numerics.is_number() && numerics < numerics_of_tuning;
   job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",
                                       earlier.key(), fmt::join(job.fit.unfitted, " and ")));
 }

@@ -96,7 +96,8 @@ Tuner::Tuner(const JobFile& file, ArrayShelf& shelf, const model::Problem& probl
   const bool both_sides =
       uniform_fibres_ && room_along(heading_of(Course::aside, fibre, box), box) > least_room;
   fronts_.emplace(std::move(within_mask), tissue_, *converged,
-                  uniform_fibres_ ? Aim::close : Aim::rough, both_sides, threads);
+                  uniform_fibres_ ? Aim::close : Aim::rough, both_sides,
+                  file_.fit.tunes_as_before ? Course::aside : Course::other_diagonal, threads);
   if (!settle()) fronts_.reset();
   if (fronts_) tune_to_middle();
 }
@@ -331,7 +332,7 @@ void Tuner::tune_to_middle() {
     }
     const double usual = middle_of(relative_speeds(way, {initial, 0, usual_wait}, cause));
     const bool is_near = std::max(speeds.most - usual, usual - speeds.least) <= usual * widest / 2;
-    middles_[way] = is_near ? usual : middle_of(speeds);
+    middles_[way] = is_near && !file_.fit.tunes_as_before ? usual : middle_of(speeds);
   }
   for (const int way : {0, 1}) fronts_->scale(way, middles_[way]);
   settle();

@@ -43,14 +43,16 @@ Spread spread_of(const std::vector<Conductivities>& pairs, int way) {
 }
 
 TypicalFronts::TypicalFronts(model::Problem problem, Values tissue, double converged, Aim aim,
-                             bool both_sides, int threads)
+                             bool both_sides, Course last, int threads)
     : problem_(std::move(problem)),
       tissue_(std::move(tissue)),
       converged_(converged),
       aim_(aim),
       both_sides_(both_sides),
+      last_(last),
       threads_(threads) {
-  for (const int way : {0, 1}) oblique_[way] = !are_alike(fronts(way, 1), fronts(way, 9));
+  for (const int way : {0, 1})
+    oblique_[way] = !are_alike(fronts(way, 1, last), fronts(way, 9, last));
 }
 
 PlaneFront TypicalFronts::front(Course course, double ratio, Values tissue) const {
@@ -93,7 +95,8 @@ bool TypicalFronts::cover(const std::vector<Conductivities>& pairs) {
       if (oblique_[way]) rungs.add(rung + 1);
     }
     for (int rung = static_cast<int>(rungs.least); rung <= rungs.most; ++rung) {
-      if (!rungs_[way].contains(rung)) rungs_[way].emplace(rung, fronts(way, ratio_at(rung)));
+      if (!rungs_[way].contains(rung))
+        rungs_[way].emplace(rung, fronts(way, ratio_at(rung), last_));
       Need need{&rungs_[way].at(rung), own.least, own.most};
       if (oblique_[way]) {
         // It serves the ratios up to its neighbours', whose conductivities differ from its own.

@@ -25,9 +25,9 @@ inline double span_of(const Spread& speeds) {
 class TypicalFronts {
  public:
   /// `tissue` has a value for each parameter of `problem`. With `both_sides`, a speed across the
-  /// fibres is the middle of all directions'.
+  /// fibres is the middle of those on the courses up to `last`.
   TypicalFronts(model::Problem problem, Values tissue, double converged, Aim aim, bool both_sides,
-                int threads);
+                Course last, int threads);
 
   /// Extends the tables over the ratios and the conductivities of `pairs`, or until fronts stop.
   /// Says whether they grew. The ratios lie on one ladder, so a speed does not depend on what else
@@ -55,7 +55,7 @@ class TypicalFronts {
 
  private:
   PlaneFront front(Course course, double ratio, Values tissue) const;
-  std::vector<PlaneFront> fronts(int way, double ratio, Course last = Course::other_diagonal) const;
+  std::vector<PlaneFront> fronts(int way, double ratio, Course last) const;
   double trial_conductivity(int way, const Conductivities& pair) const;
   void fill_table(int way);
 
@@ -64,6 +64,7 @@ class TypicalFronts {
   double converged_;
   Aim aim_;
   bool both_sides_;
+  Course last_;
   int threads_;
   BothWays<bool> oblique_{true, true};  ///< Whether the ratio matters.
   BothWays<double> factors_{1, 1};
