@@ -85,7 +85,7 @@ Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
   co_await add_up(std::move(ops), words);
   std::map<int, std::vector<int>> leads_of;
   for (int lead = 0; lead < listing.rows; ++lead) {
-    if (is_held_out(problem_.beats[beat], lead)) continue;
+    if (is_row_held_out(problem_.beats[beat], lead, listing.rows)) continue;
     for (const model::Lead::Part& part : signals.leads[lead].parts)
       leads_of[part.electrode].push_back(lead);
   }

@@ -62,6 +62,14 @@ bool is_held_out(const Beat& beat, std::uint64_t place) {
   return beat.held_out > 0 && (seeded_uniform(seed, place) + 1) / 2 < beat.held_out;
 }
 
+bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows) {
+  if (!is_held_out(beat, row)) return false;
+  for (std::uint64_t other = 0; other < rows; ++other) {
+    if (!is_held_out(beat, other)) return true;
+  }
+  return false;
+}
+
 bool is_held_out(const Beat& beat, const Grid& grid, const Electrode& electrode) {
   return is_held_out(beat,
                      patch_at(beat, grid, position_of(grid, electrode)).value_or(electrode.number));

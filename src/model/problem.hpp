@@ -371,9 +371,10 @@ inline std::string observed_traces_name(const Beat& beat, int number) {
 }
 inline std::string gradient_name(const std::string& parameter) { return "grad_" + parameter; }
 
-/// Whether the observation at `place` (a map's global cell, an electrode's or a receiver's number)
-/// is held out.
+/// Whether the observation at `place` (a map's global cell, or an electrode's number) is held out.
 bool is_held_out(const Beat& beat, std::uint64_t place);
+/// The same for one of a beat's traces or leads. If all would be, none is.
+bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows);
 /// The same for an electrode, and for the pixel at a global cell. Either may go with its patch.
 bool is_held_out(const Beat& beat, const Grid& grid, const Electrode& electrode);
 bool is_held_out(const Beat& beat, const Grid& grid, std::uint64_t pixel);

@@ -156,7 +156,7 @@ Routine Block::run(const CountReceivers& op) {
   Values counts(cells_->padded_count());
   for (const int number : model::receivers_in(beat, cells_->owned())) {
     const auto trace = std::exchange(recorded, recorded.subspan(problem_->steps));
-    if (is_held_out(beat, number)) continue;
+    if (is_row_held_out(beat, number, beat.receivers.size())) continue;
     const auto& [element, fraction] = beat.receivers[number];
     for (const auto& [cell, share] : model::shares_of(problem_->grid, element, fraction)) {
       if (!cells_->simulated(cell)) continue;

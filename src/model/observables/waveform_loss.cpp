@@ -43,11 +43,12 @@ double WaveformLoss::smoothing_width(const Alignment& alignment) const {
 void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment,
                                 const std::function<void(const Row&)>& visit) const {
   if (observed_ == nullptr) return;
-  const std::size_t columns = of_.table(problem_, beat_).value().columns;
+  const Table table = of_.table(problem_, beat_).value();
+  const std::size_t columns = table.columns;
   const double width = smoothing_width(alignment);
   Row row;
   for (const int number : of_.rows_in(problem_, beat_, cells_.owned())) {
-    row.held_out = is_held_out(beat_, number);
+    row.held_out = is_row_held_out(beat_, number, table.rows);
     row.counted.clear();
     row.simulated.assign(columns, 0);
     row.recorded.assign(columns, 0);

@@ -181,7 +181,8 @@ double least_squares_gain(const Beat& beat, std::size_t steps, const Values& rec
   ExactSum product;
   ExactSum square;
   for (std::size_t i = 0; i < traces.size(); ++i) {
-    if (std::isnan(recorded[i]) || is_held_out(beat, i / steps)) continue;
+    if (std::isnan(recorded[i]) || is_row_held_out(beat, i / steps, traces.size() / steps))
+      continue;
     product.add(traces[i] * recorded[i]);
     square.add(traces[i] * traces[i]);
   }
@@ -197,7 +198,7 @@ Part relative(const Beat& beat, const Term& term, std::size_t steps, const Value
   Values residuals(traces.size());
   for (std::size_t i = 0; i < traces.size(); ++i) {
     if (std::isnan(recorded[i])) continue;
-    const int part = is_held_out(beat, i / steps) ? 1 : 0;
+    const int part = is_row_held_out(beat, i / steps, traces.size() / steps) ? 1 : 0;
     const double residual = gain * traces[i] - recorded[i];
     errors[part].add(residual * residual);
     sizes[part].add(recorded[i] * recorded[i]);

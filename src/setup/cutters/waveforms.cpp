@@ -106,7 +106,7 @@ void Waveforms::check_values(const model::Beat& beat, bool is_recording) const {
       bad_input("{}: {} {} has {} at {} {}", name, nouns.row, i / columns + 1, value, nouns.column,
                 i % columns);
     }
-    if (!is_held_out(beat, i / columns)) squares += value * value;
+    if (!is_row_held_out(beat, i / columns, values.size() / columns)) squares += value * value;
   }
   if (is_recording && !std::isnormal(squares)) {
     bad_input("{}: the misfit is relative to the traces{}, but their squares add up to {}", name,
