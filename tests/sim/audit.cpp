@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <limits>
-
 #include "archive/cluster/layout.hpp"
 #include "archive/entry.hpp"
 #include "saves/before_trust.hpp"
@@ -35,17 +33,9 @@ bool is_before(const Position& a, const Position& b) {
 
 bool is_same(const Position& a, const Position& b) { return !is_before(a, b) && !is_before(b, a); }
 
-/// A Position does not count them, though dozens may lie between two evaluations. The end of the
-/// search comes after them all.
+/// Of all of a fit's searches. A Position does not count them, though dozens may lie between two
+/// evaluations. The end of the first search counts as one more.
 int coarse_evaluations(const Job& job, const Progress& save) {
-  if (!job.fit.coarse) return 0;
-  const saves::JobState state = saves::decode_state(save.state);
-  if (state.ending) return std::numeric_limits<int>::max();
-  return fit::make_optimiser(job.fit, state.optimiser)->coarse_evaluations();
-}
-
-/// Also those of the search that tries a weak stimulus, which comes after the first has ended.
-int coarse_evaluations_in_all(const Job& job, const Progress& save) {
   if (!job.fit.coarse) return 0;
   const saves::JobState state = saves::decode_state(save.state);
   return state.coarse_evaluations + (state.ending ? 1 : 0);
@@ -275,7 +265,7 @@ void Audit::check_save(JobId id, const Progress& progress) {
     history.furthest_epoch = progress.epoch;
     last_advance_ = cluster_.world().now();
   }
-  if (const int done = coarse_evaluations_in_all(history.job, progress);
+  if (const int done = coarse_evaluations(history.job, progress);
       done > history.most_coarse_evaluations) {
     history.most_coarse_evaluations = done;
     last_advance_ = cluster_.world().now();
