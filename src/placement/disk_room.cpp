@@ -1,6 +1,7 @@
 #include "placement/disk_room.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/sizes.hpp"
 #include "protocol/work_meter.hpp"
@@ -25,10 +26,12 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
   std::vector<const control::Offer*> offers;
   std::map<std::uint64_t, std::uint64_t> sharers;
+  std::set<std::string_view> zones_up;
   for (const auto& [name, use] : occupancy.uses()) {
     const bool takes_pieces = use.node->state() == Member::State::up && !use.node->disk_fails();
     if (when <= When::now_for_saves ? !takes_pieces : use.node->record.left) continue;
     if (use.capacity().disk == 0) return std::nullopt;
+    if (takes_pieces) zones_up.insert(use.node->record.offer.zone);
     offers.push_back(&use.node->record.offer);
     ++sharers[use.capacity().volume];
   }
@@ -49,10 +52,16 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
   if (machines.size() == 1) return all;
-  std::uint64_t largest = 0;
-  for (const auto& [name, bytes] : zones.size() > 1 ? zones : machines)
-    largest = std::max(largest, bytes);
-  return std::min(all / 2, all - largest);
+  const bool by_zone = zones.size() > 1 && zones_up.size() > 1;
+  std::uint64_t most = all / 2;
+  for (const auto& [name, bytes] : by_zone ? zones : machines) {
+    most = std::min(most, all - bytes);
+    // The only machine of one of two zones needs a copy of all, and has no third one to give up.
+    if (by_zone && zones.size() == 2 &&
+        std::ranges::count(std::views::values(zone_of_machine), name) == 1)
+      most = std::min(most, bytes);
+  }
+  return most;
 }
 
 }  // namespace

@@ -196,6 +196,21 @@ TEST(Disks, OfTheSmallerZoneLimitWhatFits) {
   EXPECT_TRUE(cluster.wait(id, 20s).released);
 }
 
+TEST(Disks, OfALoneZoneGainNothingFromThirdCopiesAndLimitNothingOnceDrained) {
+  FakeCluster cluster({.nodes = 4});
+  cluster.zones = {{"n0", "a"}, {"n1", "a"}, {"n2", "a"}, {"n3", "b"}};
+  for (const char* node : {"n0", "n1", "n2", "n3"}) {
+    cluster.restart(node);
+    cluster.services(node).yieldable = 20 * mebibyte;
+  }
+  set_disks(cluster, {200, 200, 200, 60}, {100, 100, 100, 20});
+  const JobId id = cluster.submit(alice, with_result_of(40));
+  EXPECT_THAT(cluster.wait(id, 20s).waits_for, HasSubstr("room on the disks"));
+  cluster.ask(admin, jobs::ChangeNode{"n3", jobs::ChangeNode::Action::drain});
+  EXPECT_TRUE(cluster.wait(id, 1min).released);
+  EXPECT_EQ(objection(cluster, with_result_of(80)), "");
+}
+
 TEST(Disks, ThatAQueuedJobWasTakenForAreAwaitedAfterTheirMachineIsForgotten) {
   FakeCluster cluster({.nodes = 3});
   add(cluster, "n3", 1);

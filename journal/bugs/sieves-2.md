@@ -1,0 +1,13 @@
+# sieves-2: a drained zone's small disk refused jobs that fit
+
+**Found** by a model working as a tester.
+
+**How it showed.** After its only node was drained, a small zone still limited what `submit` took.
+
+**Cause.** The fix of [ledgers-2](ledgers-2.md) counted every zone with a member. The store counts those that take copies.
+
+**Fix.** Room is counted by zone only while two zones take copies.
+
+**Test.** That of [sieves-1](sieves-1.md), and `sieves/drained_zone_refuses_a_job_that_fits`.
+
+**Cost.** While a small zone is down, a job is taken that will wait for more nodes once it is back.
