@@ -143,7 +143,10 @@ def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
 
 @pytest.mark.parametrize(
     ("unit", "factor"),
-    [("milli-volt", 1), ("Milli_Volts", 1), ("mVolt", 1), ("microV", 1000), ("uVolts", 1000)],
+    [
+        *((unit, 1) for unit in ("milli-volt", "Milli_Volts", "mVolt", "milli\u2013volt")),
+        *((unit, 1000) for unit in ("microV", "uVolts", "muV", "\u00b5-V")),
+    ],
 )
 def test_a_prefix_counts_however_it_is_joined(run, ecg, titled, unit, factor):
     values = factor * ecg
@@ -162,7 +165,9 @@ def test_a_prefix_counts_however_it_is_joined(run, ecg, titled, unit, factor):
 def test_a_multiple_of_a_unit_is_a_doubt(ecg, titled):
     for title in "Voltage unit = 1 uV", "units = 1e-6 V", "Unit: 10^-6 V", "units: 0.1 mV":
         assert doubts(titled(title, ecg), "units")
-    for title in "unit: 1 mV", "Stimulus unit: 5 V", "noise 5 uV":
+    assert doubts(titled("values in 10 uV", ecg), "units")
+    assert doubts(titled("", ecg.add_suffix(" (1e-6 V)")), "units")
+    for title in "unit: 1 mV", "units: 1.0 mV", "Stimulus unit: 5 V", "noise 5 uV", "paced (5 V)":
         assert not doubts(titled(title, ecg), "units")
 
 

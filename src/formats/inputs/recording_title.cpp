@@ -23,8 +23,9 @@ std::string plain(std::string_view given) {
   std::string text = lowercase(given.substr(0, most_letters));
   std::ranges::replace_if(
       text, [](char c) { return c == '_' || c == '\t' || c == '"' || c == '\''; }, ' ');
-  text = replaced(replaced(text, "\u00b5", "u"), "\u03bc", "u");
-  static const std::regex after_a_word(R"((micro|milli|nano)[- ]?v(olts?)?\b)");
+  static const std::regex micro_sign("(\u00b5|\u03bc|\\bmu(?=v\\b))([- ](?=v(olts?)?\\b))?");
+  text = std::regex_replace(text, micro_sign, "u");
+  static const std::regex after_a_word(R"((micro|milli|nano)[^a-z\d,;]{0,3}v(olts?)?\b)");
   static const std::regex after_a_symbol(R"((^|[^a-z])([umn])-?volts?\b)");
   text = std::regex_replace(text, after_a_word, "$1volts");
   return std::regex_replace(text, after_a_symbol, "$1$2v");
@@ -172,7 +173,7 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");
-  static const std::regex states_a_multiple(R"(\bunits?\W*([\d.]+(e|\^)[-+]?)?$)");
+  static const std::regex mantissa(R"([\d.]+(e|\^)[-+]?$)");  // Its figure is then an exponent.
   static const std::regex scales_counts(R"(gain|resolution|(/|per) ?(lsb|bit|count|digit))");
   std::string stated;
   std::string contrary;   // A later line that states another.
@@ -198,10 +199,13 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       }
       const bool is_unit = is_unsure || unit != "V" || label.ends_with('(') || label.ends_with('[');
       if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
-      if (match[1].matched && (match[1] != "1" || factor != 1) &&
-          std::regex_search(label, states_a_multiple) &&
-          !std::regex_search(label, of_something_else))
-        mentioned = line;
+      if (const std::string lead = std::regex_replace(label, mantissa, ""); match[1].matched) {
+        const bool is_millivolt =
+            lead == label && factor * parse_number(match[1].str()).value_or(0) == 1;
+        if (!is_millivolt && std::regex_search(lead, states_it) &&
+            !std::regex_search(lead, of_something_else))
+          mentioned = line;
+      }
       if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
         scale = line;
     }

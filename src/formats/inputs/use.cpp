@@ -90,7 +90,7 @@ Array as_recording(Array array, const Use& use, const JobFile& file, const Repor
   if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
   if (unit.empty()) return array;
   const std::string finding = "its values in " + unit + " are taken as they stand";
-  if (millivolts && !voltage_unit_in(unit).empty()) {
+  if (millivolts && (unit.ends_with('V') || !voltage_unit_in(unit).empty())) {
     reporter.doubt({"units", finding, "Convert them to mV"});
   } else {
     reporter.note(finding);
