@@ -60,6 +60,17 @@ fs::path place_beside(const fs::path& folder, const std::string& suffix) {
   return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
 }
 
+fs::path take_place(const fs::path& later, const fs::path& earlier) {
+  if (later == earlier) return later;  // The user had moved that away.
+  const fs::path outdated = place_beside(earlier, "-outdated");
+  std::error_code ignored;
+  std::error_code failed;
+  fs::rename(earlier, outdated, ignored);
+  fs::rename(later, earlier, failed);
+  fs::remove_all(outdated, ignored);
+  return failed ? later : earlier;
+}
+
 bool has_result(const fs::path& folder) { return description_in(folder)["digest"].is_string(); }
 
 bool has_result(const fs::path& folder, const formats::Result& result) {

@@ -12,6 +12,10 @@ namespace adhex::app {
 /// A new name, so that the user's folder stays free for a sound result.
 std::filesystem::path place_beside(const std::filesystem::path& folder, const std::string& suffix);
 
+/// Moves the folder `later` to the place of `earlier`, which is deleted. Returns where it then is.
+std::filesystem::path take_place(const std::filesystem::path& later,
+                                 const std::filesystem::path& earlier);
+
 /// Whether the folder has a finished result of any job.
 bool has_result(const std::filesystem::path& folder);
 /// Whether it has this one. Jobs that differ only in labels, places or times may share a digest.

@@ -182,7 +182,7 @@ std::string Session::write_preview(const std::filesystem::path& folder,
           client_.write_result(job_, place,
                                {.preview = true, .format = format, .even_if_doubted = true});
         });
-        preview_ = {aside, iterations};
+        preview_ = {preview_ ? take_place(aside, preview_->place) : aside, iterations};
       }
       return fmt::format("The last finished iteration is kept in {}", preview_->place.string());
     } catch (const os::Interrupted&) {

@@ -134,9 +134,9 @@ def test_a_node_repeats_a_write_only_briefly(bucket, tmp_path):
     assert max(puts.values()) == 5
 
 
-def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_path):
-    """The bucket's answer to the first write trickles in until the preview is there."""
-    preview, is_quick = tmp_path / "out-preview", threading.Event()
+def trickle(bucket):
+    """The bucket's answer to the write of the inputs trickles in until this event is set."""
+    is_quick = threading.Event()
 
     class Trickling(Bucket):
         def do_PUT(self):
@@ -149,6 +149,11 @@ def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_
                 is_quick.wait(0.1)
 
     bucket.RequestHandlerClass = Trickling
+    return is_quick
+
+
+def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_path):
+    preview, is_quick = tmp_path / "out-preview", trickle(bucket)
     fit = write_long_fit(tmp_path / "fit")
     process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--threads", 1)
     assert any(line.split()[0] == "2" for line in process.stderr)
@@ -158,6 +163,23 @@ def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_
     is_quick.set()
     assert "Its archive has" in finish(process, 1).stderr
     assert not preview.exists()
+
+
+def test_a_later_preview_takes_the_place_of_the_early_one(bucket, tmp_path):
+    """A fit that never saves computes on. Its first write trickles, and all later ones fail."""
+    preview, is_quick = tmp_path / "out-preview", trickle(bucket)
+    fit = write_long_fit(tmp_path / "fit", extra="[resources]\nsave_every = 0")
+    process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--threads", 1)
+    assert any(line.split()[0] == "2" for line in process.stderr)
+    process.terminate()
+    assert any(f"kept in {preview}" in line for line in process.stderr)
+    early = len(read_result(preview)["history"])
+    assert any(line.split()[0] == str(early) for line in process.stderr)
+    bucket.fault = lambda method, _name: (403, "AccessDenied") if method == "PUT" else None
+    is_quick.set()
+    finish(process, 3)
+    assert list(tmp_path.glob("out-preview*")) == [preview]
+    assert len(read_result(preview)["history"]) > early
 
 
 def test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs(bucket, tmp_path):
