@@ -259,7 +259,8 @@ Routine Program::film_fitted(bool restored) {
 }
 
 Routine Program::end_fit(bool restored) {
-  if (!restored && !ending().has_weak_site) co_await suspect_sites();
+  if (!ending().has_examined_sites && !ending().has_weak_site) co_await suspect_sites();
+  ending().has_examined_sites = true;
   if (ending().site_trial) co_await try_sites(std::exchange(restored, false));
   sweep::Names outputs = ending().outputs;
   const bool was_filming = !outputs.empty();

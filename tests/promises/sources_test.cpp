@@ -157,6 +157,29 @@ TEST(Sources, AFitThatIsTakenBackBeforeItsTrustEndsAlike) {
   }
 }
 
+TEST(Sources, AnUpgradeTriesTheSitesOfAFitWhoseSearchHasEnded) {
+  const CutJob job = fit_that_tries_its_sites();
+  Rig calm(job, 1);
+  calm.run();
+  Rig rig(job, 1);
+  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).ending; });
+  Progress earlier = saves::before_evaluation(rig.progress.value());
+  saves::JobState state = saves::decode_state(earlier.state);
+  saves::Ending& ending = state.ending.value();
+  ASSERT_LT(ending.site_trial.value().gain, 1);
+  ending.site_trial.reset();  // Release 0.4.0 wrote neither.
+  ending.has_examined_sites = false;
+  earlier.state = saves::encode_state(state);
+  rig.progress = saves::before_trust(earlier);
+  rig.restart(0);
+  rig.assign();
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome.value().digest, calm.outcome.value().digest);
+  EXPECT_EQ(rig.outcome.value().verdict, calm.outcome.value().verdict);
+}
+
 /// Both beats with sources have a second start. There, the recording of the beats in `better` is
 /// the job's own, and in the first start it is spoilt; for the others it is the other way round.
 CutJob with_starts(const fit::InsideBeats& better) {
