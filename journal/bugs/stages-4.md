@@ -8,9 +8,9 @@
 
 **Fix.** The result names the items that are on the disks already, as a preview does.
 
-**Test.** `CoarseFit.ItsResultIsNotWrittenASecondTime`, and the case `coarse_fit_needs_its_result_twice`.
+**Test.** `CoarseFit.ItsResultIsNotWrittenASecondTime`, and the case `strong_coarse_fit_needs_its_result_twice`.
 
 **Cost and what is left.** After a lost disk or node, the items of this epoch are written again in their place (`CoarseFit.ItsResultIsWrittenAgainIfDisksWereLostInItsTrust`). Otherwise the last write no longer replaces one: a tester who damaged both copies of a piece during the error bars lost that result.
 
-**The case was replaced.** Its stimulus is weak, so since [pulls-3](pulls-3.md) a second search keeps its state beside the saved result. Inputs, state and result then come to 17.2 MiB. Pieces can fill only 17.0 of its 21, so the fit waited for room, as the manual says it does, and the case's premise was false.
-It now has a stimulus that needs no second search, on the same disks. With the result written twice again, it fails. The weak stimulus is kept as the argument `weak`, and that fit ends with 22 MiB. So a weak stimulus costs room for one search's state.
+**The first case fails again.** The stimulus of `coarse_fit_needs_its_result_twice` is weak, so since [pulls-3](pulls-3.md) a second search keeps its state beside the saved result. Inputs, state and result then come to 17.2 MiB, and pieces can fill only 17.0 of its 21.
+For a while the case had a strong stimulus instead. Two testers judged that weaker, since it hid a hang. So it is as it first was, and shows [sieves-5](sieves-5.md). The strong form is a case of its own, which fails if the result is written twice again.

@@ -1,7 +1,6 @@
 """Two disks each have room for a coarse fit's inputs, its state and its result, with some to
 spare. It is the cluster's only job and there is no fault, so it must end. With `control` they
-have room for its result twice. With `weak` its stimulus is, so a second search keeps its state
-beside the result, and they have one MiB more. Needs what harness/hosts.py needs."""
+have room for its result twice. Needs what harness/hosts.py needs."""
 
 import json
 import sys
@@ -12,9 +11,7 @@ from cases.harness.hosts import lab, until
 from cases.recovery.tools import verdict
 
 SHAPE, BEATS = (64, 48, 16), 32
-WEAK = "weak" in sys.argv
-# MiB. Pieces can fill all but 4. The result has 34 arrays of 0.375.
-ROOM = 40 if "control" in sys.argv else 21 + WEAK
+ROOM = 40 if "control" in sys.argv else 21  # MiB. The result has 34 arrays of 0.375.
 
 with lab(2, disk_mib=512) as c:
     for node in c.nodes:
@@ -26,7 +23,7 @@ with lab(2, disk_mib=512) as c:
     x, y, z = np.indices(SHAPE) / 4
     times = np.sqrt(((x - 8) / 0.5) ** 2 + ((y - 6) / 0.33) ** 2 + ((z - 2) / 0.33) ** 2)
     np.save(c.root / "times.npy", np.where(times < 14, times, np.nan))
-    ball = {"center": [8, 6, 2], "radius": 1.5, "duration": 2, "amplitude": 0.5 if WEAK else 2}
+    ball = {"center": [8, 6, 2], "radius": 1.5, "duration": 2, "amplitude": 0.5}
     keys = {
         "kind": "fit",
         "accept": ["all"],
@@ -53,9 +50,11 @@ with lab(2, disk_mib=512) as c:
     assert until(has_computed, 500), c.status(id)
     until(lambda: (c.status(id) or {}).get("state") == "done", 60)
     s = until(lambda: c.status(id), 20)
-    size = sum(file.stat().st_size for file in c.data("h0").glob("pieces-1/*"))
+    files = {f.name: f.stat().st_size for f in c.data("h0").glob("pieces-1/*")}
+    fitted = sum(size for name, size in files.items() if "fitted" in name)
 verdict(
     s["state"] == "done",
     f"within 60 s of having computed all, the fit is {s['state']}; h0 has "
-    f"{size >> 20} MiB of pieces in {ROOM}. {s['note'][:150]}",
+    f"{sum(files.values()) >> 20} MiB of pieces in {ROOM}, of which {fitted >> 20} are a second "
+    f"set of its result. {s['note'][:150]}",
 )
