@@ -191,6 +191,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A manual of 15 pages](short-manual.md)
 - [The manual of 0.5.0: its promises and its length](manual-and-promises.md)
 - [Details that left the manual](inner-workings.md)
+- [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 
 ## Suspicions that nobody has settled
 
@@ -202,3 +203,4 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Leads on saves](leads-saves.md)
 - [Leads from testing 0.4.0 and its fixes](leads-fixes.md)
 - [Leads from testing later fixes](leads-later-fixes.md)
+- [Leads from testing 0.5.0](leads-release.md)

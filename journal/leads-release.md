@@ -1,0 +1,32 @@
+# Leads from testing 0.5.0
+
+Models that worked as testers had no time to settle these. Most were seen once, or only read in the code.
+
+## Fits
+
+- Electrograms that are sampled every 8 ms gave tissue 25% off, at a trust of 0.93 and "Converged".
+- Fits that stop with "A stimulus may be too weak" kept their trust, while up to 83% of cells were off by a factor of 1.4. A fit with a weak site that was stopped early did likewise.
+- Two sound fits to images of repolarisation on a disc failed the check of patterns.
+- Error bars of `tau_close` covered 75% from an ECG, and 53% of a mild patch, where they covered 91% before [desks-1](bugs/desks-1.md) was fixed.
+- With 12 to 25 electrodes and a dense map of durations, that fix leaves `tau_close` up to 1.7 times further off.
+- Electrodes about 10 mm from a sheet of 8 mm lend a trust of 0.76 to a scar that is 1.5 times off.
+- Two images of one beat hold out different pixels.
+
+## Clusters
+
+- The rebalancer moves one job each half second, also on notice. So about 60 jobs would outlast a notice of 30 s.
+- A leader that loses its seat in a planned hand-over keeps its lease. That once cost 7 s.
+- `Client::end` takes a stranded job's `refused` as final, so Ctrl-C of `run --cluster` may leave it on the cluster.
+- A resumed job gets no check of the disks, so it may fill the survivors after a loss.
+- A job that waits for disks after `forget` holds its queue, while one that waits for memory lets later jobs start. An upgraded job may still be refused 30 s after `forget`.
+- Two listed nodes swapped addresses, and one lost its disk. Started without `--name`, it took the other's name, and the cluster said that too much was lost.
+- With full disks, stuttering keepers and a cut link, a shown step once stood still for 35 s with no note.
+- If the probe of a keeper's disk fails with an error, a leader of etcd that gets nothing confirmed is never given up.
+- A new leader leaves no stuck node for three `silence_seconds`.
+- With packets of over 600 bytes dropped between etcd's leader and the others, `result` failed in one run of twenty.
+
+## Not tried
+
+- A real cluster of 128 nodes or more, and systemd itself.
+- Refused and `verify` jobs across an upgrade.
+- `ten-tusscher` fits to T waves.
