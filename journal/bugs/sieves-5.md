@@ -12,4 +12,4 @@
 - Never saving the second search loses all of it at each fault.
 - Giving up its saves only on full disks would be right. But `SaveTracker` can't withdraw a `keep()`, and blocks would have to drop writes that are under way. That is no small change.
 
-**Test.** That case, as it first was, and `sieves/second_search_outgrows_the_disks`. Both are expected to fail.
+**Test.** `sieves/second_search_outgrows_the_disks`, which is expected to fail. So is the first case, whose text is restored. But the hang stops that at its assertion after 500 s, so pytest reports an error for it, and no expected failure.
