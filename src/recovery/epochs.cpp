@@ -70,6 +70,10 @@ std::optional<Progress> shown_in_place_of(const Progress& fallback, const LiveJo
   return save;
 }
 
+bool is_set_aside(const LiveJob& live) {
+  return !live.run.active && live.standing.lack == Lack::stranded;
+}
+
 }  // namespace
 
 Epochs::Epochs(Host& host, control::Recorder& recorder, control::Publisher& publisher,
@@ -158,7 +162,7 @@ void Epochs::set_aside(LiveJob& live) {
 
 /// For a job that has no driver to do so.
 void Epochs::look_for_lost_copy(LiveJob& live) {
-  if (live.run.active || live.standing.lack != Lack::stranded) return;
+  if (!is_set_aside(live)) return;
   if (!second_copies_.are_known(live, irreplaceable_items(live))) return;
   live.standing.lack = Lack::none;
   live.standing.note.clear();
@@ -402,6 +406,7 @@ void Epochs::show_if_copied(JobId id) {
   live.troubles.lacks_copies = (live.outcome() || live.run.shown) && second_copies_.lack(id);
   live.troubles.awaits_input = false;
   if (live.outcome()) return finish_if_copied(live);
+  if (is_set_aside(live)) return;  // A job has one search, and look_for_lost_copy needs its turns.
   const Progress* save = live.furthest_save();
   if (live.run.shown && save != nullptr && second_copies_.are_known(live, items_of(*save)))
     job_table_.show_last_save(live);

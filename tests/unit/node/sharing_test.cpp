@@ -327,6 +327,35 @@ TEST(Sharing, SuchAJobWaitsOnlyForWhatItCannotComputeAgain) {
   }
 }
 
+TEST(Sharing, SuchAJobGoesOnThoughItsLastSaveWasNeverShown) {
+  const Job job = as_fit(job_taking(100, {1, 1, 1}), 10);
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
+  cluster.stage.save_every = 1h;
+  const JobId hers = cluster.submit(alice, job);
+  const Assignment first = cluster.start_of(hers).assignment;
+  const NodeName driver = first.placement.nodes.front();
+  const ItemId checkpoint{hers, first.epoch, 1, "state.32"};
+  const ItemId point{hers, first.epoch, 1, "point.sigma_l.7"};
+  cluster.stage.items_on_one_machine = {checkpoint, point};
+  cluster.stage.their_copies = 0;
+  cluster.restart(driver == "n3" ? (cluster.leader() == "n2" ? "n1" : "n2") : "n3");
+  cluster.world.run_for(5s);
+  Progress save{first.epoch, 1};
+  save.manifest = {{checkpoint, point}, {{first.epoch, first.placement}}};
+  cluster.services(driver).leadership->record(hers, save, [] {});
+  cluster.world.run_for(1s);
+  cluster.stage.stranded = {hers};
+  cluster.world.run_for(5s);
+  for (int more = 0; more < 100; ++more) cluster.submit(bob, job);
+  cluster.world.run_for(20s);
+  ASSERT_EQ(cluster.status(hers).summary.state, JobState::refused);
+
+  cluster.stage.stranded.clear();
+  cluster.stage.items_on_one_machine = {checkpoint};
+  cluster.world.run_for(10s);
+  EXPECT_NE(cluster.status(hers).summary.state, JobState::refused);
+}
+
 TEST(Sharing, AJobLeavesADrainingNodeForAnothersSpareMemory) {
   const Job job = job_taking(1000, {1, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(6, job)});
