@@ -100,8 +100,14 @@ void Recorder::step_ahead() {
                       }});
 }
 
+/// Under a long lease, a pause of the keepers shows only in the transaction that waits for them.
+bool Recorder::stands_still() const {
+  const Duration now = host_.now();
+  return now - succeeded_ > longest_gap_ || (in_flight_ && now - begun_ > standstill);
+}
+
 Duration Recorder::steady_for() const {
-  return host_.now() - succeeded_ > longest_gap_ ? Duration{} : host_.now() - steady_since_;
+  return stands_still() ? Duration{} : host_.now() - steady_since_;
 }
 
 void Recorder::forget() {
@@ -178,8 +184,8 @@ void Recorder::succeed(std::int64_t revision) {
   }
   ADHEX_CHECK(in_flight_ && entries_in_flight_ <= entries_.size());
   revision_ = revision;
-  if (host_.now() - std::exchange(succeeded_, host_.now()) > longest_gap_)
-    steady_since_ = succeeded_;
+  if (stands_still()) steady_since_ = host_.now();
+  succeeded_ = host_.now();
   for (; entries_in_flight_ > 0; --entries_in_flight_) {
     const Callback confirmed = std::move(entries_.front().confirmed);
     entries_.pop_front();

@@ -58,6 +58,7 @@ class Recorder {
   };
   void step_ahead();
   void begin();
+  bool stands_still() const;
   void commit();
   void check_claim();
   void succeed(std::int64_t revision);

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "control/recorder.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
@@ -111,6 +112,22 @@ TEST(StuckNode, IsNotLeftForWhatItMetWhileMostKeepersWerePaused) {
       EXPECT_NE(cluster.start_of(id, 2, 2s).assignment.placement.nodes[0], cluster.name(sound));
     }
   }
+}
+
+TEST(StuckNode, TheLeadStandsStillInAPauseThatIsShorterThanItsLease) {
+  sim::World world(1);
+  world.add("n0", 1);
+  SharedTable table{.keepers = {"n0"}};
+  FlakyRecords records(world, world.host("n0"), table);
+  const control::Recorder recorder(world.host("n0"), records, {}, 10s, [] { ADD_FAILURE(); });
+  world.run_for(41s);
+  EXPECT_GT(recorder.steady_for(), 40s);
+  table.stalled_until = world.now() + 6s;
+  world.run_for(5s);
+  EXPECT_EQ(recorder.steady_for(), 0s);
+  world.run_for(11s);
+  EXPECT_GT(recorder.steady_for(), 9s);
+  EXPECT_LE(recorder.steady_for(), 10s);
 }
 
 /// Whether it is the assignment that is lost, or the outcome.
