@@ -28,7 +28,7 @@ constexpr Duration catch_up_limit = 120s;
 constexpr Duration damage_notice = 2s;
 /// For a member that has served, and has stopped while others go on.
 constexpr Duration lag_limit = 4s;
-/// Longer than a call, so two in a row have failed.
+/// For a leader that gets nothing confirmed. One look does not show it: the next may hang.
 constexpr Duration vain_lead_limit = 4s;
 /// The first may be from before a hung disk or a paused machine went on.
 constexpr int looks_at_a_standstill = 3;
@@ -526,7 +526,7 @@ void Guard::watch(const Reports& reports, Duration period) {
       return seat.node == node && state_of(seat, reports) != State::serving;
     });
   });
-  life_.led_in_vain = life_.leads_in_vain ? life_.led_in_vain + period : Duration{};
+  life_.led_in_vain = life_.looks_in_vain > 0 ? life_.led_in_vain + period : Duration{};
   const bool excused = life_.state == State::serving || anyone_is(State::seeding, reports);
   life_.unserved = excused ? Duration{} : life_.unserved + period;
   const bool all_answer = std::ranges::all_of(life_.launch.roster.seats, [&](const Seat& seat) {
@@ -570,7 +570,8 @@ std::optional<std::string> Guard::reason_to_end(const Reports& reports) const {
   }
 
   // Its heartbeats keep the others from an election, while its entries do not reach them.
-  if (life_.has_served && life_.led_in_vain > vain_lead_limit && seats.size() > 2 && ended == 0)
+  const bool leads_in_vain = life_.looks_in_vain > 1 && life_.led_in_vain > vain_lead_limit;
+  if (life_.has_served && leads_in_vain && seats.size() > 2 && ended == 0)
     return "it is etcd's leader, and gets nothing confirmed";
 
   // Saves wait for it, and its disk is fit for another.
@@ -609,7 +610,7 @@ void Guard::inspected(const Standing& standing) {
     return end_life(failure_, std::exchange(backoff_, longer));
   }
   holding_.entered = life_.launch.roster;
-  life_.leads_in_vain = standing.leads_in_vain;
+  life_.looks_in_vain = standing.leads_in_vain ? life_.looks_in_vain + 1 : 0;
   if (!standing.leads) life_.led_amiss = 0;
   life_.stood_still = standing.stands_still && life_.has_served ? life_.stood_still + 1 : 0;
   if (standing.learnt > std::exchange(life_.learnt, standing.learnt)) life_.learnt_at = host_.now();

@@ -76,7 +76,7 @@ class Guard {
     Duration canvassed{};   ///< For which all listed nodes have been asked.
     Duration unanswered{};  ///< Of the call to the replica.
     Duration lag{};         ///< For which others have served, and it has not.
-    bool leads_in_vain = false;
+    int looks_in_vain = 0;  ///< In a row, at which it led etcd and got nothing confirmed.
     Duration led_in_vain{};
     int stood_still = 0;  ///< At so many looks in a row.
     int led_amiss = 0;    ///< Likewise: it has led etcd, though another keeper should.

@@ -195,8 +195,10 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
     found = table->roster();
   } catch (const Failure&) {
     const bool leads = pulse_of(gateway_) == Pulse::leads;
+    const auto asked = std::chrono::steady_clock::now();
     if (leads) wait_for_disk();  // Its heartbeats hang with the disk, and the others elect another.
-    return {.leads_in_vain = leads, .learnt = revision_learnt(gateway_)};
+    const bool has_hung = std::chrono::steady_clock::now() - asked > std::chrono::seconds(1);
+    return {.leads_in_vain = leads && !has_hung, .learnt = revision_learnt(gateway_)};
   }
   if (!found) return {};
   Standing standing{.roster = found->roster, .roster_version = found->version};

@@ -91,6 +91,15 @@ TEST_F(GuardStory, ALeaderOfEtcdThatGetsNothingConfirmedMakesWay) {
   EXPECT_EQ(node(0).disk.entered.position.generation, generation);
 }
 
+TEST_F(GuardStory, ALeaderOfEtcdStaysIfItsDiskHangsAfterOneLookInVain) {
+  begin(3);
+  cluster->set_lucky(true);
+  node(1).replica->lead_in_vain();
+  node(1).replica->hangs_after_a_look = true;
+  pass(10s);
+  EXPECT_TRUE(node(1).guard->is_keeper());
+}
+
 TEST_F(GuardStory, AKeeperThatAnswersButDoesNotServeGivesUpItsSeat) {
   begin(4);
   cluster->set_lucky(true);

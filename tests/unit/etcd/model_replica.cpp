@@ -159,6 +159,7 @@ std::optional<Contents> ModelReplica::write(std::optional<int> value) {
 
 void ModelReplica::inspect(std::function<void(Standing)> done) {
   later([this, done = std::move(done)] {
+    hangs = hangs_after_a_look;
     if (generation_ == nullptr) return done({.failure = "crashed"});
     if (still_ == life_) return done({.stands_still = true});
     if (generation_->learners.contains(life_)) return done({.learnt = learn()});

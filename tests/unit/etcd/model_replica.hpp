@@ -104,6 +104,7 @@ class ModelReplica final : public Replica {
   bool notes_fail = false;  ///< It can't note an order, as on a full disk.
   bool hangs = false;       ///< No step that has yet to begin is ever done.
   bool is_lucky = false;    ///< No write of its own fails by chance.
+  bool hangs_after_a_look = false;
 
  private:
   void later(Callback step);
