@@ -125,13 +125,15 @@ Json json_of(const Job& job) {
   const model::Problem& problem = job.problem;
   std::uint64_t cells = 0;
   for (const model::BlockInfo& block : problem.blocks) cells += block.cells;
-  return {{"shape", problem.grid.shape},    {"spacing", problem.grid.spacing},
-          {"origin", problem.grid.origin},  {"periodic", problem.grid.periodic},
-          {"blocks", problem.block_counts}, {"simulated_blocks", problem.blocks.size()},
-          {"simulated_cells", cells},       {"dt", problem.dt},
-          {"steps", problem.steps},         {"round_steps", problem.round_steps},
-          {"model", problem.model},         {"model_version", problem.model_version},
-          {"numerics", job.numerics}};
+  Json json{{"shape", problem.grid.shape},    {"spacing", problem.grid.spacing},
+            {"origin", problem.grid.origin},  {"periodic", problem.grid.periodic},
+            {"blocks", problem.block_counts}, {"simulated_blocks", problem.blocks.size()},
+            {"simulated_cells", cells},       {"dt", problem.dt},
+            {"steps", problem.steps},         {"round_steps", problem.round_steps},
+            {"model", problem.model},         {"model_version", problem.model_version},
+            {"numerics", job.numerics}};
+  if (problem.upgraded) json["upgraded"] = true;  // An earlier release settled its inputs.
+  return json;
 }
 
 template <class T>

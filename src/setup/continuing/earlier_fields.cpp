@@ -149,8 +149,9 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
   if (job.fit.unfitted.empty()) return;
   // A new fit converts anew, since the jobs that continue it will.
   const Json& numerics = earlier.at("/job/numerics");
-  job.fit.tunes_as_before =
-      job.kind != JobKind::fit && numerics.is_number() && numerics < numerics_of_tuning;
+  const bool is_older = (numerics.is_number() && numerics < numerics_of_tuning) ||
+                        earlier.at("/job/upgraded") == true;
+  job.fit.tunes_as_before = job.kind != JobKind::fit && is_older;
   job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",
                                       earlier.key(), fmt::join(job.fit.unfitted, " and ")));
 }
