@@ -9,7 +9,6 @@
 #include "fit/registers.hpp"
 #include "fit/turn.hpp"
 #include "model/observables/observable.hpp"
-#include "model/sources.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -21,27 +20,6 @@ std::optional<WeakSite> weak_site(const std::optional<saves::LostSite>& lost, in
   const std::vector<fit::Front>& sites = beats[lost->beat].sites;
   return WeakSite{lost->beat, lost->stimulus,
                   lost->stimulus < std::ssize(sites) && sites[lost->stimulus].reach > 0};
-}
-
-/// Of the first beat whose lone, given site has used up its head start, if any. `numbers` are the
-/// sources' fitted ones.
-std::string fault_of_start(const model::Problem& problem, const fit::Settings& settings,
-                           const Values& numbers) {
-  for (int number = 0; !numbers.empty() && number < std::ssize(problem.beats); ++number) {
-    const model::Beat& beat = problem.beats[number];
-    if (beat.stimuli.size() != 1) continue;
-    const model::Stimulus& site = beat.stimuli.front();
-    if (!site.smooth || site.smooth->found || model::enters(site)) continue;
-    const std::size_t place = first_number(problem, number) + model::source_start;
-    const auto [earliest, latest] = settings.sources[place].bounds;
-    if (earliest > -model::head_start || earliest == latest || numbers[place] > earliest + 1e-6)
-      continue;
-    return fmt::format(
-        "The site of beat {} starts as early as it may, so the tissue may be too fast. If the "
-        "signals or traces begin after the stimulus, put 5 ms of NaN before them.",
-        number);
-  }
-  return {};
 }
 
 /// The last iteration may have been judged by a trial step, and the result is by a run of its own.
@@ -180,10 +158,6 @@ Routine Program::begin_ending() {
   const fit::Objective objective(settings, sums[fit::SumPlaces::count], extent);
   evidence.stiffness = stiffness_of(settings, history, extent.radius);
   ending.verdict = verdict(evidence);
-  if (!history.empty()) {
-    ending.verdict = with_fault(
-        ending.verdict, fault_of_start(problem_, started_settings(), history.back().sources));
-  }
   // A turn keeps a cell's tensor, but not the regulariser. A search that is stopped may be
   // smoothing.
   if (turned > 0 || (!history.empty() && history.back().smoothing > 0))

@@ -13,8 +13,6 @@ namespace {
 constexpr double least_margin = 1;
 /// ms after its end, within which a stimulus that is not close to failing has fired.
 constexpr double latency = 1;
-/// ms from the inner shell to the distant one, at about 1 m/s.
-constexpr double fastest_crossing = 1.5;
 /// Near enough to 1 that a step to it loses no front.
 constexpr double lingering_reach = 0.9;
 
@@ -94,12 +92,9 @@ Outline outline_of(const model::Stimulus& site) {
 }
 
 /// The way from the stimulus to the inner shell is shorter than that from there to the distant one.
-/// Another front may come to that first, so the time for this way has two lower bounds.
 bool has_lingered(std::span<const double> leads) {
-  const double crossing = std::max(
-      {leads[inner] - leads[distant], 2 * (leads[inner] - leads[outer]), fastest_crossing});
   return leads[distant] >= at_end && leads[distant] < leads[outer] &&
-         leads[after_stimulus] - leads[inner] > 2 * crossing;
+         leads[after_stimulus] - leads[inner] > 2 * (leads[inner] - leads[distant]);
 }
 
 Front front_of_site(std::span<const double> leads) {

@@ -23,10 +23,6 @@ using SourceNumbers = std::array<double, source_numbers>;
 /// gradient's register has only the block's own part, and the parts add up.
 inline const char* const sources_name = "sources";
 
-/// ms by which a fit may start a source before the run, whose first step then takes that charge.
-/// Noise does not move a start of 0 so far, but a recording that begins after its beat does.
-inline constexpr double head_start = 1;
-
 /// All of them, and the place of a beat's first.
 Values numbers_of(const Problem& problem);
 std::size_t first_number(const Problem& problem, int beat);

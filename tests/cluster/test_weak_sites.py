@@ -63,22 +63,6 @@ def test_a_site_that_the_recording_does_not_show_is_overtaken() -> None:
     assert error(out) < 0.1
 
 
-def test_a_sound_site_has_not_lingered_if_another_front_comes_close() -> None:
-    keys: Keys = {"radius": 1.5, "amplitude": 0.5, "pinned": True}
-    sites = [pace((2.8, 2.8, 0), **keys), pace((11.2, 4.2, 0), start=5, **keys)]
-    truth = paced(0.32, *sites) | {"grid": {"shape": (36, 36, 4), "spacing": 0.4}}
-    seen = np.random.default_rng(0).normal(activation(truth), 0.2)
-    job = truth | {
-        "kind": "fit",
-        "tissue": paced(0.4)["tissue"],
-        "beat": [{"stimulus": sites, "observed": save(seen)}],
-        "fit": {"parameters": ["scale"], "bounds": {"scale": [0.2, 2]}, "iterations": 8},
-    }
-    out = run(job, "--threads=1")
-    assert "too weak" not in read_result(out)["verdict"]
-    assert np.load(out / "trust.npy").max() > 0.5
-
-
 def patches(amplitude: float) -> list[Keys]:
     x, y, _ = 0.5 * np.indices(TABLES["grid"]["shape"])
     region = (np.hypot(x - 4, y - 4) <= 3) | (np.hypot(x - 16, y - 12) <= 0.8)

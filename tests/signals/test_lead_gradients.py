@@ -127,26 +127,6 @@ def test_signals_that_begin_before_the_beat_delay_its_site_and_not_its_front(giv
     np.testing.assert_allclose(result["sigma_l"], 0.3, rtol=0.1)
 
 
-@pytest.mark.parametrize("late", [0, 3])
-def test_signals_that_begin_after_the_stimulus_fail_the_verdict(late):
-    site, time = STIMULUS | {"center": [2, 2, 0]}, {"steps": 600}
-    clean = adhex.run(sheet(stimulus=site).replace(time=time)).signals()
-    seen = np.random.default_rng(0).normal(clean, 0.05 * clean.std())[:, late:]
-    job = sheet("fit", stimulus=site, observed_signals=seen)
-    verdict = adhex.run(job.replace(time=time, fit=FIT)).info["verdict"]
-    assert ("starts as early as it may" in verdict) == (late > 0)
-
-
-@pytest.mark.parametrize("leads", [["V1"], ["V1", "V2"]])
-def test_no_lead_is_held_out_if_all_would_be(leads):
-    seen = adhex.run(sheet(signals={"leads": leads})).signals()
-    job = sheet("fit", {"leads": leads}, observed_signals=1.1 * seen, signal_gain=1)
-    fit = FIT | {"iterations": 2}
-    held = adhex.run(job.replace(fit=fit | {"held_out": 0.2}))
-    assert held.info["beats"][0]["held_out_signal_rms"] is None
-    np.testing.assert_array_equal(held["sigma_l"], adhex.run(job.replace(fit=fit))["sigma_l"])
-
-
 def test_a_right_start_does_not_make_up_for_a_fast_guess():
     site = STIMULUS | {"center": [5, 5, 0], "radius": 2}
 

@@ -1,9 +1,7 @@
 #include "setup/sites/fit_sources.hpp"
 
 #include "fit/lbfgs.hpp"
-#include "model/equation.hpp"
 #include "model/sources.hpp"
-#include "model/tissue.hpp"
 #include "setup/cutters/distances.hpp"
 
 namespace adhex::setup {
@@ -84,18 +82,7 @@ class Ranges {
       return held_at(start);
     const double delay = is_lone && beat_.fit_offset ? telling_delay_of_waveforms(beat_) : delay_;
     const double end = problem_.dt * problem_.steps;
-    const double earliest = is_lone && takes_head_start() ? -model::head_start : 0;
-    return {start, {std::min(start, earliest), std::max(start, end)}, delay, span_ / 6};
-  }
-
-  /// Half of its charge must be left, or the loss would lose its slope. The rest comes in one step,
-  /// and must not take the voltage beyond its range.
-  bool takes_head_start() const {
-    if (is_guessed() || !beat_.timed() || weight_of_waveforms(beat_) == 0) return false;
-    const double rest = equation_of(problem_).info().states.front().initial;
-    const double threshold = problem_.parameters[model::threshold_parameter].uniform.value_or(rest);
-    return smooth_.duration >= 2 * model::head_start &&
-           std::abs(source_.amplitude) * model::head_start <= 2 * (threshold - rest);
+    return {start, {std::min(start, 0.0), std::max(start, end)}, delay, span_ / 6};
   }
 
   fit::SourceRange of_radius() const {
