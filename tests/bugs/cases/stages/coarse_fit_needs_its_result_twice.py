@@ -47,7 +47,8 @@ with lab(2, disk_mib=512) as c:
         s = c.status(id)
         return s and (s["state"] == "done" or s["stage"] == "finishing")
 
-    assert until(has_computed, 500), c.status(id)
+    if not until(has_computed, 500):
+        verdict(False, f"the fit has not computed all within 500 s: {c.status(id)}")
     until(lambda: (c.status(id) or {}).get("state") == "done", 60)
     s = until(lambda: c.status(id), 20)
     files = {f.name: f.stat().st_size for f in c.data("h0").glob("pieces-1/*")}
