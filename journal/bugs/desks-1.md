@@ -48,3 +48,5 @@ Durations that are far more exact than the times no longer sharpen a scar. With 
 The verdict reads the weight as a noise. So with `fit.noise`, its check of size lets durations have 4.7 times that, for 1.5.
 
 **Left.** Fits whose fronts are recorded only by waveforms keep their weight.
+
+The cap caused [dials-2](dials-2.md) and [dials-3](dials-3.md). Their fix made 0.1 a mere default, which neither lowers a stated weight nor reaches the verdict.

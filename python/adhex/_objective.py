@@ -114,7 +114,7 @@ def _misfit_keys(fit: dict[str, Any]) -> dict[str, Any]:
             f"fit.{asked[0]} is given, but a function has no regulariser; use "
             f'job.replace(fit={{"{asked[0]}": None}}), and add a term of your own'
         )
-    return {"kind": "fit", "fit": fit | {"regions": None}}
+    return {"kind": "fit", "fit": fit}
 
 
 def value_and_grad(

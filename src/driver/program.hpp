@@ -166,6 +166,7 @@ class Program {
 
   // In program_durations.cpp.
   Routine count_recorded_recoveries(Recording of, int loose, double& count);
+  Routine match_t_waves(int beat, int loose, bool& matches);
   /// Takes all trust from fields whose level a fitted offset hides.
   Routine check_level_of_durations();
   void add_late_residuals(double& usual, Ops& ops) const;

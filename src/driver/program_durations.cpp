@@ -1,6 +1,7 @@
 // What the recordings leave unknown of the fields that act on durations, though the probes see
 // them.
 #include <algorithm>
+#include <cmath>
 
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
@@ -30,6 +31,13 @@ constexpr int draws = 32;
 constexpr double halving_width = 1.5;  // mm
 constexpr double halving_share = 0.02;
 
+/// A T wave lasts for this many deviations of the repolarisation times on each side of their mean,
+/// and begins earlier by this share of the durations.
+constexpr double wave_deviations = 2;
+constexpr double wave_lead = 0.15;
+/// In variances of the noise: what it must explain. A false wave then passes at three deviations.
+constexpr double least_wave = 9;
+
 const std::string late_name = "durations.late";
 const std::string shown_name = "durations.shown";
 const std::string own_name = "durations.own";
@@ -38,17 +46,21 @@ const std::string weights_name = "durations.weights";
 const std::string sums_name = "durations.sums";
 const std::string chance_name = "durations.chance";
 
+/// When the cells repolarise in a beat, if they have the durations of the beat `loose`, and which.
+Ops recoveries(const model::Problem& problem, int beat, int loose) {
+  Combine late{late_name, {{1, model::repolarisation_name(loose)}}};
+  if (problem.beats[beat].timed()) {
+    late.multiples.insert(late.multiples.end(),
+                          {{-1, model::activation_name(loose)}, {1, model::activation_name(beat)}});
+  }
+  return {late, fit::Copy{late_name, shown_name}, Map{Map::known, shown_name}};
+}
+
 }  // namespace
 
-/// Counts the cells that repolarise while the beat's waveform has fitted values. They are taken to
-/// have the durations of the beat `loose`.
+/// Counts the cells that repolarise while the beat's waveform has fitted values.
 Routine Program::count_recorded_recoveries(Recording of, int loose, double& count) {
-  Combine late{late_name, {{1, model::repolarisation_name(loose)}}};
-  if (problem_.beats[of.beat].timed()) {
-    late.multiples.insert(late.multiples.end(), {{-1, model::activation_name(loose)},
-                                                 {1, model::activation_name(of.beat)}});
-  }
-  Ops ops{late, fit::Copy{late_name, shown_name}, Map{Map::known, shown_name}};
+  Ops ops = recoveries(problem_, of.beat, loose);
   const fit::SumRegions summing{own_name, 0, shown_name};
   if (of.kind == model::Output::traces) {
     ops.insert(ops.end(),
@@ -67,6 +79,35 @@ Routine Program::count_recorded_recoveries(Recording of, int loose, double& coun
   for (std::size_t i = 0; i < sums.size(); i += 2) count += sums[i];
 }
 
+// Where a recording is flat, a simulated T wave costs the same wherever it lies, and nothing pulls
+// it to the true one. So it must explain the recording better than a flat line does.
+Routine Program::match_t_waves(int beat, int loose, bool& matches) {
+  co_await substitute(Ops(), {});  // The probes have left their own recordings.
+  Ops ops = recoveries(problem_, beat, loose);
+  ops.insert(ops.end(),
+             {sweep::Compare{late_name, shown_name}, fit::Drop{{late_name, shown_name}}});
+  Values sums;
+  co_await add_up(std::move(ops), sums);
+  const double cells = sums[1];
+  const double mean = (sums[0] + cells - sums[2]) / (2 * cells);
+  const double reach = wave_deviations * std::sqrt(std::max(sums[0] / cells - mean * mean, 0.0));
+  const model::Signals& signals = problem_.signals.value();
+  const int columns = signals.samples_before(problem_.steps);
+  const auto column = [&](double time) {
+    return static_cast<int>(std::clamp<double>(time / (signals.stride * problem_.dt), 0, columns));
+  };
+  double start = INFINITY;
+  for (const model::Stimulus& stimulus : problem_.beats[beat].stimuli)
+    start = std::min(start, stimulus.first_step * problem_.dt);
+  const double lead = wave_lead * (mean - (start < mean ? start : 0));
+  Ops matching{fit::MatchRows{sweep::fitted_name(model::signals_name(beat)),
+                              model::observed_signals_name(beat),
+                              ending().beats[beat].outcome.signal_gain, columns,
+                              column(mean - reach - lead), column(mean + reach)}};
+  co_await add_up(std::move(matching), sums);
+  matches = (sums[1] - sums[2]) * sums[0] > least_wave * sums[2];
+}
+
 // A job that has nothing but loose clocks is refused. Only the fitted tissue tells whether a
 // waveform beside them lasts until it repolarises.
 Routine Program::check_level_of_durations() {
@@ -78,11 +119,14 @@ Routine Program::check_level_of_durations() {
     co_return;
   }
   const auto number = static_cast<int>(loose - beats.begin());
-  double count = 0;
   for (const Recording& of : all_recordings()) {
+    double count = 0;
     if (of.is_waveform()) co_await count_recorded_recoveries(of, number, count);
+    bool shows_level = count > 0;
+    if (shows_level && of.kind == model::Output::signals)
+      co_await match_t_waves(of.beat, number, shows_level);
+    if (shows_level) co_return;
   }
-  if (count > 0) co_return;
   Ops ops{Combine{fit::trust_name}};
   for (const fit::Unknown& unknown : unknowns)
     ops.emplace_back(Combine{fit::trust_name_of(assignment_.job.fit, unknown)});
@@ -90,7 +134,7 @@ Routine Program::check_level_of_durations() {
   co_await add_up(std::move(ops), none);
   ending().verdict = with_fault(
       ending().verdict,
-      fmt::format("No trace or signal is recorded as the tissue repolarises, and the fitted offset "
+      fmt::format("No trace or signal shows the fitted tissue repolarising, and the fitted offset "
                   "of beat {} makes up for any level of {}, which so has no trust. Give that "
                   "offset as a number, or add activation times or durations.",
                   number, unknowns.front().name));

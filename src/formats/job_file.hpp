@@ -106,7 +106,8 @@ struct RepolarisationSpec {
   enum class Given : std::uint8_t { nothing, times, durations, cotangent };
   Given given = Given::nothing;
   std::optional<FieldSpec> field;  ///< A map, or electrodes.
-  double weight = 1;
+  std::optional<double> weight;
+  double default_weight = 1;
 
   bool is_recorded() const { return given == Given::times || given == Given::durations; }
 };

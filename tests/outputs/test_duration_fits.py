@@ -173,6 +173,58 @@ def long_beat(kind, tau_close=150, **beat):
     )
 
 
+@pytest.mark.parametrize(("tau_close", "end"), [(150, 500), (220, 350), (220, 500)])
+def test_signals_fix_the_level_only_if_they_have_the_fitted_t_wave(tau_close, end):
+    keys = {
+        "signals": {"positions": [[10, 8, 1], [5, 5, 1]]},
+        "time": {"duration": 500, "trace_interval": 1},
+    }
+    truth = adhex.run(long_beat("forward", tau_close, repolarisation=True).replace(**keys))
+    waves = np.random.default_rng(0).normal(truth.signals(), 0.02 * abs(truth.signals()).max())
+    waves[:, end:] = np.nan
+    beat = {"observed_signals": waves, "observed_repolarisation": truth.repolarisation() + 30}
+    fit = {"parameters": ["tau_close"], "bounds": {"tau_close": [50, 300]}, "iterations": 1}
+    result = adhex.run(long_beat("fit", offset="fit", **beat).replace(fit=fit, **keys))
+    is_false = tau_close != 150
+    assert ("any level of tau_close" in result.info["verdict"]) == is_false
+    assert result["trust"].max() == 0 if is_false else np.median(result["trust"]) > 0.5
+
+
+@pytest.mark.parametrize(
+    ("beat", "fit", "weight"),
+    [
+        ({}, {}, 0.1),
+        ({}, {"smoothness": 0}, 0.1),
+        ({}, {"regions": np.ones(SHAPE)}, 1),
+        ({"repolarisation_weight": 2}, {}, 2),
+    ],
+)
+def test_a_fit_and_its_function_weigh_durations_alike(durations, beat, fit, weight):
+    recorded = {"observed": adhex.run(wider("forward")).activation(), "observed_apd": durations + 3}
+    bounds = {"tau_close": [4, 30], "scale": [0.5, 1.5]}
+    keys = {"parameters": list(bounds), "bounds": bounds, "iterations": 1, "screen": False}
+    keys |= fit | {"pinned": True}
+    job = wider("fit", offset=0, **recorded, **beat).replace(fit=keys)
+    stated = wider("gradient", repolarisation_weight=weight, **recorded).replace(fit=keys)
+    misfit = pytest.approx(adhex.run(stated).loss, rel=1e-3)
+    result = adhex.run(job)
+    assert result.info["history"][0]["misfit"] == misfit
+    assert adhex.value_and_grad(job, ["sigma_l"])([job.keys["tissue"]["sigma_l"]])[0] == misfit
+    again = adhex.run(job.replace(kind="gradient", fit={"continue_from": result}))
+    assert again.loss == pytest.approx(result.info["history"][-1]["misfit"], rel=1e-3)
+
+
+@pytest.mark.parametrize("stated", [{}, {"repolarisation_weight": 0.1}])
+def test_only_a_stated_weight_allows_durations_more_noise(stated):
+    truth = adhex.run(wider("forward", repolarisation=True))
+    dice = np.random.default_rng(0)
+    times, apd = dice.normal(truth.activation(), 1), dice.normal(truth.apd(), 3)
+    bounds = {"tau_close": [4, 30], "scale": [0.5, 1.5]}
+    keys = {"parameters": list(bounds), "bounds": bounds, "iterations": 1, "noise": 1}
+    result = adhex.run(wider("fit", observed=times, observed_apd=apd, **stated).replace(fit=keys))
+    assert ("in the repolarisation, the residual is" in result.info["verdict"]) == (not stated)
+
+
 @pytest.mark.parametrize("in_patch", [75.0, 150.0])
 def test_a_flattened_patch_has_half_the_trust(in_patch):
     patch = FROM_PATCH < 1.5

@@ -71,28 +71,6 @@ bool sets_speed(const fit::Unknown& unknown) {
   return fit::only_conducts(unknown) || unknown.quickens != 0;
 }
 
-// Noise calls for a far stiffer regulariser on a field of durations than on one of speed. So slow
-// tissue, which uncouples neighbours, would be the cheaper way to sharpen their durations. A lower
-// weight leaves the speed to the activation times, and lowers the former regulariser alike.
-void limit_repolarisation_weights(Job& job, Notes& notes) {
-  constexpr double most = 0.1;  // See journal/bugs/desks-1.md.
-  const std::vector<fit::Unknown>& unknowns = job.fit.unknowns;
-  if (std::ranges::all_of(unknowns, sets_speed) || std::ranges::none_of(unknowns, sets_speed))
-    return;
-  double largest = 0;
-  for (const model::Beat& beat : job.problem.beats) {
-    if (beat.has_recorded_repolarisation())
-      largest = std::max(largest, beat.repolarisation.value().weight);
-  }
-  if (largest <= most) return;
-  for (model::Beat& beat : job.problem.beats) {
-    if (beat.has_recorded_repolarisation()) beat.repolarisation.value().weight *= most / largest;
-  }
-  notes.push_back(fmt::format(
-      "repolarisation_weight is lowered from {:g} to {}, so that the durations make no slow tissue",
-      largest, most));
-}
-
 /// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
 Values smoothings_of(const JobFile& file, const Job& job) {
   constexpr int fewest_iterations = 12;
@@ -149,8 +127,6 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
                        settings.weight != 0 && settings.regions == 0;
   settings.weighs_traces = settings.automatic && traced;
   if (settings.automatic) settings.blur = settings.grain;
-  if (settings.automatic && !settings.weight && settings.timed_beats > 0)
-    limit_repolarisation_weights(job, notes);
 }
 
 }  // namespace adhex::setup
