@@ -130,7 +130,7 @@ Routine Program::begin_ending() {
   evidence.weak_site =
       weak_site(std::exchange(state_.lost_site, std::nullopt), iterations_done(), beats_);
   for (const model::Beat& beat : problem_.beats) {
-    if (!beat.has_recorded_repolarisation()) continue;
+    if (!beat.has_recorded_repolarisation() || beat.repolarisation.value().is_lowered) continue;
     evidence.repolarisation_noise =
         std::max(evidence.repolarisation_noise, 1 / std::sqrt(beat.repolarisation.value().weight));
   }
