@@ -55,11 +55,14 @@ with lab(3) as c:
     assert until(lambda: c(*words, at="h0")["rc"] == 0, 60), c(*words, at="h0")
     t = seen(c, id, lambda t: t["step"] > 0, 80, 0.01)
     assert t, c.status(id)
+# The fit is short, and may end before a slow client sees it run.
+began_at = [r["saved_evaluation"] for r in t["recoveries"] if "from its archive" in r["cause"]]
 verdict(
-    t["state"] == "running" and t["evaluation"] >= has(s),
+    (t["state"] == "running" and t["evaluation"] >= has(s))
+    or (t["state"] == "done" and began_at and began_at[-1] >= has(s)),
     f"{left} of {len(packs)} damaged packs were left so, while status said that the archive has "
     f"'{s['archive']['has']}', with {cluster['archive']['jobs_behind']} jobs behind and the "
     "warnings "
     f"{s['archive']['warnings']}. The restored fit is {t['state']} with {len(t['history'])} "
-    "iterations",
+    f"iterations. {t['reason']}",
 )
