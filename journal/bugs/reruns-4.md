@@ -8,7 +8,7 @@
 
 **A cure** would have a node start no errand until its view is of the sender's life. The leader already sends an errand again if a node does not have it.
 
-**Test.** `reruns/restore_unpacks_into_the_former_life`, which is racy and expected to fail.
+**Test.** `reruns/restore_unpacks_into_the_former_life`, which is racy and expected to fail. It failed 3 of 3, once on a real disk.
 
 ## The cases that failed
 The long run's own output was not yet there, so these are the causes of repeats.
