@@ -453,3 +453,17 @@ A first `./run build` takes 9.6 to 10.2 processor-minutes (three fresh clones on
 | `channel` through a scar | 0.20, 0.18 | 19, 19 | 38, 38 |
 | `map`: uniform, then with a scar | -, 0.14 | 4, 17 | 6, 23 |
 | `electrodes`: the same, 2 mm apart | -, 0.28 | 4, 5 | 12, 8 |
+
+`bench/versus_build.py` timed these gradients of 0.2.0 on an idle 32-core EPYC guest.
+
+| job | cells, steps | nodes x threads | share computed | seconds |
+|---|---|---|---|---|
+| `stand-in`: a slab | 384 x 384 x 128, 4,000 | 4 x 8 | 0.49 | 78.5, 74.3, 74.4 |
+| `niederer`: ten Tusscher at 0.1 mm | 201 x 71 x 31, 10,000 | 1 x 32 | 0.56 | 79.0 |
+| `small` | 61 x 47 x 23, 1,200 | 1 x 2 | 0.99 | 0.94 to 1.05 in five runs |
+| `one-block` | 128 x 128 x 64, 2,000 | 1 x 1 | | 27.7, 28.0, 28.4 |
+| | | 1 x 4 | | 9.2, 9.5, 9.7 |
+
+A first `./run build` of 0.2.0 took 9.6 to 10.2 processor-minutes in three fresh clones, and one of 0.3.0 took 18.7 on the busy machine.
+
+With [the coarse grid](../docs/fitting.md#the-coarse-grid), a whole fit of 0.2.0 took as many cell-steps as 1.0 to 1.3 of its gradients for smooth fields in a slab, and 4 to 19 in the other cases (`bench/fit_coarse.py CASE --seed 700 --fit '{}'`).

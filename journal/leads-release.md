@@ -10,10 +10,12 @@ Models that worked as testers had no time to settle these. Most were seen once, 
 - Error bars of `tau_close` covered 75% from an ECG, and 53% of a mild patch, where they covered 91% before [desks-1](bugs/desks-1.md) was fixed.
 - With 12 to 25 electrodes and a dense map of durations, that fix leaves `tau_close` up to 1.7 times further off.
 - Electrodes about 10 mm from a sheet of 8 mm lend a trust of 0.76 to a scar that is 1.5 times off.
+- Sound fits to bipolar signals with 5% of noise failed [the check of the T wave](bugs/dials-1.md), which also ignores `signal_smoothing`.
 - Two images of one beat hold out different pixels.
 
 ## Clusters
 
+- The simulator's seed 8130046, at 8d660e86, fails with "nothing was warned of", while a piece of a result is on one machine. It has 61 faults, most of them damaged files. It was not traced.
 - The rebalancer moves one job each half second, also on notice. So about 60 jobs would outlast a notice of 30 s.
 - A leader that loses its seat in a planned hand-over keeps its lease. That once cost 7 s.
 - `Client::end` takes a stranded job's `refused` as final, so Ctrl-C of `run --cluster` may leave it on the cluster.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [ledgers-2](ledgers-2.md) counted every zone with a member. The store counts those that take copies.
 
-**Fix.** Room is counted by zone only while two zones take copies.
+**Fix.** Room is counted by zone only while two zones have a node that is not draining.
 
 **Test.** That of [sieves-1](sieves-1.md), and `sieves/drained_zone_refuses_a_job_that_fits`.
 
-**Cost.** While a small zone is down, a job is taken that will wait for more nodes once it is back.
+**Cost.** None. A first fix also left out zones that were down, and caused [pegs-1](pegs-1.md).

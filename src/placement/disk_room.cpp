@@ -26,12 +26,12 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
   std::vector<const control::Offer*> offers;
   std::map<std::uint64_t, std::uint64_t> sharers;
-  std::set<std::string_view> zones_up;
+  std::set<std::string_view> zones_in_use;
   for (const auto& [name, use] : occupancy.uses()) {
     const bool takes_pieces = use.node->state() == Member::State::up && !use.node->disk_fails();
     if (when <= When::now_for_saves ? !takes_pieces : use.node->record.left) continue;
     if (use.capacity().disk == 0) return std::nullopt;
-    if (takes_pieces) zones_up.insert(use.node->record.offer.zone);
+    if (!use.node->record.draining) zones_in_use.insert(use.node->record.offer.zone);
     offers.push_back(&use.node->record.offer);
     ++sharers[use.capacity().volume];
   }
@@ -52,7 +52,7 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
   if (machines.size() == 1) return all;
-  const bool by_zone = zones.size() > 1 && zones_up.size() > 1;
+  const bool by_zone = zones.size() > 1 && zones_in_use.size() > 1;
   std::uint64_t most = all / 2;
   for (const auto& [name, bytes] : by_zone ? zones : machines) {
     most = std::min(most, all - bytes);

@@ -165,7 +165,8 @@ def test_a_prefix_counts_however_it_is_joined(run, ecg, titled, unit, factor):
 def test_a_multiple_of_a_unit_is_a_doubt(ecg, titled):
     for title in "Voltage unit = 1 uV", "units = 1e-6 V", "Unit: 10^-6 V", "units: 0.1 mV":
         assert doubts(titled(title, ecg), "units")
-    assert doubts(titled("values in 10 uV", ecg), "units")
+    for title in "values in 10 uV", "amplitude (10 uV)", "units: 0,001 mV", "units: mV/100":
+        assert doubts(titled(title, ecg), "units")
     assert doubts(titled("", ecg.add_suffix(" (1e-6 V)")), "units")
     for title in "unit: 1 mV", "units: 1.0 mV", "Stimulus unit: 5 V", "noise 5 uV", "paced (5 V)":
         assert not doubts(titled(title, ecg), "units")

@@ -130,6 +130,33 @@ bool may_be_of_a_setting(const std::smatch& unit, const Array& array) {
          !may_be_volts(array);
 }
 
+bool announces_unit(const std::string& label) {
+  static const std::regex pattern(
+      R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
+  return std::regex_search(label, pattern);
+}
+
+bool is_of_another_quantity(const std::string& label) {
+  static const std::regex pattern(
+      R"((stim\w*|resolution) ?(units?|(amplitude|strength|output|level) in)\W*$)");
+  return std::regex_search(label, pattern);
+}
+
+/// Whether the values are said to be in a multiple of `unit`, as in "units: 1e-6 V", other than
+/// 1 mV. `factor` converts that unit to mV.
+bool states_a_multiple(const std::smatch& unit, double factor) {
+  // A decimal comma has become a space if the table's cells are parted by commas.
+  static const std::regex start_of_figure(R"(([\d.,/]+(e|\^)?[-+]?|\d+ )$)");
+  static const std::regex opens_bracket(R"(^\W*(value|amplitude|signal|voltage|ecg)s? ?[(\[]$)");
+  static const std::regex scaled_after(R"(^ ?[/*x] ?\d+\W*$)");
+  const std::string label = std::regex_replace(unit.prefix().str(), start_of_figure, "");
+  if (is_of_another_quantity(label)) return false;
+  if (!announces_unit(label) && !std::regex_search(label, opens_bracket)) return false;
+  if (std::regex_search(unit.suffix().str(), scaled_after)) return true;
+  return unit[1].matched && (std::ssize(label) < unit.prefix().length() ||
+                             factor * parse_number(unit[1].str()).value_or(0) != 1);
+}
+
 }  // namespace
 
 bool may_be_volts(const Array& array) {
@@ -166,14 +193,9 @@ std::vector<Sampling> samplings_in_title(const Array& array) {
 }
 
 std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) {
-  static const std::regex states_it(
-      R"(units?( ?names?)?\W*$|\b(value|amplitude|signal|voltage|potential|data|ecg)s? in\W*$)");
-  static const std::regex of_something_else(
-      R"((stim\w*|resolution) ?(units?|(amplitude|strength|output|level) in)\W*$)");
   // Two letters alone may be initials.
   static const std::regex states_a_prefixed_one(
       R"(\W*(((value|amplitude|signal|voltage|potential|data|ecg)s?\W+|[(\[])[a-z]+|[a-z]{3,})\W*)");
-  static const std::regex mantissa(R"([\d.]+(e|\^)[-+]?$)");  // Its figure is then an exponent.
   static const std::regex scales_counts(R"(gain|resolution|(/|per) ?(lsb|bit|count|digit))");
   std::string stated;
   std::string contrary;   // A later line that states another.
@@ -186,8 +208,8 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       const std::string label = match.prefix();
       const double factor = in_unit(1, unit, "mV");
       const bool goes_on = is_stated && words_of_name(label).empty();  // As a row of units does.
-      is_stated = !match[1].matched && !std::regex_search(label, of_something_else) &&
-                  (goes_on || std::regex_search(label, states_it) ||
+      is_stated = !match[1].matched && !is_of_another_quantity(label) &&
+                  (goes_on || announces_unit(label) ||
                    (unit != "V" && std::regex_match(line, states_a_prefixed_one)));
       const bool is_unsure = is_stated && stated.empty() && may_be_of_a_setting(match, array);
       is_stated = is_stated && !is_unsure;
@@ -199,13 +221,8 @@ std::string voltage_unit_in_title(const Array& array, const Reporter& reporter) 
       }
       const bool is_unit = is_unsure || unit != "V" || label.ends_with('(') || label.ends_with('[');
       if (!is_stated && !match[1].matched && is_unit && factor != 1) mentioned = line;
-      if (const std::string lead = std::regex_replace(label, mantissa, ""); match[1].matched) {
-        const bool is_millivolt =
-            lead == label && factor * parse_number(match[1].str()).value_or(0) == 1;
-        if (!is_millivolt && std::regex_search(lead, states_it) &&
-            !std::regex_search(lead, of_something_else))
-          mentioned = line;
-      }
+      // In "units: mV/100" the unit itself counts as stated.
+      if (states_a_multiple(match, factor)) (is_stated ? contrary : mentioned) = line;
       if (std::regex_search(line, scales_counts) || (match[1].matched && stated.empty()))
         scale = line;
     }

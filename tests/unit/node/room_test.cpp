@@ -211,6 +211,16 @@ TEST(Disks, OfALoneZoneGainNothingFromThirdCopiesAndLimitNothingOnceDrained) {
   EXPECT_EQ(objection(cluster, with_result_of(80)), "");
 }
 
+TEST(Disks, OfAZoneThatIsDownStillLimitWhatIsTaken) {
+  FakeCluster cluster({.nodes = 4});
+  cluster.zones = {{"n0", "a"}, {"n1", "a"}, {"n2", "a"}, {"n3", "b"}};
+  for (const char* node : {"n0", "n1", "n2", "n3"}) cluster.restart(node);
+  set_disks(cluster, {200, 200, 200, 60}, {200, 200, 200, 60});
+  cluster.kill("n3");
+  cluster.world.run_for(10s);
+  EXPECT_THAT(objection(cluster, with_result_of(80)), HasSubstr("does not fit on the disks"));
+}
+
 TEST(Disks, ThatAQueuedJobWasTakenForAreAwaitedAfterTheirMachineIsForgotten) {
   FakeCluster cluster({.nodes = 3});
   add(cluster, "n3", 1);
