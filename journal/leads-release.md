@@ -32,3 +32,13 @@ Models that worked as testers had no time to settle these. Most were seen once, 
 - A real cluster of 128 nodes or more, and systemd itself.
 - Refused and `verify` jobs across an upgrade.
 - `ten-tusscher` fits to T waves.
+
+## New seeds
+
+These ran on commits from aa133d33 to 8d660e86, on an overloaded machine, and were stopped before their end.
+
+| what | outcome |
+|---|---|
+| the simulator, about 5,200 seeds from 8000000 and 8100000 | Ten failed by [a mistake of the audit](bugs/reruns-5.md). 8002232 and 8130046 are not traced |
+| `tests/combinations`, about 490 jobs from seed 41000 | All passed |
+| `tests/band`, about 500 jobs from seed 4100 | Every result that was looked at kept its bound. Seven random hearts failed the test since a sum of times ran again densely for no reason that it knows: 4133 with each model, and 4109, 4110, 4127 and 4141 with `ten-tusscher`. That costs time alone. One failure of a first run was not identified, and is probably among these |
