@@ -24,6 +24,7 @@ Models that worked as testers had no time to settle these. Most were seen once, 
 - Two listed nodes swapped addresses, and one lost its disk. Started without `--name`, it took the other's name, and the cluster said that too much was lost.
 - With full disks, stuttering keepers and a cut link, a shown step once stood still for 35 s with no note.
 - If the probe of a keeper's disk fails with an error, a leader of etcd that gets nothing confirmed is never given up.
+- If one commit takes over 2 s in every three limits of silence, a job may stay on a stuck node.
 - A new leader leaves no stuck node for three `silence_seconds`.
 - With packets of over 600 bytes dropped between etcd's leader and the others, `result` failed in one run of twenty.
 

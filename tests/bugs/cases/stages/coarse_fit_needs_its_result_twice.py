@@ -48,7 +48,9 @@ with lab(2, disk_mib=512) as c:
         return s and (s["state"] == "done" or s["stage"] == "finishing")
 
     if not until(has_computed, 500):
-        verdict(False, f"the fit has not computed all within 500 s: {c.status(id)}")
+        note = c.status(id)["note"]
+        assert "disk" in note, c.status(id)
+        verdict(False, f"the fit has not computed all within 500 s: {note}")
     until(lambda: (c.status(id) or {}).get("state") == "done", 60)
     s = until(lambda: c.status(id), 20)
     files = {f.name: f.stat().st_size for f in c.data("h0").glob("pieces-1/*")}
