@@ -190,6 +190,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Folders, names and the size of the control plane](folders.md)
 - [A manual of 15 pages](short-manual.md)
 - [The manual of 0.5.0: its promises and its length](manual-and-promises.md)
+- [Cases for the findings that had none](last-findings.md)
 - [Details that left the manual](inner-workings.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 
