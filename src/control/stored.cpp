@@ -93,9 +93,13 @@ Hash checksum_of(Job job) {
   job.numerics = 0;
   job.fit.fields_first = false;
   job.problem.upgraded = false;
+  job.problem.settled_numerics = 0;
   if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();
   for (model::BlockInfo& block : job.problem.blocks) block.stored = 0;
   for (model::Beat& beat : job.problem.beats) {
+    for (model::Stimulus& stimulus : beat.stimuli) {
+      if (stimulus.smooth) stimulus.smooth->pulse = {};
+    }
     if (!beat.recording) continue;
     beat.recording->unreached_offset = 0;
     beat.recording->skips_dead_cells = false;

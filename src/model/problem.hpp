@@ -42,6 +42,15 @@ struct Entrance {
   ADHEX_FIELDS(center, radius, site)
 };
 
+/// How a source's amplitude rises and falls.
+enum class Pulse : std::uint8_t {
+  /// It rises about its start, and falls about its end. Jobs that were settled before numerics 6
+  /// keep this pulse, and so do the jobs that continue them, since it is part of their objective.
+  leaking,
+  /// It gives no charge before its start, so a run can be cut there.
+  contained,
+};
+
 /// What makes a sphere a source: see sources.hpp.
 struct Smooth {
   double start = 0;  ///< ms
@@ -53,8 +62,12 @@ struct Smooth {
   bool found = false;          ///< Whether its place came from the recording.
   std::optional<Point> given;  ///< The job file's centre, if a fit starts from another.
   std::optional<Entrance> entrance;
-  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found, given, entrance)
-  std::uint32_t unwritten_fields() const { return entrance ? 0 : given ? 1 : 2; }
+  Pulse pulse = Pulse::leaking;
+  ADHEX_FIELDS(start, duration, speed, edge, lo, hi, found, given, entrance, pulse)
+  std::uint32_t unwritten_fields() const {
+    if (pulse != Pulse::leaking) return 0;
+    return entrance ? 1 : given ? 2 : 3;
+  }
 };
 
 struct Stimulus {
@@ -322,17 +335,21 @@ struct Problem {
   bool kept_awake = false;
   /// How far a job that sleeps may be from its dense run.
   double tolerance = least_tolerance;
+  /// If it is `upgraded`: the numerics of the release that settled it. Upgrades to numerics 5 or
+  /// earlier left this at 0.
+  std::uint32_t settled_numerics = 0;
   ADHEX_FIELDS(grid, block_counts, round_steps, dt, steps, model, model_version, parameters, beats,
                blocks, repeats, sleeps, upgraded, dense, quadrature, tapes_gates, signals,
-               kept_awake, tolerance)
+               kept_awake, tolerance, settled_numerics)
   std::uint32_t unwritten_fields() const {
-    if (tolerance != least_tolerance) return 0;
-    if (kept_awake) return 1;
-    if (signals) return 2;
-    if (tapes_gates) return 3;
-    if (quadrature != Quadrature::gauss) return 4;
-    if (dense) return 5;
-    return upgraded ? 6 : sleeps ? 7 : repeats ? 8 : 9;
+    if (settled_numerics != 0) return 0;
+    if (tolerance != least_tolerance) return 1;
+    if (kept_awake) return 2;
+    if (signals) return 3;
+    if (tapes_gates) return 4;
+    if (quadrature != Quadrature::gauss) return 5;
+    if (dense) return 6;
+    return upgraded ? 7 : sleeps ? 8 : repeats ? 9 : 10;
   }
 
   /// Whether tiles sleep by a far looser rule, which moves the times a little. Only a fit's coarse

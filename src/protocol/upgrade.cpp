@@ -82,6 +82,7 @@ Job upgraded(Job job) {
       "An earlier release stored this job, with numerics {} and version {} of {}. Its last bits "
       "may differ from that release's.",
       job.numerics, problem.model_version, problem.model));
+  if (!problem.upgraded) problem.settled_numerics = job.numerics;
   job.numerics = numerics_version;
   problem.model_version = equation_of(problem).info().version;
   problem.upgraded = true;

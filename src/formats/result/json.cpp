@@ -132,7 +132,10 @@ Json json_of(const Job& job) {
             {"steps", problem.steps},         {"round_steps", problem.round_steps},
             {"model", problem.model},         {"model_version", problem.model_version},
             {"numerics", job.numerics}};
-  if (problem.upgraded) json["upgraded"] = true;  // An earlier release settled its inputs.
+  if (problem.upgraded) {
+    json["upgraded"] = true;  // An earlier release settled its inputs.
+    json["settled_numerics"] = problem.settled_numerics;
+  }
   return json;
 }
 
