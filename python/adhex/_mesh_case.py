@@ -18,7 +18,7 @@ from ._errors import BadInputError
 from ._job import Job
 from ._mesh_files import MM_PER_UNIT, VOLUME, Mesh, add_arrays, read_mesh, read_vertices, write_mesh
 from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of, unbroken
-from ._mesh_job import STIMULUS, STIMULUS_RADIUS_MM, Beat
+from ._mesh_job import STIMULUS_RADIUS_MM, Beat
 from ._mesh_joins import balls_around, find_fault
 from ._result import Array
 
@@ -38,6 +38,11 @@ class _TooCoarseError(Exception):
 def to_grid(options: Namespace) -> None:
     """Makes the case, whole or not at all. The default spacing shrinks until it keeps the mesh."""
     whole = read_mesh(options.mesh, options.unit)
+    if labels := whole.labels_of_image(used=options.regions):
+        raise BadInputError(
+            f"{options.mesh} is an image, and its array {labels[0]} may mark the tissue in it. "
+            "Save the tissue's voxels as NIfTI or .npy, and give that to a job as grid.mask"
+        )
     fibres = options.fibres or whole.fibres_name()
     mesh = whole.body(fibres)[0]
     size = float(np.ptp(mesh.nodes, axis=0).max())
@@ -92,17 +97,19 @@ def _write_job(
     if not cells.any():
         raise BadInputError(f"no tissue is two cells thick at {spacing:g} mm; lower --spacing")
 
+    bounds = _mesh_job.scale_bounds(has_fibres=fibres is not None)
+    course = _mesh_job.stimulus_for(guess["sigma_l"] * (bounds[1] if options.electrodes else 1))
+    places = [_stimulus_place(i, beat, grid, cells, arrays) for i, beat in enumerate(beats)]
     job: dict[str, Any] = {
         "kind": "fit" if options.electrodes else "forward",
         "grid": {"mask": "mask.npy", "spacing": spacing, "origin": grid.origin.tolist()},
         "time": {"duration": _mesh_job.duration(beats, guess, mesh.nodes)},
         "tissue": guess | ({"fibres": "fibres.npy"} if fibres else {}),
-        "beat": [_beat_keys(i, beat, grid, cells, arrays) for i, beat in enumerate(beats)],
+        "beat": [{"stimulus": [place | course]} for place in places],
     }
     if options.accept:
         job = {"accept": options.accept} | job
     if options.electrodes:
-        bounds = _mesh_job.scale_bounds(has_fibres=fibres is not None)
         job["fit"] = {"parameters": ["scale"], "bounds": {"scale": bounds}, "held_out": 0.2}
         job["fit"] |= {"regions": "regions.npy"} if options.regions else {}
     for number, table in enumerate(options.electrodes):
@@ -191,7 +198,7 @@ def _arrays(
     return arrays
 
 
-def _beat_keys(
+def _stimulus_place(
     number: int, beat: Beat, grid: Grid, cells: Mask, arrays: dict[str, Any]
 ) -> dict[str, Any]:
     """Adds the beat's region to `arrays`, if it is paced at several nodes or beside a gap."""
@@ -210,12 +217,12 @@ def _beat_keys(
     near = distances <= reach
     paced = near & _joined_to(beat, places, cells, distances <= 1.5 * reach)
     if site is not None and paced[near].all():
-        return {"stimulus": [{"center": site.round(6).tolist(), "radius": reach} | STIMULUS]}
+        return {"center": site.round(6).tolist(), "radius": reach}
     if site is not None:
         print(f"beat {number} starts beside a gap, so its site is a region, which no fit moves")
     region = arrays[f"stimulus_{number}"] = np.zeros(grid.shape, bool)
     region[cells] = paced
-    return {"stimulus": [{"region": f"stimulus_{number}.npy"} | STIMULUS]}
+    return {"region": f"stimulus_{number}.npy"}
 
 
 def _joined_to(beat: Beat, places: Array, cells: Mask, near: Mask) -> Mask:

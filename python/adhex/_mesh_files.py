@@ -17,7 +17,7 @@ from vtkmodules.vtkFiltersGeometry import vtkGeometryFilter
 
 from . import _core
 from ._errors import BadInputError, Error
-from ._mesh_vtk import READERS, read_whole
+from ._mesh_vtk import READERS, Layout, read_whole
 from ._result import Array
 
 SURFACE, VOLUME = 2, 3
@@ -43,7 +43,7 @@ class Mesh:
 
     data: Any
     mm_per_unit: float
-    structured: bool = False  # Then its elements can't share the nodes of a seam.
+    layout: Layout = Layout.LISTED
 
     @property
     def nodes(self) -> Array:
@@ -112,6 +112,21 @@ class Mesh:
         both = self.data.GetCellData(), self.data.GetPointData()
         return [on.GetArrayName(i) for on in both for i in range(on.GetNumberOfArrays())]
 
+    def labels_of_image(self, used: str | None) -> list[str]:
+        """The arrays of an image that may tell tissue from what is round it: those with one varying
+        number for each voxel. The labels that are `used` as regions do so only if one is 0."""
+        found = []
+        for name in self.array_names() if self.layout is Layout.IMAGE else []:
+            array = self.data.GetCellData().GetArray(name) or self.data.GetPointData().GetArray(
+                name
+            )
+            if array is None or array.GetNumberOfComponents() != 1:
+                continue
+            values = vtk_to_numpy(array)
+            if (values != values[0]).any() and (name != used or (values == 0).any()):
+                found.append(name)
+        return found
+
     def fibres_name(self) -> str | None:
         return next(filter(_FIBRES.fullmatch, self.array_names()), None)
 
@@ -150,17 +165,17 @@ def read_mesh(file: Path, unit: str | None = None) -> Mesh:
         raise BadInputError(f"{file}: the name of a mesh ends in one of {' '.join(known)}")
     if not file.is_file():
         raise BadInputError(f"there is no file {file}")
-    structured = False
+    layout = Layout.LISTED
     if suffix in _CARP:
         data = _read_carp(file)
     elif suffix in _TABLES:
         points = np.array(_core.read_points(Path(f"{file}:unit={unit}") if unit else file))[:, :3]
         data = _with_nodes(points[np.isfinite(points).all(axis=1)] / MM_PER_UNIT[unit or "mm"])
     else:
-        data, structured = read_whole(file)
+        data, layout = read_whole(file)
     if data.GetNumberOfPoints() == 0:
         raise BadInputError(f"{file} holds no points")
-    mesh = Mesh(data, MM_PER_UNIT[unit or ("um" if suffix in _CARP else "mm")], structured)
+    mesh = Mesh(data, MM_PER_UNIT[unit or ("um" if suffix in _CARP else "mm")], layout)
     if not np.isfinite(mesh.nodes).all():
         raise BadInputError(f"{file} has a node whose position is not finite")
     return mesh

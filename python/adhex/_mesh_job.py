@@ -13,8 +13,11 @@ from . import _core
 from ._errors import BadInputError
 from ._result import Array
 
-STIMULUS = {"duration": 2.0, "amplitude": 0.5}
 STIMULUS_RADIUS_MM = 3.0
+_STIMULUS_MS = 2.0
+_LEAST_AMPLITUDE = 0.5
+# Half of this amplitude for each S/m starts a front at once, from the middle of a thick wall.
+_AMPLITUDE_PER_SIGMA = 0.6
 # The default model's front has this many m/s at 1 S/m, and goes with the root.
 _SPEED = 0.8
 # It is about 8% slow at this many mm for 1 S/m, which goes with the root too.
@@ -71,6 +74,12 @@ def guess_tissue(beats: list[Beat], *, has_fibres: bool) -> dict[str, float]:
 def scale_bounds(*, has_fibres: bool) -> list[float]:
     """Detours make the guess low. With fibres, that along them has been raised already."""
     return [0.1, 3.0 if has_fibres else 5.0]
+
+
+def stimulus_for(greatest_sigma: float) -> dict[str, float]:
+    """Fast tissue drains a stimulus. One that fires late would make a fit bend that tissue."""
+    amplitude = max(_AMPLITUDE_PER_SIGMA * greatest_sigma, _LEAST_AMPLITUDE)
+    return {"duration": _STIMULUS_MS, "amplitude": round(amplitude, 2)}
 
 
 def resolving_spacing(tissue: dict[str, float], thickness: float | None) -> float:

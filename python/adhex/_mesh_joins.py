@@ -17,6 +17,7 @@ from vtkmodules.util.numpy_support import vtk_to_numpy
 
 from ._mesh_files import SURFACE, VOLUME, Mesh
 from ._mesh_grid import Grid, Mask, corners_of, elements_at, points_on, triangles_of
+from ._mesh_vtk import Layout
 from ._result import Array
 
 _DETOUR_MM = 4.0  # A shorter way round a gap is a rough wall.
@@ -131,10 +132,11 @@ def _through_elements(mesh: Mesh, grid: Grid) -> _Ways:
     count = len(centres) + len(places)
     graph = _graph((elements, len(centres) + nodes), lengths, count)
     number, pieces = csgraph.connected_components(graph, directed=False)
-    if number > 1 or mesh.structured:
+    structured = mesh.layout is Layout.STRUCTURED
+    if number > 1 or structured:
         _, first, same = np.unique(places.round(4), axis=0, return_index=True, return_inverse=True)
         twins = len(centres) + np.array([np.arange(len(places)), first[same.ravel()]])
-        twins = twins[:, mesh.structured | (pieces[twins[0]] != pieces[twins[1]])]
+        twins = twins[:, structured | (pieces[twins[0]] != pieces[twins[1]])]
         graph += _graph(tuple(twins), np.full(twins.shape[1], 1e-9), count)
     slack = np.zeros(count)
     np.maximum.at(slack, elements, lengths)

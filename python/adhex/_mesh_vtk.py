@@ -9,6 +9,7 @@ import os
 import re
 import subprocess
 import sys
+from enum import Enum, auto
 from pathlib import Path
 from typing import Any
 
@@ -39,8 +40,16 @@ _STL_HEADER, _STL_TRIANGLE = 84, 50
 _READING = "reading"
 
 
-def read_whole(file: Path) -> tuple[Any, bool]:
-    """As a vtkUnstructuredGrid, and whether the file has a structured grid."""
+class Layout(Enum):
+    """How a file gives its elements."""
+
+    LISTED = auto()
+    STRUCTURED = auto()  # Its elements can't share the nodes of a seam.
+    IMAGE = auto()  # It fills a box, whatever it shows.
+
+
+def read_whole(file: Path) -> tuple[Any, Layout]:
+    """As a vtkUnstructuredGrid."""
     damaged = f"{file} is cut off or damaged, or is not what its name says"
     if file.stat().st_size == 0:
         raise BadInputError(damaged)
@@ -115,7 +124,7 @@ def _is_whole_ply(data: mmap.mmap) -> bool:
     return at <= len(data)
 
 
-def _read(file: Path) -> tuple[Any, bool]:
+def _read(file: Path) -> tuple[Any, Layout]:
     reader, joiner = READERS[file.suffix.lower()](), vtkAppendFilter()
     reader.SetFileName(str(file))
     if file.suffix.lower() == ".vtk":
@@ -128,7 +137,10 @@ def _read(file: Path) -> tuple[Any, bool]:
         raise BadInputError(f"{file} is damaged, or is not what its name says")
     joiner.SetInputData(reader.GetOutput())
     joiner.Update()
-    return joiner.GetOutput(), bool(reader.GetOutput().IsA("vtkStructuredGrid"))
+    is_a = reader.GetOutput().IsA
+    if is_a("vtkImageData") or is_a("vtkRectilinearGrid"):
+        return joiner.GetOutput(), Layout.IMAGE
+    return joiner.GetOutput(), Layout.STRUCTURED if is_a("vtkStructuredGrid") else Layout.LISTED
 
 
 def _reads_cleanly(file: Path) -> bool:

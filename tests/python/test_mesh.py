@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from adhex._mesh_case import _beat_keys
+from adhex._mesh_case import _stimulus_place
 from adhex._mesh_files import read_mesh, write_mesh
 from adhex._mesh_grid import Grid, Sampler
 from adhex._mesh_job import Beat, guess_tissue
@@ -92,11 +92,11 @@ def test_a_beat_starts_only_on_its_own_side_of_a_gap(paced: list[list[float]]) -
     cells = np.ones((60, 10, 5), bool)
     grid, beat = Grid(np.zeros(3), 0.5, cells.shape), Beat(np.array(paced, float))
     whole: dict[str, Any] = {}
-    _beat_keys(0, beat, grid, cells, whole)
+    _stimulus_place(0, beat, grid, cells, whole)
     assert whole["stimulus_0"][:, 5].any() if len(paced) > 1 else not whole
     cells[:50, 4] = False
     parted: dict[str, Any] = {}
-    _beat_keys(0, beat, grid, cells, parted)
+    _stimulus_place(0, beat, grid, cells, parted)
     assert parted["stimulus_0"][4, 1:4, 2].all()
     assert not parted["stimulus_0"][:, 4:].any()
 

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import tomllib
 from itertools import pairwise
 from pathlib import Path
 
@@ -348,3 +349,41 @@ def test_only_cells_at_a_walls_faces_need_their_exact_distance(monkeypatch):
     nearest = np.clip(np.c_[x, (y + z) / 2, (y + z) / 2], 0, 20)
     assert np.array_equal(wall, np.linalg.norm(places - nearest, axis=1) <= 1)
     assert sum(asked) < wall.sum()
+
+
+@pytest.mark.parametrize("on_voxels", [False, True])
+def test_a_label_image_is_not_taken_for_its_box(on_voxels, capsys):
+    def image(labels):
+        data = vtk.vtkImageData()
+        data.SetDimensions(*np.add(labels.shape, on_voxels))
+        on = data.GetCellData() if on_voxels else data.GetPointData()
+        add_arrays(on, {"labels": labels.ravel("F")})
+        write("image.vtk", data)
+        return "image.vtk --spacing 0.5"
+
+    half = np.indices((6, 5, 4))[0] // 3
+    assert to_grid(image(half)) == 2
+    assert "grid.mask" in capsys.readouterr().err
+    assert to_grid(image(half) + " --regions labels") == 2
+    assert to_grid(image(half + 1) + " --regions labels") == 0
+    assert to_grid(image(np.ones_like(half)), "whole") == 0
+
+
+def test_half_the_stimulus_fires_in_the_fastest_tissue_that_the_fit_may_reach(local):
+    nodes, cubes = block(12, 12, 12)
+    write("wall.vtu", grid_of(2 * nodes, cubes))
+    times = np.linalg.norm(2 * nodes - 12, axis=1) / 0.7
+    np.savetxt("lat.csv", np.c_[2 * nodes, times][::7], delimiter=",")
+    assert main("to-grid wall.vtu --electrodes lat.csv --site 12 12 12 --out case".split()) == 0
+    keys = tomllib.loads(Path("case/job.toml").read_text())
+    sigma = keys["tissue"]["sigma_l"] * keys["fit"]["bounds"]["scale"][1]
+    (site,) = keys["beat"][0]["stimulus"]
+    halved = {
+        "kind": "forward",
+        "grid": keys["grid"] | {"mask": np.load("case/mask.npy")},
+        "time": {"duration": 20},
+        "tissue": {"sigma_l": sigma, "sigma_t": sigma},
+        "beat": [{"stimulus": [site | {"amplitude": site["amplitude"] / 2}]}],
+        "accept": ["all"],
+    }
+    assert np.nanmin(local.run(Job(halved)).activation(), initial=np.inf) < 1
