@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
+import adhex
 import nibabel as nib
 import numpy as np
 import pytest
@@ -105,3 +106,21 @@ def test_a_slightly_tilted_image_gives_its_voxels(tmp_path: Path, clean: str) ->
     tilt[:2, :2] = [[cos, -sin], [sin, cos]]
     name = image(tmp_path / "a.nii", MASK, place=tilt @ affine())
     assert digest(write_slab(tmp_path, mask=name)) == clean
+
+
+@pytest.mark.parametrize("key", ["region", "weights", "cotangent"])
+def test_what_overhangs_the_tissue_is_not_mirrored_into_it(tmp_path: Path, key: str) -> None:
+    x, y, _ = np.indices((20, 18, 1))
+    mask, box = (x < 14) | (y < 12), 1.0 * ((x >= 11) & (y >= 9))
+    flipped = str(tmp_path / image(tmp_path / "mask.nii", mask, FLIP_X, np.diag([0.25] * 3 + [1])))
+    place = {"region": box} if key == "region" else {"center": [1, 1, 0], "radius": 1}
+    beat = {"stimulus": [place | {"duration": 2, "amplitude": 0.5}]}
+    beat |= {"cotangent": box} if key == "cotangent" else {"observed": 5.0 * mask}
+    beat |= {"weights": box} if key == "weights" else {}
+    keys = {"kind": "gradient", "time": {"duration": 30}, "beat": [beat], "accept": ["all"]}
+    keys |= {"tissue": {"sigma_l": 0.3, "sigma_t": 0.3}}
+    plain, turned = (
+        adhex.run(adhex.Job(keys | {"grid": {"mask": given, "spacing": 0.25}}))
+        for given in (mask, flipped)
+    )
+    assert turned.loss == plain.loss

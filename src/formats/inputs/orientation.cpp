@@ -22,9 +22,9 @@ bool is_upright(const Affine& affine, const Index& shape) {
 }
 
 /// Whether the field would have values only where the image has. A recording may have gaps
-/// anywhere.
+/// anywhere, and a region, a weight or a cotangent may overhang the tissue.
 bool lies_within(Support field, Support image) {
-  return image == Support::recorded ? field == Support::weighted : image <= Support::may_be_zero;
+  return field != Support::anywhere && image != Support::anywhere && image != Support::recorded;
 }
 
 /// Which cells lie outside an array's outline.

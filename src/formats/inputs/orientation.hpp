@@ -13,7 +13,7 @@ namespace adhex::formats {
 
 /// Where a field has values. That tells what its empty cells can show. One that `may_be_zero` fills
 /// the tissue too, as a state or a current's conductance does.
-enum class Support : std::uint8_t { tissue, all_tissue, recorded, may_be_zero, weighted, anywhere };
+enum class Support : std::uint8_t { tissue, all_tissue, recorded, may_be_zero, anywhere };
 
 struct NamedField {
   std::string name;  ///< For messages.

@@ -24,7 +24,6 @@ bool is_parameter_that_may_be_zero(const FieldSpec& spec, const JobFile& file) {
 Support support_of(const FieldSpec& spec, const Use& use, const JobFile& file) {
   if (spec.key == "grid.mask") return Support::tissue;
   if (use.kind == Use::times) return Support::recorded;
-  if (spec.key.ends_with(".weights")) return Support::weighted;
   if (spec.key.starts_with("beat") && spec.key.find(".initial") != std::string::npos)
     return Support::may_be_zero;
   if (spec.key == "fit.regions" || is_parameter_that_may_be_zero(spec, file))
