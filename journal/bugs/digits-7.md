@@ -1,6 +1,6 @@
 # digits-7: split run with a prompt source differs
 
-**Found** by a model working as a tester. It is open.
+**Found** by a model working as a tester.
 
 **How it showed.** A split run differs from one long run if a smooth source starts at the cut.
 
@@ -28,4 +28,15 @@ So a sound fix needs both pulses for good: a mark in each source, in stored jobs
 
 **Not built.** Giving the early charge in the step of the start, wherever that lies, would make the loss jump as a fit moves the start.
 
-**Test.** `digits/split_run_with_a_prompt_source_differs`, which is expected to fail.
+**Test.** `digits/split_run_with_a_prompt_source_differs`.
+
+## The fix
+The third attempt is the second one's pulse, with a mark in each source (`model::Pulse`). A stored source decodes as `leaking`, so stored fits keep their objective and their archives' keys. A result writes `pulse = "contained"` for a new source and nothing for an old one. So a source keeps its pulse through `continue_from`, through Python's functions, and when a user copies it from `sources` into a job. A mark for the whole job, by the numerics that settled it, would have lost the last two.
+
+- `lay_source_on_steps` is unchanged, so stored keys name the same steps. `checksum_of` leaves the mark out.
+- A short pulse is not stretched, since it would then pass its own end. Its rise is at most half its duration.
+- Writing `pulse = "leaking"` into old results failed eight tests of stored clusters, which want `beats` unchanged. That was our wrong first guess.
+
+The two fits that moved last time moved again, and neither is a fault of the pulse. `test_a_region_has_one_trust_and_one_error_bar` stopped at 50 iterations before it converged, and now runs to its end. In `test_a_rim_that_a_low_weight_made_is_blamed_on_that`, an unconverged fit that follows its noise got the verdict of an undecided rim, which names no cure. The test now asks that of condemned rims, and that no verdict asks for a margin.
+
+**Tests.** `test_so_does_one_with_a_source` starts sources at the cut, within a step of it, with a pulse under two steps, and just beyond the edge; another source ends at the cut. `test_a_source_of_an_earlier_release_keeps_its_pulse`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** The next release that raises the numerics must record which release settled a job, and not only that it was upgraded.
+**Later.** Since numerics 6, an upgraded job also records its `settled_numerics`, so a fit of 0.5.0 that was upgraded does not count as one of 0.4.0.

@@ -17,7 +17,7 @@ from ._velocities import CONDUCTIVITY_OF
 
 Continuation = Mapping[str, Any]  # As the engine's `Submission.continuation()` gives it.
 FIBRE = ("fibre_x", "fibre_y", "fibre_z")
-_KEYS = ("center", "start", "speed", "radius", "duration", "amplitude")
+_KEYS = ("center", "start", "speed", "radius", "duration", "amplitude", "pulse")
 
 
 def continues(job: Job) -> bool:
@@ -83,7 +83,7 @@ class FittedBeats:
             stimuli = dict(enumerate(as_list(beat.get("stimulus", []))))
             for source in sources:
                 if (number, source["stimulus"]) in self._known:
-                    keys = {key: source[key] for key in _KEYS if source[key] is not None}
+                    keys = {key: source[key] for key in _KEYS if source.get(key) is not None}
                     stimuli[source["stimulus"]] = keys | {"first_center": source["first_center"]}
             beat["stimulus"] = list(stimuli.values())
             beat.pop("sites", None)

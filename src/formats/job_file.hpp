@@ -83,6 +83,7 @@ struct StimulusSpec {
   std::optional<double> speed;  ///< mm/ms, of a source's front outside the grid.
   bool found = false;           ///< Whether its place came from the recording.
   bool reported = false;        ///< Whether it is one of a result's `sources`.
+  model::Pulse pulse = model::Pulse::contained;  ///< Of a source.
 };
 
 /// Nothing, positions, or the name of an array of them.
@@ -217,6 +218,7 @@ struct EarlierSource {
   bool found = false;
   double amplitude = 0;
   double duration = 0;
+  model::Pulse pulse{};
   bool pinned = false;          ///< Whether a found one must stay.
   bool same_recording = false;  ///< Whether it was found in the recording that its beat now has.
 

@@ -101,8 +101,33 @@ Sloped radius_of(const Stimulus& source) {
   return source.radius < edge ? Sloped{edge} : Sloped::number(source_radius, source.radius);
 }
 
-/// ms over which the amplitude rises, and falls.
+/// ms over which a leaking pulse rises, and falls.
 double rise_time(const Smooth& smooth, double dt) { return std::max(smooth.duration / 4, 2 * dt); }
+
+/// What a pulse of amplitude 1 has given by some time, and the amplitude that it then has.
+struct Charge {
+  double given = 0;
+  double rate = 0;
+};
+
+Charge leaking_charge(const Smooth& smooth, double since_onset, double dt) {
+  const double rise = rise_time(smooth, dt);
+  const double time = since_onset + rise / 2;
+  if (time <= 0) return {};
+  if (time >= smooth.duration + rise) return {smooth.duration, 0};
+  return {ramp(time, rise) - ramp(time - smooth.duration, rise),
+          ramp_slope(time, rise) - ramp_slope(time - smooth.duration, rise)};
+}
+
+/// It overshoots while it rises, and so catches up with a sharp pulse. It falls as it rose.
+Charge contained_charge(const Smooth& smooth, double since_onset, double dt) {
+  const double half = smooth.duration / 2;
+  const double rise = std::min(std::max(smooth.duration / 8, 2 * dt), half);
+  const double from_end = std::max(std::min(since_onset, smooth.duration - since_onset), 0.0);
+  const double risen = std::min(from_end / rise, 1.0);
+  const double part = from_end * risen * (2 - risen);
+  return {since_onset <= half ? part : smooth.duration - part, risen * (4 - 3 * risen)};
+}
 
 /// A time, as whole steps and the ms that are left.
 struct OnSteps {
@@ -168,7 +193,8 @@ void place_sources(std::span<const double> numbers, Problem& problem) {
   }
 }
 
-// While the centre is just beyond the window, an onset may lie a little before the start.
+// The steps are those of a leaking pulse, which include those of a contained one. While the centre
+// is just beyond the window, such a pulse's onset may lie a little before the start.
 void lay_source_on_steps(const Problem& problem, Stimulus& source) {
   const Smooth& smooth = source.smooth.value();
   double first = smooth.start - rise_time(smooth, problem.dt) / 2;
@@ -217,28 +243,27 @@ Paced paced_at(const Stimulus& source, const Point& position) {
   const Sloped weight = (Sloped{1} + Sloped{thinning} * outside) *
                         smooth_step(Sloped{0.5} + (depth - inside) / Sloped{2 * smooth.edge});
   const Sloped at_once = (Sloped{1} - outside) * inside;
-  const Sloped delay =
-      (ray - at_once - beyond.distance()) / Sloped::number(source_speed, smooth.speed);
+  Sloped delay = (ray - at_once - beyond.distance()) / Sloped::number(source_speed, smooth.speed);
+  // It can be slightly negative while the centre is just beyond the window.
+  if (smooth.pulse == Pulse::contained && delay.value < 0) delay = {};
   const Sloped onset = Sloped::number(source_start, smooth.start) + delay;
   return {weight.value, delay.value, weight.slopes, onset.slopes};
 }
 
 Course course_at(const Stimulus& source, double delay, int step, double dt) {
   if (step < source.first_step || step >= source.end_step) return {};
-  const double duration = source.smooth.value().duration;
-  const double rise = rise_time(source.smooth.value(), dt);
-  const OnSteps start = on_steps(source.smooth.value().start, dt);
-  const auto charge_before = [&](int end) -> Course {
-    const double time = (end - start.steps) * dt - (start.rest + delay) + rise / 2;
-    if (end == 0 || time <= 0) return {};
-    if (time >= duration + rise) return {duration, 0};
-    return {ramp(time, rise) - ramp(time - duration, rise),
-            ramp_slope(time - duration, rise) - ramp_slope(time, rise)};
+  const Smooth& smooth = source.smooth.value();
+  const OnSteps start = on_steps(smooth.start, dt);
+  const auto charge_before = [&](int end) -> Charge {
+    if (end == 0) return {};  // The first step also takes what came before it.
+    const double since_onset = (end - start.steps) * dt - (start.rest + delay);
+    return smooth.pulse == Pulse::leaking ? leaking_charge(smooth, since_onset, dt)
+                                          : contained_charge(smooth, since_onset, dt);
   };
-  const Course before = charge_before(step);
-  const Course after = charge_before(step + 1);
-  return {source.amplitude * (after.amplitude - before.amplitude) / dt,
-          source.amplitude * (after.slope - before.slope) / dt};
+  const Charge before = charge_before(step);
+  const Charge after = charge_before(step + 1);
+  return {source.amplitude * (after.given - before.given) / dt,
+          source.amplitude * (before.rate - after.rate) / dt};
 }
 
 }  // namespace adhex::model

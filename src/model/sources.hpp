@@ -51,7 +51,7 @@ struct Paced {
 Paced paced_at(const Stimulus& source, const Point& position);
 
 /// The amplitude in one step for a weight of 1, and its derivative by the onset. The steps' charges
-/// add up to the same for any onset, since the first step also takes what came before it.
+/// add up to the same for any onset.
 struct Course {
   double amplitude = 0;
   double slope = 0;

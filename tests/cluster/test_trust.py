@@ -83,7 +83,7 @@ def test_a_field_that_no_front_feels_has_no_trust(iterations: int) -> None:
 
 def test_a_region_has_one_trust_and_one_error_bar() -> None:
     labels = np.indices((36, 32, 1))[0] // 14
-    found = arrays(fit_of(window(), regions=save(labels), error_bars=4))
+    found = arrays(fit_of(window(), regions=save(labels), error_bars=4, iterations=200))
     for name in "trust", "sigma_l_low":
         assert all(np.ptp(found[name][labels == label]) == 0 for label in range(3))
     assert found["trust"][20, 0, 0] > 0.9 > 0.1 > found["trust"][35, 0, 0]

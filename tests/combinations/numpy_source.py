@@ -30,11 +30,16 @@ def source_values(
     outside = step(distance / radius)
     reach = radius - 0.7 * outside * (radius - edge)
     weight = (1 + 0.7 * outside) * step(0.5 + (reach - inside) / (2 * edge))
-    onset = source["start"] + (ray - (1 - outside) * inside - distance) / (source["speed"] or 1)
+    delay = (ray - (1 - outside) * inside - distance) / (source["speed"] or 1)
+    onset = source["start"] + np.maximum(delay, 0)
 
-    rise = max(source["duration"] / 4, 2 * dt)
-    time = dt * np.arange(1, steps + 1)[:, None] - onset + rise / 2
-    charge = ramp(time, rise) - ramp(time - source["duration"], rise)
+    duration = source["duration"]
+    rise = min(max(duration / 8, 2 * dt), duration / 2)
+    time = dt * np.arange(1, steps + 1)[:, None] - onset
+    from_end = np.maximum(np.minimum(time, duration - time), 0)
+    risen = np.minimum(from_end / rise, 1)
+    part = from_end * risen * (2 - risen)
+    charge = np.where(time <= duration / 2, part, duration - part)
     return np.asarray(
         source["amplitude"] * weight * mesh.live * np.diff(charge, axis=0, prepend=0) / dt
     )

@@ -388,9 +388,14 @@ def test_a_held_velocity_is_converted_as_the_continued_fits_release_did() -> Non
     again = job | {"fit": {"continue_from": str(out)}}
     assert "sigma_t = 0.193" in " ".join(check(again)["notes"])
     result = read_result(out)
-    for older in {"numerics": 4}, {"upgraded": True}:
-        (out / "result.json").write_text(json.dumps(result | {"job": result["job"] | older}))
-        assert "sigma_t = 0.190" in " ".join(check(again)["notes"])
+    for release, sigma in [
+        ({"numerics": 4}, 0.190),
+        ({"upgraded": True}, 0.190),
+        ({"upgraded": True, "settled_numerics": 4}, 0.190),
+        ({"upgraded": True, "settled_numerics": 5}, 0.193),
+    ]:
+        (out / "result.json").write_text(json.dumps(result | {"job": result["job"] | release}))
+        assert f"sigma_t = {sigma:.3f}" in " ".join(check(again)["notes"])
 
 
 def test_tired_cells_are_doubted_and_change_no_conductivity() -> None:

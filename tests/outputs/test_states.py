@@ -36,17 +36,28 @@ def test_a_continued_run_ends_with_the_whole_runs_bits(make, form, tmp_path):
     np.testing.assert_allclose(continued.activation(), np.where(later > 0, later, np.nan), 0, 1e-12)
 
 
-@pytest.mark.parametrize(("start", "whole_start"), [(1, 8.3), (1.13, 8.43)])
-def test_so_does_one_with_a_source(start, whole_start, tmp_path):
+@pytest.mark.parametrize(
+    ("start", "whole_start", "keys"),
+    [
+        (1, 8.3, {}),
+        (1.13, 8.43, {}),
+        (0, 7.3, {}),
+        (0.02, 7.32, {}),
+        (0, 7.3, {"duration": 0.07, "amplitude": 20}),
+        (0, 7.3, {"center": [-0.05, 1, 0], "speed": 0.5}),
+    ],
+)
+def test_so_does_one_with_a_source(start, whole_start, keys, tmp_path):
     def job(steps, **beat):
         time = {"duration": None, "steps": steps, "dt": 0.05}
         return sheet(final_state=True, **beat).replace(time=time, accept=["all"])
 
-    source, resting = STIMULUS | {"pinned": False}, {"h": 0.9}
-    first = job(146, stimulus=[], initial=resting)
+    source, resting = STIMULUS | {"pinned": False} | keys, {"h": 0.9}
+    ending = source | {"start": 6.3, "duration": 1, "amplitude": 0.01, "center": STIMULUS["center"]}
+    first = job(146, stimulus=[ending], initial=resting)
     adhex_json("run", written(first, tmp_path), "--out", tmp_path / "first")
     rest = job(100, stimulus=[source | {"start": start}], initial_from=tmp_path / "first")
-    whole = job(246, stimulus=[source | {"start": whole_start}], initial=resting)
+    whole = job(246, stimulus=[ending, source | {"start": whole_start}], initial=resting)
     np.testing.assert_array_equal(*(adhex.run(one).final_state()["v"] for one in (rest, whole)))
 
 

@@ -257,3 +257,46 @@ def test_what_a_map_held_out_is_an_output(
     future.write(tmp_path / "fit")
     np.testing.assert_array_equal(np.load(tmp_path / "fit/held_out_0.npy"), result["held_out_0"])
     assert "held_out_0" in json.loads((tmp_path / "fit/result.json").read_text())["outputs"]
+
+
+def test_a_source_of_an_earlier_release_keeps_its_pulse(
+    local: adhex.Cluster, misplaced: Any, tmp_path: Path
+) -> None:
+    local.submit(misplaced).write(tmp_path / "fit")
+    path = tmp_path / "fit/result.json"
+    info = json.loads(path.read_text())
+    again = misplaced.replace(fit={"continue_from": tmp_path / "fit", "iterations": 0})
+    now = local.run(again.replace(kind="forward"))
+    (source,) = info["beats"][0]["sources"]
+    assert source.pop("pulse") == now.sources()[0]["pulse"] == "contained"
+
+    path.write_text(json.dumps(info))
+    before = local.run(again.replace(kind="forward"))
+    assert 0 < np.nanmax(abs(before.activation() - now.activation())) < 0.1
+    assert "pulse" not in local.run(again).sources()[0]
+    for given in source, before.sources()[0]:
+        copied = told(again.replace(kind="forward", fit={"keep_own": ["sites"]}), given)
+        np.testing.assert_array_equal(local.run(copied).activation(), before.activation())
+
+
+def test_a_prediction_quotes_its_fits_verdict(local: adhex.Cluster, oblique: Any) -> None:
+    fit = local.run(oblique.replace(fit={"iterations": 1}))
+    notes = local.run(oblique.replace(kind="forward", fit={"continue_from": fit})).info["notes"]
+    assert fit.info["verdict"]
+    assert any(fit.info["verdict"] in note for note in notes)
+
+
+def test_fitted_velocities_carry_over_to_another_cell_model(local: adhex.Cluster) -> None:
+    truth = heart((2, 2, 0), velocity_l=0.55, velocity_t=0.55)
+    job = fit_of(truth, local, velocity_l=0.5, velocity_t=0.5).replace(fit={"pinned": True})
+    fit = local.run(job)
+    other = job.replace(
+        kind="forward",
+        model={"name": "ten-tusscher"},
+        time={"dt": None, "steps": None, "duration": 25},
+        beat=[{"stimulus": [pace((2, 2, 0), amplitude=80)]}],
+        fit={"continue_from": fit},
+    )
+    far = np.s_[18:32, 16:28]
+    times = fit.activation()[far].ravel(), local.run(other).activation()[far].ravel()
+    assert np.polyfit(*times, 1)[0] == pytest.approx(1, abs=0.07)

@@ -55,6 +55,7 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
   // read_pinned() for a fit.
   const Entry pinned = table["pinned"];
   spec.reported = static_cast<bool>(table["first_center"]);
+  if (spec.reported) spec.pulse = reported_pulse(table["pulse"]);
   if (const Entry speed = table["speed"]) {
     if (pinned && pinned.boolean() && !spec.reported)
       bad_input("{} is for a stimulus that is not pinned", speed.key());
@@ -90,9 +91,9 @@ StimulusSpec read_stimulus(const Entry& entry, bool traced) {
   Names keys{"center", "radius", "lo", "hi", "region", "start", "duration", "amplitude"};
   if (traced) keys.insert(keys.end(), {"frequency", "wavelet", "wavelet_interval"});
   if (!traced) keys.insert(keys.end(), {"pinned", "speed"});
-  // A result's `sources` also say where they came from, which changes nothing.
+  // A result's `sources` also say where they came from, and which pulse they have.
   if (!traced && entry.peek("first_center"))
-    keys.insert(keys.end(), {"stimulus", "first_center", "found", "entrance", "gradient"});
+    keys.insert(keys.end(), {"stimulus", "first_center", "found", "entrance", "gradient", "pulse"});
   const Section table = entry.section(keys);
   StimulusSpec spec{.key = table.key()};
   read_shape(table, spec);
@@ -198,6 +199,12 @@ BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced
 }
 
 }  // namespace
+
+model::Pulse reported_pulse(const Entry& pulse) {
+  if (!pulse) return model::Pulse::leaking;
+  pulse.choice({"contained"});
+  return model::Pulse::contained;
+}
 
 PositionsSpec read_positions(const Entry& entry, std::size_t most) {
   if (entry.is_text()) return entry.array_name();

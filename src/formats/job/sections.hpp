@@ -17,6 +17,8 @@ void read_further_outputs(const Section& table, JobFile& job, BeatSpec& beat);
 /// It needs the model.
 void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from);
 
+/// The `pulse` of one of a result's `sources`. A source without that key has a leaking one.
+model::Pulse reported_pulse(const Entry& pulse);
 PositionsSpec read_positions(const Entry& entry, std::size_t most);
 /// The gain of a recording, and whether it is fitted. The key may be missing.
 std::pair<double, bool> read_gain(const Entry& gain, JobKind kind);

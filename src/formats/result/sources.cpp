@@ -26,6 +26,7 @@ Json source_json(std::size_t number, const model::Stimulus& source, const model:
                {"amplitude", source.amplitude},
                {"first_center", first.center},
                {"found", smooth.found}};
+  if (smooth.pulse == model::Pulse::contained) json["pulse"] = "contained";
   if (const auto& entrance = smooth.entrance) {
     json["entrance"] = {
         {"center", entrance->center}, {"radius", entrance->radius}, {"site", entrance->site}};

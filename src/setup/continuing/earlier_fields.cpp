@@ -14,6 +14,12 @@ namespace {
 /// Since this version a velocity is converted for the diagonals too, and for the usual speed.
 constexpr int numerics_of_tuning = 5;
 
+bool was_tuned_before(const EarlierResult& earlier) {
+  const bool upgraded = earlier.at("/job/upgraded") == true;
+  const Json& numerics = earlier.at(upgraded ? "/job/settled_numerics" : "/job/numerics");
+  return numerics.is_number() ? numerics < numerics_of_tuning : upgraded;
+}
+
 /// Whether a fit of 0.3.0 took the field from a fit before it. Its result does not hold that field.
 bool took_without_writing(const EarlierResult& earlier, const std::string& name) {
   const Json& from = earlier.at("/keys/fit/continue_from");
@@ -84,23 +90,37 @@ void take_bounds(const EarlierResult& earlier, const std::string& name, JobFile&
   if (ends.size() == 2) job.fit.earlier_bounds[name] = {ends[0].number(), ends[1].number()};
 }
 
+bool has_another_model(const EarlierResult& earlier, const JobFile& job) {
+  const Json& model = earlier.at("/job/model");
+  return model.is_string() && model != job.model;
+}
+
 void note_other_model(const EarlierResult& earlier, JobFile& job) {
-  const Json& model = earlier.at("/keys/model/name");
-  if (!model.is_string() || model == job.model) return;
+  if (!has_another_model(earlier, job)) return;
   job.fit.notes.push_back(
       fmt::format("{}: that fit's model is {}, so only the fields that {} has too are taken, and "
                   "the times will differ from that fit's",
-                  earlier.key(), model.get<std::string>(), job.model));
+                  earlier.key(), earlier.at("/job/model").get<std::string>(), job.model));
 }
 
-/// A conductivity holds its own grid's error, which only a fit of it can undo. So on another
-/// spacing, a job that gives a velocity and does not fit it takes the earlier velocity.
+/// A job's fields are only as good as the fit that found them.
+std::string quoted_verdict(const EarlierResult& earlier) {
+  const Json& verdict = earlier.at("/verdict");
+  if (!verdict.is_string() || verdict.get<std::string>().empty()) return "";
+  return ". That fit's verdict was: " + verdict.get<std::string>();
+}
+
+/// A conductivity gives its velocity only on its own grid and with its own cell model. So with
+/// another of either, a job that gives a velocity and does not fit it takes the earlier velocity.
 void keep_velocities(const EarlierResult& earlier, JobFile& job) {
+  const auto keeps_speed = [&] {
+    return !is_on_another_spacing(earlier, job) && !has_another_model(earlier, job);
+  };
   for (const std::string& name : job.fit.unfitted) {
     if (!velocity_names.contains(name)) continue;
     FieldSpec& field = job.parameters.at(name);
     if (!job.fit.replaced.at(*field.array()).value().is_velocity) continue;
-    if (!is_on_another_spacing(earlier, job)) return;
+    if (keeps_speed()) return;
     job.fit.replaced.erase(*field.array());
     field = placed_field(earlier, velocity_names.at(name), job);
     field.is_velocity = true;
@@ -108,7 +128,7 @@ void keep_velocities(const EarlierResult& earlier, JobFile& job) {
   // Likewise a fit of "scale" keeps the ratio that its own velocities have on its own grid.
   const auto across = job.fit.continued.find("sigma_t");
   if (across == job.fit.continued.end() || !job.parameters.at("sigma_t").is_velocity) return;
-  if (!is_on_another_spacing(earlier, job)) return;
+  if (keeps_speed()) return;
   job.fit.replaced.erase(*across->second.array());
   job.fit.continued.erase(across);
   job.fit.keeps_ratio = true;
@@ -148,12 +168,10 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
   note_other_model(earlier, job);
   if (job.fit.unfitted.empty()) return;
   // A new fit converts anew, since the jobs that continue it will.
-  const Json& numerics = earlier.at("/job/numerics");
-  const bool is_older = (numerics.is_number() && numerics < numerics_of_tuning) ||
-                        earlier.at("/job/upgraded") == true;
-  job.fit.tunes_as_before = job.kind != JobKind::fit && is_older;
-  job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own",
-                                      earlier.key(), fmt::join(job.fit.unfitted, " and ")));
+  job.fit.tunes_as_before = job.kind != JobKind::fit && was_tuned_before(earlier);
+  job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own{}",
+                                      earlier.key(), fmt::join(job.fit.unfitted, " and "),
+                                      quoted_verdict(earlier)));
 }
 
 }  // namespace adhex::setup

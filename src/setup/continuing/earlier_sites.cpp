@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "formats/blame.hpp"
+#include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "model/sources.hpp"
 #include "setup/continuing/earlier_beats.hpp"
@@ -37,7 +38,8 @@ EarlierSource read_source(const Entry& source, const Grid& grid) {
       .first_center = source.peek("first_center").point(),
       .found = source.peek("found").boolean(),
       .amplitude = source.peek("amplitude").number(),
-      .duration = source.peek("duration").positive()};
+      .duration = source.peek("duration").positive(),
+      .pulse = reported_pulse(source.peek("pulse"))};
   if (const Entry speed = source.peek("speed")) earlier.numbers.push_back(speed.positive());
   earlier.entrance = entrance_of(source, earlier, grid);
   return earlier;
@@ -82,6 +84,7 @@ void put_source(const EarlierSource& source, StimulusSpec& spec) {
   spec.stimulus.amplitude = source.amplitude;
   spec.start = source.numbers[model::source_start];
   spec.duration = source.duration;
+  spec.pulse = source.pulse;
   spec.speed.reset();
   if (source.numbers.size() > model::source_speed) spec.speed = source.numbers[model::source_speed];
   spec.pinned = false;

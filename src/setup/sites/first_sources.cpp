@@ -41,7 +41,8 @@ model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked)
                        .duration = spec.duration,
                        .speed = spec.speed.value_or(1 / usual_slowness),
                        .edge = widest_spacing(grid),
-                       .found = spec.found};
+                       .found = spec.found,
+                       .pulse = spec.pulse};
   for (int axis = 0; axis < 3; ++axis) {
     const bool open = model::has_edges(grid, axis, masked);
     smooth.lo[axis] = open ? grid.origin[axis] : -INFINITY;

@@ -140,6 +140,7 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     model::Stimulus& source = beat.stimuli[i];
     if (!source.smooth) continue;
     const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
+    if (earlier != nullptr) source.smooth->pulse = earlier->pulse;
     const bool held = file.beats[number].stimuli[i].held;
     for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
       job.fit.sources.push_back(held ? held_at(range.first) : range);
