@@ -1,14 +1,14 @@
 # reruns-4: a restore may unpack pieces into the cluster's former life
 
-**Found** by a model that traced the long cases which failed on aa133d33. It is open, and no fix has been tried.
+**Found** by a model that traced the long cases which failed on aa133d33.
 
 **How it showed.** Three emptied nodes had formed a new cluster, and a fit was restored from the archive. In 14 of 99 restores on overloaded cores, with the data on tmpfs, a node then warned of files "from another life of the cluster". In one of these the fit was `refused`, since "no copy is left" of an input. The leader at once began to read the archive again, which still had everything. That run was not followed further.
 
 **Cause,** by the logs and by reading. The leader sends a node its errands as soon as it has admitted it. `Agent::receive` runs an `ArchiveOrder` even if the node's view is still that of the replaced cluster. Two such nodes store a piece under the former life's name, confirm it, and disown it when the new view comes. Neither that path nor `src/archive` has changed since 65b86d12, which was not run.
 
-**A cure** would have a node start no errand until its view is of the sender's life. The leader already sends an errand again if a node does not have it.
+**Fix.** A node that has left a line starts no errand until it has the new leader's view (`Agent::run_errand`). The leader already sends an errand again if a node does not have it.
 
-**Test.** `reruns/restore_unpacks_into_the_former_life`, which is racy and expected to fail. It failed 3 of 3, once on a real disk.
+**Tests.** `Forked.ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView`, and `reruns/restore_unpacks_into_the_former_life`, which is racy. That failed 3 of 3 before the fix, once on a real disk.
 
 ## The cases that failed
 The long run's own output was not yet there, so these are the causes of repeats.

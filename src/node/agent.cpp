@@ -78,12 +78,18 @@ void Agent::receive(const NodeName& from, const control::Message& message) {
                  [&](const control::Echo& echo) { monitor_.receive(from, echo); },
                  [&](const control::JobNotice& notice) { obey(notice); },
                  [&](const control::Answer& answer) { forwarder_.receive(answer); },
-                 [&](const control::ArchiveOrder& order) { services_.run_errand(from, order); },
+                 [&](const control::ArchiveOrder& order) { run_errand(from, order); },
                  [&](const auto& /*for_the_leader*/) {
                    if (leader_) leader_->receive(from, message);
                  },
              },
              message);
+}
+
+/// After a change of line, the store keeps its former view until the new leader's comes. What it
+/// unpacked meanwhile could be filed under a former life, and lost. The leader asks again.
+void Agent::run_errand(const NodeName& leader, const control::ArchiveOrder& order) {
+  if (view_->life.id == tree_.state().life().id) services_.run_errand(leader, order);
 }
 
 /// A node of another line is only told who leads in this one.

@@ -45,6 +45,7 @@ class Agent {
 
  private:
   void receive(const NodeName& from, const control::Message& message);
+  void run_errand(const NodeName& leader, const control::ArchiveOrder& order);
   void unwrap(const NodeName& from, const control::InLine& wrapped);
   void pass_on(const NodeName& from, control::Probe probe);
   void pass_on(const NodeName& from, control::Review review);

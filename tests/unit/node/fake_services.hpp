@@ -81,7 +81,9 @@ class FakeServices final : public control::LocalServices {
   }
   store::Holdings review() override { return held; }
   void collect(const store::Holdings& garbage) override { collected = garbage; }
-  void run_errand(const NodeName& /*leader*/, const control::ArchiveOrder& /*order*/) override {}
+  void run_errand(const NodeName& /*leader*/, const control::ArchiveOrder& /*order*/) override {
+    ++errands;
+  }
 
   driver::Leadership* leadership = nullptr;
   std::uint64_t free_disk = std::uint64_t{1} << 40;
@@ -93,6 +95,7 @@ class FakeServices final : public control::LocalServices {
   control::Copies copies = control::Copies::two;
   std::map<JobId, control::JobNotice> notices;
   int times_forgotten = 0;
+  int errands = 0;
   store::Holdings held;
   store::Holdings collected;
 

@@ -56,6 +56,18 @@ TEST_F(Forked, ANodeThatChangesLineFollowsALeaderOfALowerTerm) {
   EXPECT_EQ(services("n3").times_forgotten, forgotten + 1);
 }
 
+TEST_F(Forked, ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView) {
+  begin({{1}});
+  records.lines["n3"] = {{2}};
+  send("n0", "n3", {{2}}, control::ArchiveOrder{1});
+  EXPECT_EQ(services("n3").errands, 0);
+  control::StateUpdate news{{1'000'000, "n0", "n0:1", {{2}}}, 0, 1};
+  news.life = {77};
+  send("n0", "n3", {{2}}, news);
+  send("n0", "n3", {{2}}, control::ArchiveOrder{1});
+  EXPECT_EQ(services("n3").errands, 1);
+}
+
 TEST_F(Forked, NoEpochRunsTwiceOnNodesThatHaveForgottenIt) {
   begin({{1}});
   const JobId id = submit(alice, job_taking(60, {4, 1, 1}));
