@@ -42,7 +42,8 @@ void start_node(const NodeOptions& options) {
       options.memory != 0 ? options.memory : os::memory_for_jobs(settings.threads);
   const LastingNode own{
       memory, options.zone.value_or(""),
-      std::chrono::ceil<Duration>(std::chrono::duration<double>(options.notice.value_or(0)))};
+      std::chrono::ceil<Duration>(std::chrono::duration<double>(options.notice.value_or(0))),
+      options.name.has_value()};
   try {
     if (!temporary) return run_node(cluster, std::move(settings), own);
     run_temporary_node(cluster, std::move(settings), memory, Descriptor(options.lifeline));

@@ -174,17 +174,7 @@ void avoid_namesake(const os::ClusterConfig& cluster, os::HostSettings& settings
     std::this_thread::sleep_for(std::chrono::seconds(1));
 }
 
-}  // namespace
-
-void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings) {
-  if (!settings.address.empty()) settings.address = os::Address::parse(settings.address).text();
-  if (settings.name.empty()) settings.name = name_in_folder(settings.data);
-  const bool is_given = !settings.name.empty();
-  if (!is_given) settings.name = listed_name(cluster, settings.address);
-  avoid_namesake(cluster, settings, is_given);
-  if (settings.name.empty()) settings.name = new_name();
-  os::check_name("node", settings.name);
-  if (!settings.address.empty()) return check_stranger(cluster, settings);
+void choose_address(const os::ClusterConfig& cluster, os::HostSettings& settings) {
   if (const os::ListedNode* listed = cluster.find(settings.name)) {
     settings.address = listed->address;
     return;
@@ -196,7 +186,21 @@ void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings)
     own = {client::loopback, os::port_of(settings.listener)};
   }
   settings.address = own.text();
-  check_stranger(cluster, settings);
+}
+
+}  // namespace
+
+void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings) {
+  if (!settings.address.empty()) settings.address = os::Address::parse(settings.address).text();
+  if (settings.name.empty()) settings.name = name_in_folder(settings.data);
+  const bool is_given = !settings.name.empty();
+  if (!is_given) settings.name = listed_name(cluster, settings.address);
+  avoid_namesake(cluster, settings, is_given);
+  if (settings.name.empty()) settings.name = new_name();
+  os::check_name("node", settings.name);
+  if (settings.address.empty()) choose_address(cluster, settings);
+  // A node that names itself at a listed address has found that the listed node lives elsewhere.
+  if (is_given) check_stranger(cluster, settings);
 }
 
 /// Another node's pieces and records would be taken for this one's, and then removed as garbage.

@@ -149,7 +149,8 @@ std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNod
 }
 
 void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const LastingNode& own) {
-  const etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
+  const etcd::KeeperSettings place{
+      .address = settings.address, .data = settings.data, .is_named = own.is_named};
   std::optional<NoticeClock> clock;
   if (own.notice > Duration{}) clock = start_notice_clock(own.notice);
   os::RealHost host(cluster, std::move(settings));

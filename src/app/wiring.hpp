@@ -15,7 +15,8 @@ std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNod
 struct LastingNode {
   std::uint64_t memory = 0;  ///< For jobs.
   std::string zone;
-  Duration notice{};  ///< How long it may take to hand over and exit, after SIGTERM.
+  Duration notice{};      ///< How long it may take to hand over and exit, after SIGTERM.
+  bool is_named = false;  ///< By --name.
 };
 
 /// Runs a node of a lasting cluster until SIGTERM or SIGINT.

@@ -63,26 +63,46 @@ NodeName source_among(const Reports& reports, const Report& best) {
   return source->seat.node;
 }
 
-/// A node that has named itself loses that name with its disk. So a new node at a silent keeper's
-/// address stands in for it, as one with its name would. It counts among the bad disks.
-NodeName node_for(const Seat& seat, const Reports& reports) {
+/// Whether the node speaks for the keeper in `seat`. An address proves nothing, nor does a name
+/// that is listed for it: a new machine may have got both, while the keeper is only late. A node
+/// without the seat's disk counts among the bad disks.
+bool fills(const Report& report, const Seat& seat) {
+  const Seat& own = report.seat;
+  if (own.node != seat.node) return own.machine == seat.machine && own.address == seat.address;
+  return own.disk == seat.disk || own.machine == seat.machine || report.is_named;
+}
+
+/// A node that has named itself loses that name with its disk, so another may fill its seat.
+NodeName node_for(const Seat& seat, const Roster& roster, const Reports& reports) {
   if (reports.contains(seat.node)) return seat.node;
   for (const auto& [node, report] : reports) {
-    if (report.is_new && report.seat.address == seat.address) return node;
+    if (fills(report, seat) && !roster.has(node)) return node;
   }
   return seat.node;
+}
+
+/// Those of `needed` that are absent, or whose names are in use without their seats being filled.
+std::vector<NodeName> awaited(const std::set<NodeName>& needed, const Roster& roster,
+                              const Reports& reports) {
+  std::vector<NodeName> nodes = absent(needed, reports);
+  for (const Seat& seat : holders(roster)) {
+    if (needed.contains(seat.node) && std::ranges::count(nodes, seat.node) == 0 &&
+        !fills(reports.at(seat.node), seat))
+      nodes.push_back(seat.node);
+  }
+  return nodes;
 }
 
 /// The roster's holders, and the seats of any later generation that was begun: it may have served.
 std::set<NodeName> needed_by(const Roster& roster, const Reports& reports) {
   std::set<NodeName> needed;
-  for (const Seat& seat : holders(roster)) needed.insert(node_for(seat, reports));
+  for (const Seat& seat : holders(roster)) needed.insert(node_for(seat, roster, reports));
   for (const auto& [node, report] : reports) {
     const Roster& entered = report.holding.entered;
     const Kin kin = kin_of(entered, roster);
     if (kin == Kin::later ||
         (kin != Kin::earlier && entered.position.generation > roster.position.generation)) {
-      for (const Seat& seat : holders(entered)) needed.insert(node_for(seat, reports));
+      for (const Seat& seat : holders(entered)) needed.insert(node_for(seat, entered, reports));
     }
   }
   return needed;
@@ -164,7 +184,7 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
 
   for (const NodeName& node : dispensable(strays, roster)) verdict.needed.erase(node);
 
-  const auto missing = absent(verdict.needed, reports);
+  const auto missing = awaited(verdict.needed, roster, reports);
   if (planted("found-on-a-majority") && 2 * missing.size() < verdict.needed.size()) {
     for (const NodeName& node : missing) verdict.needed.erase(node);
     return conclude(verdict, Verdict::Kind::found, "");
@@ -177,7 +197,8 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
   } else if (!missing.empty()) {
     return conclude(verdict, Verdict::Kind::wait,
                     fmt::format("the records restart once all their keepers are back, and wait "
-                                "for {}. {}",
+                                "for {}. Another machine takes a keeper's place only with its "
+                                "--name. {}",
                                 fmt::join(missing, ", "), way_out(verdict.source)));
   }
   const auto reason = doubt(roster, reports);

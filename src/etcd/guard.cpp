@@ -242,6 +242,7 @@ void Guard::tick(Duration period) {
   survey_.ask(whom_to_ask(reports), next);
   ticked_at_ = host_.now();
   tick_after(next, next);
+  check_invariants();
 }
 
 void Guard::tick_after(Duration delay, Duration period) {
@@ -325,7 +326,11 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
 }
 
 Report Guard::report() const {
-  Report own{{host_.name(), settings_.address, life_.id, holding_.disk},
+  Report own{{.node = host_.name(),
+              .address = settings_.address,
+              .life = life_.id,
+              .disk = holding_.disk,
+              .machine = settings_.machine},
              life_.state,
              life_.launch.founder,
              holding_,
@@ -335,7 +340,7 @@ Report Guard::report() const {
              survey_.orders(),
              failures_,
              life_.has_set_aside,
-             began_empty_ && view_.members.empty()};
+             settings_.is_named};
   if (obedience_) own.orders[host_.name()] = obedience_->order().id;
   return own;
 }
@@ -453,7 +458,7 @@ void Guard::opened(Holding holding) {
   survey_.introduce(holding_.copy.value_or(Roster{}));
   survey_.introduce(holding_.entered);
   survey_.introduce(holding_.known);
-  life_.state = State::idle;
+  become(State::idle);
 }
 
 void Guard::consider_founding(Reports reports, Duration period) {
@@ -484,13 +489,12 @@ void Guard::consider_founding(Reports reports, Duration period) {
                                   next_generation(survey_.reports_of_all_lines()));
   if (!verdict.passed_over.empty()) {
     spdlog::warn("records: {} is passed over, as if its disk were lost", verdict.passed_over);
-    life_.seed = Seed::doubtful_copy;
   }
-  enter(launch);
+  enter(launch, verdict.passed_over.empty() ? Seed::own_copy : Seed::doubtful_copy);
   for (const Seat& seat : launch.roster.seats) survey_.tell(seat.node, launch);
 }
 
-void Guard::enter(const Launch& launch) {
+void Guard::enter(const Launch& launch, Seed seed) {
   if (life_.state != State::idle || !launch.roster.has(life_.id)) return;
   const Kin kin = kin_of(launch.roster, line_of(holding_));
   if (launch.founder != life_.id && (kin == Kin::rival || kin == Kin::earlier)) return;
@@ -498,10 +502,11 @@ void Guard::enter(const Launch& launch) {
   if (holding_.copy && is_ahead(*holding_.copy, launch.roster)) return learn(*holding_.copy);
   spdlog::info("records: {} generation {} with {}", launch.founding ? "founding" : "joining",
                launch.roster.position.generation, fmt::join(nodes_of(launch.roster.seats), ", "));
-  life_.state = State::waiting;
   life_.launch = launch;
+  life_.seed = seed;
   life_.verdict = {};
   life_.unserved = {};
+  become(State::waiting);
   survey_.forget();
   survey_.introduce(launch.roster);
   replica_.start(report().seat, launch);
@@ -510,7 +515,7 @@ void Guard::enter(const Launch& launch) {
 /// A disk that hangs may hold up the very call that would show it.
 void Guard::look_for_lag(const Reports& reports, Duration period) {
   life_.unanswered = life_.busy ? life_.unanswered + period : Duration{};
-  if (life_.state == State::serving && life_.unanswered > lag_limit) life_.state = State::waiting;
+  if (life_.state == State::serving && life_.unanswered > lag_limit) become(State::waiting);
   const auto serves = [&](const auto& other) {
     return other.first != host_.name() && other.second.state == State::serving;
   };
@@ -615,11 +620,12 @@ void Guard::inspected(const Standing& standing) {
   life_.stood_still = standing.stands_still && life_.has_served ? life_.stood_still + 1 : 0;
   if (standing.learnt > std::exchange(life_.learnt, standing.learnt)) life_.learnt_at = host_.now();
   if (!standing.roster) {
-    life_.state = State::waiting;
+    become(State::waiting);
     return seed_if_all_entered();
   }
-  life_.state = State::serving;
   life_.has_served = true;
+  life_.launch.founding = false;
+  become(State::serving);
   lagged_at_.reset();
   failure_.clear();
   failures_ = 0;
@@ -639,14 +645,14 @@ void Guard::seed_if_all_entered() {
            reports.at(seat.node).holding.entered.position == launch.roster.position;
   };
   if (!std::ranges::all_of(launch.roster.seats, has_entered)) return;
-  life_.state = State::seeding;
+  become(State::seeding);
   replica_.seed(life_.seed, in_this_life([this](bool worked) {
                   if (!worked) {
                     ++failures_;
                     failure_ = "its etcd has started, but the records could not be written to it";
                     return end_life(failure_);
                   }
-                  life_.state = State::waiting;
+                  become(State::waiting);
                   life_.launch.founding = false;
                 }));
 }
@@ -662,7 +668,6 @@ void Guard::adopt(Roster roster) {
     if (!life_.launch.roster.has(seat.life)) await(seat.node);
   }
   life_.launch.roster = roster;
-  life_.launch.founding = false;
   learn(roster);
 }
 

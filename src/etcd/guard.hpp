@@ -31,6 +31,8 @@ namespace adhex::etcd {
 struct GuardSettings {
   Origin origin;
   std::string address;
+  std::uint64_t machine = 0;                     ///< See Seat.
+  bool is_named = false;                         ///< See Report.
   Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
   /// Calls back once this node's member has synced all writes so far, and never if that fails.
   std::function<void(Callback)> catch_up;
@@ -93,6 +95,12 @@ class Guard {
     std::optional<Duration> learnt_at;
   };
 
+  // In guard_invariants.cpp.
+  /// The only way in which a life changes its state.
+  void become(State next);
+  /// Runs at each change of state, and after each tick, order and answer of the replica.
+  void check_invariants() const;
+
   void tick(Duration period);
   void tick_after(Duration delay, Duration period);
   void await(const NodeName& keeper);
@@ -120,7 +128,7 @@ class Guard {
   void await_order(Roster roster);
   void conclude_order(std::optional<Failure> failure);
   void consider_founding(Reports reports, Duration period);
-  void enter(const Launch& launch);
+  void enter(const Launch& launch, Seed seed = Seed::own_copy);
 
   void look_for_lag(const Reports& reports, Duration period);
   void watch(const Reports& reports, Duration period);
@@ -139,6 +147,7 @@ class Guard {
       if (id != life_.id) return;
       life_.busy = false;
       callback(std::move(results)...);
+      check_invariants();
     });
   }
 
@@ -151,8 +160,7 @@ class Guard {
   Current life_;
   Witnesses witnesses_{host_, life_.launch.roster,
                        std::bind_front(&Survey::ask_to_witness, &survey_)};
-  bool has_read_disk_ = false;  ///< Or has tried, and failed.
-  const bool began_empty_ = holding_.known.seats.empty();
+  bool has_read_disk_ = false;    ///< Or has tried, and failed.
   std::set<NodeName> strangers_;  ///< They follow rival lines.
   std::set<NodeName> introduced_;
   Standoff standoff_;

@@ -16,6 +16,7 @@ std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
   obeyed_ = std::move(obeyed);
   survey_.forget();
   tick_after({}, {});
+  check_invariants();
   return std::nullopt;
 }
 
@@ -33,9 +34,9 @@ void Guard::advance_order(Duration period) {
       case Obedience::Step::be_awaited:
         return be_awaited(scene);
       case Obedience::Step::found:
-        life_.seed = obedience_->order().seed;
         return enter(
-            launch_of(obedience_->order(), scene, next_generation(survey_.reports_of_all_lines())));
+            launch_of(obedience_->order(), scene, next_generation(survey_.reports_of_all_lines())),
+            obedience_->order().seed);
       case Obedience::Step::conclude:
         return conclude_order({});
     }

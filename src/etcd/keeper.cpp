@@ -8,6 +8,7 @@
 #include "etcd/orders.hpp"
 #include "etcd/real_replica.hpp"
 #include "os/files.hpp"
+#include "os/machine.hpp"
 
 namespace adhex::etcd {
 namespace {
@@ -52,8 +53,8 @@ struct Keeper::Parts {
         gateway(address, tls),
         replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
         guard(host, replica,
-              {origin_of(cluster), settings.address, settings.patience,
-               std::bind_front(&Parts::catch_up, this)}),
+              {origin_of(cluster), settings.address, os::hardware_identity(), settings.is_named,
+               settings.patience, std::bind_front(&Parts::catch_up, this)}),
         allowance(allowance_of(folder)),
         calls(host, calling_threads),
         claim_calls(host, calling_threads) {

@@ -21,6 +21,7 @@ struct KeeperSettings {
   /// How long the views must show a keeper down before another node takes its place.
   Duration patience = std::chrono::seconds(10);
   Duration scrub_period = std::chrono::seconds(30);
+  bool is_named = false;  ///< The operator has given this process its name.
 };
 
 class Keeper final : public Records {

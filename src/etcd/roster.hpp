@@ -34,7 +34,9 @@ struct Seat {
   /// conditions, so two keepers could otherwise remove one each, and leave a lone voter.
   bool doomed = false;
   bool learner = false;  ///< Its member gets the records, and no write waits for it.
-  ADHEX_FIELDS(node, address, life, disk, doomed, learner)
+  /// See os::hardware_identity(). Releases up to 0.5.0 left it 0, which no machine has.
+  std::uint64_t machine = 0;
+  ADHEX_FIELDS(node, address, life, disk, doomed, learner, machine)
   bool operator==(const Seat&) const = default;
 
   /// Whether every write can count on its member's vote.
@@ -103,6 +105,8 @@ struct Roster {
   bool belongs_to(const ClusterLife& ours) const {
     return ours.id == 0 || cluster_life.id == ours.id || (cluster_life.id == 0 && ours.inherited);
   }
+  /// A new cluster's life is named after its first founder, and no life founds twice.
+  bool is_first_generation() const { return cluster_life.id == past.founder && past.order == 0; }
   bool has(Life life) const { return std::ranges::count(seats, life, &Seat::life) > 0; }
   bool has(const NodeName& node) const { return std::ranges::count(seats, node, &Seat::node) > 0; }
   std::size_t voters() const { return std::ranges::count_if(seats, &Seat::votes); }
@@ -230,9 +234,9 @@ struct Report {
   std::map<NodeName, std::uint64_t> orders;
   int failures = 0;  ///< Of its etcd, since that last served.
   bool has_set_aside = false;
-  bool is_new = false;  ///< It started on an empty folder, and has heard no leader since.
+  bool is_named = false;  ///< The operator has given this process its name.
   ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
-               has_set_aside, is_new)
+               has_set_aside, is_named)
 
   bool runs_a_member() const {
     return state == State::waiting || state == State::seeding || state == State::serving;

@@ -5,6 +5,7 @@
 #include <ifaddrs.h>
 #include <linux/fs.h>
 #include <netinet/in.h>
+#include <netpacket/packet.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
@@ -66,19 +67,35 @@ double address_space_for_data(int threads) {
   return std::max(limit - libraries - stacks, limit / 4);
 }
 
-std::set<std::string> interface_addresses() {
-  std::set<std::string> addresses;
+template <class Visit>
+void for_each_address(int family, Visit visit) {
   ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) return addresses;
+  if (::getifaddrs(&first) != 0) return;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    // IPv6 addresses come and go by themselves, which would make one machine look like two.
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    const in_addr number = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr;
-    addresses.insert(asio::ip::address_v4(ntohl(number.s_addr)).to_string());
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == family) visit(*entry);
   }
   ::freeifaddrs(first);
+}
+
+/// IPv6 addresses come and go by themselves, which would make one machine look like two.
+std::set<std::string> interface_addresses() {
+  std::set<std::string> addresses;
+  for_each_address(AF_INET, [&](const ifaddrs& entry) {
+    const in_addr number = reinterpret_cast<const sockaddr_in*>(entry.ifa_addr)->sin_addr;
+    addresses.insert(asio::ip::address_v4(ntohl(number.s_addr)).to_string());
+  });
   return addresses;
 }
+
+std::string first_word_of(const char* file) {
+  std::string word;
+  std::ifstream(file) >> word;
+  return word;
+}
+
+std::string installation_id() { return first_word_of("/etc/machine-id"); }
+
+std::string boot_id() { return first_word_of("/proc/sys/kernel/random/boot_id"); }
 
 }  // namespace
 
@@ -109,16 +126,37 @@ std::string machine_identity(const Address& own) {
   std::set<std::string> addresses = interface_addresses();
   const Address resolved{resolve(own.host)};
   if (!resolved.is_loopback()) addresses.insert(resolved.host);
-  std::string installation;
-  std::ifstream("/etc/machine-id") >> installation;
-  const Hash hash = checksum(fmt::format("{} {}", installation, fmt::join(addresses, " ")));
+  const Hash hash = checksum(fmt::format("{} {}", installation_id(), fmt::join(addresses, " ")));
   return asio::ip::host_name() + "-" + hash.hex().substr(0, digits);
+}
+
+/// Clones of one image share their machine-id, but not their network cards. Bridges and tunnels
+/// come and go, so they count only in a container, which has no card, and lasts for one boot at
+/// most.
+std::uint64_t hardware_identity() {
+  std::set<std::string> cards;
+  std::set<std::string> others;
+  for_each_address(AF_PACKET, [&](const ifaddrs& entry) {
+    const auto* link = reinterpret_cast<const sockaddr_ll*>(entry.ifa_addr);
+    // Longer addresses than the struct declares, such as InfiniBand's, change at each boot.
+    if (link->sll_halen > sizeof link->sll_addr) return;
+    std::error_code unknown;
+    const bool is_card =
+        fs::exists(fs::path("/sys/class/net") / entry.ifa_name / "device", unknown);
+    (is_card ? cards : others)
+        .insert(
+            fmt::format("{:02x}", fmt::join(link->sll_addr, link->sll_addr + link->sll_halen, "")));
+  });
+  if (cards.empty()) {
+    cards = std::move(others);
+    cards.insert({boot_id(), asio::ip::host_name()});
+  }
+  return checksum(fmt::format("{} {}", installation_id(), fmt::join(cards, " "))).low | 1;
 }
 
 /// Clones of one image share their file system's own id. A project's quota is room of its own.
 std::uint64_t volume_identity(const std::filesystem::path& folder) {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  const std::string boot = boot_id();
   const Descriptor opened{::open(folder.c_str(), O_RDONLY | O_CLOEXEC)};
   struct stat status {};
   if (boot.empty() || !opened || ::fstat(opened.get(), &status) != 0) return 0;

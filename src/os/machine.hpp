@@ -28,6 +28,10 @@ inline std::uint64_t memory_for_jobs(int threads, std::uint64_t allowed = UINT64
 /// `own` is the address at which others reach this node.
 std::string machine_identity(const Address& own);
 
+/// Evidence that this is the same machine as before, whatever its addresses and data disk are by
+/// now. It is never 0. Two machines must differ in it, so in doubt one machine may too.
+std::uint64_t hardware_identity();
+
 /// Equal for folders that draw on the same room, and only for those. 0 if that can't be told.
 std::uint64_t volume_identity(const std::filesystem::path& folder);
 

@@ -22,8 +22,8 @@ def start_node(tmp_path):
     """Starts a node with nothing but the cluster's file and a folder."""
     with ExitStack() as stack:
 
-        def start(file, folder, *more):
-            command = [PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder, *more]
+        def start(file, folder, *more, machine=()):
+            command = [*machine, PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder, *more]
             log = stack.enter_context((tmp_path / f"{folder}.log").open("a"))
             process = stack.enter_context(
                 subprocess.Popen([*command, "--threads", "1"], stderr=log)
@@ -186,6 +186,42 @@ def test_a_stranger_is_refused_at_a_listed_address_that_it_found_itself(tmp_path
     said = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
     assert said.returncode == 2
     assert f"give --name {made['nodes'][0]}" in said.stderr
+
+
+def test_another_machine_fills_a_keepers_seat_only_by_its_name(start_node, job, tmp_path):
+    (tmp_path / "id").write_text("another installation\n")
+    swap = f'mount --bind "{tmp_path}/id" /etc/machine-id && exec "$@"'
+    machine = ["unshare", "--map-root-user", "--mount", "sh", "-c", swap, "sh"]
+    if subprocess.run([*machine, "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        made = cluster.submit(job)
+        address = cluster.member("n0")["address"]
+    for name in "n1", "n2":
+        start_node(cluster.file, cluster.data(name))
+    nameless = start_node(cluster.file, "new", "--address", address, machine=machine)
+    wait_until(lambda: "generation" in (tmp_path / "new.log").read_text() or asks_for_n0(cluster))
+    assert all(asks_for_n0(cluster) for _ in range(3))
+    nameless.terminate()
+    nameless.wait()
+    start_node(cluster.file, "new", "--name", "n0", machine=machine)
+    cluster.result(made, tmp_path / "out")
+
+
+def asks_for_n0(cluster):
+    command = [PROGRAM, "status", "--cluster", cluster.file, "--timeout", "2"]
+    said = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE).stderr
+    return "wait for n0. Another machine" in " ".join(said.split())
+
+
+def test_a_node_that_names_itself_at_a_listed_address_needs_no_leader(start_node, tmp_path):
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        address = cluster.member("n2")["address"]
+    (tmp_path / "later").mkdir(mode=0o700)
+    (tmp_path / "later/namesake").write_text("127.0.0.1:1")  # It has found that n2 has moved.
+    process = start_node(cluster.file, "later", "--address", address)
+    wait_until(lambda: (tmp_path / "later/identity").exists() or process.poll() is not None)
+    assert (tmp_path / "later/identity").read_text().split()[1] != "n2"
 
 
 def test_an_operators_file_can_be_revoked_and_replaced(tmp_path):

@@ -41,6 +41,22 @@ class GuardStory : public testing::Test {
     for (const int index : indices) node(index).disk = {};
   }
 
+  void move_to_machine_of(int index, int other) {
+    node(index).address = node(other).address;
+    node(index).hardware = node(other).hardware;
+  }
+  /// Only n0 and n1 get the last writes. Then the power is cut, and n1 has an old disk.
+  void leave_the_last_writes_to_n0(int size) {
+    spdlog::set_level(spdlog::level::off);
+    cluster.emplace(story_seed(), size, 3, 3);
+    ASSERT_TRUE(cluster->begin());
+    const ModelDisk old = node(1).disk;
+    kill({2});
+    ASSERT_TRUE(cluster->takes_a_write());
+    kill({0, 1});
+    node(1).disk = old;
+  }
+
   std::optional<ModelCluster> cluster;
   int losses_accepted = 0;
 };
@@ -57,17 +73,83 @@ TEST_F(GuardStory, AKeeperThatHasLostItsNameWithItsDiskStopsNoRestart) {
     cluster.emplace(story_seed(), keepers + 1, keepers, keepers);
     ASSERT_TRUE(cluster->begin());
     kill({0, 1, 2});
-    node(keepers).address = node(0).address;
+    move_to_machine_of(keepers, 0);
     start({1, 2, keepers});
     EXPECT_TRUE(cluster->takes_a_write(30s)) << keepers;
   }
 }
 
-TEST_F(GuardStory, ANewNodeAtAKeepersAddressCountsAsABadDisk) {
+TEST_F(GuardStory, AKeeperThatHasLostItsNameMayRestartAgainBeforeAllAreBack) {
+  cluster.emplace(story_seed(), 4, 3, 3);
+  ASSERT_TRUE(cluster->begin());
+  kill({0, 1, 2});
+  move_to_machine_of(3, 0);
+  start({1, 3});
+  pass(10s);
+  ASSERT_FALSE(node(3).disk.known.seats.empty());
+  kill({3});
+  start({2, 3});
+  EXPECT_TRUE(cluster->takes_a_write(30s));
+}
+
+TEST_F(GuardStory, ANewMachineAtALateKeepersAddressDoesNotStandInForIt) {
+  leave_the_last_writes_to_n0(4);
+  node(3).address = std::exchange(node(0).address, "elsewhere");
+  start({1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write());
+  start({0});
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, NorDoesOneThatTakesTheNameWhichIsListedForThatAddress) {
+  leave_the_last_writes_to_n0(3);
+  const ModelDisk late = std::exchange(node(0).disk, {});
+  node(0).hardware += 2;
+  start({0, 1, 2});
+  EXPECT_FALSE(cluster->takes_a_write());
+  EXPECT_THAT(warning(1), HasSubstr("wait for n0. Another machine takes a keeper's place only"));
+  kill({0});
+  node(0).disk = late;
+  start({0});  // Its disk is evidence enough, on any machine.
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, ANewMachineThatIsGivenAKeepersNameFillsItsSeat) {
+  begin(3);
+  empty({0});
+  kill({1, 2});
+  node(0).hardware += 2;
+  node(0).is_named = true;
+  start({0, 1, 2});
+  EXPECT_TRUE(cluster->takes_a_write(30s));
+}
+
+TEST_F(GuardStory, AnotherNodeOfALateKeepersMachineDoesNotStandInForIt) {
+  leave_the_last_writes_to_n0(4);
+  node(3).hardware = node(0).hardware;
+  start({1, 2, 3});
+  EXPECT_FALSE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, SeatsThatNameNoMachineRestartAndThenNameTheirs) {
+  begin(3);
+  kill({0, 1, 2});
+  pass(1s);
+  for (ModelNode& each : cluster->nodes) {
+    each.disk.edit_rosters([](Roster& roster) {
+      for (Seat& seat : roster.seats) seat.machine = 0;
+    });
+  }
+  start({0, 1, 2});
+  ASSERT_TRUE(cluster->takes_a_write(30s));
+  EXPECT_EQ(std::ranges::count(cluster->roster().seats, 0U, &Seat::machine), 0);
+}
+
+TEST_F(GuardStory, ANewNodeOnAKeepersMachineCountsAsABadDisk) {
   begin(4);
   empty({0, 1, 3});
   kill({2});
-  node(3).address = node(0).address;
+  move_to_machine_of(3, 0);
   start({1, 2, 3});
   EXPECT_FALSE(cluster->takes_a_write());
   EXPECT_THAT(warning(2), HasSubstr("the records of n0, n1 are gone"));

@@ -39,6 +39,8 @@ struct ModelNode {
   std::optional<Defect::Kind> defect;  ///< Beside that of an etcd that lags.
   bool has_notice = false;
   std::string address = fmt::format("{:@>4}", host.name());
+  std::uint64_t hardware = checksum(host.name()).low | 1;
+  bool is_named = false;
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
@@ -67,9 +69,12 @@ class ModelCluster {
     const auto catch_up = [&node](const Callback& synced) {
       if (node.serves() && node.replica->write(std::nullopt)) synced();
     };
-    node.guard = std::make_unique<Guard>(
-        node.host, *node.replica,
-        GuardSettings{.origin = origin_, .address = node.address, .catch_up = catch_up});
+    node.guard = std::make_unique<Guard>(node.host, *node.replica,
+                                         GuardSettings{.origin = origin_,
+                                                       .address = node.address,
+                                                       .machine = node.hardware,
+                                                       .is_named = node.is_named,
+                                                       .catch_up = catch_up});
   }
 
   static void kill(ModelNode& node) {
