@@ -1,6 +1,6 @@
 # hunches-4: a restore dropped a job and did not list it
 
-**Found** by a model working as a tester.
+**Found** by a model working as a tester. [Ids from the clock](../ids-from-the-clock.md) have since cured all of it, and replaced the second fix below.
 
 **How it showed.** Disks that were rolled back gave an id again. `restore --archive` brought back the earlier job under that id, and said nothing of the new one.
 

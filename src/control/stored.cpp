@@ -68,8 +68,8 @@ std::string keys::of(std::string_view prefix, JobId id) {
 }
 
 bool keys::is_upkeep(std::string_view key) {
-  const auto upkeep = {leader, count,   forgotten, job,   life,          node,
-                       parts,  removal, run,       token, setback_prefix};
+  const auto upkeep = {leader, count,   forgotten, job, life,  node,
+                       parts,  removal, restart,   run, token, setback_prefix};
   return std::ranges::any_of(upkeep, [&](const char* prefix) { return key.starts_with(prefix); });
 }
 

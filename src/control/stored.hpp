@@ -153,15 +153,14 @@ struct ForgottenRecord {
   std::set<JobId> removed;
   Epoch skipped = 0;       ///< No epoch before the last setback was higher. It is 0 until format 4.
   std::set<JobId> naming;  ///< Jobs that named inputs of which these records know nothing.
-  /// Like `ranges`, but skipped without a setback, since the archive might have jobs under them.
+  /// Like `ranges`, but skipped without a setback, since other records may have jobs under them.
   std::set<std::pair<JobId, JobId>> gaps;
   std::uint64_t skipped_terms = 0;  ///< Added to a leader's term in the names of archived heads.
   /// Jobs whose results a restore has knowingly taken back, and up to which epoch.
   std::map<JobId, Epoch> revived;
   ArchiveFolders archive_folders;
-  bool had_archive = false;  ///< One that may have jobs under the next ids, if the records are old.
-  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, archive_folders,
-               had_archive)
+  // Format 6 has a flag after these, which a new field must step over.
+  ADHEX_FIELDS(ranges, removed, skipped, naming, gaps, skipped_terms, revived, archive_folders)
 
   /// Whether the job is forgotten, provided that it is not kept.
   bool contains(JobId id) const;
@@ -202,6 +201,8 @@ inline constexpr const char* parts = "state/parts/";
 inline constexpr const char* progress = "state/progress/";
 inline constexpr const char* removal = "state/removal/";
 inline constexpr const char* reserve = "state/reserve/";
+/// The clock_id() of the last restart of the records, until the ids have passed it.
+inline constexpr const char* restart = "state/restart";
 inline constexpr const char* run = "state/run/";
 inline constexpr const char* save = "state/save/";
 inline constexpr const char* shown = "state/shown/";
@@ -210,7 +211,8 @@ inline constexpr const char* token = "state/token/";
 inline constexpr const char* result = "result/";
 inline constexpr const char* body = "body/";
 
-/// Ids have one width, so that keys sort as ids do, and none is a prefix of another.
+/// Counted ids get 12 digits, and begin with 0. Those from the clock have 15. So keys sort as ids
+/// do, and none is a prefix of another.
 std::string of(std::string_view prefix, JobId id);
 JobId id_in(std::string_view key);
 /// Whether a leader may write it though no job was submitted, saved, ended or removed. Records that

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "control/clock_ids.hpp"
 #include "control/stored.hpp"
 #include "etcd/lines.hpp"
 #include "os/files.hpp"
@@ -20,6 +21,14 @@ constexpr Duration tidy_period = 10min;
 /// moment listen without answering, and all then wait for a second.
 void wait_for_turn(const Seat& self, const std::vector<Seat>& seats) {
   std::this_thread::sleep_for(80ms * (std::ranges::find(seats, self) - seats.begin()));
+}
+
+/// See control/clock_ids.hpp.
+void note_restart(Copy& copy) {
+  const Record note = control::to_record(control::keys::restart,
+                                         control::clock_id(std::chrono::system_clock::now()));
+  std::erase_if(copy.records, [&](const auto& record) { return record.first == note.key; });
+  copy.records.emplace_back(note.key, note.value);
 }
 
 /// For work of which only a failure matters.
@@ -307,6 +316,7 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
                                  seed == Seed::backup ? describe_replaced(*backup) : Bytes());
     }
+    if (!roster.is_first_generation()) note_restart(first);
     table->seed(first, roster,
                 [&] { return stopping_ || openings_ != opening || process_->exit_code(); });
     return true;

@@ -140,6 +140,8 @@ const JobRecord& CallHandler::readable(const User& user, JobId id, JobSeal seal)
   const auto record = context_.job_table.kept().find(id);
   if (record == context_.job_table.kept().end()) {
     if (context_.job_table.forgotten().contains(id)) {
+      if (context_.job_table.forgotten().recorded().is_in_gap(id))
+        bad_input("there is no job {}: the cluster skipped that id when it restarted", id);
       bad_input("job {} has been removed, or never was: the records were set back to before it",
                 id);
     }
@@ -316,8 +318,6 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     if (!missing.empty()) return ask_for_inputs(call, queue, std::move(missing));
     record = resume(open.user, call);
     if (record == nullptr) {
-      context_.cluster_archive ? context_.cluster_archive->make_next_id_safe()
-                               : archive::skip_ids_of_former_archive(context_.job_table);
       record = &context_.job_table.add(open.user.name, call.token, queue, call.job, call.tie);
       context_.archiver.adopt(record->summary.id);
     }

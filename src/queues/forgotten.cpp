@@ -1,5 +1,7 @@
 #include "queues/forgotten.hpp"
 
+#include "control/clock_ids.hpp"
+
 namespace adhex::queues {
 namespace {
 
@@ -7,9 +9,14 @@ namespace {
 constexpr JobId ids_each = 1'000'000;
 constexpr Epoch epochs_each = 10'000;
 constexpr Epoch least_leap = 100;
-/// No records are taken to have used more ids than this since any copy of them that is restored.
-constexpr JobId most_unknown_ids = ids_each * least_leap / 2;
-constexpr JobId least_gap = 500'000;
+/// Each jump has a random part, in case the clock was set back with the disks. It is half a second
+/// of the clock, and a restart takes longer.
+constexpr JobId spread = 500'000;
+/// For a clock that is plainly wrong, so that chance alone must keep two copies' ids apart.
+constexpr JobId blind_spread = 1'000'000'000;
+
+/// Early releases recorded less of a setback, but jumped to ids that show its number.
+JobId setback_shown_by(JobId id) { return id < control::first_clock_id ? id / ids_each : 0; }
 
 /// The records may lack some of such a job's inputs: a cotangent, or all.
 bool is_incomplete(const control::JobRecord& record) {
@@ -23,25 +30,34 @@ void Forgotten::load(const Record& record) {
   recorded_ = control::from_record<control::ForgottenRecord>(record);
   noticed_ = recorded_.naming;
   if (recorded_.skipped == 0)
-    recorded_.skipped = static_cast<Epoch>(last_id() / ids_each) * epochs_each;
+    recorded_.skipped = static_cast<Epoch>(setback_shown_by(last_id())) * epochs_each;
 }
 
 void Forgotten::infer_from(JobId last_id) {
-  const JobId number = last_id / ids_each;
+  const JobId number = setback_shown_by(last_id);
   if (number < least_leap) return;
   recorded_ = {{{0, number * ids_each}}, {}, static_cast<Epoch>(number) * epochs_each};
 }
 
-/// Two setbacks that know nothing of each other can have one number, hence the random part.
-Record Forgotten::add(const Record& setback, JobId known,
+JobId Forgotten::floor_after_restart(JobId known, JobId clock) {
+  const JobId least = std::max(known, control::first_clock_id);
+  return clock > least ? clock : least + blind_spread / 10 + host_.random() % blind_spread;
+}
+
+JobId Forgotten::jump_above(JobId known, JobId other) {
+  return std::max(known, other) + 1 + host_.random() % spread;
+}
+
+Record Forgotten::add(const Record& setback, JobId known, JobId floor,
                       const std::map<JobId, control::JobRecord>& kept) {
   const JobId number = control::keys::id_in(setback.key);
-  const JobId offset = host_.random() % most_unknown_ids;
-  recorded_.ranges.emplace_back(known,
-                                std::max(known + most_unknown_ids, number * ids_each) + offset);
+  control::ForgottenRecord replaced;
+  if (!setback.value.empty()) replaced = control::from_record<control::ForgottenRecord>(setback);
+  const JobId last_replaced = replaced.naming.empty() ? 0 : *replaced.naming.rbegin();
+  recorded_.ranges.emplace_back(
+      known, jump_above(known, std::max({floor, number * ids_each, last_replaced})));
   recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);
   if (!setback.value.empty()) {
-    auto replaced = control::from_record<control::ForgottenRecord>(setback);
     recorded_.removed.merge(replaced.removed);
     // A restore from the archive names its head with no nodes, and supersedes the heads before it.
     for (const auto& [head, nodes] : recorded_.archive_folders) {
@@ -64,24 +80,18 @@ Record Forgotten::add(const Record& setback, JobId known,
   return control::to_record(control::keys::forgotten, recorded_);
 }
 
-/// The records that old disks have replaced may have skipped from the same id, hence the random
-/// part.
 JobId Forgotten::add_gap(JobId known, JobId highest) {
-  const JobId end = std::max(known, highest) + least_gap + host_.random() % least_gap;
+  const JobId end = jump_above(known, highest);
   recorded_.gaps.emplace(known, end);
   recorder_.change({{control::to_record(control::keys::count, end),
-                     control::to_record(control::keys::forgotten, recorded_)}});
+                     control::to_record(control::keys::forgotten, recorded_)},
+                    {control::keys::restart}});
   return end;
 }
 
 void Forgotten::pass(const control::ForgottenRecord& other, std::uint64_t terms) {
   recorded_.gaps.insert(other.gaps.begin(), other.gaps.end());
   recorded_.skipped_terms += terms;
-}
-
-void Forgotten::set_had_archive(bool had) {
-  if (std::exchange(recorded_.had_archive, had) != had)
-    recorder_.change({{control::to_record(control::keys::forgotten, recorded_)}});
 }
 
 void Forgotten::note_archive_folders(const control::ArchiveFolders& folders) {

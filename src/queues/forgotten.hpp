@@ -17,15 +17,20 @@ class Forgotten {
   void load(const Record& record);
   /// Call it first. Early releases kept no such record, but their ids show a setback.
   void infer_from(JobId last_id);
+  /// An id above all that other copies of these records can have given. `known` is the last id, and
+  /// `clock` the record keys::restart.
+  JobId floor_after_restart(JobId known, JobId clock);
   /// Returns the record of a setback, before which the last id was `known`. The nodes may
   /// have seen later ids and epochs, so those up to last_id() and skipped() are never used.
   /// Each job of the replaced records that is not `kept` is forgotten, whatever its id.
-  Record add(const Record& setback, JobId known, const std::map<JobId, control::JobRecord>& kept);
-  /// Records a gap from the id `known` to far above `highest`. Returns its end, the new last id.
+  /// `floor` is floor_after_restart(), or 0.
+  Record add(const Record& setback, JobId known, JobId floor,
+             const std::map<JobId, control::JobRecord>& kept);
+  /// Records a gap from the id `known` to above `highest`, and erases keys::restart. Returns the
+  /// gap's end, which is the new last id.
   JobId add_gap(JobId known, JobId highest);
   /// Takes over the gaps of other records, and skips `terms`. The next add_gap() records that.
   void pass(const control::ForgottenRecord& other, std::uint64_t terms);
-  void set_had_archive(bool had);
   void note_archive_folders(const control::ArchiveFolders& folders);
   JobId last_id() const { return recorded_.ranges.empty() ? 0 : recorded_.ranges.back().second; }
   /// 0 for a job that came after the last setback.
@@ -53,6 +58,8 @@ class Forgotten {
   bool may_name_inputs() const;
 
  private:
+  JobId jump_above(JobId known, JobId other);
+
   Host& host_;
   control::Recorder& recorder_;
   Duration since_;

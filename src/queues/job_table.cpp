@@ -92,6 +92,8 @@ void JobTable::load(const Record& record) {
     queues_.at(kept_.at(id).summary.queue).unread.insert(id);
   }
   if (is(keys::forgotten)) forgotten_.load(record);
+  if (is(keys::restart))
+    floor_ = forgotten_.floor_after_restart(last_id_, from_record<JobId>(record));
   if (is(setback_prefix)) load_setback(record);
   const bool of_live_job =
       is(keys::progress) || is(keys::save) || is(keys::run) || is(keys::reserve) || is(keys::shown);
@@ -120,11 +122,16 @@ void JobTable::load_spec(const Record& spec) {
 /// Nodes still hold the pieces and the fences of what was forgotten, and may still run it, so no id
 /// or epoch of it is used again.
 void JobTable::load_setback(const Record& setback) {
-  Record forgotten = forgotten_.add(setback, last_id_, kept_);
+  Record forgotten = forgotten_.add(setback, last_id_, floor_, kept_);
   last_id_ = forgotten_.last_id();
   if (!setback_) setback_.emplace();
   setback_->puts = {to_record(keys::count, last_id_), std::move(forgotten)};
   setback_->erases.push_back(setback.key);
+  if (std::exchange(floor_, 0) != 0) setback_->erases.emplace_back(keys::restart);
+}
+
+void JobTable::skip_ids(JobId highest) {
+  last_id_ = forgotten_.add_gap(last_id_, std::max(highest, std::exchange(floor_, 0)));
 }
 
 void JobTable::finish_loading() {
@@ -226,6 +233,8 @@ bool JobTable::write_ahead(LiveJob& live, const Outcome& outcome, Callback ready
 const JobRecord& JobTable::add(const std::string& user, const std::string& token,
                                const std::string& queue, const Job& job, const jobs::Tie& tie) {
   if (tie.pauses && !can_pause(job)) bad_input("only a gradient of one beat's cotangent can pause");
+  // Not before, since an archive tells old disks by the ids that they lack.
+  if (floor_ != 0) skip_ids();
   const JobId id = last_id_ + 1;
   SpecRecord specified = spec_of(user, job);
   Record spec = to_record(keys::of(keys::spec, id), specified);

@@ -93,9 +93,9 @@ class JobTable {
   void abandon(JobId id);
   void remove(JobId id);
   void remove_forgotten(JobId id);
-  /// The next job's id is far above the last, and above `highest`. Those between count as
-  /// forgotten.
-  void skip_ids(JobId highest = 0) { last_id_ = forgotten_.add_gap(last_id_, highest); }
+  /// The next job's id is above `highest`, and above the last restart's. The ids that are skipped
+  /// count as forgotten.
+  void skip_ids(JobId highest = 0);
 
   const std::map<JobId, control::JobRecord>& kept() const { return kept_; }
   placement::LiveJobs& live() { return live_; }
@@ -163,6 +163,7 @@ class JobTable {
   control::Publisher& publisher_;
   Callback changed_;
   JobId last_id_ = 0;
+  JobId floor_ = 0;  ///< For the next id, while there is a record keys::restart.
   std::map<JobId, control::JobRecord> kept_;
   std::map<JobId, std::uint64_t> seals_;  ///< The fingerprints of the jobs' lists of items.
   bool has_broken_seal_ = false;

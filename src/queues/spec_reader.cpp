@@ -57,7 +57,11 @@ SpecReader::Page SpecReader::page_around(JobId id) const {
   const std::uint64_t most_bytes = begun_.empty() ? spec_page_bytes : spec_page_bytes / 8;
   const placement::LiveJobs& live = job_table_.live();
   Page page{id, id + 1, control::keys::of(control::keys::spec, id)};
-  for (JobId width = 10; page.first > 0 || page.end <= job_table_.last_id(); width *= 10) {
+  // The first digit stays, since it tells counted ids from the longer ones of the clock.
+  const std::size_t shortest = std::string_view(control::keys::spec).size() + 1;
+  for (JobId width = 10;
+       (page.first > 0 || page.end <= job_table_.last_id()) && page.prefix.size() > shortest;
+       width *= 10) {
     const JobId first = id / width * width;
     std::uint64_t bytes = 0;
     for (auto job = live.lower_bound(first); job != live.end() && job->first < first + width;

@@ -116,7 +116,7 @@ def test_restores_whose_clusters_wrote_nothing_give_out_other_ids(job, tmp_path)
             shutil.rmtree(path)
         for path, head in heads.items():
             path.write_bytes(head)
-    assert ids[1] - ids[0] > 50_000_000
+    assert ids[1] - ids[0] > 100_000  # Far more jobs than the first can have taken meanwhile.
 
 
 def test_an_older_backup_takes_nothing_from_the_archive(fit, tmp_path):
@@ -203,9 +203,10 @@ def test_old_disks_give_no_id_twice_while_the_archive_fails(job, tmp_path):
             assert cluster.result(made, tmp_path / f"back{made}")["digest"] == digest
 
 
+@pytest.mark.parametrize("knows_archive", [True, False])
 @pytest.mark.parametrize("setting", ["", 'archive = "{}"'], ids=["none", "empty"])
-def test_old_disks_give_no_id_twice_without_their_archive(job, tmp_path, setting):
-    later, _ = roll_back_past_a_job(job, tmp_path)
+def test_old_disks_give_no_id_twice_without_their_archive(job, tmp_path, setting, knows_archive):
+    later, _ = roll_back_past_a_job(job, tmp_path, knows_archive)
     (tmp_path / "empty/cluster").mkdir(parents=True, mode=0o700)
     file = tmp_path / "c/cluster.toml"
     text = file.read_text()
@@ -227,31 +228,17 @@ def test_old_disks_give_no_id_twice_once_their_archive_is_emptied(job, tmp_path)
         assert cluster.submit(other) != later
 
 
-def test_a_restore_lists_a_job_whose_id_the_archive_has_for_another(job, tmp_path):
-    later, _ = roll_back_past_a_job(job, tmp_path, knows_archive=False)
-    file = tmp_path / "c/cluster.toml"
-    text = file.read_text()
-    file.write_text(text.replace("archive = ", "# archive = "))
-    with lasting_cluster(tmp_path / "c", 3) as cluster:
-        assert cluster.submit(write_job(tmp_path / "other", seed=3)) == later
-        file.write_text(text)
-        assert [job["id"] for job in restore(cluster)["forgotten"]] == [later]
-
-
-def test_an_id_that_was_given_again_without_the_archive_keeps_its_last_job(job, tmp_path):
-    later, _ = roll_back_past_a_job(job, tmp_path, knows_archive=False)
-    file = tmp_path / "c/cluster.toml"
-    text = file.read_text()
-    file.write_text(text.replace("archive = ", "# archive = "))
-    with lasting_cluster(tmp_path / "c", 3) as cluster:
-        assert cluster.submit(write_job(tmp_path / "other", seed=3)) == later
-        digest = cluster.result(later, tmp_path / "other/out")["digest"]
-    with with_archive(tmp_path / "c", tmp_path / "archive") as cluster:
-        catch_up(cluster)
-        lose_every_machine(cluster)
-    with lasting_cluster(tmp_path / "c", 3) as cluster:
-        restore(cluster)
-        assert cluster.result(later, tmp_path / "back")["digest"] == digest
+def test_a_restore_lists_a_job_whose_id_the_backup_has_for_another(job, tmp_path):
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        first = cluster.submit(job)
+        cluster.result(first, tmp_path / "first")
+        backup = tmp_path / "backup", "--data", cluster.data("n0")
+        cluster.run("records", "backup", *backup)
+    shutil.rmtree(cluster.data("n0") / "records")  # The cluster starts afresh.
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        assert cluster.submit(write_job(tmp_path / "other", seed=3)) == first
+        restored = cluster.json("records", "restore", *backup, "--assume-ours")
+        assert [job["id"] for job in restored["forgotten"]] == [first]
 
 
 def test_a_key_keeps_its_job_when_an_earlier_job_with_that_key_is_removed(job, tmp_path):

@@ -23,10 +23,10 @@ def start_node(tmp_path):
     with ExitStack() as stack:
 
         def start(file, folder, *more, machine=()):
-            command = [*machine, PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder, *more]
+            command = [PROGRAM, "node", "--cluster", file, "--data", tmp_path / folder, *more]
             log = stack.enter_context((tmp_path / f"{folder}.log").open("a"))
             process = stack.enter_context(
-                subprocess.Popen([*command, "--threads", "1"], stderr=log)
+                subprocess.Popen([*machine, *command, "--threads", "1"], stderr=log)
             )
             stack.callback(process.terminate)
             return process

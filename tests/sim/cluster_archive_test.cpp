@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/cluster/backup.hpp"
+#include "control/clock_ids.hpp"
 #include "sim/faults.hpp"
 #include "sim/sim_log.hpp"
 #include "sim/simulation.hpp"
@@ -68,6 +69,8 @@ struct Fleet {
           {setback_prefix + std::to_string(last_setback += 101), control::setback_over(replaced)});
     }
     table.commit({.puts = std::move(backup)});
+    const JobId clock = control::clock_id(std::chrono::sys_days(2027y / 1 / 1) + world.now());
+    table.commit({.puts = {control::to_record(control::keys::restart, clock)}});
     cluster.quorum().committed = {};
     for (SimNode& node : cluster.nodes()) cluster.start(node);
   }
@@ -940,6 +943,24 @@ TEST_F(ClusterArchives, OnlyAJobsOwnRemovalFreesItsFolder) {
     EXPECT_EQ(head.forgotten.contains(1), is_removed_unseen);
     EXPECT_EQ(fleet.status().warnings.size(), is_removed_unseen ? 0U : 1U);
   }
+}
+
+TEST_F(ClusterArchives, AnIdThatAnEarlierReleaseGaveAgainKeepsItsLastJob) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
+  fleet.catch_up();
+  fleet.world.run_for(10s);
+  std::vector<Record> records = fleet.back_up();
+  Record& job = *std::ranges::find(records, control::keys::of(control::keys::job, 1), &Record::key);
+  auto other = control::from_record<control::JobRecord>(job);
+  other.token = "other";
+  job = control::to_record(job.key, other);
+  fleet.set_back(records, false);
+  fleet.world.run_for(1min);
+  fleet.catch_up();
+  EXPECT_EQ(archived_record(1).token, "other");
+  const archive::Backup backup = archive::read_backup(archive, in_turn);
+  EXPECT_TRUE(backup.records.contains(control::keys::of(control::keys::result, 1)));
 }
 
 TEST_F(ClusterArchives, AFirstHeadIsNoProofOfARemoval) {

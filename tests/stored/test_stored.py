@@ -31,8 +31,9 @@ def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path
         assert cluster.json("status", 3)["state"] == "cancelled"
         resumed = cluster.result(4, tmp_path / "resumed")
         assert cluster.submit(fit, "--key", "monday") == "2"
-        assert cluster.submit(stored / "unfinished/job.toml") == "5"
-        assert resumed["digest"] == cluster.result(5, tmp_path / "again")["digest"]
+        again = cluster.submit(stored / "unfinished/job.toml")
+        assert int(again) > 4
+        assert resumed["digest"] == cluster.result(again, tmp_path / "again")["digest"]
     recovery = resumed["recoveries"][0]
     # A gradient of other numerics starts again.
     assert any("An earlier release stored" in note for note in resumed["notes"]) == earlier

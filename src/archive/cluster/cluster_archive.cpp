@@ -1,7 +1,5 @@
 #include "archive/cluster/cluster_archive.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "protocol/work_meter.hpp"
 
 namespace adhex::archive {
@@ -10,12 +8,6 @@ namespace {
 constexpr Duration look_period = 250ms;
 
 }  // namespace
-
-void skip_ids_of_former_archive(queues::JobTable& jobs) {
-  if (!jobs.forgotten().recorded().had_archive) return;
-  jobs.skip_ids();
-  jobs.forgotten().set_had_archive(false);
-}
 
 ClusterArchive::ClusterArchive(ClusterContext context, std::uint64_t term)
     : context_(std::move(context)), survey_(context_, removals_, term) {
@@ -29,7 +21,6 @@ void ClusterArchive::tick() {
   recaller_.look();
   for (const auto& folder : survey_.kept()) folder->go_on();
   note_doubt();
-  note_if_read();
   if (!survey_.unshared() && !survey_.has_put_off_a_listing()) {
     removals_.forget_if([kept = survey_.kept()](JobId id) {
       return std::ranges::all_of(kept, [id](const auto& one) { return one->shows_removal(id); });
@@ -46,18 +37,6 @@ bool ClusterArchive::holds_for_all(const std::function<bool(const ClusterFolder&
 void ClusterArchive::note_doubt() {
   doubted_since_ = doubted_since_.value_or(context_.host.now());
   if (!survey_.doubt() && !survey_.has_put_off_a_listing()) doubted_since_.reset();
-}
-
-void ClusterArchive::note_if_read() {
-  // Their ids stay taken, even if the operator then empties the archive.
-  if (std::ranges::any_of(survey_.kept(), &ClusterFolder::has_later_jobs)) {
-    is_next_id_safe_ = false;
-    return context_.job_table.forgotten().set_had_archive(true);
-  }
-  if (!holds_for_all(&ClusterFolder::is_listed)) return;
-  if (!std::exchange(is_next_id_safe_, true) && holds_for_all(&ClusterFolder::was_empty))
-    skip_ids_of_former_archive(context_.job_table);
-  if (holds_for_all(&ClusterFolder::is_ready)) context_.job_table.forgotten().set_had_archive(true);
 }
 
 void ClusterArchive::note_removal(const control::JobRecord& record) {
@@ -94,14 +73,6 @@ std::optional<std::string> ClusterArchive::obstacle_to_new_job() const {
     return "no job is taken, since " + trouble().value();
   if (survey_.is_beginning()) return "the new leader is still reading the archive";
   return std::nullopt;
-}
-
-void ClusterArchive::make_next_id_safe() {
-  note_if_read();
-  if (std::exchange(is_next_id_safe_, true)) return;
-  context_.job_table.skip_ids();
-  spdlog::warn("the archive has not been read, so the ids up to {} are skipped",
-               context_.job_table.last_id());
 }
 
 void ClusterArchive::describe(ClusterStatus& status) {

@@ -8,10 +8,6 @@
 
 namespace adhex::archive {
 
-/// For a cluster whose archive has been taken away or emptied. Its disks may be old copies, so it
-/// skips the ids that the archive may have had, once.
-void skip_ids_of_former_archive(queues::JobTable& jobs);
-
 class ClusterArchive {
  public:
   /// Make it once the cluster's life is known, and before the scheduler sees the jobs.
@@ -25,9 +21,6 @@ class ClusterArchive {
   /// Why it may not give out an id, if that is so: the archive may have another job under it. A new
   /// leader waits only briefly for an archive that does not answer.
   std::optional<std::string> obstacle_to_new_job() const;
-  /// Call it before a job gets its id. No leader can tell that all disks are old copies, so one
-  /// that has not read the archive first skips the ids that it may have.
-  void make_next_id_safe();
   // See Removals.
   void load(const Record& removal) { removals_.load(removal); }
   void note_removal(const control::JobRecord& record);
@@ -40,7 +33,6 @@ class ClusterArchive {
   /// It is false unless one of the kept folders is shared.
   bool holds_for_all(const std::function<bool(const ClusterFolder&)>& holds) const;
   void note_doubt();
-  void note_if_read();
   std::optional<std::string> trouble() const;
   std::string has(JobId id) const;
 
@@ -48,7 +40,6 @@ class ClusterArchive {
   Removals removals_{context_.recorder};
   Survey survey_;
   Recaller recaller_{context_, survey_};
-  bool is_next_id_safe_ = false;
   std::optional<Duration> doubted_since_;
   Lifetime lifetime_;
 };

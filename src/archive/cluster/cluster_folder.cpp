@@ -185,10 +185,11 @@ std::vector<std::string> ClusterFolder::note_removed() {
   return removed;
 }
 
-/// A job's folder may be later than the last head.
+/// A job's folder may be later than the last head, and its id may follow a restart.
 bool ClusterFolder::has_later_jobs() const {
-  return heads_.owner() == Heads::Owner::later_jobs ||
-         sweeper_.has_folder(context_.job_table.last_id() + 1);
+  const JobId last = context_.job_table.last_id();
+  return heads_.owner() == Heads::Owner::later_jobs || sweeper_.has_folder(last + 1) ||
+         (sweeper_.last_with_a_folder() > last && !heads_.is_of_a_later_restore());
 }
 
 std::optional<std::string> ClusterFolder::trouble() const {

@@ -23,8 +23,6 @@ class ClusterFolder {
 
   const FolderContext& context() const { return context_; }
   const Heads& heads() const { return heads_; }
-  /// Whether the jobs' folders have been listed, so that it is known which ids are taken.
-  bool is_listed() const { return is_listed_; }
   bool has_answered() const { return is_listed_ || error_; }
   bool is_ready() const { return heads_.is_established() && has_begun_; }
   bool is_busy() const { return copier_.is_busy(); }

@@ -102,6 +102,7 @@ void Heads::judge(Head latest) {
   const bool is_ahead = owner_ == Owner::later_records || latest.last_id > job_table_.last_id();
   if (is_ahead && has_gone_on_without(latest)) take_over(latest);
   has_later_jobs_ = latest.has_given(job_table_.last_id() + 1);
+  is_of_a_later_restore_ = latest.forgotten.is_in_range(job_table_.last_id() + 1);
   if (latest.last_id > job_table_.last_id() && latest.has_given(latest.last_id))
     owner_ = Owner::later_records;
   has_read_ = owner() == Owner::this_leader;

@@ -28,6 +28,8 @@ class Heads {
   bool was_anothers() const { return was_anothers_; }
   /// Whether the last listing has found another folder in its place.
   bool is_gone() const { return is_gone_; }
+  /// Whether the last head that was read has skipped these records' next id by a setback.
+  bool is_of_a_later_restore() const { return is_of_a_later_restore_; }
   /// Whether a listing has shown no head.
   bool was_empty() const { return was_empty_; }
   const std::optional<HeadName>& landmark() const { return landmark_; }
@@ -68,6 +70,7 @@ class Heads {
   std::vector<std::string> listed_;
   bool has_read_ = false;
   bool has_later_jobs_ = false;
+  bool is_of_a_later_restore_ = false;
   std::optional<Head> found_;
   Lifetime lifetime_;
 };

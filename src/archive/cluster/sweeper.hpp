@@ -18,9 +18,10 @@ class Sweeper {
   void add(const std::string& folder) { folders_.emplace(job_in(folder), folder); }
   /// Strangers don't count.
   bool has_folder(JobId id) const;
+  JobId last_with_a_folder() const { return folders_.empty() ? 0 : folders_.rbegin()->first; }
   bool may_have_folder(JobId id) const { return id <= last_unlisted_ || has_folder(id); }
-  /// The listed folders that have had a kept job's id, and are another job's. Records that were
-  /// rolled back, and had no archive, have given that id again. They are never freed.
+  /// The listed folders that have had a kept job's id, and are another job's. An earlier release
+  /// has given that id again, on records that were rolled back. They are never freed.
   const std::set<std::string>& strangers() const { return strangers_; }
 
   /// A job that a setback of the records has forgotten is not among them, until it is removed too.

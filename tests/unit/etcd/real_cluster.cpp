@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "control/stored.hpp"
 #include "os/process.hpp"
 
 namespace adhex::etcd::test {
@@ -111,6 +112,7 @@ std::map<std::string, std::string> RealCluster::contents(int index) {
   }
   std::map<std::string, std::string> all;
   for (const Record& record : *records) all[record.key] = record.value.view();
+  all.erase(control::keys::restart);  // It has the time.
   return all;
 }
 

@@ -1,6 +1,7 @@
 // What a leader frees, fences and counts once the records have been set back.
 #include <gmock/gmock.h>
 
+#include "control/clock_ids.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
@@ -8,12 +9,34 @@ namespace {
 
 using Action = jobs::ChangeJob::Action;
 using ::testing::ElementsAre;
+using namespace std::chrono_literals;
 
 class Setbacks : public ::testing::Test, public FakeCluster {
  protected:
   Setbacks() : FakeCluster({.nodes = 4, .keepers = 1}) {}
 
   control::RecordTable backup() const { return records.table; }
+
+  /// As a restart of all keepers does, on disks that hold `disks`.
+  void restart_from(const control::RecordTable& disks) {
+    kill("n0");
+    Transaction old{.puts = disks.load("")};
+    for (const Record& record : records.table.load(""))
+      records.table.commit({.erases = {record.key}});
+    records.table.commit(old);
+    note_restart();
+    restart("n0");
+  }
+
+  void note_restart() {
+    const JobId clock = control::clock_id(calendar + (is_clock_stuck ? 0s : world.now()));
+    records.table.commit({.puts = {control::to_record(control::keys::restart, clock)}});
+  }
+
+  JobId run_short_job() { return wait(submit(alice, job_taking(0.1, {1, 1, 1}))).summary.id; }
+
+  std::chrono::system_clock::time_point calendar = std::chrono::sys_days(2027y / 1 / 1);
+  bool is_clock_stuck = false;
 
   /// Only the keeper restarts, so the other nodes remember their fences.
   void restore(const control::RecordTable& earlier) {
@@ -30,6 +53,7 @@ class Setbacks : public ::testing::Test, public FakeCluster {
     back.puts.push_back({setback_prefix + std::to_string(number_ += 101),
                          control::setback_over(replaced, restored)});
     records.table.commit(back);
+    note_restart();
     restart("n0");
     world.run_for(10s);
   }
@@ -79,6 +103,80 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   const Hash input_{1, 1};
   int number_ = 0;
 };
+
+TEST_F(Setbacks, IdsStayShortUnderNewLeadersUntilTheRecordsRestart) {
+  EXPECT_EQ(run_short_job(), 1U);
+  restart("n0");
+  EXPECT_EQ(run_short_job(), 2U);
+  restart_from(backup());
+  restart("n0");
+  const JobId first = run_short_job();
+  EXPECT_GT(first, control::clock_id(calendar));
+  restart("n0");
+  EXPECT_EQ(run_short_job(), first + 1);
+}
+
+TEST_F(Setbacks, IdsRiseThroughAHundredRestartsAndThenOldDisksOrARestore) {
+  JobId last = run_short_job();
+  const control::RecordTable first = backup();
+  const auto expect_to_rise = [&] {
+    const JobId id = run_short_job();
+    EXPECT_GT(id, std::exchange(last, id));
+    EXPECT_LT(id, control::clock_id(calendar + world.now() + 1s));
+    world.run_for(1s);
+  };
+  for (int restarts = 0; restarts < 100; ++restarts) {
+    restart_from(backup());
+    expect_to_rise();
+  }
+  restart_from(first);
+  expect_to_rise();
+  restart_from(first);  // So the restore knows nothing of the jobs in between.
+  restore(first);
+  expect_to_rise();
+}
+
+TEST_F(Setbacks, OldDisksGiveNoIdTwiceWhateverTheClockShows) {
+  is_clock_stuck = true;
+  std::set<JobId> given{run_short_job()};
+  for (const std::chrono::year year : {1970y, 2200y, 2027y, 2049y, 2027y}) {
+    calendar = std::chrono::sys_days(year / 1 / 1);
+    const control::RecordTable snapshot = backup();
+    for (int copy = 0; copy < 5; ++copy) {
+      copy == 3 ? restore(snapshot) : restart_from(snapshot);
+      const JobId id = run_short_job();
+      EXPECT_TRUE(given.insert(id).second) << id;
+      EXPECT_EQ(std::to_string(id).size(), 15U);
+    }
+  }
+}
+
+TEST_F(Setbacks, ANewLeaderReadsJobsWithShortAndLongIds) {
+  const JobId counted = start_long_job();
+  restart_from(backup());
+  const JobId timed = submit(alice, job_taking(1000, {4, 1, 1}));
+  restart("n0");
+  world.run_for(10s);
+  expect_to_run(counted);
+  ask(alice, jobs::ChangeJob{counted, Action::cancel});
+  world.run_for(10s);
+  expect_to_run(timed);
+}
+
+TEST_F(Setbacks, ALongIdIsNotTakenForTheSetbackOfAnEarlyRelease) {
+  restart_from(backup());
+  run_short_job();
+  kill("n0");
+  // As an archive's records have it.
+  const std::string key = control::keys::forgotten;
+  auto forgotten = control::from_record<control::ForgottenRecord>(records.table.load(key).at(0));
+  const JobId last = forgotten.gaps.begin()->second + 1;
+  forgotten.ranges.emplace_back(last, last);
+  records.table.commit({.puts = {control::to_record(key, forgotten)}});
+  restore(backup());
+  const Record after = records.table.load(key).at(0);
+  EXPECT_EQ(control::from_record<control::ForgottenRecord>(after).skipped, 101U * 10'000);
+}
 
 TEST_F(Setbacks, WhatIsPreciousOfAnEarlierJobStaysUntilItIsRemoved) {
   const JobId id = start_long_job();

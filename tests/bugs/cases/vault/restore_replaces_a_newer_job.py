@@ -1,7 +1,7 @@
 """All disks go back to a snapshot from before the archive's last job. The cluster starts without
 its archive, or with `empty` on an empty one, and takes a job. The archive is then restored. No id
 may give another job's result. In `control` the disks stay as they are. With `early` the
-snapshot is from before the cluster had an archive, and that still fails."""
+snapshot is from before the cluster had an archive."""
 
 import shutil
 import sys
