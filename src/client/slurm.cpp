@@ -6,7 +6,9 @@
 #include <array>
 #include <charconv>
 #include <climits>
+#include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "os/machine.hpp"
 #include "os/socket.hpp"
@@ -20,10 +22,9 @@ constexpr std::array<std::string_view, 3> report_words{"listens", "notice", "end
 
 /// 0 if the variable is not set, or is no number.
 std::uint64_t number_in(const char* variable) {
-  const char* found = ::secure_getenv(variable);
-  const std::string_view text = found != nullptr ? found : "";
+  const std::string text = text_in(variable);
   std::uint64_t number = 0;
-  std::from_chars(text.begin(), text.end(), number);
+  std::from_chars(text.data(), text.data() + text.size(), number);
   return number;
 }
 
@@ -33,7 +34,30 @@ std::string host_name() {
   return name.data();
 }
 
+/// Its parent is then titled "slurmstepd: [JOB.batch]".
+bool is_batch_script(std::uint64_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  std::string word;
+  while (status >> word && word != "PPid:") continue;
+  std::string title;
+  if (status >> word) std::getline(std::ifstream("/proc/" + word + "/cmdline"), title);
+  return title.find(".batch]") != std::string::npos;
+}
+
+/// All that a step's task starts inherits the step's size. But only one task has a terminal, and a
+/// job that a task has submitted has only one script.
+std::uint64_t count_copies() {
+  const std::uint64_t task = number_in("SLURM_TASK_PID");
+  const bool is_typed = number_in("SLURM_PTY_PORT") != 0 && std::cmp_not_equal(task, ::getpid());
+  return is_typed || is_batch_script(task) ? 1 : number_in("SLURM_STEP_NUM_TASKS");
+}
+
 }  // namespace
+
+std::string text_in(const char* variable) {
+  const char* found = ::secure_getenv(variable);
+  return found != nullptr ? found : "";
+}
 
 bool is_in_allocation() { return number_in("SLURM_JOB_ID") != 0; }
 
@@ -44,7 +68,7 @@ std::size_t count_machines() {
         "this is no Slurm allocation, since SLURM_JOB_ID or SLURM_JOB_NUM_NODES is not set; run it "
         "in a script for sbatch, or under salloc");
   }
-  if (const std::uint64_t copies = number_in("SLURM_STEP_NUM_TASKS"); copies > 1) {
+  if (const std::uint64_t copies = count_copies(); copies > 1) {
     bad_input(
         "srun has started {} copies of this program; leave srun out, since adhex calls it itself",
         copies);

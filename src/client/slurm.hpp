@@ -14,9 +14,13 @@ namespace adhex::client::slurm {
 /// The hidden command that srun starts on each machine.
 inline const std::string task_command = "slurm-task";
 
+/// Empty if the variable is not set.
+std::string text_in(const char* variable);
+
 /// Whether this process is within an allocation, whose TMPDIR may be emptied as soon as it ends.
 bool is_in_allocation();
-/// Throws a bad-input Failure unless this process is within an allocation, and alone in its step.
+/// Throws a bad-input Failure unless this process is within an allocation, and srun has not
+/// started copies of it.
 std::size_t count_machines();
 
 /// Slurm's name for this machine, or else its host name.

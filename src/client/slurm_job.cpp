@@ -1,21 +1,23 @@
 #include "client/slurm_job.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
+#include <regex>
 #include <sstream>
 
+#include "client/slurm.hpp"
 #include "os/process.hpp"
 
 namespace adhex::client::slurm {
 namespace {
 
-/// The plain id of an array's last task stands for the whole array.
+/// One task of an array has the array's id, which alone would stand for all of them. An array's
+/// variables that name another id may be inherited from the job that has submitted this one.
 std::string own_job() {
-  const char* array = ::secure_getenv("SLURM_ARRAY_JOB_ID");
-  const char* task = ::secure_getenv("SLURM_ARRAY_TASK_ID");
-  if (array != nullptr && task != nullptr) return std::string(array) + "_" + task;
-  const char* job = ::secure_getenv("SLURM_JOB_ID");
-  return job != nullptr ? job : "";
+  const std::string job = text_in("SLURM_JOB_ID");
+  const std::string task = text_in("SLURM_ARRAY_TASK_ID");
+  return text_in("SLURM_ARRAY_JOB_ID") == job && !task.empty() ? job + "_" + task : job;
 }
 
 /// What one of Slurm's commands prints, or nothing if it fails. It is repeated during an outage.
@@ -68,6 +70,18 @@ std::optional<JobNow> ask_about_job(const Patience& patience) {
   }
   if (job.machines.empty()) return std::nullopt;
   return job;
+}
+
+std::optional<std::string> ask_about_memory(const Patience& patience) {
+  const std::string said = output_of("scontrol", {"show", "job", own_job()}, patience);
+  std::smatch match;
+  if (!std::regex_search(said, match,
+                         std::regex(R"( MinMemory(Node|CPU)=(\d{1,12}(?:\.\d+)?)([MGTP]?)\s)")))
+    return std::nullopt;
+  double mebibytes = 0;
+  std::istringstream(match[2]) >> mebibytes;
+  mebibytes *= std::pow(1024, std::string_view("MGTP").find(match.str(3)));
+  return fmt::format("SLURM_MEM_PER_{}={:.0f}", match[1] == "CPU" ? "CPU" : "NODE", mebibytes);
 }
 
 /// A job that has been requeued looks the same until its tasks have ended, even if it is cancelled.

@@ -68,7 +68,7 @@ std::unique_ptr<Step> Step::start(const LocalNodes& nodes, const Patience& patie
     std::vector<NodeName> chosen = present;
     std::erase_if(chosen, is_unreached);
 
-    auto step = std::make_unique<Step>(nodes, chosen);
+    auto step = std::make_unique<Step>(nodes, chosen, ask_about_memory(patience));
     step->await_tasks(patience, is_outdated);
     const std::optional<std::string> trouble = step->enlist_tasks();
     if (!trouble) {
@@ -91,9 +91,14 @@ std::unique_ptr<Step> Step::start(const LocalNodes& nodes, const Patience& patie
   }
 }
 
-Step::Step(const LocalNodes& nodes, const std::vector<NodeName>& machines)
+Step::Step(const LocalNodes& nodes, const std::vector<NodeName>& machines,
+           const std::optional<std::string>& memory)
     : count_(machines.empty() ? count_machines() : machines.size()) {
   os::Command command = srun_command(nodes, count_, machines);
+  if (memory) {
+    command.withheld_prefix = "SLURM_MEM_PER_";
+    command.environment = {*memory};
+  }
   command.input = input_.reading.get();
   command.output = output_.writing.get();
   srun_.emplace(command);

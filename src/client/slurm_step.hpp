@@ -30,7 +30,9 @@ class Step {
   static std::unique_ptr<Step> start(const LocalNodes& nodes, const Patience& patience);
 
   /// One try, which waits for nothing. With no `machines`, on as many as the job began with.
-  Step(const LocalNodes& nodes, const std::vector<NodeName>& machines);
+  /// `memory` is from ask_about_memory().
+  Step(const LocalNodes& nodes, const std::vector<NodeName>& machines,
+       const std::optional<std::string>& memory);
   ~Step();
   Step(const Step&) = delete;
   Step& operator=(const Step&) = delete;

@@ -128,6 +128,36 @@ def test_nodes_keep_to_their_share_and_go_with_a_killed_command(fit, allocation,
     assert not any(Path(f"/proc/{node}").exists() for node in nodes)
 
 
+@pytest.mark.parametrize(
+    ("stated", "mebibytes"), [("MinMemoryNode=1.25G", 1024), ("MinMemoryCPU=500M", 400)]
+)
+def test_memory_is_slurms_and_not_an_inherited_variable(fit, allocation, stated, mebibytes):
+    allocation.set("SLURM_MEM_PER_NODE", "100")
+    allocation.show([1])
+    (allocation.folder / "memory").write_text(f"   MinCPUsNode=1 {stated} MinTmpDiskNode=0\n")
+    process = allocation.start(ArchivedRun(fit[0], allocation.folder), 1)
+    assert str(mebibytes << 20) in words_of(children(tasks_of(process)[0])[0])
+    kill_script(process)
+
+
+@pytest.mark.parametrize(
+    ("title", "terminal", "line", "code"),
+    [
+        ("7.0", "4000", '"$@"; exit', 0),
+        ("7.batch", "", '"$@"; exit', 0),
+        ("7.0", "4000", 'exec "$@"', 2),
+        ("7.0", "", '"$@"; exit', 2),
+    ],
+)
+def test_only_copies_of_the_program_are_refused(job, allocation, title, terminal, line, code):
+    allocation.resize(1)
+    allocation.set("SLURM_STEP_NUM_TASKS", "2")
+    allocation.set("SLURM_PTY_PORT", terminal)
+    task = ["bash", "-c", f"export SLURM_TASK_PID=$$; {line}", "-", PROGRAM, "run", job, "--slurm"]
+    step = [f"slurmstepd: [{title}]", "-c", '"$@"; exit', "-", *task, "--out", job.parent / "out"]
+    assert subprocess.run(step, executable="bash", check=False).returncode == code
+
+
 def test_a_machine_without_scratch_is_left_out(job, allocation, tmp_path):
     allocation.resize(3)
     (tmp_path / "127.0.0.2").rmdir()
@@ -250,6 +280,16 @@ def test_each_run_of_a_job_is_requeued_once(fit, allocation, restarts, requeued)
     assert allocation.requeued() == requeued
 
 
+@pytest.mark.parametrize(("array", "requeued"), [("7", "7_3"), ("5", "7")])
+def test_an_inherited_arrays_task_is_not_requeued(fit, allocation, array, requeued):
+    allocation.set("SLURM_ARRAY_JOB_ID", array)
+    allocation.set("SLURM_ARRAY_TASK_ID", "3")
+    process = allocation.start(ArchivedRun(fit[0], allocation.folder), 2)
+    allocation.show([2], "COMPLETING", "JobLaunchFailure")
+    kill_script(process)
+    assert allocation.requeued() == {requeued}
+
+
 @pytest.mark.parametrize(
     ("shown", "requeued"),
     [
@@ -268,19 +308,24 @@ def test_a_killed_script_is_requeued_only_for_its_machine(fit, allocation, shown
 
 
 @pytest.mark.parametrize(
-    ("state", "task", "requeued"),
-    [("RUNNING", "", {"7"}), ("RUNNING", "0", {"7_0"}), ("COMPLETING", "", set())],
+    ("state", "array", "requeued"),
+    [
+        ("RUNNING", "", {"7"}),
+        ("RUNNING", "7", {"7_0"}),
+        ("RUNNING", "5", {"7"}),
+        ("COMPLETING", "", set()),
+    ],
 )
 def test_the_manuals_script_requeues_only_itself_and_unless_cancelled(
-    allocation, state, task, requeued
+    allocation, state, array, requeued
 ):
     manual = (Path(__file__).parents[2] / "docs/slurm.md").read_text()
     script = re.search(r"```sh\n(.*?)```", manual, re.DOTALL)[1]
     allocation.show([1], state)
     allocation.set("SQUEUE_PARTITION", "another")
-    if task:
-        allocation.set("SLURM_ARRAY_JOB_ID", "7")
-        allocation.set("SLURM_ARRAY_TASK_ID", task)
+    if array:
+        allocation.set("SLURM_ARRAY_JOB_ID", array)
+        allocation.set("SLURM_ARRAY_TASK_ID", "0")
     subprocess.run(["bash", "-c", re.sub("adhex run .*", "(exit 143)", script)], check=False)
     assert allocation.requeued() == requeued
 
