@@ -140,13 +140,20 @@ def _on_host(work: Callable[..., Any], shapes: Any, *arguments: jax.Array) -> An
     """With values at hand it is a plain call, whose errors and Ctrl-C are Python's own."""
 
     def call(*given: jax.Array) -> Any:
-        found = work(*map(np.asarray, given))
+        found = work(*map(_to_numpy, given))
         return jax.tree.map(lambda array, like: np.asarray(array, like.dtype), found, shapes)
 
     if any(isinstance(argument, jax.core.Tracer) for argument in arguments):
         found = jax.pure_callback(call, shapes, *arguments, vmap_method="broadcast_all")
         return _varying_as(arguments[0], found)
     return jax.tree.map(jnp.asarray, call(*arguments))
+
+
+def _to_numpy(array: jax.Array) -> Any:
+    """The engine reads NumPy's own types, and bfloat16 and the 8-bit floats are none of them."""
+    values = np.asarray(array)
+    is_narrow = jnp.issubdtype(values.dtype, jnp.floating) and values.itemsize <= 2
+    return values.astype(np.float64) if is_narrow else values
 
 
 def _varying_as(fields: jax.Array, found: Any) -> Any:

@@ -60,6 +60,16 @@ def test_edits_before_the_backward_pass_change_nothing(local: adhex.Cluster) -> 
     np.testing.assert_array_equal(backward(times)[0], before)
 
 
+@pytest.mark.parametrize("kind", [jnp.float16, jnp.bfloat16])
+def test_narrow_fields_give_the_gradient_in_their_type(local: adhex.Cluster, kind: type) -> None:
+    maps = adhex.jax.activation_maps(tiny_job(), ["sigma_l"], local, unreached=0)
+    slope = jax.grad(lambda field: maps(field).astype(float).sum())
+    field = jnp.asarray(SIGMA_L, kind)
+    for found in slope(field), jax.jit(slope)(field):
+        assert found.dtype == kind
+        np.testing.assert_array_equal(found, slope(field.astype(float)).astype(kind))
+
+
 def test_a_write_through_a_mapping_is_noticed(local: adhex.Cluster, job: Path) -> None:
     times = np.load(job.parent / "lat.npy", mmap_mode="r+")
     times += 1
