@@ -2,6 +2,7 @@
 
 #include <boost/property_tree/xml_parser.hpp>
 
+#include <charconv>
 #include <regex>
 #include <sstream>
 
@@ -25,6 +26,25 @@ Xml xml_in(const std::string& body) {
   return xml;
 }
 
+/// Where an answer lies in its object.
+struct Part {
+  std::uint64_t first = 0;
+  std::uint64_t object_size = 0;  ///< 0 if the server does not say.
+};
+
+/// From a Content-Range, "bytes FIRST-LAST/SIZE". The status says nothing, since some servers give
+/// a part with 200. An answer without that header is the whole object.
+Part part_in(std::string_view content_range) {
+  Part part;
+  const auto read_after = [&](char mark, std::uint64_t& number) {
+    if (const std::size_t at = content_range.find(mark); at != std::string_view::npos)
+      std::from_chars(content_range.begin() + at + 1, content_range.end(), number);
+  };
+  read_after(' ', part.first);
+  read_after('/', part.object_size);
+  return part;
+}
+
 class BucketStore final : public ObjectStore {
  public:
   explicit BucketStore(std::string location) : location_(std::move(location)) {}
@@ -43,7 +63,6 @@ class BucketStore final : public ObjectStore {
 
   Bytes get(const std::string& key, const std::string& name, Archive::Range range,
             const Callback& advanced) override {
-    constexpr long part_of_object = 206;
     constexpr long beyond_object = 416;
     S3Client::Request request = request_for("GET", key, name);
     request.advanced = advanced;
@@ -53,9 +72,17 @@ class BucketStore final : public ObjectStore {
     }
     Curl::Response response = client_.send(request);
     if (response.status == beyond_object) return {};
-    const std::uint64_t skipped = response.status == part_of_object ? 0 : range.first;
+    const std::string stated = response.headers["content-range"];
     const Bytes bytes = Bytes::adopt(body_of(std::move(response), "read", request));
-    const std::size_t first = std::min(skipped, bytes.size());
+    const Part part = part_in(stated);
+    const std::uint64_t end = part.first + bytes.size();
+    // Otherwise a sound object would be called cut off.
+    if (part.first > range.first ||
+        (end < part.object_size && (end < range.first || end - range.first < range.size))) {
+      fail("the server of {} answers a read from byte {} of {} with the range '{:.80}'", location_,
+           range.first, name, stated);
+    }
+    const std::size_t first = std::min(range.first - part.first, bytes.size());
     return bytes.slice(first, std::min(range.size, bytes.size() - first));
   }
 
@@ -104,8 +131,8 @@ class BucketStore final : public ObjectStore {
   }
 
   /// Throws what the response says, unless it is a success.
-  static std::string body_of(Curl::Response response, const char* action,
-                             const S3Client::Request& about) {
+  std::string body_of(Curl::Response response, const char* action,
+                      const S3Client::Request& about) const {
     constexpr long insufficient_storage = 507;
     if (response.status / 100 == 2) return std::move(response.body);
     const Xml xml = xml_in(response.body);
@@ -113,14 +140,19 @@ class BucketStore final : public ObjectStore {
     const bool is_full = response.status == insufficient_storage || code.ends_with("QuotaExceeded");
     // Any other refusal may pass, even AccessDenied, as while a policy is being changed.
     const bool is_put_away = code == "InvalidObjectState" || code == "KMS.DisabledException";
+    const std::string region = xml.get("Error.Region", response.headers["x-amz-bucket-region"]);
+    const std::string advice =
+        region.empty() || region == client_.region()
+            ? ""
+            : fmt::format(" The bucket is in another region: set AWS_REGION={:.80}", region);
     throw FileFailure(
         code == "NoSuchKey"  ? ENOENT
         : is_full            ? ENOSPC
         : may_pass(response) ? EAGAIN
         : is_put_away        ? EPERM
                              : EIO,
-        fmt::format("cannot {} s3://{}/{}: HTTP {} {:.80}. {:.300}", action, about.bucket,
-                    about.object, response.status, code, xml.get("Error.Message", "")));
+        fmt::format("cannot {} s3://{}/{}: HTTP {} {:.80}. {:.300}{}", action, about.bucket,
+                    about.object, response.status, code, xml.get("Error.Message", ""), advice));
   }
 
   std::string location_;

@@ -1,5 +1,8 @@
 #include "os/curl.hpp"
 
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
 #include <chrono>
 
 #include "protocol/in_openssl.hpp"
@@ -9,6 +12,15 @@ namespace {
 
 std::size_t append_to_body(char* data, std::size_t /*one*/, std::size_t size, void* body) {
   static_cast<std::string*>(body)->append(data, size);
+  return size;
+}
+
+std::size_t add_header(char* data, std::size_t /*one*/, std::size_t size, void* headers) {
+  const std::string line(data, size);
+  if (const std::size_t colon = line.find(':'); colon != std::string::npos) {
+    static_cast<decltype(Curl::Response::headers)*>(headers)->insert_or_assign(
+        boost::to_lower_copy(line.substr(0, colon)), boost::trim_copy(line.substr(colon + 1)));
+  }
   return size;
 }
 
@@ -23,6 +35,7 @@ Curl::Curl() {
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_WRITEFUNCTION, &append_to_body);
+  set(CURLOPT_HEADERFUNCTION, &add_header);
 }
 
 void Curl::set_headers(const std::vector<std::string>& lines) {
@@ -38,6 +51,7 @@ Curl::Response Curl::perform(const std::function<bool()>& is_pointless) {
   constexpr std::chrono::milliseconds doubt_period(100);
   Response response;
   set(CURLOPT_WRITEDATA, &response.body);
+  set(CURLOPT_HEADERDATA, &response.headers);
   curl_multi_add_handle(multi_.get(), handle_.get());
   int count = 0;
   const auto goes_on = [&] {

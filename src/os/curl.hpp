@@ -4,6 +4,7 @@
 #include <curl/curl.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,6 +28,7 @@ class Curl {
     CURLcode code = CURLE_OK;  ///< Of the transfer.
     long status = 0;           ///< HTTP's.
     std::string body;
+    std::map<std::string, std::string> headers;  ///< By their names in lower case.
   };
   /// Blocks. It gives up once `is_pointless` says so, which it asks ten times a second.
   Response perform(const std::function<bool()>& is_pointless = {});

@@ -10,6 +10,9 @@
 
 namespace adhex::os {
 
+/// A transfer is given a second for so many bytes, whether or not it shows progress.
+inline constexpr std::uint64_t slowest_bytes_per_second = 256 << 10;
+
 struct S3Settings {
   std::string key_id;
   std::string secret;
@@ -30,6 +33,8 @@ bool may_pass(const Curl::Response& response);
 class S3Client {
  public:
   explicit S3Client(S3Settings settings) : settings_(std::move(settings)) {}
+
+  const std::string& region() const { return settings_.region; }
 
   struct Request {
     std::string method;
