@@ -9,11 +9,11 @@
 
 #include "os/connection.hpp"
 #include "os/real_host.hpp"
+#include "os/s3_client.hpp"
 
 namespace adhex::os {
 namespace {
 
-constexpr std::uint64_t slowest_bytes_per_second = 256 << 10;
 /// While some operations hang, later ones get this share of the patience.
 constexpr int impatience = 10;
 /// Each holds a thread, and perhaps a pack's memory.
@@ -25,14 +25,28 @@ constexpr int most_overtaken = 256;
 struct Place {
   std::shared_ptr<ObjectStore> store;
   std::string key;
-  std::string folder;  ///< The key's first, with the archive's location.
+  std::string folder;                ///< The key's first, with the archive's location.
+  std::shared_ptr<MountNote> mount;  ///< It may be null.
 };
+
+/// The mount may go during the work, whose outcome then says nothing of the archive.
+void work_on_mount(const Callback& work, const Place& place) {
+  if (!place.mount) return work();
+  place.mount->check(place.store->is_prepared(place.key));
+  try {
+    work();
+  } catch (const FileFailure&) {
+    place.mount->check(false);
+    throw;
+  }
+  place.mount->check(false);
+}
 
 /// Runs `work`, and says what its failure means.
 std::optional<ArchiveError> error_of(const Callback& work, const Place& place) {
   using Kind = ArchiveError::Kind;
   try {
-    work();
+    work_on_mount(work, place);
     return std::nullopt;
   } catch (const FileFailure& failure) {
     const int code = failure.code();
@@ -86,10 +100,8 @@ class Operations {
     if (hung >= most_hung && host_.now() - last_tried_[folder] < patience_ * hung / most_hung)
       return end_soon(number, silence_of(folder));
     if (hung > 0) last_tried_[folder] = host_.now();
-    Duration patience = patience_ / (hung > 0 ? impatience : 1) +
-                        std::chrono::seconds(bytes / slowest_bytes_per_second);
-    // A bucket's transfers tell of their progress, so silence is no sign of a large one.
-    if (is_bucket(folder)) patience = std::min(patience, patience_);
+    const Duration patience = patience_ / (hung > 0 ? impatience : 1) +
+                              std::chrono::seconds(bytes / slowest_bytes_per_second);
     time_out(number, patience / time_out_steps, time_out_steps);
     const auto ended = lifetime_.bind(std::bind_front(&Operations::end, this, number));
     try {
@@ -220,13 +232,16 @@ class RealArchive final : public Archive {
 }  // namespace
 
 /// The last store is kept, and with it a bucket's connections.
-OpenArchive real_archives(RealHost& host, Duration patience) {
+OpenArchive real_archives(RealHost& host, Duration patience,
+                          const std::shared_ptr<MountNote>& mount) {
   const auto operations = std::make_shared<Operations>(host, patience);
   const auto last = std::make_shared<std::pair<std::string, std::shared_ptr<ObjectStore>>>();
   return [=](const std::string& location, const std::string& key) {
     if (!last->second || last->first != location) *last = {location, open_store(location)};
     const std::string folder = std::filesystem::path(location) / first_folder_of(key);
-    return std::make_unique<RealArchive>(operations, Place{last->second, key, folder});
+    const bool is_noted = mount && !is_bucket(location) && mount->archive() == location;
+    return std::make_unique<RealArchive>(
+        operations, Place{last->second, key, folder, is_noted ? mount : nullptr});
   };
 }
 

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "os/mount_note.hpp"
 #include "os/object_store.hpp"
 
 namespace adhex::os {
@@ -16,8 +17,10 @@ inline constexpr Duration archive_patience = std::chrono::seconds(20);
 
 class RealHost;
 
-/// `host` must outlive what this returns, and all that it opens.
-OpenArchive real_archives(RealHost& host, Duration patience = archive_patience);
+/// `host` must outlive what this returns, and all that it opens. The archive of `mount`, if there
+/// is one, is unusable while its mount is missing.
+OpenArchive real_archives(RealHost& host, Duration patience = archive_patience,
+                          const std::shared_ptr<MountNote>& mount = {});
 
 /// An archive as a client sees it. Each call blocks. It throws a bad-input Failure if the archive
 /// fails or hangs, and Interrupted once `interrupted` says so.

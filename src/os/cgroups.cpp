@@ -1,10 +1,9 @@
 #include "os/cgroups.hpp"
 
 #include <algorithm>
-#include <charconv>
-#include <iterator>
-#include <sstream>
 #include <string>
+
+#include "os/mounts.hpp"
 
 namespace adhex::os {
 namespace {
@@ -23,27 +22,12 @@ struct CgroupMount {
   }
 };
 
-/// The kernel writes a space as \040.
-std::string unescaped_path(std::string path) {
-  for (std::size_t at = 0; (at = path.find('\\', at)) != path.npos && at + 4 <= path.size(); ++at) {
-    unsigned char code = 0;
-    std::from_chars(path.data() + at + 1, path.data() + at + 4, code, 8);
-    path.replace(at, 4, 1, static_cast<char>(code));
-  }
-  return path;
-}
-
-/// A line is "id parent device root folder options... - type source options".
 std::vector<CgroupMount> cgroup_mounts(std::istream& listing) {
   std::vector<CgroupMount> mounts;
-  for (std::string line; std::getline(listing, line);) {
-    std::istringstream stream(line);
-    const std::vector<std::string> words{std::istream_iterator<std::string>(stream), {}};
-    const auto dash = std::ranges::find(words, "-");
-    if (dash - words.begin() < 5 || words.end() - dash < 3) continue;
-    if (dash[1] != "cgroup" && dash[1] != "cgroup2") continue;
-    mounts.push_back({unescaped_path(words[3]), unescaped_path(words[4]),
-                      dash[1] == "cgroup" ? ',' + words.back() + ',' : ""});
+  for (const Mount& mount : read_mounts(listing)) {
+    if (mount.type == "cgroup")
+      mounts.push_back({mount.root, mount.folder, ',' + mount.options + ','});
+    if (mount.type == "cgroup2") mounts.push_back({mount.root, mount.folder, ""});
   }
   return mounts;
 }

@@ -111,7 +111,6 @@ std::string S3Settings::url_of(const std::string& bucket) const {
 
 std::unique_ptr<Curl> S3Client::take_handle() {
   constexpr long seconds_to_connect = 5;
-  constexpr long seconds_of_silence = 15;
   if (settings_.key_id.empty() || settings_.secret.empty())
     bad_input("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
   if (const std::scoped_lock lock(mutex_); !spare_.empty()) {
@@ -126,7 +125,10 @@ std::unique_ptr<Curl> S3Client::take_handle() {
   if (!settings_.authorities.empty()) handle->set(CURLOPT_CAINFO, settings_.authorities.c_str());
   handle->set(CURLOPT_CONNECTTIMEOUT, seconds_to_connect);
   handle->set(CURLOPT_LOW_SPEED_LIMIT, 1L);
-  handle->set(CURLOPT_LOW_SPEED_TIME, seconds_of_silence);
+  // A connection that dies without a word is noticed before a large upload's time is up.
+  handle->set(CURLOPT_TCP_KEEPALIVE, 1L);
+  handle->set(CURLOPT_TCP_KEEPIDLE, seconds_to_connect);
+  handle->set(CURLOPT_TCP_KEEPINTVL, 1L);
   handle->set(CURLOPT_READFUNCTION, &take_from_body);
   return handle;
 }
@@ -146,6 +148,10 @@ Curl::Response S3Client::send(const Request& request) {
   handle->set(CURLOPT_UPLOAD, request.method == "PUT" ? 1L : 0L);
   handle->set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   handle->set(CURLOPT_INFILESIZE_LARGE, size);
+  // A gateway may take a pack at once, and be silent while it passes that on.
+  constexpr long seconds_of_silence = 15;
+  handle->set(CURLOPT_LOW_SPEED_TIME,
+              seconds_of_silence + static_cast<long>(size / slowest_bytes_per_second));
   curl_off_t furthest = 0;
   const auto watch = [&] {
     if (const curl_off_t moved = handle->moved_bytes(); moved > furthest) {

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "os/s3_client.hpp"
@@ -41,30 +42,35 @@ TEST(RealArchive, IsUsedAgainThoughOperationsStayHung) {
   node.on_host([&](Host& /*host*/) { archive.reset(); });
 }
 
-TEST(RealArchive, ASilentBucketGetsNoMoreTimeForALargePack) {
-  static const Descriptor silent = listen_on({"127.0.0.1", 0});  // The put outlives the test.
-  const std::string endpoint = fmt::format("http://127.0.0.1:{}", port_of(silent));
-  const std::map<std::string, std::string> settings{{"AWS_ENDPOINT_URL", endpoint},
-                                                    {"AWS_ENDPOINT_URL_S3", endpoint},
-                                                    {"AWS_ACCESS_KEY_ID", "tester"},
-                                                    {"AWS_SECRET_ACCESS_KEY", "none"},
-                                                    {"no_proxy", "*"}};
-  for (const auto& [name, value] : settings)
-    ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+TEST(RealArchive, IsOutOfReachWhileItsMountIsMissing) {
   const ClusterConfig cluster = test_cluster();
   Inbox<std::optional<ArchiveError>> errors;
   TestNode node(cluster, "a");
-  std::unique_ptr<Archive> archive = node.on_host([&](RealHost& host) {
-    return real_archives(host, std::chrono::milliseconds(200))("s3://lab", "key");
-  });
-  for (const auto& [name, value] : settings)
-    ::unsetenv(name.c_str());  // NOLINT(concurrency-mt-unsafe)
-  const std::vector<Bytes> pack(32, Bytes::adopt(std::string(1 << 20, 'x')));
-  node.on_host([&](Host& /*host*/) {
-    archive->put("pack", pack, [&](const auto& error) { errors.put(error); });
-  });
-  EXPECT_EQ(errors.take().value().reason, "s3://lab/key does not answer");
-  node.on_host([&](Host& /*host*/) { archive.reset(); });
+  const std::filesystem::path root = std::filesystem::canonical(node.folder());
+  const std::filesystem::path location = root / "shared" / "archive";
+  std::filesystem::create_directories(location / "key");
+  // Each put is that of a new process, which has only the note.
+  const auto put_with = [&](const std::string& mount_point, const std::string& server) {
+    std::ofstream(root / "table") << "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
+                                  << fmt::format("2 1 0:9 / {}/{} rw - nfs {}:/lab rw\n",
+                                                 root.native(), mount_point, server);
+    std::unique_ptr<Archive> archive = node.on_host([&](RealHost& host) {
+      const auto note = std::make_shared<MountNote>(root / "note", location, root / "table");
+      auto opened = real_archives(host, archive_patience, note)(location, "key");
+      opened->put(server, {}, [&](const auto& error) { errors.put(error); });
+      return opened;
+    });
+    const std::optional<ArchiveError> error = errors.take();
+    node.on_host([&](Host& /*host*/) { archive.reset(); });
+    EXPECT_EQ(std::filesystem::exists(location / "key" / server), !error);
+    return error.value_or(ArchiveError()).reason;
+  };
+  EXPECT_EQ(put_with("other", "before-any-mount"), "");
+  EXPECT_EQ(put_with("shared", "first"), "");
+  EXPECT_TRUE(put_with("shared-2", "unmounted").ends_with((root / "note").native()));
+  EXPECT_EQ(put_with("shared", "moved"), "");
+  std::filesystem::remove(root / "note");
+  EXPECT_EQ(put_with("other", "left-for-good"), "");
 }
 
 TEST(S3Client, APackThatIsSentAgainAdvances) {
