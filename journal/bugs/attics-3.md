@@ -25,3 +25,15 @@
 - Python writes its preview only after the leader has given up.
 
 What is lost is the steps since the last iteration, and the ease of giving the same command again. The preview has the iterations.
+
+## The cure
+
+"No rule passes both" was wrong. The two differ in what they do with a *small write*: the gateway answers it, and the hung bucket does not. The notice's probe was a listing, which both answer.
+
+- The probe is now a put and a removal (`Probe`). It is repeated every 3 s while a write is under way, since an archive may begin to hang after the first. Its stamp is below every writer's, so a later write removes one that is left.
+- An upload gets a second for each 256 KiB again, in `S3Client::send` and in `Operations::run`. TCP's keepalive finds a connection that has died meanwhile.
+- A finished job's result no longer waits beyond 20 s of a notice, whether the archive is slow or hangs. Otherwise a bucket that hangs only in large writes would now hold it for minutes.
+
+**Test.** `test_a_gateway_that_is_silent_over_a_large_pack_is_waited_for`. It replaces `RealArchive.ASilentBucketGetsNoMoreTimeForALargePack`, which demanded the cause of this bug. `test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs` and the case of cellars-4 still demand the exit within the notice.
+
+**Cost.** A live server that never answers one pack of 64 MiB gets it again after 271 s, where it was 15. A running job warns of such a bucket later too.

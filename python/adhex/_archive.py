@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from . import _core
+from . import _core, _ending
 from ._errors import Error
 from ._future import Future
 
@@ -57,9 +57,18 @@ def park(job: Future, source: _core.Submission, error: BaseException) -> bool:
     """For a job whose caller `error` has interrupted. Whether its archive now has all of it."""
     if isinstance(error, Error):
         return False
+    or_preview = True
     with suppress(Error):
-        ended = json.loads(job._connection.park(job._ref, source))
+        while (said := job._connection.park(job._ref, source, or_preview)) is None:
+            or_preview = False
+            news = Exception()
+            job._early_preview = _ending.write_latest(job, news)
+            logging.getLogger("adhex").warning(
+                "the archive is taking long. As for the last iteration: %s", news.__notes__[-1]
+            )
+        ended = json.loads(said)
         if ended["state"] == "cancelled":
+            _ending.remove_early_preview(job)
             error.add_note(f"{ended['reason']}. The same call goes on from there")
             return True
         if ended["reason"]:

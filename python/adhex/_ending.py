@@ -2,9 +2,11 @@
 
 import logging
 import math
+import shutil
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from ._errors import Error
 from ._future import Future
@@ -48,8 +50,19 @@ def keep(job: Future, error: BaseException) -> bool:
         _await_end(job, math.inf)
     finally:
         # The cluster may end with the error. A fit that could not end gives its preview.
-        to_folder(lambda to: job._connection.write(job._ref, to, "npy", True, True), error)
+        if write_latest(job, error):
+            remove_early_preview(job)
     return True
+
+
+def write_latest(job: Future, error: BaseException) -> Path | None:
+    """Writes the result, or else the preview, to a spare folder, and notes that in `error`."""
+    return to_folder(lambda to: job._connection.write(job._ref, to, "npy", True, True), error)
+
+
+def remove_early_preview(job: Future) -> None:
+    if job._early_preview:
+        shutil.rmtree(job._early_preview, ignore_errors=True)
 
 
 def save(result: Result, error: BaseException) -> bool:

@@ -26,6 +26,7 @@ class Future:
         self._inputs = inputs or {}  # Those that were in memory, for its result.
         self._released = False
         self._has_archive = False
+        self._early_preview: Path | None = None  # Written while its archive was slow.
         self._seal = seal  # See JobSeal. A typed id gets it with the first answer.
         self.id = sequence
 

@@ -16,7 +16,7 @@ from ._errors import Error
 
 _SECONDS_BETWEEN_TRIES = 10.0
 _log = logging.getLogger("adhex")
-_last_failed_save: dict[BaseException, Callable[[], bool]] = {}
+_last_failed_save: dict[BaseException, Callable[[], object]] = {}
 
 
 def keep_if_fatal(write: Callable[[Path], None], error: BaseException, asked: Path) -> None:
@@ -40,8 +40,11 @@ def _is_in_allocation() -> bool:
 
 def to_folder(
     write: Callable[[Path], None], error: BaseException, asked: Path | None = None
-) -> bool:
-    """Within an allocation, TMPDIR has it only until `asked` or the working folder takes it."""
+) -> Path | None:
+    """The folder that took it.
+
+    Within an allocation, TMPDIR has it only until `asked` or the working folder takes it.
+    """
     is_in_allocation = _is_in_allocation()
     first, second = (os.curdir, None) if is_in_allocation else (None, os.curdir)
     try:
@@ -51,7 +54,7 @@ def to_folder(
             folder = _write_below(second, write)
         except (Error, OSError):
             error.add_note(f"adhex could not write the result to a folder: {trouble}")
-            return False
+            return None
         if is_in_allocation:
             _log.warning(
                 "waiting: %s. Make room there before the allocation ends, and with it the copy "
@@ -61,7 +64,7 @@ def to_folder(
             )
             folder = _move_out(folder, write, asked)
     error.add_note(f"adhex wrote the result to {folder}")
-    return True
+    return folder
 
 
 def _write_below(parent: str | None, write: Callable[[Path], object]) -> Path:

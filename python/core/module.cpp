@@ -195,9 +195,11 @@ Client::Watcher archive_warner() {
   };
 }
 
-std::string park(Connection& connection, Ref job, const Submission* source) {
-  return as_json(connection.call(
-      [&](Client& client) { return client.park(job_of(job), {}, source).summary; }));
+std::optional<std::string> park(Connection& connection, Ref job, const Submission* source,
+                                bool or_preview) {
+  const std::optional<JobStatus> ended = connection.call(
+      [&](Client& client) { return client.park(job_of(job), {}, source, or_preview); });
+  return ended ? std::optional(as_json(ended->summary)) : std::nullopt;
 }
 
 /// After Ctrl-C nobody would learn the id of an attended job, so that is discarded here.

@@ -52,11 +52,16 @@ std::optional<std::string> try_place(const fs::path& place,
 
 }  // namespace
 
-fs::path place_beside(const fs::path& folder, const std::string& suffix) {
+std::string name_beside(const fs::path& folder, const std::string& suffix) {
   std::error_code unknown;
   fs::path whole = fs::absolute(folder, unknown).lexically_normal();
   if (!whole.has_filename()) whole = whole.parent_path();
-  const std::string name = whole.string() + suffix;
+  return whole.string() + suffix;
+}
+
+fs::path place_beside(const fs::path& folder, const std::string& suffix) {
+  std::error_code unknown;
+  const std::string name = name_beside(folder, suffix);
   return fs::exists(name, unknown) ? name + "-" + client::random_key().substr(0, 8) : name;
 }
 

@@ -9,6 +9,8 @@
 
 namespace adhex::app {
 
+/// The folder's absolute path, with `suffix` after its name.
+std::string name_beside(const std::filesystem::path& folder, const std::string& suffix);
 /// A new name, so that the user's folder stays free for a sound result.
 std::filesystem::path place_beside(const std::filesystem::path& folder, const std::string& suffix);
 

@@ -29,6 +29,10 @@ struct RunOptions : JobOptions {
   double archive_seconds = client::default_archive_seconds;
 };
 
+struct Stopped : Reported {
+  Stopped() : Reported(FailureKind::other, "interrupted; what the job had finished is written") {}
+};
+
 void present(const formats::Result& result, const RunOptions& options) {
   print_result(result, options.output, options.json);
   const std::optional<std::string>& timeline = options.output.timeline;
@@ -60,7 +64,7 @@ formats::Result wait_and_write(Session& session, const RunOptions& options) {
     if (!session.stop()) throw;
   }
   present(write(), options);
-  throw Reported(FailureKind::other, "interrupted; what the job had finished is written");
+  throw Stopped();
 }
 
 /// Whether --out has a result, which the same command may have written.
@@ -89,8 +93,9 @@ std::optional<ArchiveUse> open_archive(const RunOptions& options, client::Submis
 /// With too few machines of an allocation left, the job is still safe in its archive.
 bool outlives_its_nodes(const RunOptions& options) { return options.slurm && options.archive; }
 
-formats::Result run_session(const RunOptions& options, client::Submission& submission) {
-  Session session(options, submission, open_archive(options, submission));
+formats::Result run_session(const RunOptions& options, client::Submission& submission,
+                            KeptProgress* progress = nullptr) {
+  Session session(options, submission, open_archive(options, submission), progress);
   if (may_be_repeated(options)) {
     session.wait();
     if (const auto result = session.result_in(options.output.folder)) return *result;
@@ -109,12 +114,30 @@ formats::Result run_session(const RunOptions& options, client::Submission& submi
   }
 }
 
+/// The nodes have ended before their files are removed.
+formats::Result run_keeping_progress(const RunOptions& options, client::Submission& submission) {
+  KeptProgress progress(options.output.folder, submission);
+  try {
+    formats::Result result = run_session(options, submission, &progress);
+    progress.remove();
+    return result;
+  } catch (const Stopped&) {
+    progress.remove();
+    throw;
+  } catch (const std::exception&) {
+    progress.leave();
+    throw;
+  }
+}
+
 /// Lost machines may only have been cut off, so new nodes start on all. If those are soon lost too,
 /// the survivor goes on alone, unless the job is too large for it.
 formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& file) {
   constexpr auto time_to_prove_sound = std::chrono::minutes(10);
   client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
+  if (submission.job().kind == JobKind::fit && options.is_local() && !options.archive)
+    return run_keeping_progress(options, submission);
   RunOptions next = options;
   for (client::Clock::time_point on_trial_until;;
        on_trial_until = client::Clock::now() + time_to_prove_sound) {

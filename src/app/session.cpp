@@ -6,7 +6,6 @@
 #include "app/progress.hpp"
 #include "app/terminal.hpp"
 #include "app/wiring.hpp"
-#include "archive/pace.hpp"
 #include "client/estimate.hpp"
 #include "os/caller.hpp"
 #include "protocol/limits.hpp"
@@ -64,14 +63,16 @@ void add_node_options(CLI::App& command, SessionOptions& options) {
 }
 
 Session::Session(const SessionOptions& options, const client::Submission& submission,
-                 const std::optional<ArchiveUse>& archive)
+                 const std::optional<ArchiveUse>& archive, KeptProgress* progress)
     : submission_(submission),
+      progress_(progress),
       local_(start_if_local(options, submission.job())),
       config_(local_ ? local_->config() : os::read_config(options.cluster_file())),
       client_(connect_to(local_.get(), options)),
       display_(progress_display()),
       // If this process is killed, the same command goes on from the archive, in another job.
-      tie_{.attended = archive && !local_, .archive = archive} {
+      tie_{.attended = archive && !local_,
+           .archive = progress != nullptr ? progress->use() : archive} {
   if (local_) client_.await_nodes(config_.nodes.size() - 1);
   submit();
 }
@@ -96,7 +97,12 @@ Session::~Session() {
 }
 
 void Session::wait() {
-  while (client_.wait(job_, display_, &submission_).abandoned) {
+  const auto watch = [this](const JobStatus& status) {
+    display_(status);
+    if (progress_ != nullptr && !status.released && progress_->prepare_if_due())
+      client_.change(job_, jobs::ChangeJob::Action::begin_archiving);
+  };
+  while (client_.wait(job_, watch, &submission_).abandoned) {
     print_note(fmt::format(
         "job {} was cancelled while this command was away, and goes on from its archive", job_.id));
     abandoned_.push_back(job_);
@@ -116,10 +122,15 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
                                       formats::ArrayFormat format) {
   formats::Result written;
   const auto write = [&](const std::filesystem::path& place, bool even_if_doubted) {
+    const client::Download download{.format = format, .even_if_doubted = even_if_doubted};
     try {
-      written =
-          client_.write_result(job_, place, {.format = format, .even_if_doubted = even_if_doubted});
+      written = client_.write_result(job_, place, download);
     } catch (const formats::Unwritable&) {
+      if (progress_ != nullptr) {
+        if (!progress_->remove()) throw;
+        written = client_.write_result(job_, place, download);  // That may have taken its room.
+        return;
+      }
       // A command with an archive may have been given twice at once.
       const auto found = tie_.archive && !even_if_doubted ? result_in(place) : std::nullopt;
       if (!found) throw;
@@ -153,20 +164,14 @@ bool Session::stop() {
   return true;
 }
 
-// Nothing tells in time whether a slow write will end well, and a notice may have only 30 s.
 JobSummary Session::park(const std::filesystem::path& folder, formats::ArrayFormat format) {
   resume_after_interrupt();
   print_note("archiving the job where it stands; a second Ctrl-C gives that up");
-  const auto due = client::Clock::now() + archive::longest_passing_error;
-  bool wants_preview = local_ != nullptr;
-  const auto watch = [&](const JobStatus& status) {
-    display_(status);
-    if (status.released || client::Clock::now() < due || !std::exchange(wants_preview, false))
-      return;
-    if (const std::string kept = write_preview(folder, format); !kept.empty())
-      print_note("the archive is taking long. " + kept);
-  };
-  return client_.park(job_, watch, &submission_).summary;
+  const auto show = [this](const JobStatus& status) { display_(status); };
+  if (const auto ended = client_.park(job_, show, &submission_, true)) return ended->summary;
+  if (const std::string kept = write_preview(folder, format); !kept.empty())
+    print_note("the archive is taking long. " + kept);
+  return client_.park(job_, show, &submission_, false).value().summary;
 }
 
 std::string Session::write_preview(const std::filesystem::path& folder,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "app/kept_progress.hpp"
 #include "app/waiting.hpp"
 #include "client/local_cluster.hpp"
 
@@ -33,9 +34,9 @@ void add_node_options(CLI::App& command, SessionOptions& options);
 class Session {
  public:
   /// Submits the job. On a lasting cluster it gets a queue of its own, so it waits for no other.
-  /// `submission` must outlive the session.
+  /// `submission` must outlive the session, as must `progress`, which stands in for an archive.
   Session(const SessionOptions& options, const client::Submission& submission,
-          const std::optional<ArchiveUse>& archive = {});
+          const std::optional<ArchiveUse>& archive = {}, KeptProgress* progress = nullptr);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -68,6 +69,7 @@ class Session {
   void submit();
 
   const client::Submission& submission_;
+  KeptProgress* progress_;
   std::unique_ptr<client::LocalCluster> local_;
   os::ClusterConfig config_;
   client::Client client_;

@@ -7,11 +7,13 @@
 namespace adhex::archive {
 
 using placement::LiveJob;
+using Keeps = ArchiveUse::Keeps;
 
 namespace {
 
 /// For a mark, and for a job that is ending, which can't wait out a rest.
 constexpr Duration between_last_tries = 500ms;
+constexpr Duration between_probes = 3s;
 
 Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is_earlier = false) {
   const auto job = std::make_shared<const Job>(around.job_table.live().at(id).job);
@@ -27,14 +29,21 @@ Shelf shelf_of(const Surroundings& around, Couriers& couriers, JobId id, bool is
 ArchivedJob::ArchivedJob(const Surroundings& around, Dispatch& dispatch, JobId id)
     : around_(around),
       id_(id),
+      keeps_(around.job_table.kept().at(id).archive.value().keeps),
       couriers_(around.host, around.members, dispatch),
       probe_couriers_(around.host, around.members, dispatch),
       shelf_(shelf_of(around, couriers_, id)),
       pace_(around.host.now(), around.job_table.kept().at(id).archive.value().period) {
   LiveJob& live = around.job_table.live().at(id);
-  is_restored_ = live.run.epoch > 0 || live.progress.has_value();
-  live.archiving = {.holds_job = !is_restored_, .holds_result = true};
+  is_restored_ =
+      live.run.epoch > 0 || live.progress.has_value() || keeps_ == Keeps::iterations_on_call;
+  live.archiving = {.holds_job = !is_restored_, .holds_result = keeps_ == Keeps::everything};
   if (!is_restored_) restorer_.emplace(shelf_, id, std::bind_front(&ArchivedJob::take_up, this));
+}
+
+void ArchivedJob::begin() {
+  if (keeps_ == Keeps::iterations_on_call) keeps_ = Keeps::iterations;
+  look();
 }
 
 void ArchivedJob::warn(const std::string& warning) const {
@@ -46,13 +55,14 @@ void ArchivedJob::take_up(Restorer::Restored restored) {
   if (live == nullptr) return;
   queues::JobTable& job_table = around_.job_table;
   if (restored.error) {
-    return job_table.drop(id_, JobState::refused,
-                          "its archive can't be taken up: " + restored.error->reason);
+    const std::string trouble = "its archive can't be taken up: " + restored.error->reason;
+    if (keeps_ == Keeps::everything) return job_table.drop(id_, JobState::refused, trouble);
+    warn("the fit starts afresh, since " + trouble);
   }
   for (const std::string& warning : restored.warnings) warn(warning);
   live->run.restored = std::max(live->run.restored, restored.last_epoch);
   const bool has_earlier = !job_table.kept().at(id_).archive.value().earlier_key.empty();
-  if (!restored.state && has_earlier && !earlier_shelf_) {
+  if (!restored.state && !restored.error && has_earlier && !earlier_shelf_) {
     earlier_restorer_.emplace(earlier_shelf_.emplace(shelf_of(around_, couriers_, id_, true)), id_,
                               std::bind_front(&ArchivedJob::take_up, this));
     return;
@@ -77,18 +87,20 @@ void ArchivedJob::take_up(Restorer::Restored restored) {
 
 void ArchivedJob::look() {
   LiveJob* live = find_live();
-  if (live == nullptr || !is_restored_) return;
+  if (live == nullptr || !is_restored_ || keeps_ == Keeps::iterations_on_call) return;
   pace_.hear(live->standing.effort);
   if (const auto hang = couriers_.hang(); hang && is_busy_) warn_of_failure(hang->error);
   write_mark(*live);
   if (!is_recalling_ && !parks_ && is_behind(*live)) recall(*live, false);
   seek_lost(*live);
+  probe_if_due();
   is_busy_ ? give_up_if_overdue(*live) : go_on(*live);
 }
 
 void ArchivedJob::distrust_steps(Epoch epoch) {
   LiveJob* live = find_live();
   if (live == nullptr || !live->run.active || live->run.epoch != epoch) return;
+  if (keeps_ != Keeps::everything) return;
   const Rank start = rank_of(live->progress.value_or(Progress()), live->job).evaluation_start();
   ++distrusts_;
   // It is recorded with the end of the epoch.
@@ -126,6 +138,7 @@ void ArchivedJob::write_mark(LiveJob& live) {
 }
 
 void ArchivedJob::go_on(LiveJob& live) {
+  if (live.outcome() && keeps_ != Keeps::everything) return;
   // A fit that was told to stop ends early, so what it saves from then on is not the job's.
   const bool is_stopped = around_.job_table.kept().at(id_).stop;
   is_ending_ = parks_ || live.outcome().has_value();
@@ -160,10 +173,7 @@ void ArchivedJob::park() {
     return around_.job_table.drop(id_, JobState::cancelled,
                                   "it was told to end before it began. Its archive is as it was");
   }
-  if (!parks_) {
-    parks_since_ = around_.host.now();
-    probe_ = probe_couriers_.send(shelf_.place(), List(), [](const auto&, const auto&) {});
-  }
+  if (!parks_) parks_since_ = around_.host.now();
   parks_ = live->archiving.holds_job = true;
   if (live->can_yield()) around_.epochs.yield(*live, "it was told to end");
   look();
@@ -186,16 +196,24 @@ void ArchivedJob::go_on_parking(LiveJob& live) {
                   error_ ? error_->reason : "the fit had been stopped", has));
 }
 
-/// A write to an archive that hangs can outlast a preemption's notice of 30 s. Before then a result
-/// goes to its user, and so does the last iteration of a fit that is refused.
+/// A gateway that is silent over a large pack answers a small write, and a hung archive does not.
+void ArchivedJob::probe_if_due() {
+  if (!parks_ || !is_busy_ || around_.host.now() < next_probe_) return;
+  next_probe_ = Duration::max();
+  probe_ = probe_couriers_.send(shelf_.place(), Probe(), [this](const auto&, const auto&) {
+    next_probe_ = around_.host.now() + between_probes;
+  });
+}
+
+/// A write can outlast a preemption's notice of 30 s. Before then a result goes to its user. So
+/// does the last iteration of a fit, which is refused, if the archive has failed.
 void ArchivedJob::give_up_if_overdue(LiveJob& live) {
   const Duration now = around_.host.now();
   if (!parks_ || now - parks_since_ < longest_passing_error) return;
-  if (!live.outcome()) {
-    if (live.job.kind != JobKind::fit || !live.progress) return;
-    const Rank rank = rank_of(*live.progress, live.job);
-    if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
-  }
+  if (live.outcome()) return let_result_go(live);
+  if (live.job.kind != JobKind::fit || !live.progress) return;
+  const Rank rank = rank_of(*live.progress, live.job);
+  if (rank.evaluations == 0 || rank.evaluation_start() <= reached_) return;
   if (!error_ || failed_ < couriers_.last_carried()) {
     auto outage = probe_couriers_.hang();
     if (!outage || outage->began < couriers_.last_carried()) outage = couriers_.outage();
@@ -204,7 +222,7 @@ void ArchivedJob::give_up_if_overdue(LiveJob& live) {
   }
   if (error_.value().kind == ArchiveError::Kind::unusable &&
       now - failing_since_.value_or(now) >= longest_passing_error)
-    live.outcome() ? let_result_go(live) : go_on_parking(live);
+    go_on_parking(live);
 }
 
 void ArchivedJob::let_result_go(LiveJob& live) const {
@@ -230,7 +248,8 @@ std::optional<Progress> ArchivedJob::due_save(const LiveJob& live) const {
       live.job.kind == JobKind::fit && rank.evaluations > 0 && rank.evaluation_start() > reached_;
   // A mark that is still owed would cover this step too.
   const bool awaits_mark = live.run.unmarked.contains({rank.evaluations, rank.coarse_runs});
-  if (!rank.is_step() || (step_is_due && !awaits_mark && !(has_new_iteration && error_)))
+  const bool takes_step = step_is_due && keeps_ == Keeps::everything;
+  if (!rank.is_step() || (takes_step && !awaits_mark && !(has_new_iteration && error_)))
     return live.progress;
   if (has_new_iteration) return saves::before_evaluation(*live.progress);
   return std::nullopt;

@@ -17,6 +17,8 @@ class ArchivedJob {
 
   /// Does what is due. Call it whenever the job has news, and several times a second.
   void look();
+  /// For an archive that is written only on call.
+  void begin();
   /// Has the job save where it stands, archives that, and ends the job.
   void park();
   /// A check has failed in this epoch, so what its evaluation has saved may hold the same fault.
@@ -38,6 +40,7 @@ class ArchivedJob {
   void write_mark(placement::LiveJob& live);
   void go_on(placement::LiveJob& live);
   void go_on_parking(placement::LiveJob& live);
+  void probe_if_due();
   void give_up_if_overdue(placement::LiveJob& live);
   void let_result_go(placement::LiveJob& live) const;
   std::optional<Progress> due_save(const placement::LiveJob& live) const;
@@ -54,10 +57,12 @@ class ArchivedJob {
 
   const Surroundings& around_;
   JobId id_;
+  ArchiveUse::Keeps keeps_;
   Couriers couriers_;
-  /// A large write may hang for minutes before it fails, so a notice sends a listing beside it.
+  /// A large write may hang for minutes before it fails, so a notice sends probes beside it.
   Couriers probe_couriers_;
   std::shared_ptr<void> probe_;
+  Duration next_probe_{};
   Shelf shelf_;
   Pace pace_;
   std::optional<Restorer> restorer_;

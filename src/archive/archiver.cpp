@@ -40,10 +40,10 @@ void Archiver::after_report(JobId id) {
   if (const auto job = jobs_.find(id); job != jobs_.end()) job->second.look();
 }
 
-void Archiver::park(JobId id) {
-  const auto job = jobs_.find(id);
-  if (job == jobs_.end()) bad_input("job {} has no archive", id);
-  job->second.park();
+ArchivedJob& Archiver::job(JobId id) {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end()) bad_input("job {} has no archive", id);
+  return found->second;
 }
 
 /// Only here are the jobs that have ended forgotten, so that none is destroyed in its own callback.

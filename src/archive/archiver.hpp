@@ -23,7 +23,7 @@ class Archiver {
   void before_report(const control::Report& report);
   void after_report(JobId id);
   /// Throws a bad-input Failure if the job has no archive.
-  void park(JobId id);
+  ArchivedJob& job(JobId id);
   void receive(const NodeName& from, const control::ArchiveReply& reply) {
     dispatch_.receive(from, reply);
   }

@@ -52,7 +52,11 @@ struct Remove {
   std::vector<std::string> names;
   ADHEX_FIELDS(names)
 };
-using Request = std::variant<Put, Get, List, Remove>;
+/// Put a small object, and remove it. An archive that hangs may still answer listings.
+struct Probe {
+  ADHEX_FIELDS()
+};
+using Request = std::variant<Put, Get, List, Remove, Probe>;
 
 using Work = std::variant<Pack, Unpack, Request>;
 

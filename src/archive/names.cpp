@@ -43,6 +43,8 @@ std::string Stamp::pack_name(std::uint32_t packer, std::uint32_t part) const {
 
 std::string Stamp::distrust_name() const { return text() + ".distrust"; }
 
+std::string Stamp::probe_name() const { return text() + ".probe"; }
+
 std::optional<ObjectName> ObjectName::parse(std::string_view text) {
   std::string_view rest = text;
   const auto* const stage = std::ranges::find(stage_names, take_word(rest));

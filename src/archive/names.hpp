@@ -54,13 +54,14 @@ struct Stamp {
   /// `packer` counts the nodes that wrote for this stamp, and `part` each one's packs.
   std::string pack_name(std::uint32_t packer, std::uint32_t part) const;
   std::string distrust_name() const;
+  std::string probe_name() const;
 };
 
 struct ObjectName {
   enum class Kind : std::uint8_t {
     entry,
     distrust,  ///< An empty mark: see Catalogue::trusted_rank().
-    other,     ///< A pack, or what an unfinished put has left.
+    other,     ///< A pack, a probe, or what an unfinished put has left.
   };
   std::string text;
   Stamp stamp;

@@ -183,6 +183,16 @@ class Unpacking {
   Lifetime lifetime_;
 };
 
+/// Its stamp is below every writer's, so one that is left behind is garbage to any later write.
+void probe(const Tools& tools, const Archive::Done& done) {
+  const std::string name =
+      Stamp{.writer = {.nonce = static_cast<std::uint32_t>(tools.host.random())}}.probe_name();
+  tools.archive->put(name, {Bytes::copy(name)},
+                     [&tools, name, done](const std::optional<ArchiveError>& error) {
+                       error ? done(error) : tools.archive->remove({name}, done);
+                     });
+}
+
 void perform(const Request& request, const Tools& tools) {
   Archive& archive = *tools.archive;
   const auto ended = [&tools](const std::optional<ArchiveError>& error) { tools.done({error}); };
@@ -199,6 +209,7 @@ void perform(const Request& request, const Tools& tools) {
                  },
                  [&](const List& /*all*/) { archive.list(listed); },
                  [&](const Remove& remove) { archive.remove(remove.names, ended); },
+                 [&](const Probe& /*any*/) { probe(tools, ended); },
              },
              request);
 }

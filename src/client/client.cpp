@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "archive/pace.hpp"
 #include "client/estimate.hpp"
 #include "client/glances.hpp"
 #include "client/upload.hpp"
@@ -323,13 +324,23 @@ bool Client::end(JobRef job, bool lacks) {
   return false;
 }
 
-JobStatus Client::park(JobRef job, const Watcher& watcher, const Submission* source) {
+std::optional<JobStatus> Client::park(JobRef job, const Watcher& watcher, const Submission* source,
+                                      bool or_preview) {
+  class PreviewIsDue : public std::exception {};
+  const auto due = or_preview && link_.is_temporary()
+                       ? Clock::now() + archive::longest_passing_error
+                       : Clock::time_point::max();
   change(job, jobs::ChangeJob::Action::park);
   const auto insist = [&](const JobStatus& status) {
     if (watcher) watcher(status);
+    if (!status.released && status.history.size() > 1 && Clock::now() >= due) throw PreviewIsDue();
     if (!has_ended(status.summary.state)) change(job, jobs::ChangeJob::Action::park);
   };
-  return wait(job, insist, source);
+  try {
+    return wait(job, insist, source);
+  } catch (const PreviewIsDue&) {
+    return std::nullopt;
+  }
 }
 
 void Client::await_nodes(std::size_t count) {

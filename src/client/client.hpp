@@ -96,7 +96,12 @@ class Client {
 
   /// Has a job with an archive save where it stands, and waits until that is archived and the job
   /// has ended: cancelled, or refused if the archive failed. It may also have finished meanwhile.
-  JobStatus park(JobRef job, const Watcher& watcher = {}, const Submission* source = nullptr);
+  ///
+  /// Nothing tells in time whether a slow write will end well, and a notice may have only 30 s. So
+  /// with `or_preview` it returns nothing after 20 s, if a fit's iterations would go with a
+  /// temporary cluster. The caller writes the preview, and calls again.
+  std::optional<JobStatus> park(JobRef job, const Watcher& watcher, const Submission* source,
+                                bool or_preview);
 
   /// Returns once `count` nodes are up, but for those of a temporary cluster that have ended.
   void await_nodes(std::size_t count);

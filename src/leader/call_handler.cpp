@@ -442,7 +442,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
   } else if (!has_ended(summary.state) && call.action == Action::cancel) {
     job_table.drop(call.id, JobState::cancelled, open.user.name + " asked for it");
   } else if (!has_ended(summary.state) && call.action == Action::park) {
-    context_.archiver.park(call.id);
+    context_.archiver.job(call.id).park();
+  } else if (!has_ended(summary.state) && call.action == Action::begin_archiving) {
+    context_.archiver.job(call.id).begin();
   }
   return context_.status_builder.summary(record);
 }

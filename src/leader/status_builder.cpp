@@ -108,7 +108,8 @@ JobStatus StatusBuilder::job(const JobRecord& record, const Common& common) cons
   status.leader = host_.name();
   status.abandoned = record.abandoned;
   // On one machine, an archive is what saves a job.
-  if (!record.archive || !members_.single_machine()) status.warnings = common.warnings;
+  if (!record.archive || !record.archive->keeps_everything() || !members_.single_machine())
+    status.warnings = common.warnings;
   if (record.archive) status.archive = record.archive_news;
   if (const auto live = job_table_.live().find(id); live != job_table_.live().end()) {
     describe(live->second, common, status);

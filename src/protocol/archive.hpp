@@ -28,7 +28,16 @@ struct ArchiveUse {
   Duration period{};     ///< Between two steps of one evaluation.
   /// Of the same fit under an earlier release, to go on from if the job has no state. Often empty.
   std::string earlier_key;
-  ADHEX_FIELDS(location, period, earlier_key)
+  enum class Keeps : std::uint8_t {
+    everything,
+    /// Only a fit's inputs and iterations. Nothing waits for a write, or fails with the archive.
+    iterations,
+    iterations_on_call,  ///< Likewise, but it is not read, nor written until ChangeJob says so.
+  };
+  Keeps keeps = Keeps::everything;
+  ADHEX_FIELDS(location, period, earlier_key, keeps)
+
+  bool keeps_everything() const { return keeps == Keeps::everything; }
 };
 
 /// What has become of a job's archive, in words for the user.

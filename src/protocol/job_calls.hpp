@@ -171,6 +171,7 @@ struct ChangeJob {
     /// Has the job save where it stands, archives that, and cancels it. It is refused instead if
     /// that fails. A new leader does not know of this call, so repeat it until the job has ended.
     park,
+    begin_archiving,  ///< See ArchiveUse::Keeps. A new leader does not know of this call either.
   };
   JobId id = 0;
   Action action = Action::cancel;

@@ -128,7 +128,8 @@ void Epochs::assign(JobId id, Epoch epoch) {
              run.seconds.value_or(0), members_.single_machine(), detector_.silence(),
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
              set_back, job_table_.forgotten().was_removed(id),
-             archive ? std::optional(archive->period) : std::nullopt, timelines_.of(id)}});
+             archive && archive->keeps_everything() ? std::optional(archive->period) : std::nullopt,
+             timelines_.of(id)}});
     live.contact.assignment_arrived = host_.now() + transfer;
     if (!live.contact.overdue_since) live.contact.overdue_since = host_.now() + 4 * transfer;
     send_order(live);

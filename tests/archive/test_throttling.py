@@ -1,9 +1,12 @@
 """A bucket's errors that pass, or that concern only one object, from a small server on loopback."""
 
+import subprocess
+import sys
 import threading
 import time
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -29,15 +32,27 @@ class Bucket(BaseHTTPRequestHandler):
         if self.command != "GET":
             return 200, b""
         if name:
-            return 200, objects[name]
+            return 200, self.part_of(objects[name])
         prefix = parse_qs(url.query).get("prefix", [""])[0]
         keys = [key for key in list(objects) if key.startswith(prefix)]
         rows = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
         return 200, f"<ListBucketResult>{rows}</ListBucketResult>".encode()
 
+    def part_of(self, whole):
+        """The server's `part` gives what it sends for a range. The status is 200 all the same."""
+        if not self.server.part or "Range" not in self.headers:
+            return whole
+        first, last = self.server.part(*map(int, self.headers["Range"][6:].split("-")))
+        part = whole[first : last + 1]
+        self.said["Content-Range"] = f"bytes {first}-{first + len(part) - 1}/{len(whole)}"
+        return part
+
     def do_GET(self):
+        self.said = dict(self.server.said)
         status, body = self.answer()
         self.send_response_only(status)
+        for header in self.said.items():
+            self.send_header(*header)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         slow = self.server.slow_bytes if "result-" in self.path and ".entry" in self.path else 0
@@ -57,7 +72,7 @@ class Bucket(BaseHTTPRequestHandler):
 def bucket(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
         server.objects, server.fault = {}, lambda _method, _name: None
-        server.slow_bytes = 0
+        server.slow_bytes, server.part, server.said = 0, None, {}
         url = f"http://127.0.0.1:{server.server_port}"
         for name, value in S3Server(None, url, None).environment.items():
             monkeypatch.setenv(name, value)
@@ -90,6 +105,23 @@ def test_a_new_fit_needs_nothing_of_another_job(bucket, job, tmp_path, error):
     old = set(bucket.objects)
     bucket.fault = lambda _method, name: error if name in old else None
     assert error[1] in run(write_job(tmp_path / "fit", kind="fit", iterations=1), tmp_path / "new")
+
+
+@pytest.mark.parametrize("earlier", [0, 100])
+def test_a_part_is_placed_by_its_range_whatever_the_status(bucket, job, tmp_path, earlier):
+    bucket.part = lambda first, last: (max(first - earlier, 0), last)
+    run(job, tmp_path / "first")
+    words = "run", job, "--out", tmp_path / "again", "--archive", "s3://lab", "--nodes", 2
+    assert "taken from the archive: the result" in adhex(*words).stderr
+
+
+@pytest.mark.parametrize(("region", "is_named"), [("eu-north-1", True), ("here", False)])
+def test_a_refusal_names_the_buckets_other_region(bucket, job, monkeypatch, region, is_named):
+    monkeypatch.setenv("AWS_REGION", "here")
+    bucket.said["X-Amz-Bucket-Region"] = region
+    bucket.fault = lambda _method, _name: (301, "PermanentRedirect")
+    said = adhex("run", job, "--out", job.parent / "out", "--archive", "s3://lab", code=2).stderr
+    assert (f"AWS_REGION={region}" in said) == is_named
 
 
 def test_a_transfer_that_advances_has_no_time_limit(bucket, job, tmp_path):
@@ -163,6 +195,53 @@ def test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail(bucket, tmp_
     is_quick.set()
     assert "Its archive has" in finish(process, 1).stderr
     assert not preview.exists()
+
+
+def test_python_too_writes_its_preview_early(bucket, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(pytest.importorskip("adhex").__file__).parents[1]))
+    is_quick = trickle(bucket)
+    code = """
+import os, signal, sys, adhex
+
+def wait_for_iterations(job, **_options):
+    while len(job.status()["history"]) < 3:
+        pass
+    adhex.Future._wait = wait
+    os.kill(os.getpid(), signal.SIGTERM)
+
+wait, adhex.Future._wait = adhex.Future._wait, wait_for_iterations
+signal.alarm(60)
+adhex.run(sys.argv[1], archive="s3://lab", threads=1)
+"""
+    words = [sys.executable, "-c", code, write_long_fit(tmp_path / "fit")]
+    process = subprocess.Popen(words, stderr=subprocess.PIPE, text=True)
+    said = next(line for line in process.stderr if "the archive is taking long" in line)
+    preview = Path(said.split()[-1])
+    assert len(read_result(preview)["history"]) >= 3
+    is_quick.set()
+    assert "Its archive has" in finish(process, -15).stderr
+    assert not preview.exists()
+
+
+def test_a_gateway_that_is_silent_over_a_large_pack_is_waited_for(bucket, tmp_path):
+    """It holds the inputs, of 5 MiB, until 23 s after the notice."""
+    is_over, packs = threading.Event(), Counter()
+
+    def hold_the_inputs(method, name):
+        if method == "PUT" and "/inputs" in name and name.endswith(".pack"):
+            packs[name] += 1
+            is_over.wait(60)
+
+    bucket.fault = hold_the_inputs
+    fit = write_job(tmp_path / "fit", kind="fit", shape=(128, 64, 64), steps=40, iterations=500)
+    process = start("run", fit, "--out", tmp_path / "out", "--archive", "s3://lab", "--threads", 2)
+    assert any(line.split()[0] == "1" for line in process.stderr)
+    process.terminate()
+    time.sleep(23)
+    is_over.set()
+    assert "Its archive has" in finish(process, 1).stderr
+    assert list(packs.values()) == [1]
+    assert not [name for name in bucket.objects if name.endswith(".probe")]
 
 
 def test_a_later_preview_takes_the_place_of_the_early_one(bucket, tmp_path):

@@ -1,0 +1,128 @@
+#include "app/kept_progress.hpp"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "app/delivery.hpp"
+#include "app/terminal.hpp"
+#include "app/waiting.hpp"
+#include "archive/catalogue.hpp"
+#include "archive/entry.hpp"
+#include "client/archive_folder.hpp"
+#include "client/estimate.hpp"
+#include "os/archives.hpp"
+#include "os/caller.hpp"
+
+namespace adhex::app {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto longest_unkept_run = std::chrono::seconds(5);
+/// Three states at most are in the folder, and the nodes' own copy may share their disk.
+constexpr std::uint64_t copies_to_have_room_for = 4;
+
+/// Empty if it can't be listed.
+std::vector<std::string> listing_of(const fs::path& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator next(folder, error); !error && next != fs::end(next);
+       next.increment(error))
+    names.push_back(next->path().filename());
+  return names;
+}
+
+}  // namespace
+
+KeptProgress::KeptProgress(const fs::path& out, client::Submission& submission)
+    : folder_(name_beside(out, ".adhex-progress")),
+      submission_(submission),
+      use_{.location = folder_,
+           .period = std::chrono::seconds(static_cast<int>(client::default_archive_seconds)),
+           .keeps = ArchiveUse::Keeps::iterations_on_call} {
+  if (is_there_and_ours()) open(submission);
+  if (use_.keeps == ArchiveUse::Keeps::iterations_on_call)
+    due_ = client::Clock::now() + longest_unkept_run;
+}
+
+void KeptProgress::open(client::Submission& submission) {
+  try {
+    const client::OpenedArchive opened = client::open_archive(
+        folder_, client::default_archive_seconds, submission, terminal_patience());
+    for (const std::string& note : opened.notes) print_note(note);
+    if (!opened.has_state) {
+      return print_note(
+          fmt::format("{} has no iteration of this job, so it starts afresh. That folder goes when "
+                      "the result arrives",
+                      folder_.native()));
+    }
+    use_ = opened.use;
+    use_.keeps = ArchiveUse::Keeps::iterations;
+    print_note(fmt::format("the fit goes on from {}", folder_.native()));
+  } catch (const os::Interrupted&) {
+    throw;
+  } catch (const Failure& failure) {
+    print_note(fmt::format("warning: the fit starts afresh, since {}", failure.what()));
+  }
+}
+
+bool KeptProgress::is_there_and_ours() const {
+  struct stat status {};
+  return ::lstat(folder_.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+bool KeptProgress::prepare_if_due() {
+  if (!due_ || client::Clock::now() < *due_) return false;
+  due_.reset();
+  try {
+    std::error_code unknown;
+    const std::uint64_t wanted = copies_to_have_room_for * client::estimate(submission_.job()).disk;
+    if (fs::space(folder_.parent_path(), unknown).available < wanted)
+      fail("the disk of {} has too little room to spare", folder_.native());
+    os::ArchiveReader(folder_, terminal_patience().interrupted)
+        .prepare(archive::key_of(submission_.job()));
+    if (!is_there_and_ours()) fail("{} is another user's", folder_.native());
+    return true;
+  } catch (const os::Interrupted&) {
+    throw;
+  } catch (const Failure& failure) {
+    print_note(
+        fmt::format("warning: a kill would lose this fit, since {}. --archive keeps it elsewhere",
+                    failure.what()));
+    return false;
+  }
+}
+
+bool KeptProgress::remove() const {
+  if (!is_there_and_ours()) return false;
+  bool has_removed = false;
+  std::error_code ignored;
+  for (const std::string& key : listing_of(folder_)) {
+    if (key.size() != Hash().hex().size()) continue;
+    for (const std::string& name : listing_of(folder_ / key)) {
+      if (archive::ObjectName::parse(name))
+        has_removed |= fs::remove(folder_ / key / name, ignored);
+    }
+    ::rmdir((folder_ / key).c_str());
+  }
+  ::rmdir(folder_.c_str());
+  return has_removed;
+}
+
+void KeptProgress::leave() const {
+  if (!is_there_and_ours()) return;
+  const auto has_state = [this](const std::string& key) {
+    return !archive::Catalogue(listing_of(folder_ / key), {}).entries().empty();
+  };
+  if (has_state(archive::key_of(submission_.job()))) {
+    print_note(
+        fmt::format("the fit's progress stays in {}, and the same command goes on from there",
+                    folder_.native()));
+  } else if (std::ranges::none_of(listing_of(folder_), has_state)) {
+    remove();
+  }
+}
+
+}  // namespace adhex::app
