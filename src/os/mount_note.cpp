@@ -32,8 +32,8 @@ void MountNote::check(bool is_there) {
   if (present.empty() || present == before) return;
   if (is_within(real, before) && is_within(before, present)) {
     fail(
-        "nothing is mounted at {}, where it has seen the archive. Mount that again; or, if the "
-        "archive has left that mount for good, delete {}",
+        "nothing is mounted at {}, where it has seen the archive; do all nodes share the folder? "
+        "Mount it again. If the archive has left that mount for good, delete {}",
         before.native(), file_.native());
   }
   if (is_there) note(present);
