@@ -12,4 +12,6 @@
 
 **Cost.** Those pieces stay on the disks until their turn. Records and manifests have one more field each.
 
-Left: beats whose manifests pass 2 MiB, as with thousands of blocks, still begin again, so that no record grows too large.
+**Large records.** Up to 0.5.0, beats whose manifests passed 2 MiB still began again, so that no record grew too large. But records are written in parts, and nodes' messages may have 1 GiB, so that cap is deleted.
+It hid a second one: a new leader could not read a save of over 8 MiB that was stored as a difference. Each loss of teams that is followed by a save adds at most 3 MiB to the record, until those beats have run. Keeping only the left-over teams' checksums would be smaller, but every reader of a manifest names all teams' pieces.
+The tests are `Teams.FewerGoOnFromASaveWhoseRecordIsLarge` and `Saves.OneWithManyBeatsLeftOverIsReadBack`. Both pad a small job's record; no job of thousands of blocks has been run.

@@ -39,7 +39,7 @@ Bytes patched(const Bytes& from, const Bytes& difference) {
                                                                    ZSTD_freeDCtx);
   checked(ZSTD_DCtx_refPrefix(coder.get(), from.data(), from.size()));
   const std::uint64_t size = ZSTD_getFrameContentSize(difference.data(), difference.size());
-  std::string whole(std::min<std::uint64_t>(size, 8 * limits::mebibyte), '\0');
+  std::string whole(std::min<std::uint64_t>(size, limits::kept_bytes), '\0');
   checked(ZSTD_decompressDCtx(coder.get(), whole.data(), whole.size(), difference.data(),
                               difference.size()));
   return Bytes::adopt(std::move(whole));

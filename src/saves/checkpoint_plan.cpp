@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.hpp"
-#include "protocol/limits.hpp"
 #include "protocol/recomputation.hpp"
 #include "saves/job_state.hpp"
 #include "saves/room.hpp"
@@ -14,8 +12,6 @@ namespace {
 
 /// A beat computes up to this many times the fewest rounds, so that a loss need not add any.
 constexpr double price_of_slack = 1.25;
-
-constexpr std::size_t most_left_over_bytes = 2 * limits::mebibyte;
 
 using Schedule = CheckpointPlan::Schedule;
 
@@ -61,15 +57,6 @@ std::vector<SavedBeats> saved_beats_of(const Progress& progress, const JobState&
   return all;
 }
 
-/// Every record names the beats that are left over, and must not grow too large by them.
-void fit_in_records(std::vector<SavedBeats>& all, int first, int teams) {
-  std::size_t bytes = 0;
-  for (const SavedBeats& beats : all) bytes += encode(beats).size();
-  if (bytes <= most_left_over_bytes) return;
-  std::erase_if(all, [&](const SavedBeats& beats) { return !beats.has(first); });
-  for (SavedBeats& beats : all) beats.end = std::min(beats.end, first + teams);
-}
-
 /// Each regular save must fall on the end of a segment. A job that goes on from its archive may
 /// have another save_every than the one that cut them.
 bool suits(const schedule::Segments& segments, int save_every) {
@@ -100,9 +87,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   whole_ = {{room.limits.preferred}};
   const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
   if (assignment.progress) {
-    std::vector<SavedBeats> all = saved_beats_of(*assignment.progress, saved);
-    fit_in_records(all, assignment.progress->position.beat, teams_);
-    for (SavedBeats& beats : all) {
+    for (SavedBeats& beats : saved_beats_of(*assignment.progress, saved)) {
       const schedule::Resumption from{tick_of(beats.at), checkpoints_in(beats.manifest)};
       rests_.push_back({std::move(beats), {whole_.shape, {}, from}});
     }

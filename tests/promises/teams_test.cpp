@@ -99,6 +99,26 @@ TEST(Teams, FewerGoOnWithEveryBeatFromItsSavedStep) {
   }
 }
 
+TEST(Teams, FewerGoOnFromASaveWhoseRecordIsLarge) {
+  Rig rig(cut(beats(3)), 3);
+  rig.teams = 3;
+  run_to(rig, 0, Phase::reverse, 42);
+  // An unused name stands in for the checksums of thousands of blocks.
+  rig.progress->manifest.placements.at(1).nodes.emplace_back(3 << 20, 'x');
+  std::set<int> reversed;
+  sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+    if (round.epoch == 1) return;
+    EXPECT_NE(round.pass, halo::Pass::forward);
+    reversed.insert(round.beat.beat);
+  };
+  rig.teams = 1;
+  rig.assign();
+  rig.run();
+  sweep::round_observer() = {};
+  EXPECT_EQ(reversed.size(), 3U);
+  expect_same(rig, outcome_of(beats(3)));
+}
+
 TEST(Teams, ABeatThatWasLeftOverBeginsAgainIfItsSaveIsLost) {
   const Outcome serial = outcome_of(beats(3));
   for (const char* item : {"adjoint", "state.14"}) {

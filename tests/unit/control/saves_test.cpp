@@ -58,5 +58,18 @@ TEST(Saves, ALongFitsSavesAreReadBackAndTakeRoomInProportion) {
   EXPECT_LT(bytes_written_by_a_fit_of(800), 6 * bytes_written_by_a_fit_of(200));
 }
 
+TEST(Saves, OneWithManyBeatsLeftOverIsReadBack) {
+  Table table;
+  RecordedSaves saves;
+  Progress progress{.state = Bytes::copy(std::string(9 << 20, 'x'))};
+  for (progress.save = 1; progress.save <= 2; ++progress.save) {
+    Change change;
+    saves.record(to_record(keys::of(keys::progress, id), progress), change);
+    commit(change, table);
+  }
+  saves = {};
+  EXPECT_EQ(load(table, saves).save, 2U);
+}
+
 }  // namespace
 }  // namespace adhex::control
