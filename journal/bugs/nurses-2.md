@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Left.** `_exit` and `quick_exit` still end the node with no note.
+**`_exit`, `_Exit` and `quick_exit`** (remnants-5) destroy nothing, and still ended the node with no note. The program now defines the first two itself, so a plug-in's calls come there, and the third has a handler. The same test covers them.
+A parent process that notes any exit would also see a raw system call. But it can't tell which job's thread made it, and every node would have a second process for signals and Slurm to deal with. A raw `exit_group`, or a `SIGKILL` that a plug-in sends to its own node, still leaves no note.

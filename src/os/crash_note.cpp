@@ -21,6 +21,7 @@ constexpr unsigned seconds_to_restart = 30;
 
 thread_local volatile std::uint64_t job_of_thread = 0;
 std::array<char, PATH_MAX> note_file{};
+pid_t noting_process = 0;  ///< A child that a job's code has forked may end as it likes.
 std::array<struct sigaction, NSIG> earlier_actions{};
 sem_t noted;
 std::atomic<bool> restarts = false;
@@ -47,9 +48,7 @@ class SpareStack {
 
 /// Makes a crash of a job's call of `exit`, which destroys its thread's objects before all others.
 struct ExitTrap {
-  ~ExitTrap() {
-    if (job_of_thread != 0 && note_file.front() != '\0') std::abort();
-  }
+  ~ExitTrap() { crash_if_in_job(); }
 };
 
 void on_crash(int number, siginfo_t* info, void* /*context*/) {
@@ -103,12 +102,18 @@ void restart_after_notes(std::string_view inherited) {
 
 void never_restart() { is_leaving = true; }
 
+void crash_if_in_job() {
+  if (job_of_thread != 0 && ::getpid() == noting_process) std::abort();
+}
+
 std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file) {
   std::uint64_t job = 0;
   std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(&job), sizeof job);
   std::error_code error;
   const bool removed = std::filesystem::remove(file, error);
   file.string().copy(note_file.data(), note_file.size() - 1);
+  noting_process = ::getpid();
+  std::at_quick_exit(crash_if_in_job);
   struct sigaction action {};
   action.sa_sigaction = on_crash;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;

@@ -17,6 +17,9 @@ void restart_after_notes(std::string_view inherited);
 /// For a process that was told to end, since the new one would not know that.
 void never_restart();
 
+/// For a thread that is about to end the process. If a job's code wants that, it counts as a crash.
+void crash_if_in_job();
+
 /// While it lives, a crash of this thread is put down to `job`, unless that is 0.
 class InJob {
  public:

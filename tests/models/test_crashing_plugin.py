@@ -38,7 +38,9 @@ def attempt(*words: object) -> Any:
     return json.loads(subprocess.run(line, capture_output=True, timeout=PATIENCE).stdout)
 
 
-@pytest.mark.parametrize("crash", ["__builtin_trap()", "std::exit(1)"])
+@pytest.mark.parametrize(
+    "crash", ["__builtin_trap()", "std::exit(1)", "_exit(1)", "std::_Exit(1)", "std::quick_exit(1)"]
+)
 def test_it_is_refused_after_three_crashes(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crash: str
 ) -> None:
