@@ -44,10 +44,16 @@ Since [retries-1](retries-1.md), every save checks them, and they never change. 
 
 **Cost.** None.
 
-## Still open
+## What 0.5.0 left open
 
 A flip in a register, a cached ghost, a padded vector, the job's description or the driver still costs the beat: `residue/flipped_map_costs_the_whole_run`. None of their checks gives the proof:
 
 - A save checks only the registers that were read since the last check, and a pass may keep a pointer into one, such as a lead field. Sparing the saves would rest on an audit of every such pointer. That is the guess which gave [steps-1](steps-1.md).
 - The padded vectors have one running parity, which is compared at the pass's end.
 - The others have hashes, which can't tell one flipped bit from a late effect of an older fault.
+
+## Closed
+
+Now [each save checks all that it rests on](../saves-check-their-ground.md), and all five kinds spare the saves.
+
+**Tests.** `RegisterFlips.*` and `Parities.*` now require that of every flip that they plant, and `Flips.BetweenFrequentSavesAreRepairedFromTheLastOne` allows no pass to begin again.

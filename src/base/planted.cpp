@@ -27,6 +27,11 @@ void plant_flip(std::string_view bug, std::span<double> values) {
   *largest = std::bit_cast<double>(std::bit_cast<std::uint64_t>(*largest) ^ 1ULL << 51);
 }
 
+void plant_flip_at(std::string_view bug, const void* place) {
+  if (planted(bug) && chances_to_flip++ == current_place)
+    *static_cast<std::byte*>(const_cast<void*>(place)) ^= std::byte{1};
+}
+
 PlantBug::PlantBug(std::string_view bug, int place) {
   current_bug = bug;
   current_place = place;

@@ -17,6 +17,8 @@ int planted_place();
 /// If this bug is on, flips a bit of the largest of `values`, as a faulty memory would. It lets
 /// planted_place() chances pass, and then strikes once. Values that are all 0 are no chance.
 void plant_flip(std::string_view bug, std::span<double> values);
+/// The same for a bit of the byte at `place`, which is a chance whatever its value.
+void plant_flip_at(std::string_view bug, const void* place);
 
 /// Switches one bug on while it lives. `bug` must outlive it.
 class PlantBug {

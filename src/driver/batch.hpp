@@ -15,6 +15,7 @@ namespace adhex::driver {
 struct Batch {
   int first = 0;
   int beats = 1;
+  ADHEX_FIELDS(first, beats)
 
   /// With a `rest`, it goes on from a saved step.
   static Batch from(int first, const model::Problem& problem, int teams,

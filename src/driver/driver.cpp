@@ -6,6 +6,7 @@
 #include "base/codec.hpp"
 #include "base/fingerprint.hpp"
 #include "halo/exchange.hpp"
+#include "model/guarded.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -29,6 +30,11 @@ constexpr Duration least_wait_of_frames = std::chrono::minutes(5);
 constexpr const char* frames_took_step = "its frames needed the room of its saved step";
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
+
+/// Of the parts that go into records and results.
+Fingerprint fingerprint_of(const Assignment& given) {
+  return fingerprint(given.id, given.epoch, given.job, given.placement, given.progress);
+}
 
 /// Whether a team has a forward pass for which this is set.
 bool has_pass(const Stage& stage, bool sweep::Forward::*flag) {
@@ -56,7 +62,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       leadership_(leadership),
       shared_assignment_(std::make_shared<const Assignment>(std::move(assignment))),
       assignment_(*shared_assignment_),
-      job_fingerprint_(fingerprint(assignment_.job)),
+      job_fingerprint_(fingerprint_of(assignment_)),
       root_(host, {assignment_.placement.nodes.front()}, assignment_.silence),
       pacer_(host.now()),
       log_(assignment_, host.now()),
@@ -74,9 +80,15 @@ void Driver::guarded(Action&& action) {
   if (has_ended()) return;
   try {
     const FlushSubnormals flush;
+    const std::optional<Fingerprint> seal = std::exchange(saves_seal_, std::nullopt);
+    if (seal && work_ && *seal != work_->saves.seal()) model::throw_corrupted("list of saves");
     action();
+    if (seal && !has_ended()) saves_seal_ = work_ ? work_->saves.seal() : 0;
   } catch (const halo::Corrupted& error) {
-    end_epoch({.cause = error.what(), .unsound = true, .failed_on = host_.name()});
+    end_epoch({.cause = error.what(),
+               .unsound = true,
+               .failed_on = host_.name(),
+               .spares_saves = error.spares_saves});
   } catch (const halo::Unsound& error) {
     end_epoch({.cause = error.what(), .unsound = true});
   } catch (const Failure& failure) {
@@ -88,8 +100,11 @@ void Driver::guarded(Action&& action) {
 }
 
 bool Driver::check_job() {
-  if (fingerprint(assignment_.job) == job_fingerprint_) return true;
-  end_epoch({.cause = changed_job_message, .unsound = true, .failed_on = host_.name()});
+  if (fingerprint_of(assignment_) == job_fingerprint_) return true;
+  end_epoch({.cause = changed_job_message,
+             .unsound = true,
+             .failed_on = host_.name(),
+             .spares_saves = true});
   return false;
 }
 
@@ -300,7 +315,8 @@ void Driver::record(Progress progress, const Callback& then) {
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then, asked] {
     ADHEX_CHECK(recording_);
     recording_ = false;
-    work_->saves.recorded(progress);
+    guarded([&] { work_->saves.recorded(progress); });
+    if (has_ended()) return;
     order_.recorded = progress.save;
     last_record_ = host_.now();
     chronicle_.saved(progress.position);

@@ -90,6 +90,8 @@ class Driver {
   const Assignment& assignment_;
   std::uint64_t job_fingerprint_;
   std::optional<Work> work_;
+  /// Of `work_->saves`, which only a guarded() action may change. There is none during one.
+  std::optional<Fingerprint> saves_seal_ = 0;
   Branches root_;
   saves::SavePacer pacer_;
   recovery::EpochLog log_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/planted.hpp"
 #include "driver/follow_paths.hpp"
 #include "driver/gauges.hpp"
 #include "driver/measures.hpp"
@@ -11,6 +12,7 @@
 #include "model/grain.hpp"
 #include "model/readout.hpp"
 #include "model/sources.hpp"
+#include "model/watched.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -79,6 +81,14 @@ void Evaluator::add_digests_of_frames(sweep::Totals& totals) const {
   for (const auto& [beat, frames] : frame_digests_) {
     for (const auto& [name, digest] : frames) totals.add_digest(name, digest);
   }
+}
+
+Fingerprint Evaluator::seal() const {
+  const Fingerprint seal =
+      fingerprint(bands_, frame_digests_, smoothing_, tissue_, width_, follows_paths_);
+  if (!frame_digests_.empty() && !frame_digests_.begin()->second.empty())
+    plant_flip_at("flip-in-the-drivers-digest", &frame_digests_.begin()->second.begin()->second);
+  return seal;
 }
 
 /// What the finished beats of this evaluation have left for later.
@@ -211,8 +221,13 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (keeps_maps_early(now, tick))
     ops[0].emplace(ops[0].begin(), saves_.show(outputs_of_beats(problem_)));
   sweep::Totals totals;
+  const model::Watched of_forward("totals", now, measured, bands, passages, screened);
+  plant_flip_at("flip-in-the-measured-loss", measured.sums.data());
   co_await stages_.run_sharing(std::move(ops), totals, turning_tick, turning_tick);
+  const model::Watched of_reverse("totals", totals);
   co_await end_batch(now, reverse);
+  of_forward.check();
+  of_reverse.check();
   state_.evaluation.receipt.add(totals.receipt);
   for (int team = 0; team < now.beats; ++team) {
     const model::Beat& beat = problem_.beats[now.first + team];

@@ -52,6 +52,9 @@ class Evaluator {
   /// Of the frames that this epoch has written.
   void add_digests_of_frames(sweep::Totals& totals) const;
 
+  /// Of what it keeps from stage to stage.
+  Fingerprint seal() const;
+
   int beats_at_once() const { return beats_at_once_; }
   /// What this epoch will have computed by the end of the present evaluation, and that one's share.
   std::uint64_t planned_cell_steps() const { return planned_; }

@@ -21,8 +21,9 @@ Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveT
           plan.teams(), {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
           [this] { check_copies(); },
           [this] {
-            const Fingerprint seal = fingerprint(state_, verified_before_, beats_, outcome_,
-                                                 optimiser_ ? optimiser_->state() : Bytes());
+            const Fingerprint seal =
+                fingerprint(state_, verified_before_, beats_, outcome_, evaluator_.seal(),
+                            optimiser_ ? optimiser_->state() : Bytes());
             for (BeatState& beat : state_.evaluation.beats)
               plant_flip("flip-in-a-finished-beat", {&beat.outcome.misfit, 1});
             return seal;
@@ -61,7 +62,7 @@ Routine Program::run() {
 
 void Program::check_copies() const {
   if ((optimiser_ && !optimiser_->has_its_settings()) || (coarse_ && !coarse_->has_its_problem()))
-    throw halo::Corrupted(changed_job_message);
+    throw halo::Corrupted(changed_job_message, true);
 }
 
 Routine Program::evaluate(Ops ops, bool reverse) {

@@ -16,6 +16,7 @@ struct Screened {
   std::optional<fit::Findings> of_repolarisation;
   std::optional<double> misfit_as_before;
   std::vector<fit::Front> sites;
+  ADHEX_FIELDS(findings, of_repolarisation, misfit_as_before, sites)
 };
 
 /// Of one batch.

@@ -27,7 +27,7 @@ bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::Ta
 
 const Need* SealedPort::resume() {
   if (seal_ && *seal_ != of_state_())
-    throw halo::Corrupted("the memory of the job's state has changed by itself");
+    throw halo::Corrupted("the memory of the job's state has changed by itself", true);
   const Need* need = Port::resume();
   seal_ = of_state_();
   return need;

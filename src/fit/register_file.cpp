@@ -12,6 +12,7 @@ const Values& Registers::read(const std::string& name) const {
   const auto found = values_.find(name);
   if (found == values_.end()) bad_input("the job lacks the array {}", name);
   if (parities_.contains(name)) read_.insert(name);
+  of_beat_.insert(name);
   return found->second;
 }
 
@@ -54,7 +55,15 @@ void Registers::seal() {
 }
 
 void Registers::check() const {
+  check_names();
   for (const std::string& name : std::exchange(read_, {})) verify(name);
+}
+
+void Registers::check_for_save() const {
+  for (const std::string& name : of_beat_) {
+    if (parities_.contains(name)) read_.insert(name);
+  }
+  check();
 }
 
 void Registers::note_saved(const std::string& name) { saved_parities_[name] = parity(name); }
@@ -68,6 +77,7 @@ void Registers::check_as_saved(const std::string& name) const {
 void Registers::keep_only(const std::set<std::string, std::less<>>& kept) {
   saved_parities_.clear();
   read_.clear();
+  of_beat_.clear();
   std::erase_if(values_, [&](const auto& entry) { return !kept.contains(entry.first); });
   std::erase_if(parities_, [&](const auto& entry) { return !kept.contains(entry.first); });
   std::erase_if(written_, [&](const std::string& name) { return !kept.contains(name); });
@@ -80,9 +90,21 @@ Parity Registers::parity(const std::string& name) const {
                                    : parity_of(std::as_bytes(std::span(values_.at(name))));
 }
 
+/// Each name is held twice. One that has changed would pass for an array that the job lacks.
+void Registers::check_names() const {
+  auto sealed = parities_.begin();
+  for (const auto& [name, values] : values_) {
+    if (sealed != parities_.end() && sealed->first == name) {
+      ++sealed;
+    } else if (!written_.contains(name)) {
+      model::throw_corrupted("arrays' names");
+    }
+  }
+}
+
 void Registers::verify(const std::string& name) const {
-  if (parity_of(std::as_bytes(std::span(values_.at(name)))) != parities_.at(name))
-    model::throw_corrupted(name);
+  model::check_parity(name,
+                      parity_of(std::as_bytes(std::span(values_.at(name)))) ^ parities_.at(name));
 }
 
 }  // namespace adhex::fit

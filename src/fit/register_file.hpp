@@ -4,7 +4,8 @@
 // A register gets its parity from the first seal() after it was written. It is verified before it
 // is written again, and by the first check() after it was read. That check comes after the use, so
 // it also finds a flip during the use. Nothing that was computed from a register may be saved or
-// reported before it. A register that is not used costs no time.
+// reported before it. A pass may keep a pointer into a register, so each save of a beat checks all
+// that the beat has read. A register that is not used, such as a fit's history, costs no time.
 #pragma once
 
 #include <set>
@@ -36,6 +37,10 @@ class Registers {
 
   void seal();
   void check() const;
+  /// From here on, no pass may use what was read before, unless it reads that again or guards it.
+  void begin_beat() { of_beat_.clear(); }
+  /// A check() that includes all that has been read since begin_beat().
+  void check_for_save() const;
   /// Notes that a save has the register as it is now.
   void note_saved(const std::string& name);
   /// Throws halo::Unsound if it has been given other values since. It may have been erased.
@@ -45,13 +50,15 @@ class Registers {
 
  private:
   Parity parity(const std::string& name) const;
+  void check_names() const;
   void verify(const std::string& name) const;
 
   Fields values_;
   std::map<std::string, Parity> parities_;  ///< Of all registers but the `written_` ones.
   std::map<std::string, Parity> saved_parities_;
-  std::set<std::string> written_;       ///< Since the last seal().
-  mutable std::set<std::string> read_;  ///< Sealed ones, since the last check().
+  std::set<std::string> written_;          ///< Since the last seal().
+  mutable std::set<std::string> read_;     ///< Sealed ones, since the last check().
+  mutable std::set<std::string> of_beat_;  ///< Read since begin_beat(). Some may be gone.
 };
 
 }  // namespace adhex::fit

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/planted.hpp"
 #include "halo/unsound.hpp"
 
@@ -24,8 +26,8 @@ Parity Guarded::actual_parity() const {
   return actual;
 }
 
-void Guarded::check() const {
-  if (difference() != 0) throw_corrupted(name);
+void check_parity(std::string_view name, Parity difference) {
+  if (difference != 0) throw_corrupted(name, std::has_single_bit(difference));
 }
 
 void throw_corrupted(std::string_view name, bool spares_saves) {

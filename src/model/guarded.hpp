@@ -11,6 +11,16 @@
 
 namespace adhex::model {
 
+// Whatever a save rests on is checked after its use, and before that save is handed over. So the
+// flip that a check finds has reached no save, and the job goes on as after a crash. New checks
+// must keep that order. See journal/saves-check-their-ground.md.
+
+/// Throws halo::Corrupted unless `difference`, between an actual parity and the expected one, is 0.
+/// Only one bit shows a flip. More may be a late effect of an older fault, so no save is spared.
+void check_parity(std::string_view name, Parity difference);
+/// For a check by other means, such as a fingerprint.
+void throw_corrupted(std::string_view name, bool spares_saves = true);
+
 /// Memory that holds one kind of values.
 struct Guarded {
   std::string_view name;
@@ -25,10 +35,7 @@ struct Guarded {
   Parity actual_parity() const;
   /// The bits in which that differs from `parity`, if there is one.
   Parity difference() const { return parity ? *parity ^ actual_parity() : 0; }
-  /// Throws halo::Corrupted unless it has its parity.
-  void check() const;
+  void check() const { check_parity(name, difference()); }
 };
-
-void throw_corrupted(std::string_view name, bool spares_saves = false);
 
 }  // namespace adhex::model

@@ -24,9 +24,7 @@ void touch_on_all_threads(std::span<double> values) {
 
 }  // namespace
 
-void Tape::Slot::check(Parity read) const {
-  if (read != parity) throw_corrupted("tape", std::has_single_bit(read ^ parity));
-}
+void Tape::Slot::check(Parity read) const { check_parity("tape", read ^ parity); }
 
 // Schedules divide by it, so it is never 0.
 std::uint64_t Tape::bytes_of_round(std::size_t slot_size) {

@@ -19,6 +19,9 @@ class PieceSums {
 
  private:
   WrittenItems written_;
+
+ public:
+  ADHEX_FIELDS(written_)
 };
 
 }  // namespace adhex::saves

@@ -355,6 +355,16 @@ void SaveTracker::recorded(const Progress& progress) {
   if (commit_ && commit_->save <= progress.save) commit_.reset();
 }
 
+Fingerprint SaveTracker::seal() const {
+  Fingerprinter all;
+  for (const CheckpointPlan::Rest& rest : plan_.rests()) all.add(rest.beats);
+  if (beat_) all.add(fingerprint(beat_->point, beat_->end, beat_->first_save, beat_->dropped));
+  all.add(fingerprint(rounds_, unbegun_, last_, complete_, sums_, next_, kept_, shown_, commit_,
+                      carried_, frames_, all_samples_, inherited_));
+  if (!frames_.empty()) plant_flip_at("flip-in-the-list-of-frames", &frames_.begin()->second.job);
+  return all.result();
+}
+
 bool SaveTracker::is_precious(const std::string& item) const {
   return life_of(item) == Life::kept && assignment_.job.kind != JobKind::verify;
 }

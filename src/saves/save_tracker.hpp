@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "base/fingerprint.hpp"
 #include "saves/checkpoint_plan.hpp"
 #include "saves/piece_sums.hpp"
 #include "sweep/ops.hpp"
@@ -100,6 +101,9 @@ class SaveTracker {
   /// Whether the item can't be recomputed from a fit's last iteration.
   bool is_precious(const std::string& item) const;
   void recorded(const Progress& progress);
+
+  /// Of all that goes into its records.
+  Fingerprint seal() const;
 
   const std::optional<Progress>& last() const { return last_; }
   /// The number of this epoch's last recorded save, or 0.

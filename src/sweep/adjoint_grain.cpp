@@ -94,7 +94,7 @@ void AdjointGrain::round_in(halo::Sending& sending, const Weights& weights) cons
 }
 
 void AdjointGrain::check(const Weights& weights) {
-  if (parity_of_weights(weights) != 0) model::throw_corrupted("weights of rounding");
+  model::check_parity("weights of rounding", parity_of_weights(weights));
 }
 
 }  // namespace adhex::sweep

@@ -20,6 +20,8 @@ Band::Band(const model::Problem& problem, const Cells& cells, model::Stepper& st
     cells.for_each_run(band::cells_of(place), [&](const CellRun& run) { tile.cells += run.count; });
     if (tile.cells > 0) tiles_.push_back(tile);
   });
+  guarded_tiles_.add(tiles_);
+  guarded_tiles_.parity = guarded_tiles_.actual_parity();
 }
 
 void Band::set_parameters(const Fields& padded) {
@@ -105,6 +107,12 @@ void Band::finish() {
   if (mask_ == nullptr) return;
   if (stepper_.has_grazed()) rule_.value().note_graze();
   rule_.value().finish(departure());
+}
+
+void Band::check() const {
+  if (mask_ == nullptr) return;
+  guarded_tiles_.check();
+  rule_.value().check();
 }
 
 Bytes Band::save(std::span<const model::Sample> samples) {

@@ -50,6 +50,8 @@ class Band {
   bool holds() const { return mask_ == nullptr || rule_.value().holds(); }
   double amplification() const { return mask_ == nullptr ? 1 : rule_.value().amplification(); }
 
+  /// Between two rounds. Throws halo::Corrupted if a bit has flipped in its memory.
+  void check() const;
   /// Between two rounds, which have given these samples so far.
   Bytes save(std::span<const model::Sample> samples);
   void restore(const Bytes& saved, std::size_t samples);
@@ -71,7 +73,8 @@ class Band {
   std::optional<model::BandRule> rule_;
   const band::Mask* mask_ = nullptr;
   std::vector<Tile> tiles_;  ///< The owned ones that have tissue.
-  std::size_t noted_ = 0;    ///< How many samples the rule has had.
+  model::Guarded guarded_tiles_{"tiles"};
+  std::size_t noted_ = 0;  ///< How many samples the rule has had.
 };
 
 }  // namespace adhex::sweep

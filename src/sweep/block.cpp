@@ -1,7 +1,6 @@
 #include "sweep/block.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "base/fingerprint.hpp"
@@ -12,6 +11,7 @@
 #include "model/larchmont.hpp"
 #include "model/observables/names.hpp"
 #include "model/sources.hpp"
+#include "model/watched.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::sweep {
@@ -86,14 +86,8 @@ bool Block::has_its_problem() const { return problem_fingerprint() == problem_fi
 
 void Block::check_problem() const {
   if (!has_its_problem()) model::throw_corrupted("copy of the job");
-  check_cell_tables();  // The passes read them too, so no save may count before this.
+  cell_tables_.check();  // The passes read them too, so no save may count before this.
   if (guest_) guest_->check_problem();
-}
-
-// They never change, and every save has checked them. So one flip came after the last: see Guard.
-void Block::check_cell_tables() const {
-  if (const Parity difference = cell_tables_.difference(); difference != 0)
-    model::throw_corrupted(cell_tables_.name, std::has_single_bit(difference));
 }
 
 void Block::change_problem(const auto& change) {
@@ -141,11 +135,13 @@ Routine Block::run_all(std::shared_ptr<const std::vector<Op>> ops) {
       check_registers();  // A flipped bit may look like bad input, and must not refuse the job.
       check_problem();
       throw;
-    } catch (const halo::Corrupted& error) {
-      if (error.spares_saves) check_problem();  // No other check may speak for a fault of any age.
-      throw;
-    } catch (const halo::Unsound&) {
-      check_problem();  // If that is the cause, no other machine is to blame.
+    } catch (const halo::Unsound& error) {
+      const auto* corrupted = dynamic_cast<const halo::Corrupted*>(&error);
+      if (corrupted != nullptr && corrupted->spares_saves) throw;
+      // If a flip is the cause, neither a save nor another machine is to blame.
+      check_problem();
+      check_registers();
+      if (passes_) passes_->throw_if_flipped();
       throw;
     }
     if (!is_brief(op)) seal_registers();
@@ -163,7 +159,7 @@ void Block::seal_registers() {
 
 void Block::check_registers() const {
   registers_.check();
-  check_cell_tables();  // They say which cell each value of a register belongs to.
+  cell_tables_.check();  // They say which cell each value of a register belongs to.
   if (guest_) guest_->check_registers();
 }
 
@@ -331,14 +327,17 @@ Routine Block::run(const Prepare& op) {
   fields.check();
 }
 
-void Block::note_carried(const Forward& op) {
+void Block::begin_beat(const Forward& op) {
+  if (op.part != Forward::Part::rest) registers_.begin_beat();
   for (const std::string& name : op.reused) registers_.check_as_saved(name);
   for (const std::string& name : op.carried) registers_.note_saved(name);
 }
 
 Routine Block::run(const Forward& op) {
-  note_carried(op);
+  begin_beat(op);
+  const model::Watched earlier("totals", totals_);
   co_await passes_->forward(op);
+  earlier.check();
   for (const auto& [name, digest] : passes_->digests_of_frames()) totals_.add_digest(name, digest);
   totals_.bands.resize(context_.team.number + 1);
   totals_.bands.back() = passes_->band_totals(info_.id);
@@ -392,10 +391,9 @@ Routine Block::run(const Reverse& op) {
     totals_.bands.back().kinks = model::find_kinks(get(model::activation_name(passes_->beat())),
                                                    rises(), pull, problem_->dt, op.reach_of_kinks);
   }
-  check_registers();  // The saves of this pass rest on all that the seeds were made from.
   const std::span<const double> final_pull = outputs_->on_final_states(pull);
-  if (problem_->beats[passes_->beat()].states) get(op.pull);  // So that it is checked once more.
   stepper_->set_plain_adjoint(op.plain);
+  const model::Watched earlier("totals", totals_);
   co_await passes_->reverse(std::move(seeds), final_pull, gradient, op);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   if (op.keeps_remainders) {
@@ -405,6 +403,7 @@ Routine Block::run(const Reverse& op) {
   }
   if (has_sources(*problem_))
     put(model::gradient_name(model::sources_name), stepper_->source_gradient(), adds);
+  earlier.check();
 }
 
 // A coarse block is made anew in each epoch, so its exchanges are checked but not counted.

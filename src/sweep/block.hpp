@@ -128,14 +128,13 @@ class Block {
   /// These cover the coarse block that it hosts too. See fit::Registers.
   void seal_registers();
   void check_registers() const;
-  /// Of the earlier beats' registers that the pass's saves hold.
-  void note_carried(const Forward& op);
+  /// Also notes the earlier beats' registers that the pass's saves hold.
+  void begin_beat(const Forward& op);
   /// Whether its copies of the problem are as it was given them, or as it last changed them.
   bool has_its_problem() const;
   std::uint64_t problem_fingerprint() const;
   /// Throws halo::Corrupted unless they are, and the coarse block's too.
   void check_problem() const;
-  void check_cell_tables() const;
   void change_problem(const auto& change);
   void set_amplitudes(const Substitute& op);
   /// Writes or adds to a register, and seals it. Returns the parity of the values that it read.

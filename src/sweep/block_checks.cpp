@@ -56,7 +56,7 @@ Routine Block::run(const Direct& /*op*/) {
 }
 
 Routine Block::run(const Tangent& op) {
-  note_carried(op.pass);
+  begin_beat(op.pass);
   InTransit direction;
   for (const model::Parameter& parameter : problem_->parameters) {
     if (!parameter.differentiate) continue;

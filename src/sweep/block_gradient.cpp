@@ -10,7 +10,7 @@ Routine Block::put_gradient(InTransit& gradient, bool adds) {
     co_await ghosts_->scatter_add(entry.first, entry.second, &gradient.parity);
     gradient.parity ^= put(model::gradient_name(entry.first), cells_->unpad(entry.second), adds);
   }
-  if (gradient.parity != 0) model::throw_corrupted("padded vectors");
+  model::check_parity("padded vectors", gradient.parity);
 }
 
 Routine Block::put_wide_gradient(InTransit& gradient, bool adds) {
@@ -31,7 +31,7 @@ Routine Block::put_wide_gradient(InTransit& gradient, bool adds) {
     take(name, entry.second);
     take(of_remainder, remainder);
   }
-  if (gradient.parity != 0) model::throw_corrupted("padded vectors");
+  model::check_parity("padded vectors", gradient.parity);
 }
 
 Parity Block::add_widely(const std::string& name, Values values) {

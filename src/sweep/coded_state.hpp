@@ -1,8 +1,6 @@
 // A coded state that rests in memory, as a checkpoint or a midpoint.
 #pragma once
 
-#include <bit>
-
 #include "base/bytes.hpp"
 #include "model/guarded.hpp"
 
@@ -17,8 +15,7 @@ class CodedState {
   std::string_view memory() const { return bytes_.view(); }
   /// For any use of it, so a flip that this finds has reached no save. Throws halo::Corrupted.
   const Bytes& checked() const {
-    if (const Parity difference = parity_ ^ actual_parity())
-      model::throw_corrupted("checkpoints", std::has_single_bit(difference));
+    model::check_parity("checkpoints", parity_ ^ actual_parity());
     return bytes_;
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted.hpp"
+
 namespace adhex::sweep {
 
 void GhostCache::resume(const Sweep& sweep, int round) {
@@ -56,6 +58,7 @@ void GhostCache::keep(std::size_t link, const halo::Message& message,
   Entry entry{open_->end, message, {parts.begin(), parts.end()}};
   // Slices would keep the whole packet alive.
   entry.message.values = Bytes::copy(message.values.view());
+  plant_flip_at("flip-in-cached-ghosts", entry.message.values.data());
   entry.message.signals = Bytes::copy(message.signals.view());
   open_->links.at(link).entries.push_back(std::move(entry));
 }

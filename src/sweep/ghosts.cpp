@@ -118,8 +118,7 @@ Routine Ghosts::transfer_field(Pass pass, std::string_view name, Values& padded,
   begin(of_vectors_, {.pass = pass, .field = field}, {{{values, deep}}});
   plant_flip("flip-in-a-padded-vector", padded);
   co_await finish(pass);
-  if (parity == nullptr && own != parity_of_values(padded))
-    model::throw_corrupted("padded vectors");
+  if (parity == nullptr) model::check_parity("padded vectors", own ^ parity_of_values(padded));
 }
 
 Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {
@@ -158,6 +157,7 @@ Ghosts::Duty Ghosts::duty_of(std::size_t link, const Lane& lane) const {
     return {};
   }
   if (occasion.pass != Pass::recomputation) return {.talks = true, .sends_values = true};
+  model::check_parity("cached rounds", cached_[link].parity ^ cached_[link].actual_parity());
   const bool here = holds(cached_[link].here, round);
   const bool there = holds(cached_[link].there, round);
   return {.talks = !(here && there), .sends_values = !there, .replays = here};

@@ -75,6 +75,9 @@ class Ghosts {
   struct Cached {
     std::vector<Rounds> here;
     std::vector<Rounds> there;
+    Parity parity = 0;  ///< After a flip the two ends would wait for each other.
+
+    Parity actual_parity() const;
   };
   struct Lane {
     const halo::Exchange* exchange = nullptr;  ///< Null unless a transfer is under way.
@@ -103,6 +106,7 @@ class Ghosts {
   void decode(Lane& lane, std::size_t link);
   void apply(Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures = nullptr);
   void replay(const Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures);
+  void apply_cached(const Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures);
   void fill_ghosts(Lane& lane, bool weighs);
   void add_to_edges(Lane& lane);
   void receive(Lane& lane, bool weighs);

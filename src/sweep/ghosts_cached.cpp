@@ -6,6 +6,14 @@ namespace adhex::sweep {
 
 using halo::Pass;
 
+Parity Ghosts::Cached::actual_parity() const {
+  Parity all = 0;
+  for (const std::vector<Rounds>* of_end : {&here, &there}) {
+    for (const Rounds rounds : *of_end) all ^= std::bit_cast<Parity>(rounds);
+  }
+  return all;
+}
+
 void Ghosts::keep_in_cache(const Lane& lane) {
   if (std::exchange(opens_stretch_, false)) {
     cache_.open(lane.transfer.occasion.step / problem_.round_steps);
@@ -21,8 +29,19 @@ void Ghosts::keep_in_cache(const Lane& lane) {
   cache_.end_round();
 }
 
-/// The message is checked as it was when it first came.
+/// The message is checked as it was when it first came. It passed then, so if it fails now, the
+/// cache has changed. Every use has this check, so no save needs to read the cache.
 void Ghosts::replay(const Lane& lane, std::size_t link, halo::Ledger& ledger, Values* departures) {
+  try {
+    apply_cached(lane, link, ledger, departures);
+  } catch (const halo::Unsound&) {
+    model::throw_corrupted("cached ghosts");
+    throw;
+  }
+}
+
+void Ghosts::apply_cached(const Lane& lane, std::size_t link, halo::Ledger& ledger,
+                          Values* departures) {
   halo::Occasion occasion = lane.transfer.occasion;
   const auto kept = cache_.replay(link, occasion.step / problem_.round_steps);
   if (!kept) {
@@ -65,6 +84,7 @@ Routine Ghosts::tell_cached_rounds() {
                                       transfer.expected[link].target));
     }
     cached_[link].there = message.signals.to_vector<Rounds>();
+    cached_[link].parity = cached_[link].actual_parity();
   }
   transfer.in.clear();
 }

@@ -4,9 +4,9 @@
 
 namespace adhex::sweep {
 
-Guard::Guard(const model::Stepper& stepper, const BeatData& beat,
+Guard::Guard(const model::Stepper& stepper, const Band& band, const BeatData& beat,
              const std::vector<const halo::Route*>& routes)
-    : stepper_(stepper), beat_(beat) {
+    : stepper_(stepper), band_(band), beat_(beat) {
   for (const halo::Route* route : routes) {
     routes_.add(route->runs());
     routes_.add(route->parts());
@@ -27,15 +27,20 @@ std::vector<model::Guarded> Guard::arrays() const {
   return all;
 }
 
-void Guard::check() const {
-  std::optional<std::string_view> flipped;
+/// A flipped index spoils other arrays too, so the array that is off by one bit is the cause.
+std::optional<std::string_view> Guard::throw_if_flipped() const {
+  std::optional<std::string_view> spoilt;
   for (const model::Guarded& array : arrays()) {
     const int bits = std::popcount(array.difference());
-    if (bits > 1) model::throw_corrupted(array.name);
-    if (bits == 1 && !flipped) flipped = array.name;
+    if (bits == 1) model::throw_corrupted(array.name);
+    if (bits > 1 && !spoilt) spoilt = array.name;
   }
-  if (flipped) model::throw_corrupted(*flipped, has_passed_);
-  has_passed_ = true;
+  band_.check();
+  return spoilt;
+}
+
+void Guard::check() const {
+  if (const auto spoilt = throw_if_flipped()) model::throw_corrupted(*spoilt, false);
 }
 
 }  // namespace adhex::sweep

@@ -14,6 +14,14 @@ void Movie::begin_beat(const Forward& op) {
   exposures_.clear();
   is_writing_ = false;
   digests_.clear();
+  sum_of_digests_ = 0;
+}
+
+const Movie::Digests& Movie::digests() const {
+  Fingerprint sum = 0;
+  for (const auto& [name, digest] : digests_) sum += fingerprint(name, digest);
+  if (sum != sum_of_digests_) model::throw_corrupted("frames' digests");
+  return digests_;
 }
 
 bool Movie::aim(int round) {
@@ -32,10 +40,12 @@ Routine Movie::write(int round) {
       plant_flip("flip-in-a-frame", frame.voltage);
       const std::string name = model::frame_name(beat_, next_++);
       digests_[name] = model::digest_of(problem_, name, cells_, frame.voltage);
+      sum_of_digests_ += fingerprint(name, digests_[name]);
+      plant_flip_at("flip-in-a-blocks-digest", &digests_[name]);
       const Bytes bytes = Bytes::adopt(std::move(frame.voltage));
       request.pieces.push_back({first_save_ + round + 1, name, bytes, checksum(bytes.view())});
-      if (parity_of(std::as_bytes(std::span(bytes.view()))) != frame.parity)
-        model::throw_corrupted("frames");
+      model::check_parity("frames",
+                          parity_of(std::as_bytes(std::span(bytes.view()))) ^ frame.parity);
     }
   });
   is_writing_ = true;

@@ -6,6 +6,7 @@
 // it count, and the block checks its state before either.
 #pragma once
 
+#include "base/fingerprint.hpp"
 #include "model/stepper.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/requests.hpp"
@@ -14,6 +15,8 @@ namespace adhex::sweep {
 
 class Movie {
  public:
+  using Digests = std::map<std::string, Digest>;
+
   /// All must outlive it.
   Movie(const model::Problem& problem, const Cells& cells, model::Stepper& stepper,
         Context& context)
@@ -28,7 +31,7 @@ class Movie {
   Routine flush();
 
   /// Of the frames that have been written since begin_beat(), by their names.
-  const std::map<std::string, Digest>& digests() const { return digests_; }
+  const Digests& digests() const;
 
  private:
   const std::vector<int>& steps() const { return problem_.beats[beat_].frames; }
@@ -42,7 +45,8 @@ class Movie {
   std::size_t next_ = 0;  ///< The first frame that has not been written.
   std::vector<model::Exposure> exposures_;
   bool is_writing_ = false;
-  std::map<std::string, Digest> digests_;
+  Digests digests_;
+  Fingerprint sum_of_digests_ = 0;  ///< Of each entry's fingerprint.
 };
 
 }  // namespace adhex::sweep

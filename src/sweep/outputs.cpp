@@ -46,12 +46,12 @@ bool Outputs::needs_copy(model::Output kind) const {
 }
 
 void Outputs::reset() {
-  readout_.reset();
+  has_outputs_ = false;
   losses_ = {};
 }
 
 void Outputs::reread_inputs() {
-  if (!readout_) return;
+  if (!has_outputs_) return;
   const int number = passes_.beat();
   for (const model::Output kind : model::all_outputs)
     losses_[kind] = observable(kind).loss(problem_, number, cells_, inputs(number));
@@ -63,12 +63,12 @@ void Outputs::put(const std::string& name, Values values) {
 }
 
 Routine Outputs::write(Values& shares, Values& rests) {
-  const model::Readout& readout = readout_.emplace(problem_, passes_.beat(), cells_);
+  has_outputs_ = true;
   reread_inputs();
   const auto outputs = observables_of(beat());
   for (const Observable& output : outputs) {
     const std::string name = output.output_name(passes_.beat());
-    Values values = readout.sampler(output.kind()).values(passes_.samples());
+    Values values = readout().sampler(output.kind()).values(passes_.samples());
     if (output.traits().is_summed) {
       shares.insert(shares.end(), values.begin(), values.end());
       rests = model::rests_of_shares(problem_, beat(), cells_, passes_.samples());
@@ -100,7 +100,7 @@ void Outputs::take(const TakeTotals& op) {
   auto next = totals.begin();
   for (const Observable& output : observables_of(beat())) {
     if (!output.traits().is_summed) continue;
-    const auto size = static_cast<std::ptrdiff_t>(readout_.value().sampler(output.kind()).size());
+    const auto size = static_cast<std::ptrdiff_t>(readout().sampler(output.kind()).size());
     ADHEX_CHECK(totals.end() - next >= size);
     put(output.output_name(passes_.beat()),
         holds(output) ? output.from_totals(problem_, Values(next, next + size)) : Values());
@@ -121,7 +121,7 @@ model::BeatSums Outputs::sums(const model::Alignment& alignment) const {
   for (const Observable& output : observables_of(beat())) {
     const model::Output kind = output.kind();
     sums[kind] = losses_[kind]->sums(values_for_loss(kind), alignment);
-    readout_.value().sampler(kind).count(passes_.samples(), sums[kind]);
+    readout().sampler(kind).count(passes_.samples(), sums[kind]);
   }
   return sums;
 }
@@ -137,7 +137,7 @@ Routine Outputs::pull(Pull op, Values& shares) {
       part = cells_.unpad(part);
     }
     if (const std::optional<model::Output> origin = output.origin(beat())) {
-      const std::span of_origin = std::span(all).subspan(readout_.value().start(*origin));
+      const std::span of_origin = std::span(all).subspan(readout().start(*origin));
       for (std::size_t i = 0; i < part.size(); ++i) of_origin[i] -= part[i];
     }
     if (output.traits().is_summed) {
@@ -149,16 +149,16 @@ Routine Outputs::pull(Pull op, Values& shares) {
       all.insert(all.end(), part.begin(), part.end());
     }
   }
-  all.reserve(readout_.value().size());
+  all.reserve(readout().size());
   registers_[op.into] = std::move(all);
 }
 
 std::vector<model::Sample> Outputs::seeds(const Values& pull) const {
-  return readout_.value().seeds(passes_.samples(), pull);
+  return readout().seeds(passes_.samples(), pull);
 }
 
 std::span<const double> Outputs::on_final_states(const Values& pull) const {
-  return std::span(pull).subspan(readout_.value().start(model::Output::states));
+  return std::span(pull).subspan(readout().start(model::Output::states));
 }
 
 void Outputs::for_each_value(model::Output kind, const model::Alignment& alignment,

@@ -48,6 +48,8 @@ class Outputs {
 
  private:
   const model::Beat& beat() const { return problem_.beats[passes_.beat()]; }
+  /// Made for each use, so that no bit can flip in it while it rests.
+  model::Readout readout() const { return {problem_, passes_.beat(), cells_}; }
   /// Whether its loss reads anything but its output as that is.
   bool needs_copy(model::Output kind) const;
   bool holds(const model::Observable& summed) const;
@@ -60,7 +62,7 @@ class Outputs {
   const Passes& passes_;
   Ghosts& ghosts_;
   fit::Registers& registers_;
-  std::optional<model::Readout> readout_;
+  bool has_outputs_ = false;
   model::ByOutput<std::unique_ptr<model::Loss>> losses_;
 };
 

@@ -36,7 +36,7 @@ Passes::Passes(const model::Problem& problem, const Cells& cells, model::Stepper
       ghosts_(ghosts),
       context_(context),
       snapshots_(problem, cells, stepper.state(), band),
-      guard_(stepper, beat_, routes_of(ghosts, snapshots_)),
+      guard_(stepper, band, beat_, routes_of(ghosts, snapshots_)),
       saver_(problem, cells, stepper, band, snapshots_, ghosts.ledger(), beat_, guard_, context,
              registers),
       ends_(problem, stepper, snapshots_.route(), registers),

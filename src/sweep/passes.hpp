@@ -46,6 +46,8 @@ class Passes {
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
   /// After they have been used. Throws halo::Corrupted if they have changed.
   void check_samples() const { beat_.guarded_samples().check(); }
+  /// For the cause of a failed check. See Guard.
+  void throw_if_flipped() const { guard_.throw_if_flipped(); }
 
  private:
   /// Rounds that are on the tape, and are reversed together: a segment, or a half of one.

@@ -128,7 +128,6 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
   for (const std::string& name : op_.carried) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.read(name)); });
   }
-  registers_.check();
   for (const int end : chunk_ends(problem_, context_.tick)) {
     if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(end); });
   }
@@ -175,9 +174,7 @@ Bytes Saver::samples_piece(const halo::Ledger& ledger) {
     const Values& values = registers_.read(model::final_name(state, op_.beat));
     piece.final_states.emplace_back(nullptr, values.data(), values.size() * sizeof(double));
   }
-  Bytes encoded = encode(piece);
-  registers_.check();
-  return encoded;
+  return encode(piece);
 }
 
 Bytes Saver::adjoint_piece(int round) {
@@ -196,7 +193,10 @@ Bytes Saver::adjoint_piece(int round) {
 }
 
 Routine Saver::hand_over(Save& save) {
-  context_.timed(&Spent::saving, [&] { guard_.check(); });
+  context_.timed(&Spent::saving, [&] {
+    guard_.check();
+    registers_.check_for_save();
+  });
   co_await context_.port.ask(&save);
 }
 

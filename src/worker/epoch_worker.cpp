@@ -119,6 +119,7 @@ void EpochWorker::send(Report report) {
     report.omits_totals = summed_ >= report.stage ||
                           !totals_sent_.is_due(host_.now(), report.stage, totals.bytes_of_sums());
     if (!report.omits_totals) report.totals = totals;
+    if (!report.omits_totals && !local_.check_totals()) last_report_ = report = gather();
   }
   report.samples = sampler_.take();
   host_.send(parent_, place_ == 0 ? Channel::driver : Channel::work,

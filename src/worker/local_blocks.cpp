@@ -150,9 +150,13 @@ void LocalBlocks::resume(std::size_t index) {
 void LocalBlocks::stopped(std::size_t index, const BlockTasks::Stop& stop) {
   if (stop.request != nullptr) return serve(index, *stop.request);
   if (!stop.fault) return finish(index);
-  if (!fault_ || !fault_->corrupted || (fault_->spares_saves && stop.fault->corrupted))
-    fault_ = stop.fault;
+  note_fault(*stop.fault);
   changed_();
+}
+
+/// A change in the node's own memory comes first, and most of all one that spares no save.
+void LocalBlocks::note_fault(const Fault& fault) {
+  if (!fault_ || !fault_->corrupted || (fault_->spares_saves && fault.corrupted)) fault_ = fault;
 }
 
 void LocalBlocks::finish(std::size_t index) {
@@ -167,12 +171,16 @@ bool LocalBlocks::check_job() {
   return note_check(fingerprint(setup_.job, *problem_) == job_fingerprint_) && check_ops();
 }
 
+bool LocalBlocks::check_totals() {
+  return note_check(totals_->is_sound(), "the memory of its totals has changed by itself");
+}
+
 bool LocalBlocks::check_ops() {
   return note_check(!ops_ || fingerprint(*ops_) == ops_fingerprint_);
 }
 
-bool LocalBlocks::note_check(bool passed) {
-  if (!passed) fault_ = fault_of(halo::Corrupted(changed_job_message), host_.name());
+bool LocalBlocks::note_check(bool passed, const char* failure) {
+  if (!passed) note_fault(fault_of(halo::Corrupted(failure, true), host_.name()));
   return passed;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/fingerprint.hpp"
 #include "worker/block_tasks.hpp"
 #include "worker/router.hpp"
 #include "worker/save_io.hpp"
@@ -44,6 +45,8 @@ class LocalBlocks {
   /// Gives it a fault, and returns false, if a bit has flipped in the node's copies of the job or
   /// in the stage's ops. Each block checks its own copy.
   bool check_job();
+  /// The same of the settled totals.
+  bool check_totals();
 
   /// Measures the pace since the last call.
   void tick();
@@ -67,7 +70,8 @@ class LocalBlocks {
   void finish(std::size_t index);
   void give_up_task();
   bool check_ops();
-  bool note_check(bool passed);
+  void note_fault(const Fault& fault);
+  bool note_check(bool passed, const char* failure = changed_job_message);
   void serve(std::size_t index, const sweep::Request& request);
 
   Lifetime lifetime_;

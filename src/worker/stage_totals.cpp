@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/planted.hpp"
+
 namespace adhex::worker {
 namespace {
 
@@ -28,7 +30,16 @@ void StageTotals::round_shares() {
 
 const sweep::PackedTotals& StageTotals::sum() const {
   ADHEX_CHECK(is_settled());
-  return *sum_;
+  return sum_->totals;
+}
+
+bool StageTotals::is_sound() const { return fingerprint(sum()) == sum_->seal; }
+
+void StageTotals::Sum::change(const std::function<void(sweep::PackedTotals&)>& make) {
+  seal ^= fingerprint(totals);
+  make(totals);
+  seal ^= fingerprint(totals);
+  plant_flip_at("flip-in-a-nodes-totals", &totals.digest);
 }
 
 void StageTotals::enqueue(Change change) {
@@ -37,12 +48,12 @@ void StageTotals::enqueue(Change change) {
 }
 
 void StageTotals::work_off() {
-  const auto bytes = [this] { return changes_.front().bytes + sum_->bytes_of_sums(); };
+  const auto bytes = [this] { return changes_.front().bytes + sum_->totals.bytes_of_sums(); };
   for (; !is_settled() && bytes() <= most_bytes_summed_at_once; changes_.pop_front())
-    changes_.front().make(*sum_);
+    sum_->change(changes_.front().make);
   if (is_settled()) return;
   const auto task = std::make_shared<std::packaged_task<void()>>(
-      [sum = sum_, make = std::move(changes_.front().make)] { make(*sum); });
+      [sum = sum_, make = std::move(changes_.front().make)] { sum->change(make); });
   const auto done = [this, task](Duration /*spent*/) {
     task->get_future().get();
     changes_.pop_front();

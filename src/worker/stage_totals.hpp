@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "base/fingerprint.hpp"
 #include "protocol/orders.hpp"
 
 namespace adhex::worker {
@@ -21,8 +22,16 @@ class StageTotals {
   bool is_settled() const { return changes_.empty(); }
   /// Once it is settled.
   const sweep::PackedTotals& sum() const;
+  /// Likewise: whether no bit has flipped in the sum while it waited for the slowest block.
+  bool is_sound() const;
 
  private:
+  struct Sum {
+    sweep::PackedTotals totals;
+    Fingerprint seal = fingerprint(totals);  ///< One that was wrong stays so.
+
+    void change(const std::function<void(sweep::PackedTotals&)>& make);
+  };
   struct Change {
     std::function<void(sweep::PackedTotals&)> make;
     std::size_t bytes = 0;  ///< Of the sums that it brings.
@@ -33,7 +42,7 @@ class StageTotals {
   Host& host_;
   JobId job_;
   Callback settled_;
-  std::shared_ptr<sweep::PackedTotals> sum_ = std::make_shared<sweep::PackedTotals>();
+  std::shared_ptr<Sum> sum_ = std::make_shared<Sum>();
   std::deque<Change> changes_;  ///< The pool is making the first, and has the sum meanwhile.
   bool is_rounded_ = false;
   Lifetime lifetime_;

@@ -132,5 +132,18 @@ TEST(Outputs, AFlipInAFrameIsFound) {
   EXPECT_THAT(rig.troubles[0].cause, ::testing::HasSubstr("frames"));
 }
 
+TEST(Outputs, AFlipInWhatIsKeptOfTheFinishedFramesIsFoundAndSparesTheSaves) {
+  const Digest calm = calm_digest_with_frames(JobKind::forward, 1);
+  for (const char* flip :
+       {"flip-in-a-blocks-digest", "flip-in-the-drivers-digest", "flip-in-the-list-of-frames"}) {
+    SCOPED_TRACE(flip);
+    const PlantBug plant(flip);
+    Rig rig(job_with_outputs(JobKind::forward, 1, 14), 3);
+    EXPECT_EQ(digest_with_frames(rig), calm);
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_TRUE(rig.troubles[0].spares_saves);
+  }
+}
+
 }  // namespace
 }  // namespace adhex::testing

@@ -65,6 +65,7 @@ void expect_found(const Scene& scene, const std::vector<Flip>& flips) {
     EXPECT_EQ(rig.outcome->digest, calm.digest);
     ASSERT_EQ(rig.troubles.size(), 1U);
     EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its " + flip.array));
+    EXPECT_TRUE(rig.troubles[0].spares_saves);
   }
 }
 
@@ -103,6 +104,7 @@ TEST(Parities, AFlipInABlocksCopyOfTheJobIsFound) {
     EXPECT_EQ(rig.outcome->digest, outcome_of(scene).digest);
     ASSERT_EQ(rig.troubles.size(), 1U);
     EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its copy of the job"));
+    EXPECT_TRUE(rig.troubles[0].spares_saves);
   }
 }
 
@@ -122,6 +124,7 @@ void expect_found_in_transit(const Scene& scene, const char* flip, int chances, 
     EXPECT_EQ(rig.outcome->digest, calm.digest);
     ASSERT_EQ(rig.troubles.size(), 1U);
     EXPECT_THAT(rig.troubles[0].cause, HasSubstr(array));
+    EXPECT_TRUE(rig.troubles[0].spares_saves);
   }
 }
 
@@ -133,6 +136,16 @@ TEST(Parities, FindAFlipWithinARound) {
 TEST(Parities, FindAFlipInTheGradientThatASaveIsCodedAgainst) {
   expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-the-gradients-base", 6,
                           "saved gradient");
+}
+
+TEST(Parities, AFlipInCachedGhostsSparesTheSaves) {
+  expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-cached-ghosts", 8, "cached ghosts");
+}
+
+TEST(Parities, FindAFlipInTotalsThatWaitForOtherBlocksOrTheReversePass) {
+  const Scene scene{.blocks = {3, 1, 1}, .kind = JobKind::gradient};
+  expect_found_in_transit(scene, "flip-in-a-nodes-totals", 20, "totals");
+  expect_found_in_transit(scene, "flip-in-the-measured-loss", 1, "totals");
 }
 
 TEST(Parities, FindAFlipInTheGradientsRoute) {

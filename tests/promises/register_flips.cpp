@@ -63,7 +63,9 @@ std::set<std::string> flip_registers(const CutJob& job, int runs, int teams) {
     SCOPED_TRACE(fmt::format("seed {}, in {}: {}", seed, kind, rig.refusal.value_or("")));
     EXPECT_EQ(rig.outcome.value_or(Outcome()).digest, calm.outcome.value().digest);
     EXPECT_LE(rig.troubles.size(), 1U);
-    if (!rig.troubles.empty()) caught.insert(kind);
+    if (rig.troubles.empty()) continue;
+    EXPECT_TRUE(rig.troubles[0].spares_saves) << rig.troubles[0].cause;
+    caught.insert(kind);
   }
   sweep::registers_observer() = {};
   return caught;

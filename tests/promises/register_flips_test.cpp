@@ -87,6 +87,21 @@ TEST(RegisterFlips, AreCaughtInTheBoxOfABlocksCells) {
   EXPECT_TRUE(rig.outcome);
 }
 
+TEST(RegisterFlips, InAnArraysNameDoNotGetTheJobRefused) {
+  Rig calm(two_beats(JobKind::gradient), 1);
+  calm.run();
+  Rig rig(two_beats(JobKind::gradient), 1);
+  sweep::registers_observer() = [flipped = false](const Fields& registers) mutable {
+    const auto found = registers.find("observed_1");
+    if (found != registers.end() && !std::exchange(flipped, true))
+      const_cast<char&>(found->first.back()) ^= 2;
+  };
+  rig.run();
+  sweep::registers_observer() = {};
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome->digest, calm.outcome.value().digest);
+}
+
 TEST(RegisterFlips, AreCaughtInAForwardJob) {
   EXPECT_THAT(flip_registers(two_beats(JobKind::forward), 100),
               IsSupersetOf({"activation_0", "activation_1"}));

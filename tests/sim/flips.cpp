@@ -2,16 +2,18 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace adhex::sim {
 namespace {
 
 constexpr std::size_t word_bytes = sizeof(Parity);
 
-/// Whether this word of an array is a number of the model's, and no index or code.
-bool is_value(std::string_view array, std::size_t part, std::size_t word) {
+/// Whether this word of an array is a number of the model's, and no index, address or code.
+bool is_value(std::string_view array, std::size_t part, std::size_t word, Parity bits) {
+  if (array == "constants") return std::isnormal(std::bit_cast<double>(bits));
   if (array == "samples" || array == "seeds") return word % 3 != 0;
-  if (array == "masses") return part == 0;
+  if (array == "masses" || array == "accumulators") return part == 0;
   constexpr std::array of_indices{"lists", "routes", "stimuli", "receivers", "checkpoints"};
   return std::ranges::count(of_indices, array) == 0;
 }
@@ -27,7 +29,8 @@ std::optional<Flip> draw_flip(const Arrays& arrays, Random& random, bool indices
   for (std::size_t part = 0; part < array.parts.size(); ++part) {
     for (std::size_t word = 0; word < array.parts[part].size() / word_bytes; ++word) {
       const auto bytes = array.parts[part].subspan(word * word_bytes, word_bytes);
-      if (parity_of(bytes) != 0 && (indices_too || is_value(array.name, part, word)))
+      if (parity_of(bytes) != 0 &&
+          (indices_too || is_value(array.name, part, word, parity_of(bytes))))
         words.push_back(bytes.data());
     }
   }

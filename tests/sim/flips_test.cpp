@@ -244,12 +244,13 @@ TEST(Flips, InAnyArrayOfValuesAreRepaired) {
 /// So often that saves are recorded between a flip and its discovery.
 constexpr int often = 16;
 
-TEST(Flips, BetweenFrequentSavesAreRepairedAndMostlyFromTheLastOne) {
+TEST(Flips, BetweenFrequentSavesAreRepairedFromTheLastOne) {
   const Tally all =
       campaign_of([](const Arrays& arrays, Random& random) { return draw_flip(arrays, random); },
                   flips_per_job, often);
   EXPECT_EQ(all.repaired, all.matter);
   EXPECT_GT(all.keep_step, all.matter / 2);
+  EXPECT_EQ(all.repeat_pass, 0);
 }
 
 struct Target {

@@ -43,6 +43,7 @@ struct ParameterSize {
   double mean = 0;
   double least = 0;
   double largest = 0;
+  ADHEX_FIELDS(mean, least, largest)
 };
 inline const std::vector<std::string> gauged_parameters{"sigma_l", "sigma_t", "chi", "cm"};
 using TissueSizes = std::map<std::string, ParameterSize>;  ///< Of each of those.

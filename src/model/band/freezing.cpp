@@ -87,6 +87,14 @@ Fingerprint Freezing::constants_fingerprint() const {
                      wait_periods_, plateau_.damping, plateau_.voltage);
 }
 
+void Freezing::check_tissue() const {
+  if (screening_) screening_->guarded().check();
+  Parity parity = 0;
+  for (const std::optional<Thickness>& known : thicknesses_)
+    parity ^= known ? fingerprint(*known) : 0;
+  if (parity != thicknesses_parity_) throw_corrupted("tiles");
+}
+
 void Freezing::set_parameters(const Fields& padded) {
   if (problem_.rough) return;
   if (band_.peak || band_.least_speed) screening_.emplace(problem_, cells_, padded);
@@ -98,6 +106,7 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
   const bool freezes =
       (band_.peak || band_.least_speed) && std::ranges::all_of(beat.stimuli, excites);
   thicknesses_.assign(freezes ? tiles.owned.size() : 0, std::nullopt);
+  thicknesses_parity_ = 0;
   if (!band_.least_speed || problem_.rough) return;
   tiles.owned.for_each([&](Index at) {
     if (screening_.value().coarsest(at, damping(tiles[at])) > coarsest_cell) tiles[at].warned = 0;
@@ -188,7 +197,10 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
     const TileRecord& tile = tiles[at];
     band::Life& life = tiles.mask[at];
     std::optional<Thickness>& thickness = thicknesses_[tiles.owned.index(at)];
-    if (!thickness) thickness = screening_.value().thickness(at, damping(tile));
+    if (!thickness) {
+      thickness = screening_.value().thickness(at, damping(tile));
+      merge_into(thicknesses_parity_, fingerprint(*thickness));
+    }
     const auto [gap, depth] = relaxed(&tile, strides, *thickness);
     bool holds = true;
     if (!life.awake(period)) {

@@ -27,6 +27,8 @@ class Freezing {
 
   /// Of all that it has taken from the problem: see base/fingerprint.hpp.
   std::uint64_t constants_fingerprint() const;
+  /// Throws halo::Corrupted if a bit has flipped in what it has taken from the tissue.
+  void check_tissue() const;
 
  private:
   double damping(const TileRecord& tile) const;
@@ -53,6 +55,7 @@ class Freezing {
   std::optional<Screening> screening_;  ///< Unless nothing ever freezes.
   /// For each owned tile, once it is needed. Empty in a beat in which nothing freezes.
   std::vector<std::optional<Thickness>> thicknesses_;
+  Parity thicknesses_parity_ = 0;  ///< The XOR of their fingerprints.
 };
 
 }  // namespace adhex::model

@@ -43,11 +43,15 @@ Fingerprint RestingCell::present_fingerprint() const {
   return fingerprint(cell_, now_.period, now_.state);
 }
 
+void RestingCell::check() const {
+  if (now_.fingerprint != present_fingerprint()) throw_corrupted("resting cell");
+}
+
 std::span<const double> RestingCell::at(int period) {
   constexpr int interval = 64;
   const Moment& mark = marks_[std::min<std::size_t>(period / interval, marks_.size() - 1)];
   if (period < now_.period || now_.period < mark.period) now_ = mark;
-  if (now_.fingerprint != present_fingerprint()) throw_corrupted("resting cell");
+  check();
   while (now_.period < period) {
     cell_.run_period(now_.state);
     ++now_.period;

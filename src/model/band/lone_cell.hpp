@@ -39,6 +39,8 @@ class RestingCell {
   /// Its state before the first step of `period`, valid until the next call. Throws
   /// halo::Corrupted if a bit has flipped in the earlier state from which that is made.
   std::span<const double> at(int period);
+  /// Throws halo::Corrupted if the last such state has changed since.
+  void check() const;
 
  private:
   struct Moment {

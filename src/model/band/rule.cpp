@@ -125,8 +125,32 @@ struct BandRule::State {
     return resting.at(period)[0] - initial() < farthest * rise();
   }
 
+  bool ends_near_threshold(const Departure& departure) const {
+    const double near = rise() * reach_of_kinks(problem, width.is_far) / upstroke_of(problem);
+    bool found = false;
+    tiles.owned.for_each([&](Index at) {
+      if (!tiles.mask[at].awake(band::period_of(problem.steps - 1))) return;
+      const Box box = band::cells_of(at).intersect(cells.owned());
+      found = found || touches(threshold(), rise(), near, box, cells, departure);
+    });
+    return found;
+  }
+
   Fingerprint present_constants() const {
     return fingerprint(floor, width, freezing.constants_fingerprint());
+  }
+
+  Guarded guarded_tiles() const {
+    Guarded all = tiles.guarded(tiles_parity);
+    all.add(std::span(&last_stimulus, 1));
+    all.add(std::span(&holds, 1));
+    return all;
+  }
+  /// The tiles have a parity from seal() to the next open(), which is while the cells are stepped.
+  void seal() { tiles_parity = guarded_tiles().actual_parity(); }
+  void open() {
+    if (tiles_parity) guarded_tiles().check();
+    tiles_parity.reset();
   }
 
   const Problem& problem;
@@ -139,6 +163,8 @@ struct BandRule::State {
   TileTable tiles;
   int last_stimulus = 0;
   bool holds = true;
+  Parity untouched_parity = untouched.guarded({}).actual_parity();
+  std::optional<Parity> tiles_parity;
   Fingerprint constants = present_constants();
 };
 
@@ -153,12 +179,14 @@ void BandRule::start(int beat, const BandWidth& width) {
   State& s = *state_;
   s.set_width(width);
   s.tiles = s.untouched;
+  s.untouched.guarded(s.untouched_parity).check();
   s.holds = true;
   s.freezing.start(s.problem.beats[beat], s.tiles);
   s.last_stimulus =
       plan_stimuli(s.problem.beats[beat], s.problem.rough, width.margin, s.cells, s.tiles);
   watch_stimuli(s.problem, s.problem.beats[beat], s.cells, s.tiles);
   wake_those_due(0, s.tiles);
+  s.seal();
 }
 
 void BandRule::set_far(bool is_far) {
@@ -174,6 +202,7 @@ const band::Mask& BandRule::mask() const { return state_->tiles.mask; }
 std::span<const double> BandRule::rest(int period) const { return state_->resting.at(period); }
 
 void BandRule::note(std::span<const Sample> crossings) {
+  state_->open();
   for (const Sample& crossing : crossings) {
     const Index at = band::tile_of(state_->cells.owned().cell(crossing.cell));
     TileRecord& tile = state_->tiles[at];
@@ -193,9 +222,13 @@ NearThreshold BandRule::near_threshold() const {
   return {state_->threshold() - near, state_->threshold() + near};
 }
 
-void BandRule::note_graze() { state_->holds = false; }
+void BandRule::note_graze() {
+  state_->open();
+  state_->holds = false;
+}
 
 void BandRule::observe(int period, const Departure& departure) {
+  state_->open();
   find_stirred(period, state_->calm(period), departure, state_->cells, state_->tiles);
 }
 
@@ -211,6 +244,7 @@ std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
 }
 
 bool BandRule::take(int period, const Box& tiles, std::span<const Signal> signals) {
+  state_->open();
   bool sound = signals.size() == tiles.size();
   tiles.for_each([&](Index at) {
     sound = sound && take_news(News::of(signals[tiles.index(at)]), at, period, state_->tiles);
@@ -220,30 +254,37 @@ bool BandRule::take(int period, const Box& tiles, std::span<const Signal> signal
 
 void BandRule::decide(int period, const Departure& departure) {
   State& s = *state_;
+  s.open();
   if (!woke_in_time(period, s.calm(period), departure, s.cells, s.tiles)) s.holds = false;
   wake_those_due(period + 1, s.tiles);
   if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
   if (!s.problem.rough)
     find_lingering(s.problem, period, s.calm(period).voltage, departure, s.cells, s.tiles);
-  if (s.constants != s.present_constants()) throw_corrupted("rule for sleeping tiles");
+  s.seal();
 }
 
 void BandRule::finish(const Departure& departure) {
   State& s = *state_;
-  if (s.problem.rough) return;
-  const double near = s.rise() * reach_of_kinks(s.problem, s.width.is_far) / upstroke_of(s.problem);
-  s.tiles.owned.for_each([&](Index at) {
-    if (!mask()[at].awake(band::period_of(s.problem.steps - 1))) return;
-    const Box box = band::cells_of(at).intersect(s.cells.owned());
-    if (touches(s.threshold(), s.rise(), near, box, s.cells, departure)) s.holds = false;
-  });
+  s.open();
+  if (!s.problem.rough && s.ends_near_threshold(departure)) s.holds = false;
+  s.seal();
+}
+
+void BandRule::check() const {
+  const State& s = *state_;
+  s.guarded_tiles().check();
+  s.freezing.check_tissue();
+  s.resting.check();
+  if (s.constants != s.present_constants()) throw_corrupted("rule for sleeping tiles");
 }
 
 bool BandRule::holds() const { return state_->holds; }
 
 double BandRule::amplification() const { return state_->tiles.amplification; }
 
-Bytes BandRule::save() const {
+Bytes BandRule::save() {
+  state_->open();
+  state_->seal();
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
                       tiles.amplification, width().is_far});
@@ -259,6 +300,7 @@ void BandRule::restore(const Bytes& saved) {
   state_->holds = holds;
   tiles.amplification = amplification;
   set_far(is_far);
+  state_->seal();
 }
 
 }  // namespace adhex::model

@@ -72,8 +72,10 @@ class BandRule {
   /// is infinite if even the map could pass its bound. See lingering.hpp.
   double amplification() const;
 
+  /// Between two rounds. Throws halo::Corrupted if a bit has flipped in its memory.
+  void check() const;
   /// All that start() and the calls since have left, between two rounds.
-  Bytes save() const;
+  Bytes save();
   /// Call it after start().
   void restore(const Bytes& saved);
 

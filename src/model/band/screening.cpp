@@ -106,6 +106,15 @@ Screening::Screening(const Problem& problem, const Cells& cells, const Fields& p
       longest_[tile] = std::max(longest_[tile], longest_time(steps, tissue));
     }
   });
+  parity_ = guarded().actual_parity();
+}
+
+Guarded Screening::guarded() const {
+  Guarded all{"tiles", parity_};
+  all.add(std::span(&tiles_, 1));
+  all.add(times_);
+  all.add(longest_);
+  return all;
 }
 
 Thickness Screening::thickness(Index tile, double rate) const {

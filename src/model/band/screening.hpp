@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/band/tile_table.hpp"
+#include "model/guarded.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
@@ -22,6 +23,7 @@ struct Thickness {
   std::array<std::uint16_t, directions> parts{};
   /// The least share of a straight path's length that is left for that.
   double discount = 1;
+  ADHEX_FIELDS(parts, discount)
 };
 
 class Screening {
@@ -34,11 +36,14 @@ class Screening {
   /// The most screening lengths from one of its cells to the next.
   double coarsest(Index tile, double rate) const;
 
+  Guarded guarded() const;
+
  private:
   Box tiles_;
   /// The least of d . D^-1 d over a tile's cells, in ms, for the step d to each next cell.
   std::vector<std::array<double, directions>> times_;
   Values longest_;  ///< A bound on the most, for the steps along the axes.
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::model

@@ -6,6 +6,7 @@
 
 #include "band/mask.hpp"
 #include "grid/cells.hpp"
+#include "model/guarded.hpp"
 
 namespace adhex::model {
 
@@ -62,6 +63,15 @@ struct TileTable {
 
   TileRecord& operator[](Index tile) { return records[around.index(tile)]; }
   const TileRecord& operator[](Index tile) const { return records[around.index(tile)]; }
+
+  Guarded guarded(std::optional<Parity> parity) const {
+    Guarded all{"tiles", parity};
+    for (const Box* box : {&owned, &around, &mask.tiles}) all.add(std::span(box, 1));
+    all.add(mask.lives);
+    all.add(records);
+    all.add(std::span(&amplification, 1));
+    return all;
+  }
 
   Box owned;
   Box around;  ///< With one more layer, beyond walls too.

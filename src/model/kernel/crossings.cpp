@@ -27,6 +27,7 @@ void StripCrossings::keep(const Rows& rows, int x, int step, std::span<const Cro
     found_.push_back({{index, step, crossing.before, crossing.after},
                       {index, step, crossing.before_change, crossing.after_change}});
   }
+  parity_ ^= parity_of(std::as_bytes(std::span(found_).subspan(earlier)));
   if (found_.size() > earlier) ends_.push_back(found_.size());
 }
 
@@ -34,6 +35,10 @@ void StripCrossings::append_to(std::vector<std::span<const Found>>& slices) cons
   std::size_t first = 0;
   for (const std::size_t end : ends_)
     slices.emplace_back(found_.data() + std::exchange(first, end), found_.data() + end);
+}
+
+void StripCrossings::check() const {
+  check_parity("crossings", parity_ ^ parity_of(std::as_bytes(std::span(found_))));
 }
 
 void FirstCrossings::start(const Box& owned, bool repolarises, std::span<const Sample> sampled) {
@@ -74,6 +79,7 @@ void FirstCrossings::append(std::span<const StripCrossings> strips, std::vector<
       if (tangents != nullptr) tangents->push_back(found.tangent);
     }
   }
+  for (const StripCrossings& strip : strips) strip.check();
 }
 
 bool FirstCrossings::has_graze(std::span<const StripCrossings> strips,

@@ -34,6 +34,8 @@ class alignas(line_bytes) StripCrossings {
   void keep(const Rows& rows, int x, int step, std::span<const Crossing> crossings);
   /// Appends those of each slice that had any. They are in the order of their cells.
   void append_to(std::vector<std::span<const Found>>& slices) const;
+  /// After those have been used. Throws halo::Corrupted if they have changed.
+  void check() const;
   /// The steps in which a cell grazed the threshold, unless it had crossed long before.
   std::span<const Sample> grazes() const { return grazes_; }
 
@@ -43,6 +45,7 @@ class alignas(line_bytes) StripCrossings {
   bool repolarises_;
   std::vector<Sample> grazes_;
   std::vector<Found> found_;
+  Parity parity_ = 0;              ///< Of those.
   std::vector<std::size_t> ends_;  ///< Of each slice's.
 };
 

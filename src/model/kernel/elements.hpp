@@ -31,8 +31,12 @@ class Elements {
   /// Of all arrays of Tensors from now on. At first it is solid.
   void set_form(Form form) { form_ = form; }
 
-  /// What each member of a Tensor is multiplied by, for the grid's spacing.
-  std::span<const double> scales() const { return scales_; }
+  /// Its constants.
+  void add_to(Guarded& guarded) const {
+    guarded.add(scales_);
+    guarded.add(order_);
+    guarded.add(std::span(&form_, 1));
+  }
 
   /// Each writes an array of Tensors.
   void assemble(const TissueValues& tissue, double* coefficients) const;
@@ -63,6 +67,7 @@ class Elements {
   const Rows& rows_;
   const Lists& stored_;
   Form form_ = Form::solid;
+  /// What each member of a Tensor is multiplied by, for the grid's spacing.
   std::array<double, tensor_members> scales_;
   std::array<int, tissue_parameters> order_;  ///< The parameter for each of diffusivity()'s.
 };

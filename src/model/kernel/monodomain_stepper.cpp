@@ -76,6 +76,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
   if (problem.signals)
     potentials_ = std::make_unique<Potentials>(problem, rows_, rates_, kernels.vectors);
   constants_parity_ = guarded_constants().actual_parity();
+  stored_parity_ = guarded_layout().actual_parity();
 }
 
 StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
@@ -96,6 +97,20 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
 }
 
+/// A parity that was wrong stays so.
+void MonodomainStepper::change_constants(const auto& change) {
+  constants_parity_ ^= guarded_constants().actual_parity();
+  change();
+  constants_parity_ ^= guarded_constants().actual_parity();
+}
+
+/// Its flags share the accumulators' parity.
+void MonodomainStepper::change_accumulated(const auto& change) {
+  accumulators_parity_ ^= parity_of(std::as_bytes(accumulated_.flags()));
+  change();
+  accumulators_parity_ ^= parity_of(std::as_bytes(accumulated_.flags()));
+}
+
 void MonodomainStepper::place(Vector vector, Pages& pages) {
   std::vector<double*> fields(states());
   for (int field = 0; field < states(); ++field)
@@ -106,11 +121,14 @@ void MonodomainStepper::place(Vector vector, Pages& pages) {
 void MonodomainStepper::set_parameters(const Fields& padded) {
   parameters_.set(padded);
   stimuli_.set_regions(padded);
-  arrays_.form = form_of(problem_, rows_, parameters_.tissue());
-  arrays_.inflows = inflow_kernels(kernels_.vectors, arrays_.form);
-  elements_.set_form(arrays_.form);
+  change_constants([&] {
+    arrays_.form = form_of(problem_, rows_, parameters_.tissue());
+    arrays_.inflows = inflow_kernels(kernels_.vectors, arrays_.form);
+    elements_.set_form(arrays_.form);
+  });
   elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
   coefficients_parity_ = guarded_coefficients().actual_parity();
+  parameters_.guarded_of_tissue().check();  // A forward pass's saves check only the coefficients.
 }
 
 void MonodomainStepper::set_lead_fields(std::span<const std::span<const double>> fields) {
@@ -151,8 +169,10 @@ void MonodomainStepper::start_tangent(const Fields& padded_direction) {
   place(Vector::tangent, tangent_);
   state_.parity(Vector::tangent) = 0;
   changes_parity_ = guarded_coefficient_changes().actual_parity();
-  arrays_.tangent = tangent_.data();
-  arrays_.coefficient_changes = changes;
+  change_constants([&] {
+    arrays_.tangent = tangent_.data();
+    arrays_.coefficient_changes = changes;
+  });
 }
 
 void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& samples,
@@ -211,8 +231,10 @@ void MonodomainStepper::start_adjoint() {
   stimuli_.start_adjoint();
   place(Vector::adjoint, reverse_);
   state_.parity(Vector::adjoint) = accumulators_parity_ = 0;
-  arrays_.adjoint = reverse_.data();
-  arrays_.sensitivities = reverse_.data() + vector_size();
+  change_constants([&] {
+    arrays_.adjoint = reverse_.data();
+    arrays_.sensitivities = reverse_.data() + vector_size();
+  });
   parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
 }
 
@@ -232,7 +254,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   select(awake_in_reverse_, round);
   const Tape::Slot slot = tape_.release(round);
   ADHEX_CHECK(slot.values.size() == taped_size(awake_in_reverse_));
-  accumulated_.add(awake_in_reverse_.tiles());
+  change_accumulated([&] { accumulated_.add(awake_in_reverse_.tiles()); });
   const Seeds filed(rows_, rates_, stored_, arrays_.adjoint, round, seeds);
   probes_.take_seeds(seeds);
   Parity& adjoint_parity = state_.parity(Vector::adjoint);
@@ -280,7 +302,8 @@ Parity MonodomainStepper::fold(Fields& padded_gradient) {
   };
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
-  awake_in_reverse_.select(std::exchange(accumulated_, TileSet(rows_, false)));
+  change_accumulated(
+      [&] { awake_in_reverse_.select(std::exchange(accumulated_, TileSet(rows_, false))); });
   Elements::Folded folded =
       elements_.fold(awake_in_reverse_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
 
@@ -343,7 +366,9 @@ void MonodomainStepper::set_accumulators(const Values& values) {
     return *next++;
   };
   const bool sparse = values.size() < all_accumulators();
-  for (std::uint8_t& flag : accumulated_.flags()) flag = !sparse || take() != 0 ? 1 : 0;
+  change_accumulated([&] {
+    for (std::uint8_t& flag : accumulated_.flags()) flag = !sparse || take() != 0 ? 1 : 0;
+  });
   for_each_accumulator(accumulated_,
                        [&](double& sum) { replace(sum, take(), accumulators_parity_); });
   ADHEX_CHECK(next == values.end());
@@ -373,42 +398,35 @@ Guarded MonodomainStepper::guarded_coefficient_changes() const {
 }
 
 void MonodomainStepper::scale_grain(double factor) {
-  constants_parity_ ^= guarded_constants().actual_parity();
-  arrays_.voltage_shift = voltage_shift(problem_, factor);
-  constants_parity_ ^= guarded_constants().actual_parity();
+  change_constants([&] { arrays_.voltage_shift = voltage_shift(problem_, factor); });
 }
 
 void MonodomainStepper::watch_for_grazes(NearThreshold near) {
-  constants_parity_ ^= guarded_constants().actual_parity();
-  arrays_.near = near;
-  constants_parity_ ^= guarded_constants().actual_parity();
+  change_constants([&] { arrays_.near = near; });
   has_grazed_ = false;
 }
 
 Guarded MonodomainStepper::guarded_constants() const {
   Guarded constants{"constants", constants_parity_};
-  for (const double* number : {&arrays_.dt, &arrays_.threshold, &arrays_.near.low,
-                               &arrays_.near.high, &arrays_.voltage_shift, &arrays_.mean_square}) {
-    constants.add(std::span(number, 1));
-  }
-  constants.add(elements_.scales());
+  constants.add(std::span(&arrays_, 1));
+  constants.add(std::span(&kernels_, 1));
+  elements_.add_to(constants);
   return constants;
+}
+
+Guarded MonodomainStepper::guarded_layout() const {
+  Guarded layout = guarded_lists(stored_, stored_parity_);
+  rows_.add_to(layout);
+  return layout;
 }
 
 std::vector<Guarded> MonodomainStepper::guarded() const {
   // These are shared, so another block may have repaired what this one has read.
   if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
-  std::vector<Guarded> all{state_.guarded(Vector::state),
-                           tape_.guarded(),
-                           guarded_coefficients(),
-                           guarded_constants(),
-                           parameters_.guarded_of_cell(),
-                           rates_.guarded(),
-                           guarded_lists(stored_, stored_parity_),
-                           awake_.guarded(),
-                           stimuli_.guarded_cells(),
-                           probes_.guarded(),
-                           crossings_.guarded()};
+  std::vector<Guarded> all{
+      state_.guarded(Vector::state), tape_.guarded(),   guarded_coefficients(), guarded_constants(),
+      parameters_.guarded_of_cell(), rates_.guarded(),  guarded_layout(),       awake_.guarded(),
+      stimuli_.guarded_cells(),      probes_.guarded(), crossings_.guarded()};
   if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
   return all;
 }
@@ -422,6 +440,7 @@ std::vector<Guarded> MonodomainStepper::guarded_in_tangent() const {
 std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
   Guarded accumulators{"accumulators", accumulators_parity_};
   accumulators.add(sums());
+  accumulators.add(accumulated_.flags());
   return {state_.guarded(Vector::adjoint), accumulators, parameters_.guarded_of_tissue(),
           awake_in_reverse_.guarded(), stimuli_.guarded_sums()};
 }

@@ -84,6 +84,9 @@ class MonodomainStepper final : public Stepper {
   Guarded guarded_coefficients() const;
   Guarded guarded_coefficient_changes() const;
   Guarded guarded_constants() const;
+  Guarded guarded_layout() const;
+  void change_constants(const auto& change);
+  void change_accumulated(const auto& change);
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
@@ -102,7 +105,7 @@ class MonodomainStepper final : public Stepper {
   Rows rows_;
   Rates rates_;
   Lists stored_ = link_lines(rows_, rates_);
-  Parity stored_parity_ = guarded_lists(stored_, 0).actual_parity();
+  Parity stored_parity_ = 0;
   const band::Mask* mask_ = nullptr;
   /// A recomputation takes turns with the reverse pass, so each keeps its own lists.
   Selection awake_{rows_, stored_};

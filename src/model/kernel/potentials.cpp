@@ -225,7 +225,7 @@ void Potentials::expand_seeds(Round round, const Selection& awake) {
     }
     plant_flip("flip-in-an-electrodes-seed", seeds);
     parity_ ^= fields_.expand(awake, seeds, arrays);
-    if (parity_of(std::as_bytes(std::span(seeds))) != of_seeds) throw_corrupted("seeds");
+    check_parity("seeds", parity_of(std::as_bytes(std::span(seeds))) ^ of_seeds);
   });
 }
 

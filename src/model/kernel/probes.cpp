@@ -69,7 +69,7 @@ void Probes::take_seeds(std::span<const Sample> seeds) {
 }
 
 void Probes::check_seeds() const {
-  if (parity_of(std::as_bytes(std::span(seeds_))) != seeds_parity_) throw_corrupted("seeds");
+  check_parity("seeds", parity_of(std::as_bytes(std::span(seeds_))) ^ seeds_parity_);
 }
 
 Parity Probes::seed(const Slice& slice, double* adjoint) const {

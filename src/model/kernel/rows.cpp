@@ -53,6 +53,13 @@ Rows::Rows(const Cells& cells)
   size_ = staggered((z_.size() + 1) * line_width);  // The last line has a next one too.
 }
 
+void Rows::add_to(Guarded& guarded) const {
+  for (const Index* index : {&axes_, &corner_, &shape_}) guarded.add(std::span(index, 1));
+  guarded.add(z_);
+  guarded.add(starts_);
+  guarded.add(std::span(&size_, 1));
+}
+
 std::uint64_t Rows::computed_cells() const {
   Box counted = local(cells_.owned());
   if (counted.hi[2] == shape_[2]) counted.hi[2] = width();

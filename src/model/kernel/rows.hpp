@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "grid/cells.hpp"
+#include "model/guarded.hpp"
 #include "model/kernel/line.hpp"
 
 namespace adhex::model {
@@ -98,6 +99,7 @@ class Rows {
 
   /// The lanes of the owned box's rows, empty ones included and ghosts left out.
   std::uint64_t computed_cells() const;
+  void add_to(Guarded& guarded) const;
 
  private:
   const Cells& cells_;

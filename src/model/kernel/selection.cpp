@@ -28,10 +28,12 @@ void append(Line line, const Selection::Place* places, List& list) {
 Selection::Selection(const Rows& rows, const Lists& stored)
     : rows_(rows), stored_(stored), tiles_(rows, true), lists_(stored) {
   count_lines();
+  parity_ = with_tables({}).actual_parity();
 }
 
 void Selection::select(TileSet tiles) {
   if (std::ranges::equal(tiles.flags(), tiles_.flags())) return;
+  parity_ ^= with_tables({}).actual_parity();
   const TileSet before = std::exchange(tiles_, std::move(tiles));
   const auto changed = [&](int x) {
     return x < rows_.planes() && !std::ranges::equal(before.layer(x), tiles_.layer(x));
@@ -48,6 +50,14 @@ void Selection::select(TileSet tiles) {
     if (repeats(x)) lists_[x] = lists_[x - 1];
   }
   count_lines();
+  parity_ ^= with_tables({}).actual_parity();
+}
+
+Guarded Selection::with_tables(Guarded guarded) const {
+  guarded.add(tiles_.flags());
+  guarded.add(packed_starts_);
+  guarded.add(std::span(&planes_, 1));
+  return guarded;
 }
 
 void Selection::replace_list(int x) {

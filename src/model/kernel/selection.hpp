@@ -36,8 +36,8 @@ class Selection {
   };
   Extent extent(Range planes) const;
 
-  /// The lists that it has made.
-  Guarded guarded() const { return guarded_lists(lists_, parity_, stored_); }
+  /// The lists that it has made, and its tables of them.
+  Guarded guarded() const { return with_tables(guarded_lists(lists_, parity_, stored_)); }
 
  private:
   bool repeats(int x) const;
@@ -45,6 +45,7 @@ class Selection {
   void number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const;
   void replace_list(int x);
   void count_lines();
+  Guarded with_tables(Guarded guarded) const;
 
   const Rows& rows_;
   const Lists& stored_;

@@ -111,7 +111,7 @@ void Wavefront::for_each(const Visit& visit) const {
     });
     first_number += count;
   }
-  if (carried != 0) throw_corrupted("carries");
+  check_parity("carries", carried);
 }
 
 /// The stages that have a plane here share the fetching of the next one. At the strip's end, each

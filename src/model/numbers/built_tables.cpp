@@ -12,6 +12,7 @@ std::uint64_t repair(const BuiltTables& tables) {
     if (parity_of(bytes) == table->parity) continue;
     const std::scoped_lock lock(mutex);
     table->build_again();
+    table->parity = parity_of(bytes);  // The flip may have been here.
     ++repairs;
   }
   const std::scoped_lock lock(mutex);

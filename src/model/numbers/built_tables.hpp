@@ -11,7 +11,7 @@ namespace adhex::model {
 struct BuiltTable {
   const void* bytes;
   std::size_t size;
-  Parity parity;
+  mutable std::atomic<Parity> parity;
   void (*build_again)();
   const BuiltTable* next = nullptr;
 };

@@ -55,6 +55,8 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
         layout_.offset(layout_.planes_apart(tap.offset), layout_.places_apart(tap.offset)));
   }
   constants_.add(weights_);
+  constants_.add(distances_);
+  constants_.add(tape_starts_);
   constants_.parity = constants_.actual_parity();
   for (int left = 0; left <= problem.round_steps; ++left)
     live_.push_back(layout_.live(cells, left));

@@ -90,7 +90,7 @@ class StencilStepper final : public Stepper {
   const Cells& cells_;
   Layout layout_;
   Values weights_;
-  Guarded constants_{"constants"};         ///< Those weights.
+  Guarded constants_{"constants"};         ///< Those weights, `distances_` and `tape_starts_`.
   std::vector<std::ptrdiff_t> distances_;  ///< Of the taps, in memory.
   std::vector<std::vector<std::uint8_t>> live_;
   std::uint64_t wanted_;

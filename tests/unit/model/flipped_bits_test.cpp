@@ -227,6 +227,13 @@ TEST(FlippedBits, InATableOfRatesAreFoundAndRepaired) {
   }
 }
 
+TEST(FlippedBits, InATablesParityFailOnlyTheWorkThatIsUnderWay) {
+  SteppedBlocks(masked_case("ten-tusscher", false)).forward();
+  built_tables.load()->parity ^= 1;
+  const std::uint64_t repairs = repair(built_tables);
+  EXPECT_EQ(repair(built_tables), repairs);
+}
+
 /// One block of the acoustic model, with a source and a receiver.
 class Acoustic {
  public:

@@ -17,7 +17,7 @@ TEST(Saver, GivesEveryPieceAChecksumAsItIsMade) {
   Snapshots snapshots(problem, cells, stepper->state(), band);
   halo::Ledger ledger;
   BeatData beat;
-  const Guard guard(*stepper, beat, {});
+  const Guard guard(*stepper, band, beat, {});
   Context context;
   const fit::Registers registers;
   Saver saver(problem, cells, *stepper, band, snapshots, ledger, beat, guard, context, registers);
