@@ -8,6 +8,8 @@
 
 **Fix.** Each node notes in its data folder the deepest mount point above the archive (`os/mount_note`). While that is no mount, each of its operations fails, as if the folder were absent. The check comes before and after the operation, since the mount may go in between.
 
+**Wrong first try.** An idle cluster then said nothing of a node without its mount, where it had warned of the copy. The survey now names any node whose listing fails while another's succeeds (`Survey::blind_node`).
+
 **Rejected.** An identity file, which a copy has too. The device, the inode or the mount's source, which change when a server is replaced.
 
 **Test.** `RealArchive.IsOutOfReachWhileItsMountIsMissing`, and both cases in `remnants/`.

@@ -435,6 +435,19 @@ TEST_F(ClusterArchives, AnotherClustersFolderOnOneNodeStopsNothing) {
   EXPECT_EQ(archive::read_backup(shared, in_turn).jobs, 1U);
 }
 
+TEST_F(ClusterArchives, AnIdleClusterWarnsOfANodeWithoutItsMount) {
+  Fleet fleet(1, archive);
+  fleet.finish(fleet.submit(JobKind::forward, "first"));
+  fleet.catch_up();
+  const NodeName blind = fleet.cluster.nodes().back().name();
+  archive.unmounted[blind] = nullptr;
+  fleet.world.run_for(70s);
+  EXPECT_THAT(fleet.status().warnings, Contains(HasSubstr("do its share. " + blind)));
+  archive.unmounted.clear();
+  fleet.world.run_for(70s);
+  EXPECT_THAT(fleet.status().warnings, IsEmpty());
+}
+
 TEST_F(ClusterArchives, AStaleCopyDoesNotOutvoteTheArchive) {
   for (const bool is_of_last_term : {true, false}) {
     SimArchive shared;

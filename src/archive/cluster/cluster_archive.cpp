@@ -93,7 +93,8 @@ void ClusterArchive::describe(ClusterStatus& status) {
   }
   // Of several folders, every node fails to reach some.
   const auto lapse = folders.size() == 1 ? folders[0]->context().couriers.trouble() : std::nullopt;
-  for (const auto& warning : {recaller_.trouble(0), lapse, survey_.difference()}) {
+  for (const auto& warning :
+       {recaller_.trouble(0), lapse ? lapse : survey_.blind_node(), survey_.difference()}) {
     if (warning) status.warnings.push_back(*warning);
   }
   for (JobStatus& job : status.jobs) describe(job);

@@ -88,9 +88,12 @@ void Survey::hear(const NodeName& node, Duration asked, const std::optional<Erra
   Duration rest = between_urgent_inquiries;
   if (result && result->error) {
     last_error_ = {result->error->kind, fmt::format("{}: {}", node, result->error->reason)};
+    inquiry.lapse = {inquiry.lapse ? inquiry.lapse->since : asked, last_error_->reason};
     release_if_emptied(node);
-  } else if (result && take(node, {result->names, asked})) {
-    rest = between_inquiries;
+  } else if (result) {
+    inquiry.lapse.reset();
+    last_listed_ = context_.host.now();
+    if (take(node, {result->names, asked})) rest = between_inquiries;
   }
   inquiry.due = std::min(inquiry.due, context_.host.now() + rest);
 }
@@ -295,6 +298,14 @@ std::vector<NodeName> Survey::one_viewer_of_each() const {
     if (!sight.viewers.empty()) nodes.push_back(*sight.viewers.begin());
   }
   return nodes;
+}
+
+std::optional<std::string> Survey::blind_node() const {
+  for (const auto& [node, inquiry] : inquiries_) {
+    if (inquiry.lapse && inquiry.lapse->since < last_listed_ && context_.members.answers(node))
+      return "a node can't use the archive, so others do its share. " + inquiry.lapse->reason;
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> Survey::difference() const {

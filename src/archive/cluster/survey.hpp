@@ -36,6 +36,8 @@ class Survey {
   bool has_put_off_a_listing() const;
   /// For the user, if nodes see different folders.
   std::optional<std::string> difference() const;
+  /// Likewise if a node can't list the archive, and another has done so since it first failed.
+  std::optional<std::string> blind_node() const;
 
  private:
   struct Sight {
@@ -51,7 +53,12 @@ class Survey {
     std::vector<std::string> names;
     Duration asked{};
   };
+  struct Lapse {
+    Duration since{};
+    std::string reason;
+  };
   struct Inquiry {
+    std::optional<Lapse> lapse;  ///< Unless its last answer was a listing.
     std::optional<Listing> put_off;
     std::shared_ptr<void> errand;
     Duration due{};
@@ -86,6 +93,7 @@ class Survey {
   std::list<Sight> sights_;
   std::map<NodeName, Inquiry> inquiries_;
   std::optional<ArchiveError> last_error_;
+  Duration last_listed_{};  ///< By any node.
 };
 
 }  // namespace adhex::archive
