@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "halo/exchange.hpp"
+#include "model/watched.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -72,7 +73,9 @@ Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, 
       std::get<sweep::TakeTotals>(later[team].at(0)).totals = all.slice(team * each, each);
     }
     sweep::PackedTotals more;
+    const model::Watched earlier("totals", packed);
     co_await run_packed(std::move(later), more, later_tick);
+    earlier.check();
     packed.add(more);
   }
   totals = unpacked(std::move(packed));

@@ -18,12 +18,6 @@ class Watched {
   void check() const {
     if (present() != fingerprint_) throw_corrupted(name_);
   }
-  /// Checks them, and lets `change` change them.
-  void change(const auto& change) {
-    check();
-    change();
-    fingerprint_ = present();
-  }
 
  private:
   Fingerprint present() const {
@@ -32,7 +26,7 @@ class Watched {
 
   std::string_view name_;
   std::tuple<const Parts&...> parts_;
-  Fingerprint fingerprint_ = present();
+  const Fingerprint fingerprint_ = present();
 };
 
 }  // namespace adhex::model

@@ -59,12 +59,15 @@ Block::Block(std::shared_ptr<const model::Problem> problem, std::size_t index, b
 
 void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
   totals_ = {};
+  sums_seal_ = sums_fingerprint();
   context_.port.start(run_all(std::move(ops)));
 }
 
 const Request* Block::resume() {
   try {
+    if (sums_seal_ != sums_fingerprint()) model::throw_corrupted("totals");
     const Request* request = context_.port.resume();
+    sums_seal_ = sums_fingerprint();
     if (request != nullptr && std::holds_alternative<Save*>(*request)) check_problem();
     return request;
   } catch (const halo::Corrupted& error) {
@@ -73,6 +76,11 @@ const Request* Block::resume() {
         fmt::format("block {}, by tick {}: {}", info_.id, context_.tick, error.what()),
         error.spares_saves);
   }
+}
+
+// Most rounds have none, and must not pay for it.
+Fingerprint Block::sums_fingerprint() const {
+  return totals_.sums.bytes() > 0 ? fingerprint(totals_.sums) : 0;
 }
 
 // The cells have a copy of the grid, which takes the place of the problem's once they are made.

@@ -133,6 +133,7 @@ class Block {
   /// Whether its copies of the problem are as it was given them, or as it last changed them.
   bool has_its_problem() const;
   std::uint64_t problem_fingerprint() const;
+  std::uint64_t sums_fingerprint() const;
   /// Throws halo::Corrupted unless they are, and the coarse block's too.
   void check_problem() const;
   void change_problem(const auto& change);
@@ -163,6 +164,7 @@ class Block {
   Context& context_;
   TeamChain team_chain_;
   PackedTotals totals_;
+  std::uint64_t sums_seal_ = 0;  ///< Of their sums, while the block waits.
   fit::Registers registers_;
   std::set<std::string, std::less<>> inputs_;
   Names substituted_;  ///< The inputs that other registers stand in for.

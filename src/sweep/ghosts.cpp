@@ -126,6 +126,10 @@ Ghosts::Lane& Ghosts::open_lane(halo::Occasion occasion) {
   Lane& lane = lanes_[occasion.lane()];
   ADHEX_CHECK(lane.exchange == nullptr);
   occasion.place = context_.places[occasion.lane()]++;
+  plant_flip_at("flip-in-a-count-of-exchanges", &context_.places[occasion.lane()]);
+  // The neighbours would wait for ever for the right place. A new coarse block has no last one.
+  const std::uint64_t last = lane.transfer.occasion.place;
+  if (last > 0 && occasion.place != last + 1) model::throw_corrupted("count of exchanges");
   occasion.evaluation = evaluation_;
   occasion.beat = beat_;
   if (!follows(lane.transfer.occasion, occasion, problem_.round_steps)) {

@@ -148,6 +148,18 @@ TEST(Parities, FindAFlipInTotalsThatWaitForOtherBlocksOrTheReversePass) {
   expect_found_in_transit(scene, "flip-in-the-measured-loss", 1, "totals");
 }
 
+TEST(Parities, AFlipInACountOfExchangesDoesNotStallTheJob) {
+  const PlantBug plant("flip-in-a-count-of-exchanges", 100);
+  Rig rig(cut(rod(JobKind::forward, 64)), 1);
+  rig.run();
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_THAT(rig.troubles.at(0).cause, HasSubstr("count of exchanges"));
+}
+
+TEST(Parities, FindAFlipInTheTablesOfTiles) {
+  expect_found_in_transit(rod(JobKind::gradient, 64), "flip-in-a-tiles-record", 8, "tiles");
+}
+
 TEST(Parities, FindAFlipInTheGradientsRoute) {
   const PlantBug plant("flip-in-the-gradients-route");
   Rig rig(cut(rod(JobKind::gradient, 64)), 3);

@@ -5,6 +5,7 @@
 
 #include "base/codec.hpp"
 #include "base/fingerprint.hpp"
+#include "base/planted.hpp"
 #include "model/band/bound.hpp"
 #include "model/band/freezing.hpp"
 #include "model/band/lingering.hpp"
@@ -261,6 +262,7 @@ void BandRule::decide(int period, const Departure& departure) {
   if (!s.problem.rough)
     find_lingering(s.problem, period, s.calm(period).voltage, departure, s.cells, s.tiles);
   s.seal();
+  plant_flip_at("flip-in-a-tiles-record", &s.tiles[s.tiles.owned.lo].uncrossed);
 }
 
 void BandRule::finish(const Departure& departure) {

@@ -104,11 +104,11 @@ void MonodomainStepper::change_constants(const auto& change) {
   constants_parity_ ^= guarded_constants().actual_parity();
 }
 
-/// Its flags share the accumulators' parity.
+/// It shares the accumulators' parity.
 void MonodomainStepper::change_accumulated(const auto& change) {
-  accumulators_parity_ ^= parity_of(std::as_bytes(accumulated_.flags()));
+  accumulators_parity_ ^= accumulated_.parity();
   change();
-  accumulators_parity_ ^= parity_of(std::as_bytes(accumulated_.flags()));
+  accumulators_parity_ ^= accumulated_.parity();
 }
 
 void MonodomainStepper::place(Vector vector, Pages& pages) {
@@ -230,7 +230,8 @@ void MonodomainStepper::start_adjoint() {
   accumulated_ = TileSet(rows_, false);
   stimuli_.start_adjoint();
   place(Vector::adjoint, reverse_);
-  state_.parity(Vector::adjoint) = accumulators_parity_ = 0;
+  state_.parity(Vector::adjoint) = 0;
+  accumulators_parity_ = accumulated_.parity();
   change_constants([&] {
     arrays_.adjoint = reverse_.data();
     arrays_.sensitivities = reverse_.data() + vector_size();
@@ -440,7 +441,7 @@ std::vector<Guarded> MonodomainStepper::guarded_in_tangent() const {
 std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
   Guarded accumulators{"accumulators", accumulators_parity_};
   accumulators.add(sums());
-  accumulators.add(accumulated_.flags());
+  accumulated_.add_to(accumulators);
   return {state_.guarded(Vector::adjoint), accumulators, parameters_.guarded_of_tissue(),
           awake_in_reverse_.guarded(), stimuli_.guarded_sums()};
 }

@@ -54,7 +54,7 @@ void Selection::select(TileSet tiles) {
 }
 
 Guarded Selection::with_tables(Guarded guarded) const {
-  guarded.add(tiles_.flags());
+  tiles_.add_to(guarded);
   guarded.add(packed_starts_);
   guarded.add(std::span(&planes_, 1));
   return guarded;

@@ -25,4 +25,17 @@ void TileSet::add(const TileSet& other) {
   std::ranges::transform(flags_, other.flags_, flags_.begin(), std::bit_or{});
 }
 
+void TileSet::add_to(Guarded& guarded) const {
+  guarded.add(flags_);
+  guarded.add(std::span(&shift_, 1));
+  guarded.add(std::span(&low_lanes_, 1));
+  guarded.add(std::span(&tiles_, 1));
+}
+
+Parity TileSet::parity() const {
+  Guarded all;
+  add_to(all);
+  return all.actual_parity();
+}
+
 }  // namespace adhex::model

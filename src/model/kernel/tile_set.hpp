@@ -37,6 +37,8 @@ class TileSet {
   std::span<const std::uint8_t> flags() const { return flags_; }
   bool full() const { return std::ranges::count(flags_, 0) == 0; }
   void add(const TileSet& other);
+  void add_to(Guarded& guarded) const;
+  Parity parity() const;
 
  private:
   Index shift_;         ///< From a tile's lowest corner to the local origin.
