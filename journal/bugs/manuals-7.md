@@ -1,6 +1,6 @@
 # manuals-7: an ECG that began after the stimulus made all tissue too fast
 
-**Open.** **Found** by a model working as a tester.
+**Found** by a model working as a tester.
 
 **How it showed.** An ECG was cut 4 ms after the stimulus. A true scale of 1 came out as 1.46, "Converged".
 
@@ -21,6 +21,6 @@ The table is of the case's sheet, with two seeds and up to 100 iterations.
 
 **Why it was undone.** It caused [tines-3](tines-3.md): sound fits to an ECG drifted to the new bound, got a worse field, and failed their verdict. And it did not reach two sites, a pinned one, a pulse of 1 ms or a strong one, which a tester reported as tines-1.
 
-**What a sound fix needs.** The bound stays at 0. A second search with a head start must lower the misfit by more than noise could.
+**Fix.** The bound stays at 0. A second search fits the recording's offset, and must lower the misfit by more than noise could: see [the clock of recorded signals](../signal-offset.md).
 
-**Test.** `manuals/ecg_cut_at_its_onset_speeds_up_the_tissue` and `tines/late_ecg_with_two_sites_or_a_short_pulse_converges`, which are expected to fail.
+**Test.** `manuals/ecg_cut_at_its_onset_speeds_up_the_tissue` and `tines/late_ecg_with_two_sites_or_a_short_pulse_converges`, and `tests/signals/test_lead_fits.py`.

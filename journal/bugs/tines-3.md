@@ -10,4 +10,4 @@
 
 **Test.** `tines/sound_ecg_of_a_scar_is_said_to_begin_late`.
 
-**Cost.** manuals-7 is open again.
+**Cost.** manuals-7 was open again, until [a second search](../signal-offset.md) cured it.

@@ -90,6 +90,8 @@ class FittedBeats:
             for key, default in ("offset", 0), ("gain", 1), ("signal_gain", 1):
                 if not self._is_fit and self._recordings[number][key] != default:
                     beat.setdefault(key, self._recordings[number][key])
+            if self._recordings[number]["signal_offset"] != 0:
+                beat.setdefault("signal_offset", self._recordings[number]["signal_offset"])
         return job.replace(beat=beats)
 
 

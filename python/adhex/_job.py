@@ -46,6 +46,7 @@ _UNITS = {
         "trace_interval",
         "wavelet_interval",
         "signal_smoothing",
+        "signal_offset",
         "observed_repolarisation",
         "observed_apd",
         "snapshot_times",

@@ -51,6 +51,9 @@ std::string continuation(const Submission& submission) {
     if (beat.fit_gain) recordings.back()["gain"] = "fit";
     recordings.back()["signal_gain"] = beat.signals ? beat.signals->gain : 1;
     if (beat.signals && beat.signals->fit_gain) recordings.back()["signal_gain"] = "fit";
+    recordings.back()["signal_offset"] = beat.signals ? beat.signals->offset : 0;
+    if (beat.signals && beat.signals->offset_rule == model::Term::Offset::fitted)
+      recordings.back()["signal_offset"] = "fit";
   }
   return nlohmann::ordered_json{{"recordings", recordings},
                                 {"sources", formats::sources_json({.job = prepared.job})},

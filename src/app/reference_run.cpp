@@ -40,6 +40,7 @@ Outcome outcome_of(const model::ReferenceResult& found, const setup::PreparedWho
                              beat.gain, beat.unreached, std::nullopt, beat.computed_share,
                              beat.ran_densely, std::nullopt, beat.signal_rms,
                              beat.held_out_signal_rms, beat.signal_gain});
+    outcome.beats.back().signal_offset = beat.signal_offset;
     if (beat.unrepolarised) {
       outcome.beats.back().repolarisation = {*beat.unrepolarised, beat.repolarisation_rms,
                                              beat.held_out_repolarisation_rms,

@@ -85,7 +85,7 @@ void Evaluator::add_digests_of_frames(sweep::Totals& totals) const {
 
 Fingerprint Evaluator::seal() const {
   const Fingerprint seal =
-      fingerprint(bands_, frame_digests_, smoothing_, tissue_, width_, follows_paths_);
+      fingerprint(bands_, frame_digests_, leeway_, tissue_, width_, follows_paths_);
   if (!frame_digests_.empty() && !frame_digests_.begin()->second.empty())
     plant_flip_at("flip-in-the-drivers-digest", &frame_digests_.begin()->second.begin()->second);
   return seal;
@@ -129,7 +129,7 @@ void Evaluator::plan_evaluation(bool reverse) {
 
 Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   const bool reverse = request.reverse;
-  smoothing_ = request.least_smoothing;
+  leeway_ = request.leeway;
   linearised_ = request.linearises;
   planned_ = std::exchange(planned_before_, std::nullopt).value_or(planned_);
   plan_evaluation(reverse);
@@ -209,7 +209,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (screens) {
     state_.set_aside.resize(problem_.beats.size());
     state_.offset_gaps.resize(problem_.beats.size());
-    const Screener screener{problem_,         stages_,           now, turning_tick, smoothing_,
+    const Screener screener{problem_,         stages_,           now, turning_tick, leeway_,
                             state_.set_aside, state_.offset_gaps};
     co_await screener.run(measured, screened);
   }
@@ -232,7 +232,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   for (int team = 0; team < now.beats; ++team) {
     const model::Beat& beat = problem_.beats[now.first + team];
     const auto sums = sums_of(fits_alignment(beat) ? totals : measured, team);
-    const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing_);
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team), leeway_);
     BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, best));
     state.outcome.findings = std::move(screened[team].findings);
     if (auto& repolarisation = state.outcome.repolarisation)
@@ -330,7 +330,7 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
     const model::Beat& beat = problem_.beats[forward.beat];
     ops.push_back({forward});
     if (has_summed_outputs(beat)) ops.back().emplace_back(sweep::TakeTotals{});
-    ops.back().emplace_back(sweep::Measure{given_alignment(beat, smoothing_)});
+    ops.back().emplace_back(sweep::Measure{given_alignment(beat, leeway_)});
     if (sorts_arrivals(forward.beat, reverse))
       ops.back().emplace_back(sweep::SortArrivals{given_offset(beat), first_arrival_sum(team)});
     forward.carried.clear();
@@ -378,7 +378,7 @@ Routine Evaluator::pause(sweep::Totals& measured) {
   co_await stages_.port.ask(&need);
 
   Ops seeding{sweep::Replace{std::move(need.cotangents)},
-              sweep::Measure{given_alignment(beat, smoothing_)}};
+              sweep::Measure{given_alignment(beat, leeway_)}};
   co_await stages_.run(std::move(seeding), measured, problem_.rounds());
 }
 
@@ -407,7 +407,7 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
                            bool reverse) const {
   const int number = batch.first + batch.follows(team);
   const auto sums = sums_of(measured, team);
-  const model::Alignment best = final_alignment(problem_.beats[number], sums, smoothing_);
+  const model::Alignment best = final_alignment(problem_.beats[number], sums, leeway_);
   const std::string pull = pull_name(number);
   Ops ops;
   if (fits_alignment(problem_.beats[number])) ops.emplace_back(sweep::Measure{best});

@@ -25,7 +25,7 @@ class Evaluator {
     bool screens = false;  ///< Whether wrong annotations are set aside.
     double shift = 0;      ///< This and the next are as in a Prepare.
     sweep::Names shifted;
-    double least_smoothing = 0;  ///< As in an Alignment.
+    Leeway leeway;
     /// Of a fit's trial step, if that is looser than the job's.
     std::optional<double> trial_tolerance;
     /// Only of a gradient that is then held to its bound.
@@ -111,7 +111,7 @@ class Evaluator {
   std::map<int, std::map<std::string, Digest>> frame_digests_;  ///< Likewise.
   Awake awake_;
   int beats_at_once_ = 1;
-  double smoothing_ = 0;                             ///< The present request's least.
+  Leeway leeway_;                                    ///< The present request's.
   const saves::Verification* linearised_ = nullptr;  ///< By the present request.
   model::TissueSizes tissue_;
   model::BandWidth width_;

@@ -73,9 +73,24 @@ inline double final_pull(const model::Beat& beat, const BeatSums& sums) {
   return std::sqrt(square) / times.weight.value();
 }
 
+/// What a fit allows itself in comparing signals, beyond what the job says.
+struct Leeway {
+  double least_smoothing = 0;  ///< As in an Alignment.
+  bool frees_offsets = false;  ///< Whether those that are in doubt are fitted.
+  ADHEX_FIELDS(least_smoothing, frees_offsets)
+};
+
+inline bool fits_signal_offset(const model::Beat& beat, const Leeway& leeway) {
+  using Offset = model::Term::Offset;
+  const Offset rule = beat.signals ? beat.signals->offset_rule : Offset::given;
+  return rule == Offset::fitted || (rule == Offset::doubted && leeway.frees_offsets);
+}
+
 /// That of a beat's first Measure.
-inline model::Alignment given_alignment(const model::Beat& beat, double least_smoothing) {
-  model::Alignment given{.offset = given_offset(beat), .least_smoothing = least_smoothing};
+inline model::Alignment given_alignment(const model::Beat& beat, const Leeway& leeway) {
+  model::Alignment given{.offset = given_offset(beat), .least_smoothing = leeway.least_smoothing};
+  if (beat.signals) given.signal_offset = beat.signals->offset;
+  if (fits_signal_offset(beat, leeway)) given.signal_offset.reset();
   for (const model::Observable& output : observables_of(beat))
     given.gains[output.kind()] = output.term(beat).gain;
   return given;
@@ -83,14 +98,16 @@ inline model::Alignment given_alignment(const model::Beat& beat, double least_sm
 
 /// With all that the beat fits, from the sums of that Measure.
 inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums& sums,
-                                        double least_smoothing) {
-  model::Alignment best{.offset = final_offset(beat, sums), .least_smoothing = least_smoothing};
+                                        const Leeway& leeway) {
+  model::Alignment best{.offset = final_offset(beat, sums),
+                        .least_smoothing = leeway.least_smoothing,
+                        .signal_offset = sums.signals.offset.value()};
   for (const model::Observable& output : observables_of(beat))
     best.gains[output.kind()] = gain_of(output.term(beat), sums[output.kind()]);
   return best;
 }
 
-/// Whether those two may differ.
+/// Whether their sums may differ.
 inline bool fits_alignment(const model::Beat& beat) {
   const auto fits_gain = [&](const model::Observable& of) { return of.term(beat).fit_gain; };
   return beat.fit_offset || std::ranges::any_of(observables_of(beat), fits_gain);

@@ -10,6 +10,10 @@
 namespace adhex::driver {
 namespace {
 
+const std::string cure_without_map =
+    "If its center was only a guess, give it the fitted one and fit again. If that center is "
+    "right, check the positions of the electrodes.";
+
 class Site {
  public:
   Site(const model::Stimulus& source, const model::Smooth& smooth, std::span<const double> numbers)
@@ -77,12 +81,30 @@ std::string moved_sites(const model::Problem& problem, std::span<const double> s
       sources = sources.subspan(model::source_numbers);
       if (!site.has_strayed() || count++ > 0) continue;
       first = fmt::format("In beat {}, a given site moved {}", beat, site.describe());
-      cure = site.cure(problem.grid);
+      const model::Beat& given = problem.beats[beat];
+      const bool has_map =
+          given.of_times() != model::Observation::none || given.has_recorded_repolarisation();
+      cure = has_map ? site.cure(problem.grid) : cure_without_map;
     }
   }
   if (count == 0) return {};
   return fmt::format("{}{}. So nothing has any trust. {}", first,
                      count > 1 ? fmt::format("; likewise {} more", count - 1) : "", cure);
+}
+
+std::string dropped_sites(const model::Problem& problem, std::span<const double> sources) {
+  std::string text;
+  for (std::size_t beat = 0; beat < problem.beats.size() && !sources.empty(); ++beat) {
+    const std::vector<model::Stimulus>& stimuli = problem.beats[beat].stimuli;
+    for (std::size_t number = 0; number < stimuli.size(); ++number) {
+      if (!stimuli[number].smooth) continue;
+      if (sources[model::source_start] == model::never)
+        text +=
+            fmt::format(" Stimulus {} of beat {} was not needed, and never starts.", number, beat);
+      sources = sources.subspan(model::source_numbers);
+    }
+  }
+  return text;
 }
 
 }  // namespace adhex::driver

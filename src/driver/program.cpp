@@ -76,7 +76,8 @@ Routine Program::evaluate(Evaluator::Request request) {
   request.screens = assignment_.job.kind == JobKind::fit
                         ? optimiser_ != nullptr
                         : std::ranges::any_of(problem_.beats, fit::sets_aside);
-  request.least_smoothing = optimiser_ ? optimiser_->ask().least_smoothing : 0;
+  request.leeway = {optimiser_ ? optimiser_->ask().least_smoothing : 0,
+                    signal_reading().frees_offsets};
   return evaluator_.run(std::move(request), beats_);
 }
 
@@ -121,7 +122,7 @@ Progress Program::point() const {
                                 : search_history();
   const auto register_of = [&](const std::string& name) {
     if (!lagging) return state_.ending ? sweep::fitted_name(name) : optimiser_->accepted(name);
-    return fit::tried_name(name, fit::best_of(assignment_.job.fit, state_.contest.value().tried));
+    return name_in_best(name);
   };
   for (const std::string& name : differentiated(problem_)) {
     if (!point.history.empty()) point.preview.push_back({name, register_of(name)});

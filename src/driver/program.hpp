@@ -96,12 +96,37 @@ class Program {
   /// For each input, the one that stands in for it in that start.
   std::map<std::string, std::string> stand_ins() const;
   std::vector<fit::Iteration> search_history() const;
+  /// Where one of the best finished search's registers is put by.
+  std::string name_in_best(const std::string& name) const;
   sweep::Names kept_in_contest() const;
+  /// The Ending becomes the contest's best, in place of the one that had these registers.
+  void put_by_as_best(sweep::Names earlier, Ops& ops);
+  /// Each gives the Ending up: for a search with the started_settings(), or for the contest's best.
+  void search_again(Ops& ops);
+  void take_best(Ops& ops);
   /// Of one of the last two Endings, whose readouts have these names, on the points of both.
   Routine measure_shared(const saves::Ending& search, sweep::Names maps, fit::Tried& measured);
   Routine enter_contest();
   /// Takes the Ending of a search. Then it has either the next one's optimiser, or the best Ending.
   Routine weigh_start();
+
+  // In program_signals.cpp.
+  bool may_try_signals() const;
+  /// Of the search that is under way, or else of the one that has won.
+  saves::SignalReading signal_reading() const;
+  void mirror_sites(fit::Settings& settings) const;
+  std::set<int> beats_upside_down(const saves::Ending& search) const;
+  /// Sentences for the verdict, or none.
+  std::string doubt_of_direction() const;
+  bool has_better_signals() const;
+  /// As weigh_start().
+  Routine weigh_signals();
+
+  // In program_stranded.cpp.
+  /// A site that gives no cell any charge can be dropped without running its beat again.
+  enum class Stranded : std::uint8_t { beside_the_tissue, without_charge };
+  Routine drop_stranded_sites(fit::Iteration& last, Stranded which);
+  Routine add_sites_in_tissue(Ops& ops);
 
   // In program_ending.cpp.
   saves::Ending& ending() { return state_.ending.value(); }

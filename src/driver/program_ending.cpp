@@ -119,8 +119,15 @@ Routine Program::begin_ending() {
   std::vector<BeatOutcome> beats;
   for (const saves::BeatState& beat : beats_) beats.push_back(beat.outcome);
   std::vector<fit::Iteration> history = search_history();
-  if (!history.empty() && problem_.sleeps && settings.trial_tolerance(problem_.tolerance))
-    take_misfit(evaluated(problem_, beats_), history.back());
+  if (!history.empty()) {
+    const Values searched = history.back().sources;
+    const bool has_finished = optimiser_->ask().then == fit::Request::Then::finish;
+    co_await drop_stranded_sites(
+        history.back(), has_finished ? Stranded::beside_the_tissue : Stranded::without_charge);
+    if (history.back().sources != searched ||
+        (problem_.sleeps && settings.trial_tolerance(problem_.tolerance)))
+      take_misfit(evaluated(problem_, beats_), history.back());
+  }
   Evidence evidence{optimiser_->verdict(),
                     optimiser_->converged(),
                     beats,
@@ -198,6 +205,7 @@ sweep::Rerecord Program::rerecording(int beat, const std::string& draw) const {
   sweep::Rerecord op{beat,
                      Digest::key(draw + name),
                      {fitted.offset - given.clock, {1, fitted.gain, fitted.signal_gain}}};
+  op.alignment.signal_offset = fitted.signal_offset;
   for (const model::Observable& output : observables_of(given)) {
     if (output.term(given).observation != model::Observation::none)
       op.into[output.kind()] = name + parts[output.kind()];

@@ -115,6 +115,7 @@ Routine Program::iterate(bool restored) {
     if (!request.coarse_ops.empty()) co_await coarsen();
     if (!restored && is_saved(request)) co_await commit(ops);
     add_ops(request, ops);
+    if (request.then == Then::finish && !state_.ending) co_await add_sites_in_tissue(ops);
     if (request.then == Then::tell_sums) {
       Values sums;
       co_await add_up(std::exchange(ops, {}), sums);
@@ -146,7 +147,8 @@ Routine Program::fit() {
   for (bool resumes = restored; !state_.ending; resumes = false) {
     co_await iterate(resumes);
     co_await begin_ending();
-    if (!assignment_.job.fit.inside.empty()) co_await weigh_start();
+    if (!assignment_.job.fit.inside.empty() && !state_.signal_trial) co_await weigh_start();
+    if (state_.ending && may_try_signals()) co_await weigh_signals();
   }
   co_await end_fit(ended);
 }

@@ -31,9 +31,16 @@ double Program::fraction_of_search(double run) const {
 double Program::fraction_of_fit(double run) const {
   const fit::Settings& settings = assignment_.job.fit;
   const double trust = fit::probes_after(settings.iterations) / (settings.iterations + 1.0);
-  const double starts = fit::searches_counted(settings, INFINITY);
+  const double contested = fit::searches_counted(settings, INFINITY);
+  const double starts = contested + (may_try_signals() ? 1 : 0);
   const double whole = starts + trust + settings.members;
   const auto tried = static_cast<double>(state_.contest ? state_.contest->tried.size() : 0);
+  if (!state_.ending && state_.signal_trial) {
+    constexpr double of_offsets = 0.9;  // The direction is seldom in doubt.
+    const double part = fraction_of_search(run);
+    const bool is_first = state_.signal_trial->stage == saves::SignalTrial::Stage::offsets;
+    return (contested + (is_first ? of_offsets * part : std::lerp(of_offsets, 1.0, part))) / whole;
+  }
   if (!state_.ending)
     return fit::searches_counted(settings, tried + fraction_of_search(run)) / whole;
   if (ending().has_trust)

@@ -83,9 +83,11 @@ Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
   Ops ops{listing};
   Values words;
   co_await add_up(std::move(ops), words);
+  const model::Beat& given = problem_.beats[beat];
+  const double offset = ending().beats[beat].outcome.signal_offset;
   std::map<int, std::vector<int>> leads_of;
   for (int lead = 0; lead < listing.rows; ++lead) {
-    if (is_row_held_out(problem_.beats[beat], lead, listing.rows)) continue;
+    if (is_row_held_out(given, lead, listing.rows, given.signals.value())) continue;
     for (const model::Lead::Part& part : signals.leads[lead].parts)
       leads_of[part.electrode].push_back(lead);
   }
@@ -95,7 +97,7 @@ Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
       const bool is_known = std::ranges::any_of(
           leads, [&](int lead) { return listing.is_known(words, lead, sample); });
       if (std::exchange(was_known, is_known) != is_known)
-        spans[electrode].push_back((sample - 0.5) * signals.stride * problem_.dt);
+        spans[electrode].push_back((sample - 0.5) * signals.stride * problem_.dt - offset);
     }
   }
 }

@@ -44,13 +44,16 @@ double growth_of_weight(const fit::Settings& settings, const saves::Ending& sear
 fit::InsideBeats Program::start() const {
   if (state_.ending)
     return ending().history.empty() ? fit::InsideBeats() : ending().history.back().inside;
+  if (state_.signal_trial) return state_.contest.value().best.history.back().inside;
   const std::vector<fit::Tried> none;
   return fit::next_start(assignment_.job.fit, state_.contest ? state_.contest->tried : none)
       .value();
 }
 
 fit::Settings Program::started_settings() const {
-  return fit::started_from(assignment_.job.fit, start());
+  fit::Settings settings = fit::started_from(assignment_.job.fit, start());
+  mirror_sites(settings);
+  return settings;
 }
 
 std::map<std::string, std::string> Program::stand_ins() const {
@@ -69,12 +72,42 @@ std::vector<fit::Iteration> Program::search_history() const {
   return history;
 }
 
+std::string Program::name_in_best(const std::string& name) const {
+  if (state_.signal_trial) return fit::tried_name(name + ".signals", state_.signal_trial->replaced);
+  return fit::tried_name(name, fit::best_of(assignment_.job.fit, state_.contest.value().tried));
+}
+
 sweep::Names Program::kept_in_contest() const {
   if (!state_.contest) return {};
   sweep::Names names = fitted_registers();
-  const std::size_t best = fit::best_of(assignment_.job.fit, state_.contest->tried);
-  for (std::string& name : names) name = fit::tried_name(name, best);
+  for (std::string& name : names) name = name_in_best(name);
   return names;
+}
+
+void Program::put_by_as_best(sweep::Names earlier, Ops& ops) {
+  saves::Contest& contest = state_.contest.value();
+  contest.best = ending();
+  contest.set_aside = state_.set_aside;
+  ops.emplace_back(fit::Drop{std::move(earlier)});
+  for (const std::string& name : fitted_registers())
+    ops.emplace_back(sweep::Copy{name, name_in_best(name)});
+}
+
+void Program::search_again(Ops& ops) {
+  for (const std::string& name : fitted_registers())
+    ops.emplace_back(fit::Drop{{sweep::fitted_name(name)}});
+  state_.ending.reset();
+  state_.set_aside.clear();
+  optimiser_ = fit::make_optimiser(started_settings());
+}
+
+void Program::take_best(Ops& ops) {
+  for (const std::string& name : fitted_registers())
+    ops.emplace_back(sweep::Copy{name_in_best(name), sweep::fitted_name(name)});
+  ops.emplace_back(fit::Drop{kept_in_contest()});
+  saves::Contest contest = std::exchange(state_.contest, std::nullopt).value();
+  state_.ending = std::move(contest.best);
+  state_.set_aside = std::move(contest.set_aside);
 }
 
 Routine Program::measure_shared(const saves::Ending& search, sweep::Names maps,
@@ -128,7 +161,7 @@ Routine Program::enter_contest() {
   sweep::Names last_maps;
   for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
     const std::string name = model::activation_name(beat);
-    best_maps.push_back(fit::tried_name(name, fit::best_of(settings, contest.tried)));
+    best_maps.push_back(name_in_best(name));
     last_maps.push_back(sweep::fitted_name(name));
   }
   fit::Tried best;
@@ -141,32 +174,15 @@ Routine Program::enter_contest() {
 Routine Program::weigh_start() {
   const fit::Settings& settings = assignment_.job.fit;
   const bool was_stopped = ending().verdict.starts_with(fit::stopped_on_request);
-  const fit::Drop earlier{kept_in_contest()};
+  const sweep::Names earlier = kept_in_contest();
   co_await enter_contest();
-  saves::Contest& contest = state_.contest.value();
-
-  const sweep::Names names = fitted_registers();
-  const sweep::Names best = kept_in_contest();
   Ops ops;
-  if (best != earlier.names) {
-    contest.best = ending();
-    contest.set_aside = state_.set_aside;
-    ops.emplace_back(earlier);
-    for (std::size_t i = 0; i < names.size(); ++i) ops.emplace_back(sweep::Copy{names[i], best[i]});
-  }
-  const bool goes_on = fit::next_start(settings, contest.tried).has_value();
+  if (kept_in_contest() != earlier) put_by_as_best(earlier, ops);
+  const bool goes_on = fit::next_start(settings, state_.contest.value().tried).has_value();
   if (goes_on && !stopping_) {
-    for (const std::string& name : names) ops.emplace_back(fit::Drop{{sweep::fitted_name(name)}});
-    state_.ending.reset();
-    state_.set_aside.clear();
-    optimiser_ = fit::make_optimiser(started_settings());
+    search_again(ops);
   } else {
-    for (std::size_t i = 0; i < names.size(); ++i)
-      ops.emplace_back(sweep::Copy{best[i], sweep::fitted_name(names[i])});
-    ops.emplace_back(fit::Drop{best});
-    state_.ending = std::move(contest.best);
-    state_.set_aside = std::move(contest.set_aside);
-    state_.contest.reset();
+    take_best(ops);
     if (goes_on || was_stopped || ending().ended_early) {
       ending().verdict = with_fault(ending().verdict,
                                     "It ended before it knew whether a front enters from "

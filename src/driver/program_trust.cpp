@@ -228,13 +228,15 @@ Routine Program::find_trust(bool restored) {
   if (ending().has_rival) add_trust_only_in(agreed_name, ops);
   const std::vector<fit::Iteration>& history = ending().history;
   const std::string moved = history.empty() ? "" : moved_sites(problem_, history.back().sources);
-  if (!moved.empty() || ending().has_weak_site) {
+  const std::string backwards = doubt_of_direction();
+  if (!moved.empty() || !backwards.empty() || ending().has_weak_site) {
     ops.emplace_back(fit::Combine{kept_name});
     add_trust_only_in(kept_name, ops);
   }
   Values none;
   co_await add_up(std::move(ops), none);
-  ending().verdict = with_fault(ending().verdict, moved);
+  ending().verdict = with_fault(with_fault(ending().verdict, moved), backwards);
+  if (!history.empty()) ending().verdict += dropped_sites(problem_, history.back().sources);
   if (has_too_few_points()) {
     const Freedom freedom = freedom_of(problem_, started_settings(), ending().beats);
     ending().verdict = with_fault(

@@ -66,7 +66,7 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
   TeamOps ops;
   for (int team = 0; team < stages.teams(); ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
-    const model::Alignment best = final_alignment(beat, sums_of(measured, team), smoothing);
+    const model::Alignment best = final_alignment(beat, sums_of(measured, team), leeway);
     alignments.push_back(best);
     ops.push_back(
         {sweep::SetAside{set_aside[beat_of(team)]}, sweep::Measure{best}, sweep::Screen{best}});
@@ -84,8 +84,7 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     fit::Screening& later = before.repolarisation_screenings[team];
     later.screen_gathered(fit::sets_aside(beat));
     lists.push_back(fit::joined_points(screening.set_aside(), later.set_aside()));
-    ops.push_back(
-        {sweep::SetAside{lists.back()}, sweep::Measure{given_alignment(beat, smoothing)}});
+    ops.push_back({sweep::SetAside{lists.back()}, sweep::Measure{given_alignment(beat, leeway)}});
   }
   sweep::Totals after;
   co_await stages.run(std::move(ops), after, tick);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "driver/batch.hpp"
+#include "driver/measures.hpp"
 #include "driver/stages.hpp"
 #include "fit/unreached.hpp"
 
@@ -25,7 +26,7 @@ struct Screener {
   Stages& stages;
   Batch batch;
   int tick;
-  double smoothing;                                          ///< See Alignment::least_smoothing.
+  Leeway leeway;
   const std::vector<std::vector<std::uint64_t>>& set_aside;  ///< As in a JobState.
   const std::vector<fit::OffsetGap>& offset_gaps;            ///< Likewise.
 

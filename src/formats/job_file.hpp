@@ -150,6 +150,7 @@ struct BeatSpec {
   std::optional<FieldSpec> signals;  ///< Their recording or their cotangent, as the term says.
   model::Term signal_term;
   bool signal_gain_given = false;
+  bool signal_offset_given = false;
   double offset = 0;
   bool fit_offset = false;
   bool offset_given = false;

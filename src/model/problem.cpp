@@ -56,13 +56,18 @@ Box Stimulus::bounds(const Grid& grid, const Box& among) const {
   return found;
 }
 
-bool is_held_out(const Beat& beat, std::uint64_t place) {
+double held_out_draw(const Beat& beat, std::uint64_t place) {
   const std::uint64_t seed =
       0x401d + std::uint64_t{beat.recording.value_or(Recording()).held_out_seed};
-  return beat.held_out > 0 && (seeded_uniform(seed, place) + 1) / 2 < beat.held_out;
+  return (seeded_uniform(seed, place) + 1) / 2;
 }
 
-bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows) {
+bool is_held_out(const Beat& beat, std::uint64_t place) {
+  return beat.held_out > 0 && held_out_draw(beat, place) < beat.held_out;
+}
+
+bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows, const Term& term) {
+  if (term.held_out) return std::ranges::binary_search(*term.held_out, static_cast<int>(row));
   if (!is_held_out(beat, row)) return false;
   for (std::uint64_t other = 0; other < rows; ++other) {
     if (!is_held_out(beat, other)) return true;

@@ -113,13 +113,25 @@ enum class Observation : std::uint8_t {
 
 /// What a beat says of one term of its loss.
 struct Term {
+  enum class Offset : std::uint8_t {
+    given,
+    fitted,   ///< It is the one with the least misfit.
+    doubted,  ///< As `given`, but a fit also searches with it fitted, and keeps the better.
+  };
   Observation observation = Observation::none;
   double weight = 1;
   double gain = 1;        ///< The recorded values over the simulated ones.
   bool fit_gain = false;  ///< If so, the gain is the one with the least misfit.
   /// ms. Set if waveforms may be smoothed before they are compared, even if only by a fit.
   std::optional<double> smoothing;
-  ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing)
+  double offset = 0;  ///< ms. Of signals: the recording's time at the run's start.
+  Offset offset_rule = Offset::given;
+  /// The rows that are held out, in order, unless they are those that is_row_held_out() draws.
+  std::optional<std::vector<int>> held_out;
+  ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing, offset, offset_rule, held_out)
+  std::uint32_t unwritten_fields() const {  ///< As for a Beat.
+    return held_out || offset != 0 || offset_rule != Offset::given ? 0 : 3;
+  }
 };
 
 /// An electrode belongs to the block that owns its element's lowest corner.
@@ -249,6 +261,11 @@ struct Beat {
 
   bool has_recorded_signals() const {
     return signals && signals->observation == Observation::traces;
+  }
+  /// Whether nothing else in it shows when and where its fronts pass.
+  bool has_only_signals() const {
+    return has_recorded_signals() && of_times() == Observation::none &&
+           of_traces() == Observation::none;
   }
   /// Whether it yields anything as time goes on, which means something where no front travels.
   bool has_waveforms() const { return traced() || signals; }
@@ -392,8 +409,12 @@ inline std::string gradient_name(const std::string& parameter) { return "grad_" 
 
 /// Whether the observation at `place` (a map's global cell, or an electrode's number) is held out.
 bool is_held_out(const Beat& beat, std::uint64_t place);
-/// The same for one of a beat's traces or leads. If all would be, none is.
-bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows);
+/// It is, if this lies below Beat::held_out.
+double held_out_draw(const Beat& beat, std::uint64_t place);
+/// The same for one of a beat's traces or leads. If all would be, none is. The `term` may have
+/// chosen others.
+bool is_row_held_out(const Beat& beat, std::uint64_t row, std::uint64_t rows,
+                     const Term& term = {});
 /// The same for an electrode, and for the pixel at a global cell. Either may go with its patch.
 bool is_held_out(const Beat& beat, const Grid& grid, const Electrode& electrode);
 bool is_held_out(const Beat& beat, const Grid& grid, std::uint64_t pixel);

@@ -34,6 +34,7 @@ struct ReferenceBeat {
   std::optional<double> signal_rms;
   std::optional<double> held_out_signal_rms;
   double signal_gain = 1;
+  double signal_offset = 0;
   std::optional<std::uint64_t> unrepolarised;  ///< Set if the beat has a Repolarisation.
   std::optional<double> repolarisation_rms;
   std::optional<double> held_out_repolarisation_rms;

@@ -19,6 +19,9 @@ namespace adhex::model {
 enum SourceNumber : std::uint8_t { source_start = 3, source_radius, source_speed, source_numbers };
 using SourceNumbers = std::array<double, source_numbers>;
 
+/// ms. The start of a source that a fit has dropped.
+inline constexpr double never = 1e9;
+
 /// The register with the numbers of all sources, beat after beat. Every block has the same. Its
 /// gradient's register has only the block's own part, and the parts add up.
 inline const char* const sources_name = "sources";

@@ -164,9 +164,10 @@ struct BeatOutcome {
   std::optional<double> held_out_signal_rms;
   double signal_gain = 1;
   std::optional<RepolarisationOutcome> repolarisation;
+  double signal_offset = 0;  ///< As model::Term::offset.
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
                gain, unreached, findings, computed_share, ran_densely, at_guess, signal_rms,
-               held_out_signal_rms, signal_gain, repolarisation)
+               held_out_signal_rms, signal_gain, repolarisation, signal_offset)
 };
 
 /// One of `verify`'s tests.

@@ -182,6 +182,10 @@ void validate_signals(const Job& job) {
       bad_input("a beat's observation does not suit its signals");
     positive("the signals' weight", term->weight);
     positive("the size of the signals' gain", std::abs(term->gain));
+    if (!(std::abs(term->offset) <= problem.dt * problem.steps)) {
+      bad_input("beat[{}].signal_offset is {} ms, but the run lasts only {:.6g} ms", number,
+                term->offset, problem.dt * problem.steps);
+    }
     require_input(job, model::observed_signals_name(number));
   }
   if (!problem.signals) return;

@@ -12,6 +12,7 @@
 #include "model/observables/sums.hpp"
 #include "model/problem.hpp"
 #include "protocol/outcome.hpp"
+#include "saves/signal_trial.hpp"
 #include "schedule/segments.hpp"
 
 namespace adhex::saves {
@@ -98,8 +99,8 @@ struct Ending {
 
 /// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.
 struct Contest {
-  std::vector<fit::Tried> tried;
-  Ending best;  ///< Of those. Its registers have their fit::tried_name().
+  std::vector<fit::Tried> tried;  ///< Empty during a SignalTrial.
+  Ending best;                    ///< Of those. Its registers have their fit::tried_name().
   std::vector<std::vector<std::uint64_t>> set_aside;  ///< Of the same, as in a JobState.
   ADHEX_FIELDS(tried, best, set_aside)
 };
@@ -149,10 +150,11 @@ struct JobState {
   /// The job's gradient was too small for the band's far edges, and is being computed again.
   bool repeats_wider = false;
   std::vector<fit::OffsetGap> offset_gaps;  ///< By beat, of the same iteration as `set_aside`.
+  std::optional<SignalTrial> signal_trial;  ///< Until it has ended, `contest` has its best search.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
                repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider,
-               offset_gaps)
+               offset_gaps, signal_trial)
 };
 
 /// Of all its recordings, as in fit/set_aside.hpp.

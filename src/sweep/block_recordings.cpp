@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "fit/starts.hpp"
+#include "model/observables/delay.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -59,8 +60,13 @@ Routine Block::rerecord_times(const Rerecord& op, model::Output kind) {
 
 void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) {
   const std::string name = of.output_name(op.beat);
-  const Values& values = get(name);
-  const Values& fitted = get(fitted_name(name));
+  Values values = get(name);
+  Values fitted = get(fitted_name(name));
+  if (of.kind() == model::Output::signals) {
+    const model::Table table = of.table(*problem_, problem_->beats[op.beat]).value();
+    const double delay = op.alignment.signal_offset.value() / (problem_->dt * table.stride);
+    for (Values* rows : {&values, &fitted}) model::delay_rows(*rows, table.columns, delay);
+  }
   const double gain = op.alignment.gains[of.kind()];
   const std::uint64_t seed = 0 - op.seed - static_cast<std::uint64_t>(of.kind());
   Values recorded = get(of.input_names(problem_->beats[op.beat], op.beat).front());

@@ -87,6 +87,12 @@ Footprint Rig::largest_footprint() const {
 
 Standing Rig::standing() const { return drivers_->running().at(0).standing; }
 
+Values Rig::output_of_block(const std::string& name, std::uint32_t block) const {
+  const Manifest& manifest = outcome.value().manifest;
+  const std::string& item = std::ranges::find(outcome->outputs, name, &Output::name)->item;
+  return pieces_.at(manifest.piece(*manifest.find(item), block)).to_vector<double>();
+}
+
 Values Rig::output(const std::string& name) const {
   const model::Problem& problem = job.problem;
   Values whole(problem.grid.box().size());
@@ -94,9 +100,7 @@ Values Rig::output(const std::string& name) const {
     const Box box = problem.partition().box(problem.blocks[i].id);
     const Cells cells(problem.grid, box, problem.round_steps,
                       pieces_.at({.content = job.inputs.at(model::mask_name)[i]}));
-    const Manifest& manifest = outcome.value().manifest;
-    const std::string& item = std::ranges::find(outcome->outputs, name, &Output::name)->item;
-    const auto values = pieces_.at(manifest.piece(*manifest.find(item), i)).to_vector<double>();
+    const Values values = output_of_block(name, i);
     cells.for_each(box, [&](Index cell, std::size_t k) {
       whole[problem.grid.global_index(cell)] = values[k];
     });

@@ -32,6 +32,8 @@ class Rig : driver::Leadership, store::Pieces {
   void rewrite_maps() { drivers_->rewrite_maps(drivers_->running().at(0).job); }
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
+  /// One block's part of it, or the whole of a table that the block holds.
+  Values output_of_block(const std::string& name, std::uint32_t block) const;
   std::uint64_t stored_bytes() const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.
   void lose(const std::string& item, int team = 0);

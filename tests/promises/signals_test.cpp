@@ -3,6 +3,8 @@
 
 #include "base/planted.hpp"
 #include "fit/starts.hpp"
+#include "model/observables/delay.hpp"
+#include "model/sources.hpp"
 #include "promises/rig.hpp"
 #include "protocol/orders.hpp"
 #include "protocol/piece.hpp"
@@ -136,6 +138,73 @@ TEST(Signals, ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat) {
   rig.run();
   EXPECT_EQ(rig.outcome.value().history.back().inside, fit::InsideBeats{0});
   EXPECT_EQ(rig.outcome->history.back().smoothing, 0);
+}
+
+/// Its site moves, and it records the first guess's own signals, times `gain` and so many late.
+CutJob fit_on_another_clock(double gain, int samples_late) {
+  CutJob made = job_with_signals(JobKind::fit, 1, 0);
+  Job& job = made.job;
+  model::Beat& beat = job.problem.beats[0];
+  beat.observation = model::Observation::none;
+  beat.weighted = beat.fit_offset = false;
+  beat.signals = {model::Observation::traces, 1, 1, true, 0, 0, model::Term::Offset::doubted};
+  beat.stimuli = {{.center = {0.5, 1, 0.8}, .radius = 0.8, .amplitude = 1}};
+  constexpr double far = std::numeric_limits<double>::infinity();
+  beat.stimuli[0].smooth = {0, 0.5, 0.5, 0.25, {-far, -far, -far}, {far, far, far}};
+  model::lay_source_on_steps(job.problem, beat.stimuli[0]);
+  for (const double number : model::numbers_of(job.problem))
+    job.fit.sources.push_back({number, {number, number}});
+  job.fit.sources[0] = {0.5, {0, 3.25}, 0.5, 0.1};
+  job.fit.iterations = 0;
+  Rig guess(made, 1);
+  guess.run();
+
+  job.fit.iterations = 12;
+  Values recorded = guess.output_of_block(model::signals_name(0), 0);
+  model::delay_rows(recorded, recorded.size() / 2, samples_late);
+  for (double& value : recorded) value *= gain;
+  const Bytes piece = Bytes::adopt(std::move(recorded));
+  made.pieces[job.inputs.at(model::observed_signals_name(0))[0] = content_hash(piece)] = piece;
+  return made;
+}
+
+TEST(Signals, TheirRivalSearchesKeepTheirBitsThroughALostNodeAfterEverySave) {
+  using Stage = saves::SignalTrial::Stage;
+  for (const auto& [gain, late, last] :
+       {std::tuple(1.0, 6, Stage::offsets), std::tuple(-1.0, 0, Stage::direction)}) {
+    SCOPED_TRACE(gain);
+    Rig calm(fit_on_another_clock(gain, late), 1);
+    const Digest digest = final_digest(calm);
+    Rig rig(fit_on_another_clock(gain, late), 3);
+    std::set<Stage> seen;
+    for (int losses = 0; losses < 500; ++losses) {
+      const auto epoch = [&] { return rig.progress ? rig.progress->epoch : 0; };
+      const auto evaluation = [&] { return rig.progress ? rig.progress->position.evaluation : -1; };
+      rig.run([&, before = epoch(), done = evaluation()] {
+        return epoch() != before && evaluation() > done;
+      });
+      if (rig.outcome || rig.refusal) break;
+      if (const auto trial = saves::decode_state(rig.progress->state).signal_trial)
+        seen.insert(trial->stage);
+      rig.restart(losses % 3);
+      rig.assign();
+    }
+    EXPECT_THAT(seen, ::testing::IsSupersetOf({last, Stage::ended}));
+    EXPECT_EQ(final_digest(rig), digest);
+    EXPECT_EQ(rig.outcome.value().verdict, calm.outcome.value().verdict);
+    EXPECT_NEAR(rig.outcome->beats[0].signal_offset, late * 3 * rig.job.problem.dt, 1e-3);
+    EXPECT_TRUE(rig.troubles.empty());
+  }
+}
+
+TEST(Signals, AFitThatIsStoppedWhileItTriesAnotherClockSaysSo) {
+  CutJob made = fit_on_another_clock(1, 0);
+  made.job.fit.sources[0].first = made.job.problem.beats[0].stimuli[0].center[0] = 1;
+  Rig rig(made, 1);
+  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).signal_trial; });
+  rig.stop_fit();
+  rig.run();
+  EXPECT_THAT(rig.outcome.value().verdict, ::testing::HasSubstr("give signal_offset"));
 }
 
 TEST(Signals, AFlipInTheirArraysIsFound) {

@@ -11,6 +11,10 @@
 namespace adhex::formats {
 namespace {
 
+/// A heart's waveforms tie the sites' starts to the speed, in a narrow valley that takes more
+/// steps.
+constexpr int iterations_for_waveforms = 200;
+
 const Names scaled{"sigma_l", "sigma_t"};
 
 model::Sign sign_of(const JobFile& job, const std::string& name) {
@@ -234,6 +238,10 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
   fit::Settings& settings = job.fit.settings;
+  const auto has_waveforms = [](const BeatSpec& beat) {
+    return beat.has_recorded_signals() || (beat.timed && beat.observed_traces);
+  };
+  if (std::ranges::any_of(job.beats, has_waveforms)) settings.iterations = iterations_for_waveforms;
   if (table["iterations"]) settings.iterations = table["iterations"].whole(0, limits::iterations);
   if (table["smoothness"]) settings.weight = table["smoothness"].between(0, INFINITY);
   if (const Entry weight = table["fibre_smoothness"])

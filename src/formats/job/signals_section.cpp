@@ -100,7 +100,7 @@ void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat)
   const Entry cotangent = table["signal_cotangent"];
   if (observed && cotangent)
     bad_input("give only one of {} and {}", observed.key(), cotangent.key());
-  for (const char* key : {"signal_gain", "signal_weight", "signal_smoothing"}) {
+  for (const char* key : {"signal_gain", "signal_offset", "signal_weight", "signal_smoothing"}) {
     if (table[key] && !observed) bad_input("{} needs {}", table[key].key(), observed.key());
   }
   if (!observed && !cotangent) return;
@@ -113,6 +113,15 @@ void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat)
   term.smoothing = table["signal_smoothing"] ? table["signal_smoothing"].between(0, 1e9) : 0;
   beat.signal_gain_given = static_cast<bool>(table["signal_gain"]);
   std::tie(term.gain, term.fit_gain) = read_gain(table["signal_gain"], job.kind);
+  const Entry offset = table["signal_offset"];
+  if (!offset) return;
+  beat.signal_offset_given = true;
+  if (offset.is_text() && offset.text() != "fit") offset.reject("a number, or \"fit\"");
+  if (offset.is_text()) {
+    term.offset_rule = model::Term::Offset::fitted;
+  } else {
+    term.offset = offset.number();
+  }
 }
 
 }  // namespace adhex::formats

@@ -61,7 +61,7 @@ std::string beats_tables(const Result& result) {
       repolarisation.push_back({name, number(late->rms), number(late->held_out_rms)});
     if (beat.signal_rms) {
       signals.push_back({name, number(beat.signal_rms), number(beat.held_out_signal_rms),
-                         number(beat.signal_gain)});
+                         number(beat.signal_gain), number(beat.signal_offset)});
     }
     if (!is_timed(result)) {
       traces.push_back({name, number(beat.rms), number(beat.held_out_rms)});
@@ -77,7 +77,8 @@ std::string beats_tables(const Result& result) {
   if (!repolarisation.empty())
     html += table({"beat", "repolarisation's RMS residual, ms", "held out, ms"}, repolarisation);
   if (!signals.empty())
-    html += table({"beat", "signals' relative RMS residual", "held out", "gain"}, signals);
+    html += table({"beat", "signals' relative RMS residual", "held out", "gain", "offset (ms)"},
+                  signals);
   if (traces.empty()) return html;
   return html + table({"beat", "traces' relative RMS residual", "held out"}, traces);
 }

@@ -74,6 +74,7 @@ Json json_of(const BeatOutcome& beat) {
                              beat);
   if (beat.trace_rms) json["gain"] = beat.gain;
   if (beat.signal_rms) json["signal_gain"] = beat.signal_gain;
+  if (beat.signal_rms) json["signal_offset"] = beat.signal_offset;
   if (!beat.repolarisation) return json;
   json["unrepolarised"] = beat.repolarisation->unrepolarised;
   if (const std::optional<double>& rms = beat.repolarisation->rms)

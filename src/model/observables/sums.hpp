@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -53,9 +54,10 @@ struct LossSums {
   /// w r and w r^2 of a fit's times that no front has reached.
   ExactSum unreached_residual;
   ExactSum unreached_square;
+  ExactSum offset;  ///< ms. That with which signals were compared, from the block that holds them.
   ADHEX_FIELDS(weight, residual, square, held_out_weight, held_out_square, unreached_weight,
                product, simulated_square, pull_weight, pull_residual, pull_square, never, late,
-               unreached_residual, unreached_square)
+               unreached_residual, unreached_square, offset)
 };
 
 struct BeatSums : ByOutput<LossSums> {
@@ -68,12 +70,14 @@ struct BeatSums : ByOutput<LossSums> {
 };
 
 /// How simulated values are brought onto a recording: times by an offset, which counts from
-/// Beat::clock, and waveforms by a gain.
+/// Beat::clock, and waveforms by a gain. Signals have an offset of their own.
 struct Alignment {
   double offset = 0;
   ByOutput<double> gains{1, 1, 1, 1, 1};
   double least_smoothing = 0;  ///< ms. A fit begins with more than its beats' own Term::smoothing.
-  ADHEX_FIELDS(offset, gains, least_smoothing)
+  std::optional<double> signal_offset =
+      0;  ///< As Term::offset. Without one, the loss finds the best.
+  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset)
 };
 
 }  // namespace adhex::model

@@ -1,5 +1,6 @@
 #include "model/observables/waveform_loss.hpp"
 
+#include "model/observables/delay.hpp"
 #include "model/observables/smoothing.hpp"
 
 namespace adhex::model {
@@ -22,6 +23,7 @@ struct WaveformLoss::Row {
   std::size_t first = 0;  ///< Its place among the block's values.
   bool held_out = false;
   std::vector<std::size_t> counted;  ///< The columns that were recorded.
+  Values delayed;                    ///< Not smoothed, and also between the recorded columns.
   Values simulated;
   Values recorded;
 };
@@ -33,11 +35,29 @@ WaveformLoss::WaveformLoss(const Observable& of, const Problem& problem, int bea
   observed_ = &input_named(inputs, of.input_names(beat_, beat).front());
 }
 
+double WaveformLoss::interval() const {
+  return problem_.dt * of_.table(problem_, beat_).value().stride;
+}
+
 double WaveformLoss::smoothing_width(const Alignment& alignment) const {
   const Term term = of_.term(beat_);
   if (!term.smoothing || term.observation == Observation::cotangent) return 0;
-  const double interval = problem_.dt * of_.table(problem_, beat_).value().stride;
-  return std::max(*term.smoothing, alignment.least_smoothing) / interval;
+  return std::max(*term.smoothing, alignment.least_smoothing) / interval();
+}
+
+double WaveformLoss::delay(const Alignment& alignment) const {
+  return of_.kind() == Output::signals ? alignment.signal_offset.value() / interval() : 0;
+}
+
+double WaveformLoss::best_offset(const Values& values, const Alignment& alignment) const {
+  const std::size_t columns = of_.table(problem_, beat_).value().columns;
+  Waves waves{columns, interval(), smoothing_width(alignment)};
+  for_each_row(values, {}, [&](const Row& row) {
+    if (row.held_out) return;
+    std::ranges::copy(row.delayed, std::back_inserter(waves.simulated));
+    std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
+  });
+  return waves.recorded.empty() ? 0 : best_delay(waves, of_.term(beat_)) * interval();
 }
 
 void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment,
@@ -46,16 +66,19 @@ void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment
   const Table table = of_.table(problem_, beat_).value();
   const std::size_t columns = table.columns;
   const double width = smoothing_width(alignment);
+  const Term term = of_.term(beat_);
   Row row;
   for (const int number : of_.rows_in(problem_, beat_, cells_.owned())) {
-    row.held_out = is_row_held_out(beat_, number, table.rows);
+    row.held_out = is_row_held_out(beat_, number, table.rows, term);
+    row.delayed.assign(&values[row.first], &values[row.first] + columns);
+    delay_rows(row.delayed, columns, delay(alignment));
     row.counted.clear();
     row.simulated.assign(columns, 0);
     row.recorded.assign(columns, 0);
     for (std::size_t i = 0; i < columns; ++i) {
       if (std::isnan((*observed_)[row.first + i])) continue;
       row.counted.push_back(i);
-      row.simulated[i] = values[row.first + i];
+      row.simulated[i] = row.delayed[i];
       row.recorded[i] = (*observed_)[row.first + i];
     }
     smooth_row(row.simulated, width);
@@ -69,7 +92,12 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   const Term term = of_.term(beat_);
   const double gain = alignment.gains[of_.kind()];
   LossSums sums;
-  for_each_row(values, alignment, [&](const Row& row) {
+  Alignment settled = alignment;
+  if (of_.kind() == Output::signals && !values.empty()) {
+    if (!settled.signal_offset) settled.signal_offset = best_offset(values, alignment);
+    sums.offset.add(*settled.signal_offset);
+  }
+  for_each_row(values, settled, [&](const Row& row) {
     for (const std::size_t i : row.counted) {
       const double simulated = row.simulated[i];
       const double recorded = row.recorded[i];
@@ -88,7 +116,7 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   return sums;
 }
 
-// A fitted gain is at its minimum, so its own change adds nothing to the derivative.
+// A fitted gain or offset is at its minimum, so its own change adds nothing to the derivative.
 Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
                           double total_weight) const {
   const Term term = of_.term(beat_);
@@ -106,6 +134,8 @@ Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
     }
     smooth_row(own, smoothing_width(alignment));
     for (const std::size_t i : row.counted) pull[row.first + i] = own[i];
+    gather_delayed_rows(std::span(pull).subspan(row.first, own.size()), own.size(),
+                        delay(alignment));
   });
   return pull;
 }
@@ -116,12 +146,15 @@ void WaveformLoss::for_each_value(const Values& values, const Alignment& alignme
   const double gain = alignment.gains[of_.kind()];
   const int stride = of_.table(problem_, beat_).value().stride;
   const std::vector<int> since = steps_since_stimulus(beat_, problem_.steps);
+  const std::ptrdiff_t steps_late = std::lround(delay(alignment) * stride);
   for_each_row(values, alignment, [&](const Row& row) {
-    const double* const simulated = &values[row.first];  // Also between the recorded columns.
+    const Values& simulated = row.delayed;
     Values stretches(row.simulated.size());
     for (const std::size_t i : row.counted) {
-      if (i > 0)
-        stretches[i] = gain * (simulated[i] - simulated[i - 1]) * since[i * stride] / stride;
+      if (i == 0) continue;
+      const auto step = std::clamp<std::ptrdiff_t>(
+          static_cast<std::ptrdiff_t>(i) * stride - steps_late, 0, problem_.steps - 1);
+      stretches[i] = gain * (simulated[i] - simulated[i - 1]) * since[step] / stride;
     }
     smooth_row(stretches, smoothing_width(alignment));
     std::optional<double> before;  // Recorded values may be several columns apart.

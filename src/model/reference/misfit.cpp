@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/exact_sum.hpp"
+#include "model/observables/delay.hpp"
 #include "model/observables/names.hpp"
 #include "model/observables/smoothing.hpp"
 #include "model/reference/simulation.hpp"
@@ -176,29 +177,29 @@ Part linear(Values cotangent, const Values& times) {
 }
 
 /// Each row has `steps` values, here and below.
-double least_squares_gain(const Beat& beat, std::size_t steps, const Values& recorded,
-                          const Values& traces, double fallback) {
+double least_squares_gain(const Beat& beat, const Term& term, std::size_t steps,
+                          const Values& recorded, const Values& traces) {
   ExactSum product;
   ExactSum square;
   for (std::size_t i = 0; i < traces.size(); ++i) {
-    if (std::isnan(recorded[i]) || is_row_held_out(beat, i / steps, traces.size() / steps))
+    if (std::isnan(recorded[i]) || is_row_held_out(beat, i / steps, traces.size() / steps, term))
       continue;
     product.add(traces[i] * recorded[i]);
     square.add(traces[i] * traces[i]);
   }
-  return std::isnormal(square.value()) ? product.value() / square.value() : fallback;
+  return std::isnormal(square.value()) ? product.value() / square.value() : term.gain;
 }
 
 Part relative(const Beat& beat, const Term& term, std::size_t steps, const Values& recorded,
               const Values& traces) {
   const double gain =
-      term.fit_gain ? least_squares_gain(beat, steps, recorded, traces, term.gain) : term.gain;
+      term.fit_gain ? least_squares_gain(beat, term, steps, recorded, traces) : term.gain;
   std::array<ExactSum, 2> errors;  // In the loss, and held out.
   std::array<ExactSum, 2> sizes;
   Values residuals(traces.size());
   for (std::size_t i = 0; i < traces.size(); ++i) {
     if (std::isnan(recorded[i])) continue;
-    const int part = is_row_held_out(beat, i / steps, traces.size() / steps) ? 1 : 0;
+    const int part = is_row_held_out(beat, i / steps, traces.size() / steps, term) ? 1 : 0;
     const double residual = gain * traces[i] - recorded[i];
     errors[part].add(residual * residual);
     sizes[part].add(recorded[i] * recorded[i]);
@@ -317,6 +318,17 @@ Values triangle_sums(Values values, const Values& recorded, std::size_t columns,
   return values;
 }
 
+/// `waves` has all leads.
+double signal_offset(const Beat& beat, Waves waves) {
+  const Term& term = beat.signals.value();
+  if (term.offset_rule != Term::Offset::fitted) return term.offset;
+  const std::size_t leads = waves.recorded.size() / waves.columns;
+  for (std::size_t i = 0; i < waves.recorded.size(); ++i) {
+    if (is_row_held_out(beat, i / waves.columns, leads, term)) waves.recorded[i] = NAN;
+  }
+  return best_delay(waves, term) * waves.interval;
+}
+
 }  // namespace
 
 Misfit beat_misfit(const Problem& problem, int beat, const Cells& cells,
@@ -351,11 +363,18 @@ void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs
     part = linear(given, signals);
   } else {
     const auto columns = signals.size() / problem.signals.value().leads.size();
-    const double width = term.smoothing.value_or(0) / (problem.dt * problem.signals.value().stride);
+    const double interval = problem.dt * problem.signals.value().stride;
+    const double width = term.smoothing.value_or(0) / interval;
+    const double offset =
+        signal_offset(problem.beats[beat], {columns, interval, width, signals, given});
+    Values delayed = signals;
+    delay_rows(delayed, columns, offset / interval);
     part = relative(problem.beats[beat], term, columns,
                     triangle_sums(given, given, columns, width, NAN),
-                    triangle_sums(signals, given, columns, width, 0));
+                    triangle_sums(delayed, given, columns, width, 0));
     part.slopes = triangle_sums(part.slopes, given, columns, width, 0);
+    gather_delayed_rows(part.slopes, columns, offset / interval);
+    misfit.summary.signal_offset = offset;
     misfit.summary.signal_rms = part.summary.rms;
     misfit.summary.held_out_signal_rms = part.summary.held_out_rms;
     misfit.summary.signal_gain = part.summary.gain;

@@ -39,6 +39,7 @@ Hash hash_of_findings(const EarlierResult& earlier,
   for (const Json& beat : earlier.at("/beats")) {
     for (const char* key : {"offset", "gain", "signal_gain"})
       found.push_back(beat.contains(key) ? beat[key] : Json());
+    if (beat.contains("signal_offset")) found.push_back(beat["signal_offset"]);
   }
   return checksum(found.dump());
 }

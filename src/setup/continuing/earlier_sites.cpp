@@ -109,6 +109,7 @@ class BeatTaker {
         take_sites(*own, beat, matches[beat].same_recording);
         if (!job_.fits() && matches[beat].same_recording)
           take_clock_and_gain(*own, beat, matches[beat].other_recordings);
+        if (job_.fits() && matches[beat].same_recording) keep_fitting_signal_offset(*own, beat);
       } else {
         take_known_stimuli(beat);
         if (job_.kind != JobKind::fit && job_.beats[beat].finds_sites) take_only_found_sites(beat);
@@ -248,6 +249,13 @@ class BeatTaker {
     }
   }
 
+  void keep_fitting_signal_offset(std::size_t own, std::size_t beat) {
+    BeatSpec& spec = job_.beats[beat];
+    const Json& found = earlier_.at(fmt::format("/beats/{}/signal_offset", own));
+    if (spec.has_recorded_signals() && !spec.signal_offset_given && found.is_number() && found != 0)
+      spec.signal_term.offset_rule = model::Term::Offset::fitted;
+  }
+
   /// A preview states neither. The best ones for its fields are those that its fit had.
   /// The best are also taken for the recordings under `others`, which that fit did not see.
   void take_clock_and_gain(std::size_t own, std::size_t beat, const Names& others) {
@@ -275,6 +283,8 @@ class BeatTaker {
       spec.signal_term.gain = gain.value_or(1);
       spec.signal_term.fit_gain = !gain;
     }
+    if (spec.has_recorded_signals() && !spec.signal_offset_given)
+      spec.signal_term.offset = number_of("signal_offset", {"observed_signals"}).value_or(0);
     if (spec.observed_traces && !now_[beat].gives_gain) {
       const auto gain = number_of("gain", {"observed_traces"});
       spec.gain = gain.value_or(1);

@@ -9,6 +9,7 @@
 #include "model/sources.hpp"
 #include "model/stencil/source_shares.hpp"
 #include "setup/cutters/electrodes.hpp"
+#include "setup/cutters/held_out_leads.hpp"
 #include "setup/cutters/pixel_centres.hpp"
 #include "setup/cutters/snapshots.hpp"
 #include "setup/cutters/stimuli.hpp"
@@ -104,7 +105,11 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
   if (leads) beat_.signals = spec_.signal_term;
-  if (leads && spec_.signals) signals_.emplace(*spec_.signals, shelf, beat_, *leads);
+  if (leads && spec_.signals) {
+    const SignalCutter& recording = signals_.emplace(*spec_.signals, shelf, beat_, *leads);
+    beat_.signals.value().held_out =
+        held_out_leads(beat_, leads->signals().leads, recording.recorded_leads());
+  }
   const auto& field = spec_.observed ? spec_.observed : spec_.cotangent;
   if (spec_.electrodes) {
     take_electrodes(*spec_.electrodes, shelf, problem.partition(), mask, threads);
@@ -143,6 +148,7 @@ void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
     Source& source = sources_.emplace_back();
     source.stimulus = stimulus.stimulus;
     source.may_enter = stimulus.speed || stimulus.reported;
+    source.is_fitted = stimulus.reported;
     if (stimulus.wavelet) source.wavelet = shelf.get(*stimulus.wavelet);
     if (!stimulus.region) continue;
     source.region.emplace(*stimulus.region, shelf, grid);
@@ -257,6 +263,8 @@ void BeatCutter::cut(const Block& block) {
     // a fit has put it there.
     model::Stimulus shape = source.stimulus;
     if (!source.may_enter) shape.smooth.reset();
+    // A strong site may have ended so near the tissue that only its fringe paces it.
+    if (source.is_fitted && shape.smooth) shape.radius += shape.smooth->edge;
     source.covered.add(covered_by_shape(with_slack(shape, block.cells.grid()), block.cells));
     source.without_slack.add(covered_by_shape(shape, block.cells));
   }
@@ -325,7 +333,7 @@ model::Beat BeatCutter::finish(const model::Problem& problem, Notes& notes) cons
                 could_enter ? ". If its front enters from outside, give it a speed" : "");
     }
     const model::Stimulus& stimulus = beat.stimuli.emplace_back(settled(spec, source, problem));
-    if (stimulus.first_step < stimulus.end_step) continue;
+    if (stimulus.first_step < stimulus.end_step || spec.start == model::never) continue;
     notes.push_back(fmt::format("{} is on at none of the {} steps of {} ms; its times are in ms",
                                 spec.key, problem.steps, problem.dt));
   }

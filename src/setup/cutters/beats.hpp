@@ -71,6 +71,7 @@ class BeatCutter {
     model::Stimulus stimulus;
     std::optional<Field> region;
     ArrayPtr wavelet;
+    bool is_fitted = false;  ///< Whether a fit has put it there.
     bool may_enter = false;
     Tally covered;
     Tally without_slack;

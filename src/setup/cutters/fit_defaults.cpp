@@ -58,6 +58,11 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
     if (!file.beats[number].offset_given && beat.times().count >= times_for_a_clock) {
       job.problem.beats[number].fit_offset = true;
     }
+    model::Beat& own = job.problem.beats[number];
+    if (own.has_only_signals() && !own.shifts_repolarisation() &&
+        !file.beats[number].signal_offset_given &&
+        own.signals.value().offset_rule == model::Term::Offset::given)
+      own.signals.value().offset_rule = model::Term::Offset::doubted;
     ++number;
   }
 }

@@ -12,6 +12,17 @@ SignalCutter::SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model
   rows_.blank(blaming("signals.positions", [&] { return leads.flagged(reporter); }));
 }
 
+std::vector<int> SignalCutter::recorded_leads() const {
+  std::vector<int> leads;
+  for (std::size_t first = 0; is_recording() && first < rows_.values.size();
+       first += rows_.columns) {
+    const auto row = std::span(rows_.values).subspan(first, rows_.columns);
+    if (!std::ranges::all_of(row, [](double value) { return std::isnan(value); }))
+      leads.push_back(static_cast<int>(first / rows_.columns));
+  }
+  return leads;
+}
+
 void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
   const model::Signals& signals = problem.signals.value();
   const std::size_t samples = signals.samples_before(problem.steps);
@@ -23,7 +34,7 @@ void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
     bad_input("{}: a lead has {} values, but needs one for each of the run's {} samples",
               rows_.name, rows_.columns, samples);
   }
-  rows_.check_values(beat_, is_recording());
+  rows_.check_values(beat_, is_recording(), beat_.signals.value());
 }
 
 Bytes SignalCutter::cut(BlockId block) const {

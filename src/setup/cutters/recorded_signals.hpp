@@ -12,6 +12,9 @@ class SignalCutter {
   SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
                const LeadCutter& leads);
 
+  /// Those with any value. A cotangent has none.
+  std::vector<int> recorded_leads() const;
+
   /// Gives each row a value for each sample, once those are known. A recording gets NaN after its
   /// end.
   void lay_on_samples(const model::Problem& problem, Notes& notes);

@@ -97,7 +97,8 @@ void Waveforms::spread_out(std::size_t stride, std::size_t length) {
   columns = length;
 }
 
-void Waveforms::check_values(const model::Beat& beat, bool is_recording) const {
+void Waveforms::check_values(const model::Beat& beat, bool is_recording,
+                             const model::Term& term) const {
   double squares = 0;
   for (std::size_t i = 0; i < values.size(); ++i) {
     const double value = values[i];
@@ -106,7 +107,8 @@ void Waveforms::check_values(const model::Beat& beat, bool is_recording) const {
       bad_input("{}: {} {} has {} at {} {}", name, nouns.row, i / columns + 1, value, nouns.column,
                 i % columns);
     }
-    if (!is_row_held_out(beat, i / columns, values.size() / columns)) squares += value * value;
+    if (!is_row_held_out(beat, i / columns, values.size() / columns, term))
+      squares += value * value;
   }
   if (is_recording && !std::isnormal(squares)) {
     bad_input("{}: the misfit is relative to the traces{}, but their squares add up to {}", name,

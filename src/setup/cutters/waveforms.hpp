@@ -34,7 +34,7 @@ struct Waveforms {
   void note_length(const model::Problem& problem, std::size_t stride, Notes& notes) const;
   /// Makes each row `length` long, with its values `stride` apart and NaN between and after them.
   void spread_out(std::size_t stride, std::size_t length);
-  void check_values(const model::Beat& beat, bool is_recording) const;
+  void check_values(const model::Beat& beat, bool is_recording, const model::Term& term = {}) const;
 };
 
 }  // namespace adhex::setup

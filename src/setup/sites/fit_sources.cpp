@@ -128,6 +128,8 @@ std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const mod
   // The bounds, and the recorded points that count, stay those of the first fit.
   for (std::size_t i = 0; earlier != nullptr && i < earlier->numbers.size(); ++i)
     ranges[i].first = std::clamp(earlier->numbers[i], ranges[i].bounds[0], ranges[i].bounds[1]);
+  if (earlier != nullptr && earlier->numbers[model::source_start] == model::never)
+    ranges[model::source_start] = held_at(model::never);
   return {ranges.begin(), ranges.end()};
 }
 

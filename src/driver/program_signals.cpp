@@ -1,0 +1,160 @@
+// Signals may be explained to their noise by the wrong tissue, in two ways that no residual shows.
+//
+// A recording that begins before or after the run looks like slower or faster tissue. So the search
+// is made again with each beat's offset fitted. That fit is taken only if the recordings demand it,
+// since an early start in slower tissue is nearly free, and the regulariser would have a sound fit
+// drift there.
+//
+// A front that runs backwards gives much the same ECG upside down. So a beat with a negative gain
+// is searched again from the opposite side, and that fit is taken unless the recordings rule it
+// out.
+//
+// The figures are in journal/signal-offset.md.
+#include <algorithm>
+#include <cmath>
+
+#include "driver/program.hpp"
+#include "driver/verdict.hpp"
+#include "fit/objective.hpp"
+#include "model/sources.hpp"
+
+namespace adhex::driver {
+namespace {
+
+using Stage = saves::SignalTrial::Stage;
+
+/// The variances of the noise by which one fit must be better, for each beat.
+constexpr double telling_variances = 9;
+/// A search that a lower limit cuts off is only a first look.
+constexpr int fewest_iterations = 12;
+
+bool has_offset_in_doubt(const model::Beat& beat) {
+  return beat.signals && beat.signals->offset_rule == model::Term::Offset::doubted;
+}
+
+/// Times, traces or a pinned stimulus tell which way a front runs.
+bool has_direction_in_doubt(const model::Beat& beat) {
+  const auto moves = [](const model::Stimulus& site) { return site.smooth.has_value(); };
+  return beat.has_recorded_signals() && beat.signals.value().fit_gain && beat.has_only_signals() &&
+         std::ranges::any_of(beat.stimuli, moves);
+}
+
+/// By how many variances of the noise `rival` is the better. Values that are alike count as fewer.
+double preference_for(const BeatOutcome& rival, const BeatOutcome& best) {
+  const fit::Findings found = rival.findings.value_or(fit::Findings());
+  const auto saved = [](double values, double before, double now, double least) {
+    return 2 * values * std::log(std::max(before, least) / std::max(now, least));
+  };
+  const auto of_waveforms = [&](const fit::WaveformFindings& own, auto rms) {
+    const double alike = std::clamp(own.correlation.value_or(0), 0.0, 1.0);
+    return saved(own.values * (1 - alike) / (1 + alike), (best.*rms).value_or(0),
+                 (rival.*rms).value_or(0), fit::least_trace_residual);
+  };
+  const RepolarisationOutcome later = rival.repolarisation.value_or(RepolarisationOutcome());
+  const double of_durations = saved(later.findings.value_or(fit::Findings()).fitted(),
+                                    best.repolarisation.value_or(later).rms.value_or(0),
+                                    later.rms.value_or(0), fit::least_repolarisation_noise);
+  return of_durations + saved(found.fitted(), best.rms, rival.rms, fit::least_noise) +
+         of_waveforms(found.traces(), &BeatOutcome::trace_rms) +
+         of_waveforms(found.signals, &BeatOutcome::signal_rms);
+}
+
+}  // namespace
+
+saves::SignalReading Program::signal_reading() const {
+  return state_.signal_trial ? state_.signal_trial->reading : saves::SignalReading();
+}
+
+bool Program::may_try_signals() const {
+  return std::ranges::any_of(problem_.beats, has_offset_in_doubt) ||
+         std::ranges::any_of(problem_.beats, has_direction_in_doubt);
+}
+
+void Program::mirror_sites(fit::Settings& settings) const {
+  for (const int beat : signal_reading().mirrored) {
+    for (std::size_t i = first_number(problem_, beat); i < first_number(problem_, beat + 1); ++i) {
+      fit::SourceRange& range = settings.sources[i];
+      const auto [least, most] = range.bounds;
+      if (i % model::source_numbers < model::source_start)
+        range.first = std::clamp(least + most - range.first, least, most);
+    }
+  }
+}
+
+std::set<int> Program::beats_upside_down(const saves::Ending& search) const {
+  std::set<int> found;
+  for (int beat = 0; beat < std::ssize(search.beats); ++beat) {
+    if (has_direction_in_doubt(problem_.beats[beat]) && search.beats[beat].outcome.signal_gain < 0)
+      found.insert(beat);
+  }
+  return found;
+}
+
+std::string Program::doubt_of_direction() const {
+  const std::set<int> beats = beats_upside_down(ending());
+  if (beats.empty()) return {};
+  return fmt::format(
+      "Beat {} fits its signals only upside down, as a front that runs backwards would, so nothing "
+      "has any trust. Check its sites and the electrodes' order. If the recording's sign is "
+      "reversed, negate it.",
+      *beats.begin());
+}
+
+/// Whether the search that has just ended beats the best one.
+bool Program::has_better_signals() const {
+  const saves::Ending& best = state_.contest.value().best;
+  double preference = 0;
+  double margin = 0;
+  for (std::size_t beat = 0; beat < best.beats.size(); ++beat) {
+    preference += preference_for(ending().beats[beat].outcome, best.beats[beat].outcome);
+    if (problem_.beats[beat].has_recorded_signals()) margin += telling_variances;
+  }
+  const bool is_more_upright = beats_upside_down(ending()).size() < beats_upside_down(best).size();
+  return preference > (is_more_upright ? -margin : margin);
+}
+
+Routine Program::weigh_signals() {
+  const bool is_first = !state_.signal_trial;
+  const int limit = assignment_.job.fit.iterations;
+  if (is_first && limit < fewest_iterations && std::ssize(ending().history) > limit) co_return;
+  Ops ops;
+  if (is_first) {
+    state_.signal_trial.emplace();
+    state_.contest.emplace();
+    put_by_as_best({}, ops);
+  } else if (has_better_signals()) {
+    const sweep::Names earlier = kept_in_contest();
+    ++state_.signal_trial.value().replaced;
+    put_by_as_best(earlier, ops);
+    state_.signal_trial.value().of_best = signal_reading();
+  }
+
+  saves::SignalTrial& trial = state_.signal_trial.value();
+  const bool has_offsets = std::ranges::any_of(problem_.beats, has_offset_in_doubt);
+  const bool was_testing_offsets = !is_first && trial.stage == Stage::offsets;
+  const std::set<int> upside_down = beats_upside_down(state_.contest.value().best);
+  if (is_first && has_offsets) {
+    trial.reading.frees_offsets = true;
+  } else if (trial.stage == Stage::offsets && !upside_down.empty()) {
+    trial.stage = Stage::direction;
+    trial.reading = {trial.of_best.frees_offsets, upside_down};
+  } else {
+    trial.stage = Stage::ended;
+  }
+  if (trial.stage != Stage::ended && !stopping_) {
+    search_again(ops);
+  } else {
+    const bool is_untested = stopping_ && ((is_first && has_offsets) || was_testing_offsets);
+    trial.stage = Stage::ended;
+    trial.reading = trial.of_best;
+    take_best(ops);
+    if (is_untested && !trial.reading.frees_offsets) {
+      ending().verdict = with_fault(ending().verdict,
+                                    "It ended before it knew whether the signals begin with the "
+                                    "run: continue it, or give signal_offset.");
+    }
+  }
+  co_await substitute(std::move(ops), {});
+}
+
+}  // namespace adhex::driver
