@@ -5,7 +5,9 @@ import copy
 import csv
 import json
 import mmap
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from os import PathLike, fspath
 from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
@@ -14,7 +16,7 @@ from numpy.typing import NDArray
 
 from . import _core, _metadata, _tables
 from ._errors import BadInputError
-from ._metadata import Attributes, Axis, Mesh
+from ._metadata import Attributes, Axis, Mesh, Remark
 
 _UNFITTED = ("activation_", "traces_", "signals_", "grad_")
 _LOST = "lost"
@@ -40,6 +42,8 @@ class Described:
     fill: tuple[bool, float | None] = (False, None)
     hash: str = ""  # Of values that were not copied, and that others can change.
     meshes: tuple[Mesh, ...] = ()
+    remarks: tuple[Remark, ...] = ()
+    options: str = ""  # The job's description of it, as it would follow a file's name.
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
@@ -61,10 +65,10 @@ class Described:
         _require_whole(self.values)
         meshes = [mesh.for_engine() for mesh in self.meshes]
         metadata = self.unit, self.attributes or {}, self.axes, self.others, meshes, *self.fill
-        return _core.Array(self.values, metadata, self.in_grid_order)
+        return _core.Array(self.values, (*metadata, self.remarks), self.in_grid_order)
 
     def for_engine(self, name: str) -> dict[str, _core.Array]:
-        return {name: self.read()}
+        return {name: self.read().with_options(self.options)}
 
     def require_unchanged(self) -> None:
         if self.hash and _hash_of(self.values) != self.hash:
@@ -74,14 +78,14 @@ class Described:
         """Its name in a job file."""
         self.require_unchanged()
         if points := self.read().points():
-            name = Table(points).save(stem)
-        elif self.axes or self.attributes or self.others or self.meshes or any(self.fill):
+            name = _save_points(points, self.read().title(), stem)
+        elif any((self.axes, self.attributes, self.others, self.meshes, self.remarks, *self.fill)):
             self.read().write(Path(name := f"{stem}.h5"))
         else:
             np.save(f"{stem}.npy", self.values)
             name = f"{stem}.npy:unit={self.unit}" if self.unit else f"{stem}.npy"
         self.require_unchanged()
-        return name
+        return name + self.options
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,22 +93,31 @@ class Table:
     """Columns under their headings, which the engine reads as it does a CSV file."""
 
     columns: list[_tables.Column] = field(repr=False)
+    remarks: tuple[Remark, ...] = ()
+    options: str = ""  # As in Described.
 
     def for_engine(self, name: str) -> dict[str, _core.Array]:
-        return {name: _core.Array(self.columns)}
+        return {name: _core.Array(self.columns, self.remarks).with_options(self.options)}
 
     def save(self, stem: Path) -> str:
         """In a CSV file, a matrix's headings could pass for values, or its values for headings."""
-        headings, cells = zip(*self.columns, strict=True)
         if _tables.is_matrix(self.columns):
-            return _matrix(self.columns, _tables.axes_of_table(self.columns)).save(stem)
-        if any(str(cell).lstrip().startswith("#") for cell in cells[0]):  # It is no remark.
-            headings, cells = ("", *headings), ([""] * len(cells[0]), *cells)
-        with Path(f"{stem}.csv").open("w", encoding="utf-8", newline="") as file:
-            if headings != tuple(map(str, range(len(headings)))):
-                csv.writer(file).writerow(headings)
-            csv.writer(file).writerows(map(_as_read, row) for row in zip(*cells, strict=True))
-        return f"{stem}.csv"
+            matrix = _matrix(self.columns, _tables.axes_of_table(self.columns))
+            return replace(matrix, remarks=self.remarks, options=self.options).save(stem)
+        title = _core.Array(self.columns, self.remarks).title()
+        return _save_points(self.columns, title, stem) + self.options
+
+
+def _save_points(columns: list[_tables.Column], title: str, stem: Path) -> str:
+    headings, cells = zip(*columns, strict=True)
+    if any(str(cell).lstrip().startswith("#") for cell in cells[0]):  # It is no remark.
+        headings, cells = ("", *headings), ([""] * len(cells[0]), *cells)
+    with Path(f"{stem}.csv").open("w", encoding="utf-8", newline="") as file:
+        csv.writer(file).writerows([f"# {line}"] for line in title.splitlines())
+        if headings != tuple(map(str, range(len(headings)))):
+            csv.writer(file).writerow(headings)
+        csv.writer(file).writerows(map(_as_read, row) for row in zip(*cells, strict=True))
+    return f"{stem}.csv"
 
 
 @dataclass(frozen=True, eq=False)
@@ -146,7 +159,23 @@ def taken(value: Any, key: str) -> NDArray[Any] | Input:
         raise BadInputError(f"{key}: {error}") from None
 
 
+def declared(table: Mapping[str, Any], key: str) -> str | Input:
+    """The input that a table such as `{"data": ecg, "rate": 500}` describes."""
+    keys = {k: v.item() if isinstance(v, np.generic) else v for k, v in table.items()}
+    data = keys.pop("data", None)
+    if data is None:
+        raise BadInputError(f"{key}.data is missing; it must be an array or the name of its file")
+    options = _core.options_of(key, json.dumps(keys, default=str))
+    if isinstance(data, str | PathLike):
+        return fspath(data) + options
+    given = taken(data, key)
+    if isinstance(given, Earlier):
+        raise BadInputError(f"{key}.data must be an array or a table, and not a result")
+    return replace(Described(given) if isinstance(given, np.ndarray) else given, options=options)
+
+
 def _described(value: Any) -> NDArray[Any] | Described | Table:
+    remarks = _metadata.remarks_of(value)
     if columns := _tables.columns_of(value):
         is_frame = _metadata.is_pandas(value) and _tables.is_matrix(columns)
         axes = _tables.axes_of_frame(value, columns) if is_frame else []
@@ -157,12 +186,13 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         )
         if is_frame and not axes and (numbers := _metadata.row_numbers(value)):
             axes, levels = _tables.axes_of_table(columns), [numbers]
-        if is_frame and not axes and _tables.states_rate(value):
+        if is_frame and not axes and remarks:
             axes = _tables.axes_of_table(columns)
         if not axes:
-            return Table(columns)
+            return Table(columns, remarks)
         attributes = _metadata.attributes_of(value)
-        return replace(_matrix(columns, axes), attributes=attributes, others=tuple(levels))
+        matrix = _matrix(columns, axes)
+        return replace(matrix, attributes=attributes, others=tuple(levels), remarks=remarks)
     axes = _metadata.axes_of(value)
     values = _frozen(_metadata.numbers(value))
     found = Described(
@@ -173,10 +203,11 @@ def _described(value: Any) -> NDArray[Any] | Described | Table:
         others=_metadata.others_of(value),
         meshes=_metadata.meshes_of(value),
         fill=_metadata.fill_of(value),
+        remarks=remarks,
         hash="" if isinstance(_owner(values), bytes) else _hash_of(values),
     )
     says_more = found.unit or axes or found.attributes or found.others or any(found.fill)
-    return found if says_more or found.meshes or found.hash else values
+    return found if says_more or found.meshes or found.hash or remarks else values
 
 
 def _as_read(cell: float | str) -> str:

@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from . import _core
-from ._arrays import Described, Earlier, Input, taken
+from ._arrays import Described, Earlier, Input, declared, taken
 from ._errors import BadInputError
 
 StrPath = str | PathLike[str]
@@ -25,6 +25,7 @@ _FIELD_KEY = re.compile(
     r"|beat.*\.(observed_repolarisation|observed_apd|repolarisation_cotangent)"
     r"|beat.*\.(initial|final_cotangent)\.\w+|signals\.lead_fields.*"
 )
+_INPUT_KEY = re.compile(r"(beat|signals)\b.*\.(observed\w*|electrodes|receivers|positions|wavelet)")
 _UNITS = {
     "mm": (
         "spacing",
@@ -248,7 +249,12 @@ def _require_unchanged(inputs: Mapping[str, Input]) -> None:
 
 
 def map_values(value: Any, change: Callable[[Any, str], Any], key: str = "") -> Any:
-    """Copies tables and lists, with change(value, key) for all else. None stays as it is."""
+    """Copies tables and lists, with change(value, key) for all else. None stays as it is.
+
+    A table that describes an input counts as that input.
+    """
+    if isinstance(value, Mapping) and _INPUT_KEY.fullmatch(key):
+        return change(declared(value, key), key)
     if isinstance(value, Mapping):
         table = {
             name: map_values(item, change, f"{key}.{name}" if key else name)
@@ -396,7 +402,7 @@ def _own_value(value: Any, key: str) -> Any:
 def _is_list(given: Described, key: str) -> bool:
     """Whether the engine takes it as numbers among the keys, and not as an array."""
     is_short = given.values.size <= _LONGEST_LIST or key.endswith(".snapshot_times")
-    return given.values.ndim <= 1 and is_short
+    return given.values.ndim <= 1 and is_short and not given.options
 
 
 def _plain_numbers(given: Described, job: Job, key: str) -> Any:

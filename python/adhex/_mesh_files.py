@@ -160,10 +160,11 @@ def output_of(algorithm: Any, data: Any) -> Any:
 
 def read_mesh(file: Path, unit: str | None = None) -> Mesh:
     """openCARP's lengths are in micrometres by default, and all others in mm."""
-    suffix = file.suffix.lower()
+    plain = Path(re.sub(r"(:\w+=[^:/]+)+$", "", str(file)))  # A table may be described.
+    suffix = plain.suffix.lower()
     if suffix not in (known := [*READERS, *_CARP, *_TABLES]):
         raise BadInputError(f"{file}: the name of a mesh ends in one of {' '.join(known)}")
-    if not file.is_file():
+    if not (plain if suffix in _TABLES else file).is_file():
         raise BadInputError(f"there is no file {file}")
     layout = Layout.LISTED
     if suffix in _CARP:

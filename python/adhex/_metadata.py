@@ -14,7 +14,7 @@ from ._errors import BadInputError
 # Each one's numbers, whether those are floats, and its text.
 Attributes = Mapping[str, tuple[list[float], bool, str]]
 _MOST_ENTRIES = 64
-_MATRIX = 2
+_DEEPEST = 8
 _MOST_MARKS = 4
 _MOST_SAMPLED = 100_000
 _LIMITS = {"valid_range", "valid_min", "valid_max"}
@@ -32,6 +32,15 @@ class Axis(NamedTuple):
     scale: str = ""
     attributes: Attributes | None = None
     along: int | None = None
+
+
+class Remark(NamedTuple):
+    """See formats::Remark."""
+
+    name: str
+    numbers: Sequence[float] = ()
+    texts: Sequence[str] = ()
+    may_be_stale: bool = False
 
 
 class Mesh(NamedTuple):
@@ -111,9 +120,7 @@ def _former_packing(value: Any, encoding: Mapping[str, Any]) -> dict[str, Any]:
 
 def _known_attributes(value: Any) -> Attributes:
     given = getattr(value, "attrs", {})
-    rates = [name for name in given if isinstance(name, str) and _core.may_name_sampling(name)]
-    names = [*_core.attribute_names, *rates]
-    found = {name: _attribute(given[name]) for name in names if name in given}
+    found = {name: _attribute(given[name]) for name in _core.attribute_names if name in given}
     return found | {name: _listing(given[name]) for name in _LISTINGS if name in given}
 
 
@@ -187,37 +194,59 @@ def others_of(value: Any) -> tuple[Axis, ...]:
         return (*levels_of(value.index, 0), *own)
     # A level of repolarisation is all that a map's own name can say.
     level = _core.other_level_in(str(getattr(value, "name", "")))
-    return (
-        tuple([Axis("name", labels=[level])] if level else [])
-        + tuple(
-            (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
-                along=axes[0] if axes else None
-            )
-            for name, one, axes in _coordinates_of(value)
-            if _rank(one) <= 1
+    return tuple([Axis("level", labels=[level])] if level else []) + tuple(
+        (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
+            along=axes[0] if axes else None
         )
-        + _lists_of_names(value)
+        for name, one, axes in _coordinates_of(value)
+        if _rank(one) <= 1
     )
 
 
-def _lists_of_names(value: Any) -> tuple[Axis, ...]:
-    """Attributes with a text for each row or column of a matrix, such as `channel_names`."""
-    shape = getattr(value, "shape", ())
-    attributes = getattr(value, "attrs", {}) if len(shape) == _MATRIX else {}
-    # xarray keeps attributes as they are when it reorders values, so such names move no trace.
-    prefix = "" if _is_h5py(value) and not fill_of(value)[0] else "attribute "
-    lists = {
-        str(name): attributes[name]
-        for name in attributes
-        if not str(name).startswith(("_", "DIMENSION_")) and name not in {"coordinates", *_LISTINGS}
-    }
-    return tuple(
-        Axis(prefix + name, labels=[*map(text, entries)])
-        for name, entries in lists.items()
-        if isinstance(entries, list | tuple | np.ndarray) and getattr(entries, "ndim", 1) == 1
-        if len(entries) > 1 and shape.count(len(entries)) == 1
-        if all(isinstance(entry, str | bytes) for entry in entries)
-    )
+def remarks_of(value: Any) -> tuple[Remark, ...]:
+    """Its other attributes, and for an HDF5 dataset what stands in its groups."""
+    may_be_stale = not _is_h5py(value) or fill_of(value)[0]
+    remarks = _other_attributes(value, "", of_array=True)
+    if _is_h5py(value) and value.name:
+        path = PurePosixPath(value.name)
+        used = [path.name, *path.parts, *(name for name, _, _ in _coordinates_of(value))]
+        for group in path.parents:
+            remarks += _contents(value.file[str(group)], "", used, value.shape)
+    return tuple(remark._replace(may_be_stale=may_be_stale) for remark in remarks)
+
+
+def _other_attributes(owner: Any, prefix: str, of_array: bool) -> list[Remark]:
+    given = getattr(owner, "attrs", {})
+    names = [name for name in given if not _core.is_read_elsewhere(str(name), of_array)]
+    remarks = [_remark(f"{prefix}{name}", given[name]) for name in names]
+    return [remark for remark in remarks if remark.texts != [""]]
+
+
+def _contents(group: Any, prefix: str, used: list[str], own: tuple[int, ...]) -> list[Remark]:
+    """As add_group() in formats/arrays/hdf5_attributes.cpp gives them."""
+    remarks = _other_attributes(group, prefix, of_array=False)
+    for name in group:
+        if name in used or name[0] == "#" or hasattr(group.get(name, getlink=True), "path"):
+            continue
+        member = group[name]
+        if _is_h5py(member) and not member.is_scale:
+            count = _core.values_to_read(member.shape or (), member.dtype.kind in "OS", own)
+            if count is not None:
+                remarks.append(_remark(prefix + name, member[()] if count else []))
+        elif hasattr(member, "keys") and used[0] not in member and "signal" not in member.attrs:
+            is_deep = prefix.count("/") > _DEEPEST
+            remarks += (
+                [Remark(prefix)] if is_deep else _contents(member, f"{prefix}{name}/", used, own)
+            )
+    return remarks
+
+
+def _remark(name: str, given: Any) -> Remark:
+    is_list = isinstance(given, list | tuple | np.ndarray)
+    entries = list(given.flat if isinstance(given, np.ndarray) else given) if is_list else [given]
+    if all(isinstance(entry, int | float | np.integer | np.floating) for entry in entries):
+        return Remark(name, [*map(float, entries)])
+    return Remark(name, texts=[*map(text, entries)])
 
 
 def meshes_of(value: Any) -> tuple[Mesh, ...]:

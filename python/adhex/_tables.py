@@ -88,10 +88,6 @@ def axes_of_table(columns: list[Column]) -> list[Axis]:
     return [Axis(""), Axis("", labels=[heading for heading, _ in columns])]
 
 
-def states_rate(frame: Any) -> bool:
-    return any(map(_core.may_name_sampling, attributes_of(frame)))
-
-
 def _may_be_clock(index: Any) -> bool:
     return (index.name is None and index.dtype.kind == "f") or skips_rows(index)
 
@@ -105,8 +101,7 @@ def _as_clock(axis: Axis) -> Axis:
 def _stated_unit(table: Any) -> str:
     attributes = attributes_of(table)
     units = {key: found[2] for key, found in attributes.items() if key.lower() in {"unit", "units"}}
-    rates = filter(_core.may_name_sampling, attributes)
-    if others := sorted({*attributes} - {*units, *rates, "NAME", "spacing_mm", "origin_mm"}):
+    if others := sorted({*attributes} - {*units, "NAME", "spacing_mm", "origin_mm"}):
         raise BadInputError(f"a table's attributes can give only its unit, not {others}")
     return next(iter(units.values()), "")
 

@@ -12,8 +12,12 @@
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/hdf5_writer.hpp"
 #include "formats/arrays/labels.hpp"
+#include "formats/arrays/options.hpp"
+#include "formats/arrays/statements.hpp"
+#include "formats/arrays/table_kinds.hpp"
 #include "formats/arrays/unit.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/declaration.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/use.hpp"
 #include "formats/job/record.hpp"
@@ -34,9 +38,10 @@ using AxisParts =
     std::tuple<std::string, std::vector<double>, std::string, std::vector<std::string>, std::string,
                std::optional<AttributeParts>, std::optional<int>>;
 using MeshParts = std::tuple<AxisParts, std::vector<int>, py::buffer>;
+using RemarkParts = std::tuple<std::string, std::vector<double>, std::vector<std::string>, bool>;
 using MetadataParts =
     std::tuple<std::string, AttributeParts, std::vector<AxisParts>, std::vector<AxisParts>,
-               std::vector<MeshParts>, bool, std::optional<double>>;
+               std::vector<MeshParts>, bool, std::optional<double>, std::vector<RemarkParts>>;
 using Column = std::pair<std::string, decltype(formats::TableColumn::cells)>;
 
 /// Reads the NumPy array where it lies.
@@ -81,16 +86,25 @@ std::vector<formats::StoredMesh> meshes_from(const std::vector<MeshParts>& parts
   return meshes;
 }
 
+std::vector<formats::Remark> remarks_from(const std::vector<RemarkParts>& parts) {
+  std::vector<formats::Remark> remarks;
+  remarks.reserve(parts.size());
+  for (const auto& [name, numbers, texts, may_be_stale] : parts)
+    remarks.push_back({name, numbers, texts, may_be_stale});
+  return remarks;
+}
+
 Input described(const py::buffer& values, const MetadataParts& parts, bool in_grid_order) {
-  const auto& [unit, attributes, axes, others, meshes, netcdf, fill] = parts;
-  const formats::Metadata metadata{.attributes = attributes_from(attributes, unit),
-                                   .axes = axes_from(axes),
-                                   .others = axes_from(others),
-                                   .meshes = meshes_from(meshes),
-                                   .kind = kind_of(values),
-                                   .bytes = values.attr("itemsize").cast<int>(),
-                                   .netcdf = netcdf,
-                                   .fill = fill};
+  const auto& [unit, attributes, axes, others, meshes, netcdf, fill, remarks] = parts;
+  formats::Metadata metadata{.attributes = attributes_from(attributes, unit),
+                             .axes = axes_from(axes),
+                             .others = axes_from(others),
+                             .meshes = meshes_from(meshes),
+                             .kind = kind_of(values),
+                             .bytes = values.attr("itemsize").cast<int>(),
+                             .netcdf = netcdf,
+                             .fill = fill};
+  formats::take_remarks(remarks_from(remarks), borrow(values).shape, metadata);
   const auto array = std::make_shared<formats::Array>(formats::decoded(
       *formats::make_array(borrow(values), {.in_grid_order = in_grid_order}), metadata));
   return {.array = std::make_shared<formats::Array>(formats::by_labels(*array)),
@@ -109,8 +123,30 @@ std::vector<formats::TableColumn> columns_of(std::vector<Column> given) {
   return columns;
 }
 
-Input table(std::vector<Column> given) {
-  return {formats::make_table(columns_of(std::move(given)))};
+Input table(std::vector<Column> given, const std::vector<RemarkParts>& remarks) {
+  formats::Metadata metadata;
+  formats::take_remarks(remarks_from(remarks), {}, metadata);
+  const auto with_title = [&](formats::Array reading) {
+    reading.title += metadata.title;
+    return reading;
+  };
+  return {.array = std::make_shared<formats::Array>(formats::in_each_reading(
+              *formats::make_table(columns_of(std::move(given))), with_title)),
+          .metadata = metadata};
+}
+
+Input with_options(Input input, const std::string& options) {
+  input.array = std::make_shared<formats::Array>(
+      formats::with_options(*input.array, formats::split_options(options).options));
+  return input;
+}
+
+/// What a table that describes an input adds to its name.
+std::string options_of(const std::string& key, const std::string& json) {
+  formats::Json table = formats::parse_document(json, formats::Syntax::json);
+  table["data"] = "-";
+  formats::fold_declarations(table, key);
+  return table.is_string() ? table.get<std::string>().substr(1) : "";
 }
 
 std::vector<Column> points_of(const Input& input) {
@@ -171,7 +207,14 @@ py::object read_keys(const std::filesystem::path& path) {
 }
 
 std::vector<std::array<double, 4>> read_points(const std::filesystem::path& path) {
-  return formats::blaming(path, [&] { return setup::timed_points(formats::open_array(path)); });
+  return formats::blaming(path, [&] {
+    formats::Array array = *formats::open_array(path);
+    const bool has_times = array.view.shape.back() > 3;
+    array =
+        formats::as_declared(std::move(array), {"", path.string()},
+                             {has_times ? formats::Use::times : formats::Use::positions}, {}, {});
+    return setup::timed_points(std::make_shared<formats::Array>(std::move(array)));
+  });
 }
 
 std::map<std::string, std::string> parameter_units(const std::optional<std::string>& model) {
@@ -221,6 +264,8 @@ void bind_inputs(py::module_& module) {
       .def("has_unit", [](const Input& self) { return !self.array->description.unit.empty(); })
       .def("values",
            [](const Input& self, const std::string& unit) { return to_numpy(*self.array, unit); })
+      .def("title", [](const Input& self) { return self.metadata.title; })
+      .def("with_options", with_options)
       .def("field", as_field)
       .def("points", points_of)
       .def("write", [](const Input& self, const std::filesystem::path& path) {
@@ -234,7 +279,9 @@ void bind_inputs(py::module_& module) {
   module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
   module.def("other_level_in", formats::other_level_in);
-  module.def("may_name_sampling", formats::may_name_sampling);
+  module.def("is_read_elsewhere", formats::is_read_elsewhere);
+  module.def("values_to_read", formats::values_to_read);
+  module.def("options_of", options_of);
   module.def("refuse_mesh_of_text", formats::refuse_mesh_of_text);
   module.def("with_tables_unit", formats::with_tables_unit);
   module.def("array_file_of", formats::array_file_of);

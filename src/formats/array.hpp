@@ -123,8 +123,12 @@ struct Array {
   std::vector<std::string> headings;  ///< One for each column of a matrix in a table, or none.
   /// For points, the columns beside x, y and z. For a matrix, each row of its header.
   std::vector<NameList> lists;
-  std::string title;  ///< The lines above a matrix that have no cell for each column.
-  std::map<LaterTimes, LaterReading> later;  ///< Where that is not the array itself.
+  std::string title;  ///< A line for each thing that its file says beside it: see statements.hpp.
+  std::map<std::string, std::string> declared;  ///< The keys by which the job describes it.
+  std::string given_unit;                       ///< That of ":unit=", which replaces the file's.
+  std::vector<std::string> column_units;        ///< For points, those that their headings give.
+  bool packed = false;                          ///< Whether its file's own scale has been applied.
+  std::map<LaterTimes, LaterReading> later;     ///< Where that is not the array itself.
 };
 
 /// Copies nothing. A dtype that is neither real nor boolean is bad input.

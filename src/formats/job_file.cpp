@@ -90,7 +90,8 @@ Resources read_resources(const Entry& entry) {
 
 JobFile read_job_keys(std::string_view text, Syntax syntax, Arrays arrays, Purpose purpose,
                       ContinueFrom continue_from) {
-  const Json document = parse_document(text, syntax);
+  Json document = parse_document(text, syntax);
+  fold_declarations(document);
   const Section root =
       Entry(&document, "")
           .section({"kind", "name", "accept", "grid", "time", "model", "tissue", "differentiate",

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import adhex
+from printed import file_as_printed
 from slab import digest, doubt, refusal
 
 ELECTRODES = "x,y,z,lat\n0.5,0.25,0,1.5\n1,0.75,0,-2.25\n0.25,1,0,NaN\n1.25,0.5,0,3\n"
@@ -55,9 +56,9 @@ def respellings(table: str) -> list[str]:
         table.replace(",", "  "),
         table.replace("-", "\u2212"),
         table + ",,\n",
-        "Pacing, day 2\n\n" + table,
+        "Activation times\n\n" + table,
         "sep=;\n" + semicolons,
-        "Aufnahme 3;;\n" + semicolons.replace(".", ","),
+        "Patient 3;;\n" + semicolons.replace(".", ","),
         "".join(f'"{line}"\n' for line in table.replace(",", '","').split()).replace(".5", ".50"),
         *(table.replace("NaN", mark) for mark in marks),
     ]
@@ -69,6 +70,11 @@ def test_respellings_give_the_clean_digest(tmp_path: Path, table: str) -> None:
     assert digest(write_sheet(tmp_path, table.replace("1.5", "1.6"))) != clean
     for text in respellings(table):
         assert digest(write_sheet(tmp_path, text)) == clean, text
+    for text in [
+        "Pacing, day 2\n\n" + table,
+        "Aufnahme 3;;\n" + table.replace(",", ";").replace(".", ","),
+    ]:
+        assert digest(file_as_printed(write_sheet(tmp_path, text))) == clean, text
 
 
 def test_electrode_columns_are_found_by_name(tmp_path: Path) -> None:
@@ -86,7 +92,7 @@ def test_electrode_columns_are_found_by_name(tmp_path: Path) -> None:
         ELECTRODES.replace(",", " ").replace("lat", "activation time (msec)"),
         "x,y,z,lat\nmm,mm,mm,us\n0.5,0.25,0,1500\n1,0.75,0,-2250\n1.25,0.5,0,3000\n0,0,0,-10000\n",
         "x y z time_s\n0.5 0.25 0 0.0015\n1 0.75 0 -0.00225\n1.25 0.5 0 0.003\n",
-        "Map:,one\nroving x,roving y,roving z,surface x,surface y,surface z,LAT\n"
+        "Patient:,one\nroving x,roving y,roving z,surface x,surface y,surface z,LAT\n"
         + "".join(f"9,9,9,{line}\n" for line in ELECTRODES.split()[1:]),
         "VERSION_6_0 one\n"
         + "".join(

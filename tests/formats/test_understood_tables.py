@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import adhex_json
+from printed import file_as_printed
 from slab import digest, doubt, refusal
 from test_tables import ELECTRODES, MAP, write_sheet
 from test_trace_files import EVERY_HALF_MS, NAMED, RECORDED, loss, table, write_job
@@ -54,10 +55,11 @@ def test_each_form_gives_the_clean_electrodes(tmp_path: Path) -> None:
         named("E1", "E2", "E3", after=f"#E4,{WRONG}\n# apex,{WRONG}\n"),
         "x,y,z,lat,tags\n" + "".join(f'{row},"scar; paced"\n' for row in ROWS),
         "x,y,z,lat,tags\n" + "".join(f'{row},"two\nlines, 2"\n' for row in ROWS),
-        "".join(f"Setting {n} on\n" for n in range(7)) + ELECTRODES,
         ELECTRODES.replace(",", " ").replace(".", ","),
     ]:
         assert digest(write_sheet(tmp_path, text)) == clean, text
+    settings = "".join(f"Setting {n} on\n" for n in range(7))
+    assert digest(file_as_printed(write_sheet(tmp_path, settings + ELECTRODES))) == clean
 
 
 @pytest.mark.parametrize(
@@ -153,4 +155,5 @@ def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
 def test_a_title_does_not_outvote_rows_of_missing_values(tmp_path: Path) -> None:
     text, shape = "nan,nan,nan\n" * 210 + MAP, "shape = [216, 3, 1]"
     clean = digest(write_sheet(tmp_path, text, shape))
-    assert digest(write_sheet(tmp_path, f"Recorded 2024 05 12\n{text}", shape)) == clean
+    titled = write_sheet(tmp_path, f"Recorded 2024 05 12\n{text}", shape)
+    assert digest(file_as_printed(titled)) == clean

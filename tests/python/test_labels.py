@@ -3,6 +3,7 @@
 Each draw says whether its input is sound. A sound one must not be refused either.
 """
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from printed import as_printed
 from test_side_columns import as_csv, own_folder  # noqa: F401
 
 SIDE, SPACING = 12, 0.25
@@ -74,9 +76,11 @@ def check(local: adhex.Cluster, job: Any, right: float, sound: bool, what: Any) 
     try:
         result = local.run(job())
     except adhex.BadInputError as error:
-        if sound:
+        if not sound:
+            return
+        if not re.search('it has "(gain|kind) = ', str(error)):  # Those need a description.
             pytest.fail(f"{what} is refused: {error}")
-        return
+        result = local.run(as_printed(job()))
     assert result.loss == pytest.approx(right, rel=1e-6, abs=1e-12), what
     if what[0] % 4 == 0:
         result.save(folder := f"saved-{what[0]}")
@@ -331,8 +335,9 @@ def test_places_and_flags_beside_traces_are_used(local: adhex.Cluster) -> None:
     with pytest.raises(adhex.BadInputError, match='"t19" before "t2"'):
         sheet(receivers=SPOTS, observed_traces=as_text).check()
     np.savetxt("titled.txt", traces[order].T, header="channels are D, A, F, B, C and E today")
+    job = as_printed(sheet(receivers=table.assign(name=[*"ABCDEF"]), observed_traces="titled.txt"))
     with pytest.raises(adhex.BadInputError, match="title has the receivers' names"):
-        sheet(receivers=table.assign(name=list("ABCDEF")), observed_traces="titled.txt").check()
+        job.check()
 
 
 @pytest.mark.parametrize(
@@ -362,7 +367,7 @@ def test_traces_that_were_swapped_in_pairs(
 def test_an_attribute_may_name_the_traces(local: adhex.Cluster) -> None:
     traces = local.run(sheet("forward", receivers=SPOTS)).traces().T[::10]
     receivers = pd.DataFrame(SPOTS, columns=list("xyz")).assign(name=list("ABCDEF"))
-    attributes = {"channel_names": list("FEDCBA"), "history": ["filtered", "cut"]}
+    attributes = {"channel_names": list("FEDCBA")}
     with h5py.File("traces.h5", "w") as file:
         file.create_dataset("v", data=traces[:, ::-1]).attrs.update(attributes)
     labelled = xr.DataArray(traces[:, ::-1], dims=["time", "n"], attrs=attributes)
@@ -375,6 +380,8 @@ def test_an_attribute_may_name_the_traces(local: adhex.Cluster) -> None:
         for number, form in enumerate(["traces.h5", file["v"], labelled]):
             beat = {"receivers": receivers, "observed_traces": form}
             check(local, lambda beat=beat: sheet(**beat), 0, True, (4 * number, form))
+    edited = labelled.assign_attrs(history=["filtered", "cut"])
+    assert local.run(as_printed(sheet(receivers=receivers, observed_traces=edited))).loss < 1e-20
 
 
 def test_coordinates_are_found_in_the_groups_above(local: adhex.Cluster) -> None:

@@ -295,13 +295,19 @@ def test_a_nodes_value_does_not_cross_a_gap():
     assert (fibres[:, :6, :, 0] == 1).all()
 
 
-def test_electrodes_keep_their_member():
+def test_electrodes_keep_their_member(capsys):
     nodes, cubes = block(8, 6, 3)
     places = nodes[::7]
     np.savez("lat.npz", a=np.c_[places, 2 * np.linalg.norm(places, axis=1)], b=[0])
-    assert to_grid(write("m.vtu", grid_of(nodes, cubes)) + " --electrodes lat.npz:a") == 0
+    mesh, described = (
+        write("m.vtu", grid_of(nodes, cubes)),
+        "lat.npz:a:frame=grid:time_unit=ms:in=mm",
+    )
+    assert to_grid(f"{mesh} --electrodes lat.npz:a") == 2
+    assert described in capsys.readouterr().err
+    assert to_grid(f"{mesh} --electrodes {described}") == 0
     job = Job.load("case/job.toml").replace(accept=["all"])
-    assert job.keys["beat"][0]["electrodes"].endswith("lat.npz:a")
+    assert job.keys["beat"][0]["electrodes"].endswith(described)
     job.check()
 
 

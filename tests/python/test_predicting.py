@@ -407,8 +407,9 @@ def test_a_recording_is_known_by_its_values_and_what_their_unit_makes_of_them(lo
         scored = forward(job, fit, paced(A) | {"observed_signals": now}).replace(kind="gradient")
         return local.run(scored).info["beats"][0]["signal_gain"] != 1
 
-    first = saved("a.csv", "# Monday\nA,B")
-    assert keeps_gain(first, saved("b.csv", "# Tuesday\nA,B"))
+    first, said = saved("a.csv", "# date: Monday\nA,B"), {"rate": 1000, "unit": "mV", "gain": 1}
+    assert keeps_gain(first, {"data": saved("b.csv", "# Tuesday\nA,B")} | said)
+    assert not keeps_gain(first, {"data": first} | said | {"gain": 2})
     assert keeps_gain(first, saved("c.csv", "A (mV),B (mV)"))
     assert keeps_gain(first, saved("d.csv", "# units: mV\nA,B"))
     assert not keeps_gain(first, saved("e.csv", "# units: uV\nA,B"))

@@ -1,4 +1,4 @@
-"""What a recording states is used, or is a doubt. No wording makes it pass unheeded."""
+"""What a recording states is used, or the job settles it. No wording makes it pass unheeded."""
 
 import adhex
 import h5py
@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 from lead_jobs import NAMES, POSITIONS, TWELVE, sheet
+from printed import as_printed
 
 
 @pytest.fixture(scope="module")
@@ -40,14 +41,13 @@ def doubts(job, name):
 @pytest.mark.parametrize(
     "form",
     [
-        "Interval=\t{s} s",
         "{ms} msec/sample",
         "Sampling interval (ms): {ms}",
         '# {{"sampling rate": {hz}}}',
         "SamplePeriod = {ms}000 \u00b5s",
-        "a-long-remark\n" * 400 + "frame_rate is unknown; fs={hz}",
+        "ECG\n" * 400 + "fs={hz}",
     ],
-    ids=range(6),
+    ids=range(5),
 )
 def test_a_stated_sampling_must_be_the_jobs(ecg, titled, form, leads):
     assert not doubts(titled(form.format(s=0.001, ms=1, hz=1000), ecg[leads]), "clock")
@@ -55,26 +55,34 @@ def test_a_stated_sampling_must_be_the_jobs(ecg, titled, form, leads):
         titled(form.format(s=0.002, ms=2, hz=500), ecg[leads]).check()
 
 
-@pytest.mark.parametrize(
-    "form",
-    [
-        "# {hz} Hz",
-        "filtered ECG, {hz} samples/s",
-        "dt = {ms}",
-        "Abtastung {ms} ms",
-        "Ts = 0.00{ms}",
-        "sampling: {hz}e-3 kS/s",
-    ],
-)
-def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
-    assert not doubts(titled(form.format(ms=1, hz=1000), ecg), "clock")
-    assert doubts(titled(form.format(ms=2, hz=500), ecg), "clock")
-    assert not doubts(titled(form.format(ms=2, hz=500) + "\n# fs = 1 kHz", ecg), "clock")
+@pytest.mark.parametrize("form", ["dt = {ms}", "Interval=\t0.00{ms} s", "DeltaT={ms}"])
+def test_a_figure_that_may_be_the_sampling_must_agree(run, ecg, titled, form):
+    assert run(titled(form.format(ms=1), ecg)).loss == 0
+    with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
+        as_printed(titled(form.format(ms=2), ecg)).check()
+    assert run(as_printed(titled(form.format(ms=2) + "\n# fs = 1 kHz", ecg))).loss == 0
 
 
 @pytest.mark.parametrize(
     "title",
     [
+        "# 1000 Hz",
+        "filtered ECG, 1000 samples/s",
+        "Abtastung 1 ms",
+        "Ts = 0.001",
+        "sampling: 1000e-3 kS/s",
+        "frame_rate is unknown; fs=1000",
+        "fs = 1000 Hz\nOriginal sample rate: 2000 Hz",
+        "camera frame rate: 50 fps",
+        "# noise in uV is low",
+        "Stimulus voltage in V: 2.5",
+        "Pacing amplitudes in V",
+        "Lamp voltage in V",
+        "Noise amplitude in uV = 5",
+        "Supply voltage in V 12, rabbit",
+        "Stimulus unit: 5 V",
+        "paced (5 V)",
+        "Units: mV\nTrigger signal in V",
         "Filter: 0.05-150 Hz, notch 50 Hz",
         "0.05 Hz to 150 Hz; low-pass at 250 Hz",
         "Paced at 2 Hz, BCL 500 ms, pulse width 2 ms",
@@ -87,23 +95,16 @@ def test_a_figure_that_may_be_the_sampling_is_a_doubt(ecg, titled, form):
         "Resolution units: uV\nUnits: mV",
     ],
 )
-def test_other_figures_are_no_doubt(run, ecg, titled, title):
-    result = run(titled(title, ecg))
+def test_any_other_title_needs_a_description(run, ecg, titled, title):
+    result = run(as_printed(titled(title, ecg)))
     assert result.loss == 0
     assert "accepted" not in str(result.info["notes"])
 
 
-@pytest.mark.parametrize(
-    "title",
-    [
-        "fs = 1000 Hz\nOriginal sample rate: 2000 Hz",
-        "Original sample rate: 1000 Hz\nfs = 500 Hz",
-        "camera frame rate: 50 fps",
-        "Interval: 600 ms",
-    ],
-)
-def test_a_rate_that_may_be_anothers_can_be_accepted(ecg, titled, title):
-    assert doubts(titled(title, ecg), "clock")
+def test_the_job_overrules_only_a_rate_that_may_be_anothers(run, ecg, titled):
+    assert run(as_printed(titled("Interval: 600 ms", ecg), rate=1000)).loss == 0
+    with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
+        titled("Original sample rate: 1000 Hz\nfs = 500 Hz", ecg).check()
 
 
 @pytest.mark.parametrize("name", ["Fs", "SampleRate", "SamplingFrequency", "sampling_rate_hz"])
@@ -132,7 +133,7 @@ def test_an_attribute_may_give_the_rate_as_text(ecg):
 @pytest.mark.parametrize("leads", [TWELVE, ["V1", "V2"], ["V1"]])
 @pytest.mark.parametrize(
     "title",
-    ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS", "microvolts"],
+    ["UnitName=" + "\t\u00b5V" * 12, "ECG (uV)", "AmplitudeUnits\tMICROVOLTS"],
 )
 def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
     plain = run(titled("", ecg[leads])).loss
@@ -142,77 +143,55 @@ def test_a_stated_unit_is_converted(run, ecg, titled, title, leads):
 
 
 @pytest.mark.parametrize(
-    ("unit", "factor"),
+    ("spelling", "unit"),
     [
-        *((unit, 1) for unit in ("milli-volt", "Milli_Volts", "mVolt", "milli\u2013volt")),
-        *((unit, 1000) for unit in ("microV", "uVolts", "muV", "\u00b5-V")),
+        *((one, "mV") for one in ("milli-volt", "Milli_Volts", "mVolt", "milli\u2013volt")),
+        *((one, "uV") for one in ("microV", "uVolts", "muV", "\u00b5-V", "mikrovolt", "10 nV")),
     ],
 )
-def test_a_prefix_counts_however_it_is_joined(run, ecg, titled, unit, factor):
-    values = factor * ecg
+def test_another_spelling_of_a_unit_needs_a_description(run, ecg, titled, spelling, unit):
+    gain = 10 if spelling == "10 nV" else 1
+    unit = "nV" if gain == 10 else unit
+    values = {"mV": 1, "uV": 1e3, "nV": 1e6}[unit] / gain * ecg
     with_attribute = values.copy()
-    with_attribute.attrs["units"] = unit
-    for job in (
-        titled(f"# units: {unit}", values),
-        titled("", values.add_suffix(f" ({unit})")),
-        titled("", values.add_suffix(f"_{unit}")),
-        sheet(observed_signals=with_attribute),
-    ):
-        assert run(job).loss == pytest.approx(0, abs=1e-20)
-        assert not doubts(job, "units")
+    with_attribute.attrs["units"] = spelling
+
+    def is_right(job):
+        return run(as_printed(job, unit=unit, gain=gain)).loss < 1e-20
+
+    assert is_right(titled(f"# units: {spelling}", values))
+    assert is_right(titled("", values.add_suffix(f" ({spelling})")))
+    assert is_right(titled("", values.add_suffix(f"_{spelling}")))
+    assert is_right(sheet(observed_signals=with_attribute))
 
 
-def test_a_multiple_of_a_unit_is_a_doubt(ecg, titled):
-    for title in "Voltage unit = 1 uV", "units = 1e-6 V", "Unit: 10^-6 V", "units: 0.1 mV":
-        assert doubts(titled(title, ecg), "units")
-    for title in "values in 10 uV", "amplitude (10 uV)", "units: 0,001 mV", "units: mV/100":
-        assert doubts(titled(title, ecg), "units")
-    assert doubts(titled("", ecg.add_suffix(" (1e-6 V)")), "units")
-    for title in "unit: 1 mV", "units: 1.0 mV", "Stimulus unit: 5 V", "noise 5 uV", "paced (5 V)":
-        assert not doubts(titled(title, ecg), "units")
-
-
-def test_a_chest_lead_under_a_title_is_no_unit(run, ecg, titled):
-    assert run(titled("Rabbit", ecg[["V1"]])).loss == run(titled("", ecg[["V1"]])).loss
-
-
-def test_a_unit_that_is_not_understood_is_a_doubt(ecg, titled):
-    for title in "Alle Werte in \u00b5V", "Surface leads [V] of a rabbit", "NV", "UV":
-        assert doubts(titled(title, ecg), "units")
-        assert not doubts(titled(title + "\nunits: mV", ecg), "units")
-    for title in "Resolution: 4.88 uV", "Raw ECG to MV (gain) = 0.003", "Range: 5mv":
-        assert doubts(titled(title, (1000 * ecg).round()), "units")
-        assert not doubts(titled(title, ecg), "units")
-    assert doubts(titled("Units: mV\nTrigger signal in V", ecg), "units")
-    assert doubts(sheet(observed_signals=ecg.add_suffix(" (10 uV)")), "units")
+def test_so_does_a_multiple_of_a_unit_or_a_mention(run, ecg, titled):
+    for title in [
+        *("units = 1e-6 V", "Unit: 10^-6 V", "units: 0.1 mV", "values in 10 uV", "units: mV/100"),
+        *("amplitude (10 uV)", "units: 0,001 mV", "Alle Werte in \u00b5V", "microvolts", "UV"),
+        *("Surface leads [V] of a rabbit", "Resolution: 4.88 uV", "Raw ECG to MV (gain) = 0.003"),
+    ]:
+        assert run(as_printed(titled(title, 1000 * ecg), unit="uV")).loss < 1e-20, title
+    for title, factor in ("unit: 1 mV", 1), ("units: 1.0 mV", 1), ("Voltage unit = 1 uV", 1000):
+        assert run(titled(title, factor * ecg)).loss < 1e-20
     with pytest.raises(adhex.BadInputError, match="the units mV and uV"):
         titled("UnitName=" + "\tmV\tuV" * 6, ecg).check()
 
 
-@pytest.mark.parametrize(
-    "title",
-    [
-        "Stimulus voltage in V: 2.5",
-        "Pacing amplitudes in V",
-        "Lamp voltage in V",
-        "Noise amplitude in uV = 5",
-        "Supply voltage in V 12, rabbit",
-    ],
-)
-def test_the_unit_of_a_setting_scales_no_values(run, ecg, titled, title):
-    ecg = ecg / ecg.abs().max().max()
-    plain = run(titled("", ecg)).loss
-    assert run(titled(title, ecg).replace(accept="all")).loss == plain
+def test_a_chest_lead_under_a_title_is_no_unit(run, ecg, titled):
+    plain = run(titled("", ecg[["V1"]])).loss
+    assert run(as_printed(titled("Rabbit", ecg[["V1"]]))).loss == plain
 
 
 @pytest.mark.parametrize(("name", "right", "wrong"), [("dt", 0.001, 0.5), ("rate", 1000, 500)])
-def test_an_attribute_that_may_be_the_sampling_is_heard(ecg, name, right, wrong):
+def test_an_attribute_that_may_be_the_sampling_is_heard(run, ecg, name, right, wrong):
     leads = xr.DataArray(ecg.values, {"lead": TWELVE}, ["sample", "lead"])
     for value in right, wrong:
         table = ecg.copy()
         table.attrs = leads.attrs = {name: value}
         for given in leads, table:
-            assert doubts(sheet(observed_signals=given), "clock") == (value == wrong)
+            job = sheet(observed_signals=given)
+            assert run(job if value == right else as_printed(job, rate=1000)).loss == 0
 
 
 def test_dropped_rows_are_a_doubt(ecg):
@@ -352,15 +331,19 @@ def test_durations_at_another_level_need_their_threshold():
 
 @pytest.mark.parametrize(
     ("name", "is_other"),
-    [("APD50", True), ("apd_80_map", True), ("APD90", False), ("heart30", False)],
+    [
+        *((name, True) for name in ["APD50", "apd_80_map", "meanAPD50", "repol_50", "heart30"]),
+        *((name, False) for name in ["APD90", "apd_30min", "heart12", "apd_2024-05-20", "a500"]),
+    ],
 )
 def test_so_do_maps_that_are_called_so(tmp_path, name, is_other):
     durations = np.full((24, 20), 11.5)
     np.save(tmp_path / f"{name}.npy", durations)
-    np.savez(tmp_path / "maps.npz", **{name: durations, "other": 0})
+    np.savez(tmp_path / "maps.npz", **{name: durations, "other": durations})
     named = xr.DataArray(durations, dims=["x", "y"], name=name)
     for given in tmp_path / f"{name}.npy", f"{tmp_path}/maps.npz:{name}", named:
         assert doubts(sheet(observed_apd=given), "units") == is_other
+        assert not doubts(sheet(observed_apd={"data": given, "level": 90}), "units")
 
 
 @pytest.mark.parametrize("heading", ["ARI_uni", "MAPD90", "mean APD80", "uniARI"])
@@ -377,9 +360,10 @@ def test_exports_of_recorders_are_read(run, ecg, titled):
     for title, table in [
         (quoted + "\n" + "'mV'," * 12 + "'ms'", timed),
         (",".join([*TWELVE, "TIME (MS)"]), timed),
-        ("".join(f"Channel #: {i}\nLow: .5Hz\nHigh: 100Hz\n" for i in range(90)) + "[Data]", ecg),
     ]:
         assert run(titled(title, table, sep=",", header=False)).loss == 0
+    title = "".join(f"Channel #: {i}\nLow: .5Hz\nHigh: 100Hz\n" for i in range(90)) + "[Data]"
+    assert run(as_printed(titled(title, ecg, sep=",", header=False))).loss == 0
 
 
 def test_a_refusal_names_its_true_cause(ecg):

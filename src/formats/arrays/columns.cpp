@@ -80,6 +80,7 @@ Squashed squashed(const std::string& heading) {
 struct Meaning {
   Name name;
   UnitChange change;
+  std::string unit;
 };
 
 /// A unit of one letter must be a word of its own: "times" is a plural, and "time_s" is not.
@@ -109,7 +110,7 @@ std::optional<Meaning> understand(const std::string& heading) {
           R"(its header has an unreadable sign before "{0}": save it as UTF-8, or write "u{0}")",
           unit);
     }
-    if (change) return Meaning{name->second, *change};
+    if (change) return Meaning{name->second, *change, unit};
   }
   return std::nullopt;
 }
@@ -143,7 +144,9 @@ Columns point_columns(const std::vector<std::string>& headings) {
   std::map<Role, std::multimap<int, Column>> found;
   for (std::size_t i = 0; i < headings.size(); ++i) {
     const auto meaning = understand(headings[i]);
-    if (meaning) found[meaning->name.role].emplace(meaning->name.rank, Column{i, meaning->change});
+    if (meaning)
+      found[meaning->name.role].emplace(meaning->name.rank,
+                                        Column{i, meaning->change, meaning->unit});
   }
   if (!found.contains(Role::x) || !found.contains(Role::y)) return {};
   Columns columns;

@@ -17,6 +17,7 @@ enum class Role : std::uint8_t { x, y, z, time, weight };
 struct Column {
   std::size_t place = 0;
   UnitChange to_mm_or_ms;
+  std::string unit;  ///< Empty if its heading has none.
 };
 using Columns = std::map<Role, Column>;
 

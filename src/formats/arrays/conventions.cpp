@@ -6,7 +6,6 @@
 #include <cmath>
 #include <iterator>
 #include <numeric>
-#include <regex>
 #include <set>
 #include <sstream>
 
@@ -45,9 +44,17 @@ std::optional<double> number(const Attributes& attributes, const char* name) {
   return values.empty() ? std::nullopt : std::optional(values.front());
 }
 
+/// NWB's name for a scale. Other writers put a remark there.
+double conversion_in(const Attributes& attributes) {
+  const auto found = attributes.find("conversion");
+  const bool is_remark = found == attributes.end() ||
+                         (found->second.numbers.empty() && !parse_number(found->second.text));
+  return is_remark ? 1 : number(attributes, "conversion").value_or(1);
+}
+
 struct Packing {
   explicit Packing(const Attributes& attributes)
-      : slope(number(attributes, "scale_factor").value_or(1)),
+      : slope(number(attributes, "scale_factor").value_or(1) * conversion_in(attributes)),
         intercept(number(attributes, "add_offset").value_or(0)) {}
   double operator()(double stored) const { return slope * stored + intercept; }
   bool changes() const { return slope != 1 || intercept != 0; }
@@ -352,18 +359,6 @@ std::optional<Affine> stated_affine(const Attributes& attributes) {
 
 }  // namespace
 
-bool names_sampling_rate(const std::string& attribute) {
-  static const std::regex name(
-      R"((fs|sfreq|srate|sampl(e|ing)[ _-]?(rate|freq(uency)?))([ _]?[(\[]?hz[)\]]?)?)");
-  return std::regex_match(lowercase(attribute), name);
-}
-
-bool may_name_sampling(const std::string& attribute) {
-  static const std::regex name(
-      R"((dt|(frame[ _-]?)?rate|sampl(e|ing)[ _-]?(interval|period))([ _]?[(\[]?(hz|m?s)[)\]]?)?)");
-  return names_sampling_rate(attribute) || std::regex_match(lowercase(attribute), name);
-}
-
 std::string text_in(const Attributes& attributes, const char* name) {
   return attributes.contains(name) ? attributes.at(name).text : "";
 }
@@ -440,16 +435,7 @@ Array decoded(Array array, Metadata metadata) {
   for (const StoredAxis& other : metadata.others) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
-  for (const auto& [name, attribute] : metadata.attributes) {
-    if (!may_name_sampling(name)) continue;
-    if (!attribute.text.empty()) array.title += fmt::format("{} = {}\n", name, attribute.text);
-    if (attribute.numbers.size() != 1) continue;
-    if (!names_sampling_rate(name)) {
-      array.title += fmt::format("{} = {}\n", name, attribute.numbers.front());
-    } else if (std::ranges::count(description.scalars, name, &Axis::name) == 0) {
-      description.scalars.push_back({name, attribute.numbers});
-    }
-  }
+  array.title = metadata.title;
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;
 }

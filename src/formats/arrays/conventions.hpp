@@ -12,17 +12,11 @@
 
 namespace adhex::formats {
 
-/// Those that have a meaning here, beside sampling rates. The last is the scale of values that were
-/// unpacked before.
+/// Those that have a meaning here. The last is the scale of values that were unpacked before.
 inline constexpr std::array attribute_names{
     "scale_factor", "add_offset", "_Unsigned", "_FillValue", "missing_value", "valid_range",
     "valid_min",    "valid_max",  "units",     "unit",       "Units",         "Unit",
-    "UNITS",        "spacing_mm", "origin_mm", "NAME",       "stored_step"};
-
-/// As "fs", "SampleRate" and "sampling_freq_hz" do.
-bool names_sampling_rate(const std::string& attribute);
-/// As those do, and "dt" and "rate".
-bool may_name_sampling(const std::string& attribute);
+    "UNITS",        "spacing_mm", "origin_mm", "NAME",       "conversion",    "stored_step"};
 
 struct Attribute {
   std::vector<double> numbers;
@@ -65,6 +59,7 @@ struct Metadata {
   int bytes = 8;
   bool netcdf = false;         ///< Whether the default fill of the type marks a missing value.
   std::optional<double> fill;  ///< What unwritten values read as, if the writer chose it.
+  std::string title;           ///< As in Array.
 };
 
 /// Both apply the coordinate's packing, and give NaN for its fill value. A mesh gets the array's

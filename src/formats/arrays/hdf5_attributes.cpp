@@ -16,6 +16,7 @@
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/side_coordinates.hpp"
 #include "formats/arrays/spellings.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -80,10 +81,6 @@ Attributes attributes_of(const Hdf5Id& object) {
   std::vector<const char*> names(attribute_names.begin(), attribute_names.end());
   names.insert(names.end(),
                {"axis", "axes", "ancillary_variables", "flag_values", "flag_meanings"});
-  const Words present = names_of_attributes(object);
-  for (const std::string& name : present) {
-    if (may_name_sampling(name)) names.push_back(name.c_str());
-  }
   for (const char* name : names) {
     const Hdf5Id attribute(H5Aopen(*object, name, H5P_DEFAULT));
     const hssize_t count = entries_in(attribute);
@@ -287,17 +284,85 @@ void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metada
   }
 }
 
-/// Attributes with a text for each row or column of a matrix, such as "channel_names".
-void add_lists_of_names(const Hdf5Id& dataset, const Shape& shape, Metadata& metadata) {
-  // netCDF is mostly written by xarray, which keeps attributes as they are when it reorders values.
-  const std::string prefix = metadata.netcdf ? "attribute " : "";
-  for (const std::string& name : shape.size() == 2 ? names_of_attributes(dataset) : Words()) {
-    if (name.starts_with('_') || name == "DIMENSION_LABELS" || name == "coordinates") continue;
-    if (name == "axes" || name == "ancillary_variables") continue;
-    Words labels = texts(dataset, name.c_str());
-    if (labels.size() > 1 && std::ranges::count(shape, std::ssize(labels)) == 1)
-      metadata.others.push_back({.label = prefix + name, .labels = std::move(labels)});
+void add_attributes(const Hdf5Id& object, const std::string& prefix, bool may_be_stale,
+                    std::vector<Remark>& remarks) {
+  for (const std::string& name : names_of_attributes(object)) {
+    const Hdf5Id attribute(H5Aopen(*object, name.c_str(), H5P_DEFAULT));
+    const hssize_t count = entries_in(attribute);
+    if (count <= 0 || is_read_elsewhere(name, H5Iget_type(*object) == H5I_DATASET)) continue;
+    Remark remark{prefix + name, {}, texts(object, name.c_str()), may_be_stale};
+    remark.numbers.resize(values_to_read({count}, false, {count}).value_or(0));
+    if (remark.numbers.empty() || H5Aread(*attribute, H5T_NATIVE_DOUBLE, remark.numbers.data()) < 0)
+      remark.numbers.clear();
+    if (remark.texts != Words{""}) remarks.push_back(std::move(remark));
   }
+}
+
+void add_variable(const Hdf5Id& variable, const std::string& name, const Shape& own,
+                  std::vector<Remark>& remarks) {
+  const Hdf5Id type(H5Dget_type(*variable));
+  const std::string matlab = text_attribute(variable, "MATLAB_class");
+  const bool is_text = H5Tget_class(*type) == H5T_STRING || matlab == "char" || matlab == "cell";
+  const auto count = values_to_read(extents_of(variable), is_text, own);
+  if (!count || text_attribute(variable, "CLASS") == "DIMENSION_SCALE") return;
+  Remark& remark = remarks.emplace_back(Remark{name});
+  if (*count == 0 || H5Dget_storage_size(*variable) == 0 ||
+      H5Pget_external_count(*Hdf5Id(H5Dget_create_plist(*variable))) != 0)
+    return;
+  StoredAxis held = stored_axis(variable, *count);
+  remark.texts = std::move(held.labels);
+  remark.numbers = std::move(held.coordinates);
+  if (matlab != "char" || remark.numbers.empty() || extents_of(variable).size() != 2) return;
+  remark.texts = rows_of_codes(std::exchange(remark.numbers, {}), extents_of(variable)[1]);
+}
+
+/// A search of a file for what it says of one dataset.
+struct Search {
+  Shape shape;
+  Words used;  ///< The dataset's name, and those of its coordinates and its groups.
+  bool may_be_stale = false;
+  std::vector<Remark> remarks;
+  int visits_left = 10'000;
+};
+
+/// A group within it that has a dataset of the same name, or NeXus's "signal", is another
+/// recording.
+void add_group(const Hdf5Id& group, const std::string& prefix, Search& search) {
+  auto& [shape, used, may_be_stale, remarks, visits_left] = search;
+  add_attributes(group, prefix, may_be_stale, remarks);
+  Words names;
+  const auto collect = [](hid_t, const char* name, const H5L_info_t* link, void* all) {
+    if (link->type == H5L_TYPE_HARD && name[0] != '#') static_cast<Words*>(all)->emplace_back(name);
+    return herr_t{0};
+  };
+  H5Literate(*group, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
+  for (const std::string& name : names) {
+    if (std::ranges::count(used, name) > 0) continue;
+    const Hdf5Id member(H5Oopen(*group, name.c_str(), H5P_DEFAULT));
+    if (!member || --visits_left < 0 || std::ranges::count(prefix, '/') > 8) {
+      remarks.push_back({prefix + name});
+      return;
+    }
+    if (H5Iget_type(*member) == H5I_DATASET) add_variable(member, prefix + name, shape, remarks);
+    if (H5Iget_type(*member) == H5I_GROUP &&
+        H5Lexists(*member, used[0].c_str(), H5P_DEFAULT) <= 0 && H5Aexists(*member, "signal") <= 0)
+      add_group(member, prefix + name + '/', search);
+  }
+}
+
+/// Its other attributes, and what stands in its group and in those above it.
+std::vector<Remark> remarks_on(const Hdf5Id& dataset, const Metadata& metadata) {
+  Search search{extents_of(dataset), {path_of(dataset).filename()}, metadata.netcdf};
+  Words& used = search.used;
+  add_attributes(dataset, "", metadata.netcdf, search.remarks);
+  for (const StoredAxis& other : metadata.others) used.push_back(other.scale);
+  for (const StoredMesh& mesh : metadata.meshes) used.push_back(mesh.about.scale);
+  for (auto path = path_of(dataset); path.has_relative_path(); path = path.parent_path()) {
+    used.push_back(path.filename());
+    const Hdf5Id group(H5Gopen2(*dataset, path.parent_path().c_str(), H5P_DEFAULT));
+    if (group) add_group(group, "", search);
+  }
+  return search.remarks;
 }
 
 bool is_netcdf(const Hdf5Id& dataset) {
@@ -332,7 +397,8 @@ Array with_attributes(Array array, const Hdf5Id& dataset) {
   metadata.axes = axes_of(dataset, array.view.shape, metadata.others);
   add_axes_of_group(dataset, metadata.attributes);
   add_coordinates(dataset, array.view.shape, metadata);
-  add_lists_of_names(dataset, array.view.shape, metadata);
+  metadata.title = text_attribute(dataset, "adhex_title");
+  take_remarks(remarks_on(dataset, metadata), array.view.shape, metadata);
   return by_labels(decoded(std::move(array), std::move(metadata)));
 }
 

@@ -147,6 +147,7 @@ void write_hdf5(const std::filesystem::path& path, const Array& array, const Met
   const Hdf5Id dataset(new_dataset(file, "values", H5T_NATIVE_DOUBLE, values.data(),
                                    Extents(array.view.shape.begin(), array.view.shape.end())));
   put_texts(dataset, "units", {description.unit});
+  put_texts(dataset, "adhex_title", {metadata.title});
   put_listings(dataset, metadata.attributes);
   if (array.resolution > 0) {
     put_attribute(dataset, "stored_step", H5T_NATIVE_DOUBLE, &array.resolution, 1);

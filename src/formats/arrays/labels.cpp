@@ -95,7 +95,6 @@ Array matrix_by_labels(Array matrix) {
   table.description.axes = description.axes;
   table.description.scalars = description.scalars;
   table.description.meshes = description.meshes;
-  table.title = matrix.title;
   return table;
 }
 
@@ -126,6 +125,8 @@ std::vector<TableColumn> columns_of_points(const Array& array) {
 Array by_labels(Array array) {
   if (is_matrix(array)) {
     return in_each_reading(matrix_by_labels(array), [&](Array table) {
+      table.title.insert(0, table.title == array.title ? "" : array.title);
+      table.packed = array.packed;
       table.gaps.out_of_range = array.gaps.out_of_range;
       table.gaps.stale_range = array.gaps.stale_range;
       return table;

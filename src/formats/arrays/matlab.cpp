@@ -6,8 +6,10 @@
 #include <map>
 
 #include "formats/arrays/dtype.hpp"
+#include "formats/arrays/elements.hpp"
 #include "formats/arrays/hdf5.hpp"
 #include "formats/arrays/readers.hpp"
+#include "formats/arrays/statements.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -85,6 +87,48 @@ bool is_version_4(std::string_view file) {
   return file.substr(0, 4).find('\0') != std::string_view::npos;
 }
 
+/// Of a variable that has been read. Text has a number for each byte or letter.
+std::vector<double> numbers_held(const matvar_t& variable) {
+  if (variable.data == nullptr || variable.data_size <= 0) return {};
+  const std::string dtype = variable.class_type == MAT_C_CHAR
+                                ? fmt::format("u{}", variable.data_size)
+                                : dtype_of(variable);
+  const auto count = static_cast<std::int64_t>(variable.nbytes / variable.data_size);
+  return all_values(*make_array({.data = variable.data, .dtype = dtype, .shape = {count}}));
+}
+
+Words texts_in(matvar_t& variable) {
+  if (variable.class_type == MAT_C_CHAR)
+    return rows_of_codes(numbers_held(variable), variable.dims[0]);
+  Words texts;
+  for (int i = 0; matvar_t* const cell = Mat_VarGetCell(&variable, i); ++i) {
+    if (cell->class_type != MAT_C_CHAR || cell->dims == nullptr || cell->dims[0] != 1) return {};
+    texts.push_back(texts_in(*cell).front());
+  }
+  return texts;
+}
+
+std::vector<Remark> other_variables(const File& file, const std::string& own, const Shape& shape) {
+  std::vector<Remark> remarks;
+  for (const std::string& name : variables(file)) {
+    if (name == own) continue;
+    const std::shared_ptr<matvar_t> other(Mat_VarReadInfo(file.get(), name.c_str()), Mat_VarFree);
+    const auto kind = other && other->dims != nullptr ? other->class_type : MAT_C_EMPTY;
+    const bool is_text = kind == MAT_C_CHAR || kind == MAT_C_CELL;
+    const bool is_real = kind >= MAT_C_DOUBLE && kind <= MAT_C_UINT64 && other->isComplex == 0;
+    const auto count =
+        is_text || is_real || kind == MAT_C_SPARSE
+            ? values_to_read({other->dims, other->dims + other->rank}, is_text, shape)
+            : 0;
+    if (!count) continue;
+    Remark& remark = remarks.emplace_back(Remark{name});
+    if (*count == 0 || kind == MAT_C_SPARSE || Mat_VarReadDataAll(file.get(), other.get()) != 0)
+      continue;
+    is_text ? void(remark.texts = texts_in(*other)) : void(remark.numbers = numbers_held(*other));
+  }
+  return remarks;
+}
+
 /// Before version 7.3 a variable has at most 2 GiB, so it is read whole.
 Array read_with_matio(const ArraySource& source, const Bytes& bytes) {
   if (!is_version_4(bytes.view())) require_whole(bytes);
@@ -100,7 +144,9 @@ Array read_with_matio(const ArraySource& source, const Bytes& bytes) {
   require_inflatable(source, packed_size(shape, 1));
   if (Mat_VarReadDataAll(file.get(), variable.get()) != 0 || complained())
     bad_input("it is cut off or damaged");
-  return packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran);
+  return with_remarks(
+      packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran),
+      other_variables(file, name, shape));
 }
 
 /// By the header's version field, in either byte order. Its text may name any version.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "formats/arrays/columns.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/text.hpp"
 
@@ -206,18 +207,52 @@ void take_names(const Row& row, const std::vector<std::string>& filled, Array& a
   if (cells.size() == width && 2 * filled.size() > width) {
     array.lists.push_back({.names = std::move(cells)});
   } else {
-    for (const std::string& cell : filled) array.title += cell + ' ';
-    array.title += '\n';
+    array.title += row.joined();
   }
+}
+
+/// BIOPAC follows "12 channels" with a line for each one's name, and one for its unit. Returns how
+/// many rows that took.
+std::size_t take_channels(const Body& body, std::size_t row, Array& array) {
+  const auto line = [&](std::size_t i) { return std::string(trimmed(body.table[i].joined())); };
+  const std::size_t count = body.table[body.first_row].filled();
+  if (line(row) != fmt::format("{} channels", count) || row + 2 * count >= body.first_row) return 0;
+  NameList names{"channel"};
+  array.title += "units:";
+  for (std::size_t i = row + 1; i < row + 2 * count; i += 2) {
+    names.names.push_back(line(i));
+    array.title += ' ' + line(i + 1);
+  }
+  array.title += '\n';
+  if (std::ssize(names.names) == array.view.shape[1]) array.lists.push_back(std::move(names));
+  return 2 * count + 1;
+}
+
+/// Whether it states a rate or a unit, though it may happen to have a cell for each column.
+bool is_statement(const Row& row, const std::vector<std::string>& headings) {
+  const bool is_heading = headings.size() == 1 && !in_brackets(headings.front()).empty();
+  return !is_heading && read_statement(row.joined()).kind > Statement::harmless;
 }
 
 /// Takes the last title that tells each column from the others, as units do not, and the unit.
 Array headed(Array array, const Body& body) {
-  for (const Row title : body.table.rows() | std::views::take(body.first_row)) {
+  for (const Row row : body.table.rows(body.first_row)) {
+    const bool is_struck_out = row.is_remark() && names_in(row) == 1 && row[0].size() > 1 &&
+                               parse_number(trimmed(row[0].substr(1)));
+    if (row.is_remark() && !is_struck_out) array.title += row.joined();
+  }
+  for (std::size_t i = 0; i < body.first_row; ++i) {
+    i += take_channels(body, i, array);
+    if (i == body.first_row) break;
+    const Row title = body.table[i];
     std::vector<std::string> headings = title.headings();
     std::erase(headings, std::string());
     if (body.table.spaced()) headings = rejoined(headings);
     if (names_in(title) == 0) continue;
+    if (is_statement(title, headings)) {
+      array.title += title.joined();
+      continue;
+    }
     take_names(title, headings, array);
     if (std::ssize(headings) != array.view.shape[1]) {
       // Some columns may be empty, or have no heading.
@@ -256,6 +291,7 @@ Array both_readings(const Body& body) {
                    static_cast<std::int64_t>(width)};
   if (tight.view.shape == full && !empty_lines_are_cells(body)) return tight;
   Array whole = headed(whole_matrix(body), body);
+  whole.title = tight.title;  // Beside empty columns, a header may pass for a title.
   if (whole.description.unit.empty()) whole.description.unit = tight.description.unit;
   if (whole.gaps.mixed_units.empty()) whole.gaps.mixed_units = tight.gaps.mixed_units;
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);

@@ -5,7 +5,9 @@
 #include <charconv>
 
 #include "formats/arrays/dtype.hpp"
+#include "formats/arrays/elements.hpp"
 #include "formats/arrays/readers.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -89,9 +91,8 @@ Bytes unpack(const Zip& zip, const std::string& name, const ArraySource& source)
   return room.bytes();
 }
 
-}  // namespace
-
-Array parse_npy(const Bytes& bytes) {
+/// With the place at which the values start.
+std::pair<std::string_view, std::size_t> header_of(const Bytes& bytes) {
   constexpr std::size_t length_at = 8;
   if (bytes.size() < length_at + 4) bad_input("it is cut off: it has {} bytes", bytes.size());
   if (!bytes.view().starts_with("\x93NUMPY")) bad_input("it is not a NumPy .npy file");
@@ -102,7 +103,38 @@ Array parse_npy(const Bytes& bytes) {
   std::memcpy(&length, bytes.data() + length_at, header_at - length_at);
   const std::size_t values_at = header_at + length;
   if (values_at > bytes.size()) bad_input("it is cut off inside its header");
-  const std::string_view header = bytes.view().substr(header_at, length);
+  return {bytes.view().substr(header_at, length), values_at};
+}
+
+/// Nothing for another array. Only its header is unpacked then.
+std::optional<Remark> remark_in(const Zip& zip, const std::string& name, const Shape& own,
+                                const ArraySource& source) {
+  std::string start(1024, '\0');
+  const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file(
+      zip_fopen(zip.get(), (name + ".npy").c_str(), 0), zip_fclose);
+  if (file) zip_fread(file.get(), start.data(), start.size());
+  try {
+    const std::string dtype = parse_dtype(after_key(start, "descr"));
+    const bool is_text = dtype.starts_with("<U") || dtype.starts_with("|S");
+    const auto count = values_to_read(parse_shape(after_key(start, "shape")), is_text, own);
+    if (count.value_or(0) == 0) return count ? std::optional(Remark{name}) : std::nullopt;
+    const Bytes bytes = unpack(zip, name + ".npy", source);
+    if (!is_text) return Remark{name, all_values(parse_npy(bytes))};
+    const std::size_t at = header_of(bytes).second;
+    const std::size_t size = dtype[1] == 'U' ? 4 : 1;
+    const Shape letters{*count, static_cast<std::int64_t>((bytes.size() - at) / size / *count)};
+    const Array codes = packed_array(bytes.slice(at, bytes.size() - at), fmt::format("<u{}", size),
+                                     letters, Order::c);
+    return Remark{name, {}, rows_of_codes(all_values(*transposed(codes)), *count)};
+  } catch (const Failure&) {
+    return Remark{name};  // It holds objects or records.
+  }
+}
+
+}  // namespace
+
+Array parse_npy(const Bytes& bytes) {
+  const auto [header, values_at] = header_of(bytes);
   Array array = packed_array(
       bytes.slice(values_at, bytes.size() - values_at), parse_dtype(after_key(header, "descr")),
       parse_shape(after_key(header, "shape")), parse_order(after_key(header, "fortran_order")));
@@ -118,7 +150,14 @@ Array read_npy(const ArraySource& source) { return parse_npy(map_file(source.pat
 Array read_npz(const ArraySource& source) {
   const Zip zip(zip_open(source.path.c_str(), ZIP_RDONLY, nullptr), zip_discard);
   if (!zip) bad_input("it is cut off, or is not a NumPy .npz file");
-  return parse_npy(unpack(zip, pick_member(source, members(zip)) + ".npy", source));
+  const std::string own = pick_member(source, members(zip));
+  Array array = parse_npy(unpack(zip, own + ".npy", source));
+  std::vector<Remark> remarks;
+  for (const std::string& name : members(zip)) {
+    if (auto remark = name == own ? std::nullopt : remark_in(zip, name, array.view.shape, source))
+      remarks.push_back(*std::move(remark));
+  }
+  return with_remarks(std::move(array), remarks);
 }
 
 }  // namespace adhex::formats

@@ -41,6 +41,7 @@ VectorAxes parse_axes(const std::string& text) {
 /// In a table of points it is that of the positions or of the times, in place of their headings'.
 Array with_unit(Array array, const std::string& unit) {
   array.gaps.mixed_units.clear();
+  array.given_unit = unit;
   if (!array.electrodes) {
     array.description.unit = unit;
     return array;
@@ -52,6 +53,7 @@ Array with_unit(Array array, const std::string& unit) {
   const UnitChange stated = unit_change(unit, of_times ? "ms" : "mm");
   std::vector<double> values = all_values(array);
   for (std::size_t column = of_times ? 3 : 0; column < (of_times ? 4U : 3U); ++column) {
+    array.column_units.at(column) = unit;
     const UnitChange headed = std::exchange(array.unit_changes[column], stated);
     if (headed(1) == stated(1)) continue;
     for (std::size_t i = column; i < values.size(); i += width) {
@@ -63,7 +65,71 @@ Array with_unit(Array array, const std::string& unit) {
   return array;
 }
 
+/// Empty unless that option describes the input.
+std::string key_of(const std::string& option) {
+  if (option == "in") return "unit";
+  return option != "unit" && std::ranges::count(declaration_keys, option) > 0 ? option : "";
+}
+
+void check_declared(const std::string& key, const std::string& value) {
+  if (key == "frame" && value != "grid" && value != "RAS" && value != "LPS")
+    bad_input(R"(its frame must be "grid", "RAS" or "LPS", not "{}")", excerpt(value));
+  if (key.ends_with("unit") && !is_unit(value))
+    bad_input(R"(its {} must be a unit such as "uV", "cm" or "s", not "{}")", key, excerpt(value));
+  if (key == "frame" || key.ends_with("unit")) return;
+  const double number = number_in(value, key);
+  const bool is_sound = key == "skip"   ? number >= 0 && number == std::floor(number)
+                        : key == "gain" ? number != 0
+                                        : key == "offset" || number > 0;
+  if (!is_sound) bad_input("its {} can't be {}", key, number);
+}
+
+Array without_first_rows(Array array, double rows) {
+  Shape& shape = array.view.shape;
+  if (shape.empty() || rows >= static_cast<double>(shape[0]) || !array.description.meshes.empty())
+    bad_input("{} of its rows can't be skipped", rows);
+  const auto count = static_cast<std::int64_t>(rows);
+  const auto drop = [&](auto& list) {
+    if (!list.empty()) list.erase(list.begin(), list.begin() + count);
+  };
+  const std::function<void(Axis&)> drop_along = [&](Axis& axis) {
+    drop(axis.coordinates);
+    drop(axis.labels);
+    std::ranges::for_each(axis.beside, drop_along);
+  };
+  array.view.data = static_cast<const char*>(array.view.data) + count * array.view.strides[0];
+  shape[0] -= count;
+  if (!array.description.axes.empty()) drop_along(array.description.axes[0]);
+  for (NameList& list : array.lists) {
+    if (array.electrodes) drop(list.names);
+  }
+  array.gaps.unsure_row.clear();  // The job has said where the values start.
+  return array;
+}
+
+Array with_declared(Array array, const std::string& key, const std::string& value) {
+  if (array.trimmed)
+    array.trimmed = std::make_shared<Array>(with_declared(*array.trimmed, key, value));
+  array.declared[key] = value;
+  return key == "skip" ? without_first_rows(std::move(array), number_in(value, key)) : array;
+}
+
 }  // namespace
+
+std::string spelled_as_options(const Options& declaration) {
+  std::string text;
+  for (const auto& [key, value] : declaration)
+    text += fmt::format(":{}={}", key == "unit" ? "in" : key, value);
+  return text;
+}
+
+std::string without_declaration(const std::string& name) {
+  auto [text, options] = split_options(name);
+  for (const auto& [option, value] : options) {
+    if (key_of(option).empty()) text += fmt::format(":{}={}", option, value);
+  }
+  return text;
+}
 
 NameAndOptions split_options(std::string text) {
   Options options;
@@ -71,7 +137,8 @@ NameAndOptions split_options(std::string text) {
     const std::size_t equals = text.find('=', colon);
     if (equals == std::string::npos) break;
     const std::string key = text.substr(colon + 1, equals - colon - 1);
-    if (key != "labels" && key != "above" && key != "axes" && key != "unit") break;
+    if (key != "labels" && key != "above" && key != "axes" && key != "unit" && key_of(key).empty())
+      break;
     if (!options.emplace(key, text.substr(equals + 1)).second) bad_input("it has {}= twice", key);
     text.resize(colon);
   }
@@ -91,6 +158,12 @@ Array with_options(Array array, const Options& options) {
     if (key == "unit") {
       array = in_each_reading(std::move(array), [&unit = value](Array reading) {
         return with_unit(std::move(reading), unit);
+      });
+    }
+    if (const std::string declared = key_of(key); !declared.empty()) {
+      check_declared(declared, value);
+      array = in_each_reading(std::move(array), [&, &text = value](Array reading) {
+        return with_declared(std::move(reading), declared, text);
       });
     }
     if (key == "above") {

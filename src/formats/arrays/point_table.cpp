@@ -8,6 +8,7 @@
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/flags.hpp"
 #include "formats/arrays/point_rows.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
@@ -20,6 +21,7 @@ struct Header {
   Words headings;
   std::size_t first_row = 0;  ///< Of the values.
   bool complete = true;       ///< Whether it heads every column.
+  std::size_t title_rows = 0;
 };
 
 /// CARTO's list of points, *_car.txt, has a title and no header.
@@ -51,7 +53,7 @@ std::optional<Header> find_header(const Table& table) {
   for (std::size_t i = 0; i < std::min(table.size(), most_title_rows); ++i) {
     const auto cells = table[i].cells();
     if (std::ranges::count_if(cells, [](auto cell) { return !cell_value(cell); }) < 2) continue;
-    Header header{table[i].headings(), i + 1};
+    Header header{table[i].headings(), i + 1, true, i};
     if (table.spaced()) header.headings = rejoined(header.headings);
     if (point_columns(header.headings).empty()) continue;
     take_units(table, header);
@@ -194,6 +196,33 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
   }
 }
 
+/// The rows above its header, the remarks among its points, and any column of units or frames.
+std::string title_of(const Table& table, const Header& header, const Columns& columns,
+                     const std::vector<Row>& rows) {
+  std::string title;
+  for (std::size_t i = 0; i < table.size(); ++i) {
+    const bool is_remark =
+        i >= header.first_row && table.has_remarks() && table[i].is_remark() &&
+        !parse_number(
+            replaced(std::string(cell_in(table[i], columns.at(Role::y).place)), ",", "."));
+    const bool is_header = std::ranges::equal(table[i].cells(), table[header.title_rows].cells());
+    if (i < header.title_rows || (is_remark && !is_header)) title += table[i].joined();
+  }
+  for (std::size_t i = 0; i < header.headings.size(); ++i) {
+    const std::string cell(cell_in(rows.front(), i));
+    const auto is_same = [&](const Row& row) { return cell_in(row, i) == cell; };
+    const bool is_same_in_all = std::ranges::all_of(rows, is_same);
+    const std::string line = header.headings[i] + " = " + (is_same_in_all ? cell : "...");
+    const auto states = [](const std::string& text) {
+      return read_statement(text).kind >= Statement::units;
+    };
+    if (states(header.headings[i] + " = mm") || states(header.headings[i] + " = LPS") ||
+        (is_same_in_all && cell.size() > 1 && (states("unit " + cell) || states("frame " + cell))))
+      title += line + '\n';
+  }
+  return title;
+}
+
 bool names_other_level(const std::string& heading) {
   return std::ranges::any_of(words_of_name(heading), [](const std::string& word) {
     return word.size() == 2 && is_numeral(word) && word != "90";
@@ -221,7 +250,11 @@ Array read_points(const Table& table, const Header& header) {
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   array.gaps.unknown_flags = side.unknown_flags;
-  for (const auto& column : columns) array.unit_changes.push_back(column.second.to_mm_or_ms);
+  array.title = title_of(table, header, columns, rows);
+  for (const auto& [role, column] : columns) {
+    array.unit_changes.push_back(column.to_mm_or_ms);
+    array.column_units.push_back(column.unit);
+  }
   array.lists = side_lists(header.headings, rows, columns, side);
   array.note = note_on_unused(header.headings, columns, side);
   return array;

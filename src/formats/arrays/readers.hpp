@@ -32,6 +32,7 @@ Array parse_csv(std::string_view text);
 /// With slope * value + intercept for each value. `counts` says that integers were stored.
 inline Array scaled(Array array, double slope, double intercept, bool counts) {
   if (slope == 1 && intercept == 0) return array;
+  array.packed = true;
   if (counts) array.resolution = std::abs(slope);
   return converted(std::move(array), [=](double value) { return slope * value + intercept; });
 }

@@ -177,6 +177,13 @@ bool Row::is_remark() const {
   return size() > 0 && (*this)[0].starts_with('#') && !cell_value((*this)[0]);
 }
 
+std::string Row::joined() const {
+  std::string line_of_title;
+  for (const std::string_view cell : part(0, std::min(filled(), most_headings)).cells())
+    line_of_title.append(cell).append(" ");
+  return replaced(std::move(line_of_title), "\n", " ") + '\n';
+}
+
 std::vector<std::string> Row::headings() const {
   if (size() > most_headings) return {};
   std::vector<std::string> words;

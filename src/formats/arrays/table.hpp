@@ -33,6 +33,8 @@ struct Row {
   bool blank() const { return bounds.front() == bounds.back(); }
   /// Whether it starts with '#', and that is no spreadsheet's error.
   bool is_remark() const;
+  /// Its cells as one line of a title.
+  std::string joined() const;
   /// A header's cells, without the '#' that may start it.
   std::vector<std::string> headings() const;
 };

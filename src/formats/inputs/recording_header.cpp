@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -15,16 +14,10 @@
 #include "formats/arrays/spellings.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/inputs/named_axes.hpp"
-#include "formats/inputs/recording_title.hpp"
-#include "formats/inputs/trace_rows.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
 namespace {
-
-bool is_the_interval(double stated, double interval) {
-  return std::abs(stated - interval) <= 1e-3 * interval;
-}
 
 /// With the units of a row beneath them, in brackets. Nothing if the header has yet other rows.
 Words headings_with_units(const Array& array) {
@@ -39,25 +32,6 @@ Words headings_with_units(const Array& array) {
     }
   }
   return headings;
-}
-
-std::vector<Sampling> stated_samplings(const Array& array) {
-  std::vector<Sampling> found = samplings_in_title(array);
-  for (const Axis& scalar : array.description.scalars) {
-    if (scalar.coordinates.empty() || !names_sampling_rate(scalar.name)) continue;
-    const double rate = scalar.coordinates.front() * (lowercase(scalar.unit) == "khz" ? 1000 : 1);
-    if (!(rate > 0)) continue;
-    found.push_back({fmt::format("{} = {}", scalar.name, rate), {1000 / rate}, true});
-    if (scalar.unit.empty()) found.back().intervals.push_back(1 / rate);
-  }
-  return found;
-}
-
-std::vector<NameList> all_names(const Array& array) {
-  std::vector<NameList> lists;
-  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis)
-    std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
-  return lists;
 }
 
 /// Fractions that label the rows of a table with headings, as a DataFrame's index may.
@@ -130,67 +104,6 @@ void settle_clock(Array& array, std::optional<double> interval) {
     const bool seconds = interval && is_the_interval(1000 * (times[1] - times[0]), *interval);
     axis.unit = seconds ? "s" : "ms";
   }
-}
-
-std::string voltage_unit_of(const Array& array, const Reporter& reporter) {
-  if (const std::string& stated = array.description.unit; !stated.empty()) {
-    const std::string unit = stated == "v" ? "V" : voltage_unit_in(stated);
-    // Bare volts after a dash would have lost a prefix that is not known.
-    const char* separators = unit.starts_with('v') ? " /*^0123456789-_" : " /*^0123456789";
-    const bool is_one_word = stated.find_first_of(separators) == std::string::npos;
-    return is_one_word && !unit.empty() ? unit : stated;
-  }
-  const auto unit_of = [](const std::string& name) {
-    return voltage_unit_in(replaced(name, "MV", "mitral valve"));
-  };
-  for (const NameList& list : all_names(array)) {
-    std::string unit = unit_of(list.names.front());
-    if (!unit.empty() && std::ranges::count(list.names, unit, unit_of) == std::ssize(list.names))
-      return unit;
-  }
-  return voltage_unit_in_title(array, reporter);
-}
-
-void refuse_unsure_volts(const Array& array) {
-  const auto ends_with_v = [](const std::string& name) {
-    return name.ends_with("_V") || name.ends_with(" V") || name.ends_with("/V");
-  };
-  for (const NameList& list : all_names(array)) {
-    if (!std::ranges::all_of(list.names, ends_with_v)) continue;
-    if (!may_be_volts(array)) return;
-    bad_input(R"x(the V of "{}" may be its unit or its quantity; write "(V)" or "(mV)" instead)x",
-              excerpt(list.names.front()));
-  }
-}
-
-void weigh_sampling(const Array& array, double interval, const Reporter& reporter) {
-  const auto is_clock = [](const Axis& axis) {
-    const std::vector<double>& times = axis.coordinates;
-    return is_time_axis(axis.name) && times.size() > 1 &&
-           !(axis.unit.empty() && counts_from(times.front(), times));
-  };
-  if (std::ranges::any_of(array.description.axes, is_clock)) return;
-  std::vector<Sampling> all = stated_samplings(array);
-  if (std::ranges::any_of(all, &Sampling::sure)) std::erase_if(all, std::not_fn(&Sampling::sure));
-  const auto agreeing = std::erase_if(all, [&](const Sampling& stated) {
-    return std::ranges::any_of(stated.intervals,
-                               [&](double apart) { return is_the_interval(apart, interval); });
-  });
-  if (all.empty()) return;
-  const Sampling& other = all.front();
-  const double apart = other.intervals.front();
-  if (other.sure && agreeing == 0) {
-    bad_input(
-        "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart, and not {:.6g} ms; "
-        R"(give that as time.trace_interval, or remove "{}" if it no longer holds)",
-        1000 / apart, apart, interval, excerpt(other.text, 80));
-  }
-  reporter.doubt(
-      {"clock",
-       fmt::format(R"(its title has "{}", so its values may be {:.6g} ms apart, and not {:.6g})",
-                   excerpt(other.text, 80), apart, interval),
-       fmt::format(R"(Give that as time.trace_interval, or state one rate, as "# fs = {:.6g} Hz")",
-                   1000 / interval)});
 }
 
 void weigh_sample_numbers(const Array& rows, const TimeSpec& time, const Reporter& reporter) {

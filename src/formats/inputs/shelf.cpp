@@ -83,10 +83,10 @@ Reporter ArrayShelf::reporter_for(const FieldSpec& spec) {
   return {describe(spec), file_.accepted, notes_};
 }
 
-ArrayPtr ArrayShelf::read(const FieldSpec& spec, const Use& use, const Reporter& reporter) {
+ArrayPtr ArrayShelf::read(const FieldSpec& spec, const Reporter& reporter) {
   Array array = *open(spec);
   return blaming(describe(spec),
-                 [&] { return read_for(use, std::move(array), file_, grid_, reporter); });
+                 [&] { return read_for(spec, std::move(array), file_, grid_, reporter); });
 }
 
 ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
@@ -94,7 +94,7 @@ ArrayPtr ArrayShelf::get(const FieldSpec& spec) {
   const Use use = use_of(spec, file_);
   ArrayPtr& array = read_[{*spec.array(), use}];
   if (array) return array;
-  array = read(spec, use, reporter_for(spec));
+  array = read(spec, reporter_for(spec));
   if (use.is_field()) fields_.push_back(spec);
   return array;
 }
@@ -105,10 +105,13 @@ void ArrayShelf::settle(const Grid& grid) {
   grid_.origin = grid.origin;
   std::vector<std::string> said_before;
   for (const FieldSpec& spec : fields_) {
-    if (open(spec)->description.axes.empty() && open(spec)->headings.empty()) continue;
+    const Array& given = *open(spec);
+    if (given.description.axes.empty() && given.headings.empty() && given.title.empty() &&
+        given.declared.empty())
+      continue;
     const Use use = use_of(spec, file_);
     try {
-      read_[{*spec.array(), use}] = read(spec, use, {describe(spec), file_.accepted, said_before});
+      read_[{*spec.array(), use}] = read(spec, {describe(spec), file_.accepted, said_before});
     } catch (const Failure&) {
       // An array that has been replaced in memory need not suit the grid.
       if (!spec.array()->starts_with("<inputs.replaced")) throw;

@@ -43,7 +43,7 @@ class ArrayShelf {
 
  private:
   ArrayPtr open(const FieldSpec& spec);
-  ArrayPtr read(const FieldSpec& spec, const Use& use, const Reporter& reporter);
+  ArrayPtr read(const FieldSpec& spec, const Reporter& reporter);
   NamedField named(const FieldSpec& spec) const;
   std::vector<NamedField> turned() const;
 

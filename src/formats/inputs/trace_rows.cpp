@@ -24,15 +24,6 @@ bool are_whole(const std::vector<double>& numbers) {
   return std::ranges::all_of(numbers, [](double number) { return number == std::floor(number); });
 }
 
-/// Single precision has spoiled the digits after the sixth.
-Words as_names(const std::vector<double>& numbers) {
-  const bool whole = are_whole(numbers);
-  Words names;
-  for (const double number : numbers)
-    names.push_back(whole ? fmt::to_string(number) : fmt::format("{:.6g}", number));
-  return names;
-}
-
 /// Flags, weights and times describe a receiver, and do not name it.
 bool may_name(const std::string& heading) {
   return !may_head_flags(heading) && !may_head_weights(heading) &&
@@ -298,6 +289,15 @@ ArrayPtr rows_of_square(const Array& array, const ListedReceivers& receivers) {
 }
 
 }  // namespace
+
+/// Single precision has spoiled the digits after the sixth.
+Words as_names(const std::vector<double>& numbers) {
+  const bool whole = are_whole(numbers);
+  Words names;
+  for (const double number : numbers)
+    names.push_back(whole ? fmt::to_string(number) : fmt::format("{:.6g}", number));
+  return names;
+}
 
 std::vector<NameList> lists_along(const Array& array, std::size_t axis) {
   std::vector<NameList> lists;

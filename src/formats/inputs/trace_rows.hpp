@@ -15,6 +15,8 @@ struct ListedReceivers {
   std::vector<NameList> columns;  ///< The further columns of their table, if they have one.
 };
 
+std::vector<std::string> as_names(const std::vector<double>& numbers);
+
 /// What may name the rows (axis 0) or the columns (axis 1) of a matrix.
 std::vector<NameList> lists_along(const Array& array, std::size_t axis);
 

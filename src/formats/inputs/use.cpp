@@ -9,10 +9,9 @@
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/options.hpp"
 #include "formats/arrays/unit.hpp"
-#include "formats/inputs/headings.hpp"
+#include "formats/inputs/declaration.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/recording_header.hpp"
-#include "formats/inputs/recording_title.hpp"
 #include "formats/inputs/sample_marks.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
@@ -74,27 +73,16 @@ Array as_parameter(Array array, const Use& use) {
 }
 
 /// Empty if it has none, or none that is known.
-std::string unit_wanted(const Use& use, const JobFile& file) {
-  if (use.kind == Use::recording && model::find_equation(file.model)->info().is_in_millivolts())
-    return "mV";
+std::string unit_wanted(const Use& use) {
   if (use.kind == Use::trace_factors) return {};
   return use.kind == Use::times ? "ms" : use.unit;
 }
 
-Array as_recording(Array array, const Use& use, const JobFile& file, const Reporter& reporter) {
-  array = without_sample_marks(std::move(array), reporter);
+Array as_recording(Array array, const Use& use, const Reporter& reporter) {
   const std::string& unit = array.description.unit;
-  const bool millivolts = unit_wanted(use, file) == "mV";
-  if (millivolts) array.description.unit = voltage_unit_of(array, reporter);
-  if (millivolts && unit.empty()) refuse_unsure_volts(array);
-  if (millivolts && find_unit_change(unit, "mV")) return in_unit(std::move(array), "mV");
-  if (unit.empty()) return array;
-  const std::string finding = "its values in " + unit + " are taken as they stand";
-  if (millivolts && (unit.ends_with('V') || !voltage_unit_in(unit).empty())) {
-    reporter.doubt({"units", finding, "Convert them to mV"});
-  } else {
-    reporter.note(finding);
-  }
+  if (use.unit == "mV") return in_unit(std::move(array), "mV");
+  if (!unit.empty())
+    reporter.note("the model has no unit, so its values in " + unit + " are not converted");
   return array;
 }
 
@@ -154,6 +142,7 @@ void weigh_square(const Array& array, const Reporter& reporter) {
 /// values.
 void weigh_labels(const Array& array, const std::string& wanted, const Reporter& reporter) {
   if (wanted.empty() || !array.description.unit.empty()) return;
+  if (array.declared.contains("unit") || array.declared.contains("time_unit")) return;
   const bool is_column = array.view.shape.size() == 1;
   for (const Axis& scalar : array.description.scalars) {
     if (scalar.labels.empty()) continue;
@@ -170,12 +159,17 @@ void weigh_labels(const Array& array, const std::string& wanted, const Reporter&
   }
 }
 
-void weigh_level(const std::string& heading, const JobFile& file, const Reporter& reporter) {
+/// `heading` is empty unless it has a percentage but 90.
+void weigh_level(std::string heading, const Array& array, const JobFile& file,
+                 const Reporter& reporter) {
+  if (const auto level = array.declared.find("level"); level != array.declared.end())
+    heading = parse_number(level->second) == 90 ? "" : "level = " + level->second;
   if (heading.empty() || file.gives_repolarisation_threshold) return;
   reporter.doubt({"units",
                   fmt::format(R"(its "{}" would be compared with about 90% of repolarisation)",
                               excerpt(heading)),
-                  "Give the voltage at which it was measured as model.repolarisation_threshold"});
+                  "Give the voltage at which it was measured as model.repolarisation_threshold, or "
+                  "if it is at 90%, describe it as { data = ..., level = 90 }"});
 }
 
 /// Only the unit of a voltage in mV is known.
@@ -195,9 +189,9 @@ std::optional<Use> use_of_state(const FieldSpec& spec, const EndStatesSpec& stat
 }  // namespace
 
 std::string other_level_in(const std::string& name) {
-  // Not as in "apd_30min", or in a result's "repolarisation_20", which is that of a beat.
+  // Any word may stand before it. It is no part of a date, and has no unit as in "apd_30min".
   static const std::regex level(
-      R"((?:^|[^a-z])((?:m?(?:apd|rt)[ _-]?|repol[a-z]*)[2-9][05])(?!\d|min|[un]m|c\b))",
+      R"((?:^|[^a-z\d.-]|(?=[a-z]))((?:[a-z]+[ _-]?)?[2-9][05])(?!\d|[.-]\d|min|[un]m|hz|c\b))",
       std::regex::icase);
   std::string last;  // A file's member comes after the file.
   for (std::sregex_iterator at(name.begin(), name.end(), level), end; at != end; ++at)
@@ -213,17 +207,20 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
   if (spec.key.starts_with("signals.lead_fields")) return {Use::parameter, "kOhm"};
   for (const BeatSpec& beat : file.beats) {
     if (beat.observed_traces && beat.observed_traces->key == spec.key)
-      return {.kind = Use::recording, .interval = file.time.trace_interval};
+      return {.kind = Use::recording,
+              .unit = model::find_equation(file.model)->info().is_in_millivolts() ? "mV" : "",
+              .interval = file.time.trace_interval};
     if (beat.observed && beat.observed->key == spec.key && beat.weights)
       return {.kind = Use::times, .weighted = true};
     if (beat.has_recorded_repolarisation() &&
         beat.repolarisation.value().field.value().key == spec.key)
-      return {.kind = Use::times,
-              .weighted = beat.weights.has_value(),
-              .later = beat.gives(RepolarisationSpec::Given::durations)
-                           ? LaterTimes::durations
-                           : LaterTimes::repolarisation,
-              .other_level = other_level_in(std::filesystem::path(*spec.array()).filename())};
+      return {
+          .kind = Use::times,
+          .weighted = beat.weights.has_value(),
+          .later = beat.gives(RepolarisationSpec::Given::durations) ? LaterTimes::durations
+                                                                    : LaterTimes::repolarisation,
+          .other_level =
+              other_level_in(std::filesystem::path(split_options(*spec.array()).name).filename())};
     if (const std::optional<Use> use = use_of_state(spec, beat.states, file)) return *use;
     if (beat.trace_cotangent && beat.trace_cotangent->key == spec.key) return {Use::trace_factors};
     if (beat.signals && beat.signals->key == spec.key) {
@@ -251,25 +248,31 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
   return {by_key.contains(name) ? by_key.at(name) : Use::factors};
 }
 
-ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
+ArrayPtr read_for(const FieldSpec& spec, Array array, const JobFile& file, const GridSpec& grid,
                   const Reporter& reporter) {
+  const Use use = use_of(spec, file);
   const std::optional<double> interval = use.interval ? use.interval : file.time.dt;
   if (use.later && array.later.contains(*use.later)) {
     const LaterReading reading = array.later.at(*use.later);
     if (!reading.points) bad_input("{}", reading.fault);
     array = *reading.points;
-    weigh_level(reading.at_other_level, file, reporter);
+    weigh_level(reading.at_other_level, array, file, reporter);
   } else if (use.later) {
-    weigh_level(use.other_level, file, reporter);
+    // A result's "repolarisation_20" is that of a beat.
+    weigh_level(array.description.in_grid_order ? "" : use.other_level, array, file, reporter);
     for (const Axis& scalar : array.description.scalars) {
       for (const std::string& label : scalar.labels)
-        weigh_level(other_level_in(excerpt(label, 200)), file, reporter);
+        weigh_level(other_level_in(excerpt(label, 200)), array, file, reporter);
     }
   }
-  weigh_labels(array, unit_wanted(use, file), reporter);
+  weigh_labels(array, unit_wanted(use), reporter);
   if (use.kind == Use::recording) array = with_clock_as_axis(std::move(array), interval);
   if (use.is_recorded()) array = without_flagged(std::move(array));
   weigh_gaps(use, array, file, reporter);
+  if (use.kind == Use::recording) array = without_sample_marks(std::move(array), reporter);
+  const bool has_signals = spec.key.ends_with("signals");
+  if (has_signals) settle_clock(array, interval);  // They often have 1 kHz.
+  array = as_declared(std::move(array), spec, use, interval, grid);
   if (use.kind == Use::times) {
     array = as_times(std::move(array));
     if (auto points = map_as_points(array, grid)) {
@@ -302,16 +305,14 @@ ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSp
       array = with_zeros_in_range(std::move(array));
       break;
     case Use::times:
-      break;
     case Use::positions:
-      return in_order_of_axes(std::make_shared<Array>(in_unit(std::move(array), "mm")));
+      break;
     case Use::recording:
       weigh_square(array, reporter);
-      if (use.unit == "mV") settle_clock(array, interval);  // Signals often have 1 kHz.
-      if (interval) weigh_sampling(array, *interval, reporter);
-      array = as_recording(std::move(array), use, file, reporter);
+      array = as_recording(std::move(array), use, reporter);
       return with_time_last(std::move(array), interval, "time.trace_interval");
     case Use::wavelet:
+      weigh_trace_names(array, {{Point{}}}, spec, file);
       return with_time_last(std::move(array), interval, "wavelet_interval");
     case Use::trace_factors:
       return with_time_last(std::move(array), interval,

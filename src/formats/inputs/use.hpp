@@ -24,7 +24,7 @@ struct Use {
     trace_factors
   };
   Kind kind = factors;
-  std::string unit;                 ///< Of a parameter, or of recorded signals.
+  std::string unit;                 ///< Of a parameter or a recording, if it has one.
   bool positive = false;            ///< Whether it is a parameter that can't be 0.
   std::optional<double> interval;   ///< Between the values of a wavelet or a recording, if given.
   bool weighted = false;            ///< Whether recorded times have weights under a key.
@@ -43,7 +43,7 @@ std::string other_level_in(const std::string& name);
 Use use_of(const FieldSpec& spec, const JobFile& file);
 
 /// `grid` is as much of the grid as is known.
-ArrayPtr read_for(const Use& use, Array array, const JobFile& file, const GridSpec& grid,
+ArrayPtr read_for(const FieldSpec& spec, Array array, const JobFile& file, const GridSpec& grid,
                   const Reporter& reporter);
 
 }  // namespace adhex::formats

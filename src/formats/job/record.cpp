@@ -12,6 +12,7 @@
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/dtype.hpp"
 #include "formats/arrays/elements.hpp"
+#include "formats/inputs/declaration.hpp"
 #include "formats/inputs/recording_header.hpp"
 #include "formats/job/section.hpp"
 #include "formats/limits.hpp"
@@ -202,10 +203,10 @@ RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name) {
     for (const auto& [kind, later] : array->later) {
       if (later.points) add_recorded_values(*later.points, sum);
     }
-    Names notes;  // The key that takes the array says what is to be said of it.
-    const std::string unit =
-        voltage_unit_of(with_clock_as_axis(*array, std::nullopt), {name, {"all"}, notes});
-    return RecordingMark{sum.result().hex(), effect_of_unit(unit)};
+    const std::string unit = effect_of_unit(unit_of_recording(with_clock_as_axis(*array, {})));
+    const auto gain = array->declared.find("gain");
+    const bool has_gain = gain != array->declared.end() && parse_number(gain->second) != 1;
+    return RecordingMark{sum.result().hex(), has_gain ? gain->second + " * " + unit : unit};
   });
 }
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "formats/arrays/options.hpp"
 #include "formats/limits.hpp"
 #include "formats/text.hpp"
 
@@ -84,6 +85,32 @@ Json parse_document(std::string_view text, Syntax syntax) {
   } catch (const Json::exception& error) {
     bad_input("{}", excerpt(error.what(), 300));
   }
+}
+
+void fold_declarations(Json& value, const std::string& key) {
+  const std::string last = key.substr(key.rfind('.') + 1);
+  const bool is_input = last.starts_with("observed") || last == "electrodes" ||
+                        last == "receivers" || last == "positions" || last == "wavelet";
+  if (!value.is_structured() || key == "inputs") return;
+  if (!is_input || value.is_array()) {
+    for (const auto& [name, part] : value.items()) {
+      if (!part.is_structured() || is_input) continue;
+      const std::string joint = key.empty() ? "" : ".";
+      fold_declarations(part, value.is_array() ? fmt::format("{}[{}]", key, name)
+                                               : fmt::format("{}{}{}", key, joint, name));
+    }
+    return;
+  }
+  Names keys(declaration_keys.begin(), declaration_keys.end());
+  keys.emplace_back("data");
+  const Section table = Entry(&value, key).section(keys);
+  Options declaration;
+  for (const std::string name : declaration_keys) {
+    const Entry entry = table[name];
+    const bool is_text = name == "frame" || name.ends_with("unit");
+    if (entry) declaration[name] = is_text ? entry.text() : fmt::to_string(entry.number());
+  }
+  value = *table["data"].array_name().array() + spelled_as_options(declaration);
 }
 
 void Entry::reject(std::string_view wanted) const {

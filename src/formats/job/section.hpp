@@ -17,6 +17,10 @@ using Names = std::vector<std::string>;
 /// A job's text as one tree, whichever its syntax.
 Json parse_document(std::string_view text, Syntax syntax);
 
+/// Turns each input that a table describes, `{ data = "ecg.csv", rate = 500 }`, into one name with
+/// options. All other code knows only that form.
+void fold_declarations(Json& value, const std::string& key = "");
+
 class Section;
 
 /// The value of one key. Each reading refuses a value of another kind, and a missing one.

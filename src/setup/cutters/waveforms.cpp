@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "formats/blame.hpp"
+#include "formats/inputs/declaration.hpp"
 #include "formats/inputs/lead_signs.hpp"
 #include "formats/inputs/recording_header.hpp"
 #include "formats/limits.hpp"
@@ -55,6 +56,7 @@ Waveforms Waveforms::read(const FieldSpec& spec, ArrayShelf& shelf, const Listed
     blaming(found.name, [&] {
       weigh_sample_numbers(*array, shelf.file().time, reporter);
       weigh_order(*array, reporter);
+      weigh_trace_names(*table, listed, spec, shelf.file());
     });
   }
   if (array && array->electrodes) bad_input("{}: it lists positions, and not traces", found.name);

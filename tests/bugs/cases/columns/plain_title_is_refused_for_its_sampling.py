@@ -1,8 +1,10 @@
-"""Titles that give the true rate, and something else besides. The control has only the rate."""
+"""Titles that give the true rate, and something else besides. Each must be read once it is
+described as its refusal says. The control has only the rate."""
 
 import adhex
 import pandas as pd
 from cases.bindings.kit import CONTROL, folder, sphere, verdict
+from cases.files.probe import as_printed
 
 job = adhex.Job(
     {
@@ -27,7 +29,8 @@ with folder() as root, adhex.Cluster(threads=1) as cluster:
     ]:
         (root / "ecg.csv").write_text(f"# fs = 1000 Hz\n# {'ECG' if CONTROL else remark}\n{table}")
         try:
-            job.replace(accept="all", beat=[paced | {"observed_signals": root / "ecg.csv"}]).check()
+            given = job.replace(beat=[paced | {"observed_signals": root / "ecg.csv"}])
+            (given if CONTROL else as_printed(given)).check()
         except adhex.BadInputError:
             refused.append(remark)
 verdict(not refused, f"refused: {refused}")

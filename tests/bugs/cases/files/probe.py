@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -49,6 +50,23 @@ class Run:
 
     def __getitem__(self, name):
         return np.load(self.out / f"{name}.npy")
+
+
+def printed(refusal):
+    """The key and the description that the refusal of an input's file asks for."""
+    return tomllib.loads(str(refusal).split("describe it so: ")[1])
+
+
+def as_printed(job, **changes):
+    """Python's job must be refused. Its only beat gets the printed line, with those corrections."""
+    import adhex
+
+    try:
+        job.check()
+    except adhex.BadInputError as refusal:
+        line = {key: table | changes for key, table in printed(refusal).items()}
+        return job.replace(beat=[job.keys["beat"][0] | line])
+    raise AssertionError("it is read without a description")
 
 
 def control(job, *options):

@@ -13,6 +13,7 @@ from cases.files.probe import (
     loss,
     main,
     mesh_tool,
+    printed,
     sheet,
     tetrahedra,
     vtk_mesh,
@@ -34,7 +35,9 @@ def findings():
     tagged = [[*row, '"scar; paced"'] for row in rows]
     yield read("a semicolon in quotes", write_table("e.csv", "x,y,z,lat,tags", tagged))
     titles = "".join(f"Setting {n} on\n" for n in range(7))
-    yield read("more titles than rows", write_table("e.csv", titles + "x,y,z,lat", rows))
+    titled = write_table("e.csv", titles + "x,y,z,lat", rows)
+    refusal = Run(with_beat(sheet(kind="gradient"), observed=titled)).error
+    yield read("more titles than rows, as described", printed(refusal)["observed"])
     commas = [[str(cell).replace(".", ",") for cell in row] for row in rows]
     yield read("spaces and decimal commas", write_table("e.txt", "x y z lat", commas, " "))
     with h5py.File("l.h5", "w") as file:

@@ -1,11 +1,12 @@
-"""A job is scored against its own signals, in a table whose title describes their filter. 0.4.0
-took such tables, and the changelog has no step for them. The control's titles have no figure."""
+"""A job is scored against its own signals, in a table whose title describes their filter. Each is
+refused, and must be right with the line that the refusal prints. The control's titles are plain."""
 
 from pathlib import Path
 
 import adhex
 import numpy as np
 from cases.bindings.kit import CONTROL, sphere
+from cases.files.probe import as_printed
 from cases.fits.common import main
 
 BEAT = {"stimulus": [sphere(1, 1)]}
@@ -25,7 +26,7 @@ TITLES = [
     "paced with 5 V at 0.5 ms",
     "resampled from 1000 Hz to 500 Hz",
 ]
-HEADERS = {f"# {title}\nA,B": 1 for title in (["low-pass", "smoothed"] if CONTROL else TITLES)}
+HEADERS = {f"# {title}\nA,B": 1 for title in (["ECG", "Signals"] if CONTROL else TITLES)}
 
 
 def findings(cluster):
@@ -35,7 +36,7 @@ def findings(cluster):
         np.savetxt(file, factor * signals, delimiter=",", header=header, comments="")
         job = JOB | {"kind": "gradient", "beat": [BEAT | {"observed_signals": str(file)}]}
         try:
-            loss = cluster.run(job).loss
+            loss = cluster.run(job if CONTROL else as_printed(adhex.Job(job))).loss
         except adhex.BadInputError as error:
             yield False, f"{header!r} is refused: {str(error).split('): ')[-1][:80]}"
             continue

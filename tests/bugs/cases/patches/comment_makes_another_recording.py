@@ -7,6 +7,7 @@ import h5py
 import numpy as np
 import pandas as pd
 from cases.bindings.kit import CONTROL, folder, sphere, verdict
+from cases.files.probe import as_printed
 
 job = adhex.Job(
     {
@@ -33,8 +34,10 @@ with folder() as root, adhex.Cluster(threads=1) as cluster:
         ("observed_signals", "old.csv", "new.csv"),
         ("observed", "old.npy", "new.h5:lat"),
     ]:
-        fit = cluster.run(job.replace(kind="fit", beat=[paced | {key: root / old}]))
-        beat = paced | {key: f"{root}/{new}"}
+        said = {"rate": 1000, "unit": "mV", "gain": 1} if key == "observed_signals" else {}
+        first = job.replace(kind="fit", beat=[paced | {key: root / old}])
+        fit = cluster.run(as_printed(first) if said else first)
+        beat = paced | {key: {"data": f"{root}/{new}"} | said}
         again = cluster.run(job.replace(kind="gradient", beat=[beat], fit={"continue_from": fit}))
         if again.loss > 1e-9:
             wrong.append(f"{new}: a loss of {again.loss:.3g} for 0")

@@ -1,9 +1,10 @@
 """A title says that an ECG is in volts, after a word such as "Stimulated" or "High resolution". It
-must be converted, or be doubted. The control has "Paced" for that word."""
+must be refused, and be right once described. The control has "Paced" for that word."""
 
 import adhex
 import pandas as pd
 from cases.bindings.kit import CONTROL, folder, sphere, verdict
+from cases.files.probe import as_printed
 
 job = adhex.Job(
     {
@@ -21,10 +22,7 @@ with folder() as root, adhex.Cluster(threads=1) as cluster:
     for word in "High resolution", "Stimulated", "Post-stimulus":
         path = root / f"{word}.csv"
         path.write_text(f"# {'Paced' if CONTROL else word} ECG in V\n{volts.to_csv(index=False)}")
-        try:
-            beat = paced | {"observed_signals": path}
-            if (loss := cluster.run(job.replace(kind="gradient", beat=[beat])).loss) > 1e-12:
-                wrong.append(f"{word}: a loss of {loss:.3g} for 0")
-        except adhex.BadInputError as error:
-            assert '"units"' in str(error), error
+        given = job.replace(kind="gradient", beat=[paced | {"observed_signals": path}])
+        if (loss := cluster.run(as_printed(given, unit="V")).loss) > 1e-12:
+            wrong.append(f"{word}: a loss of {loss:.3g} for 0")
 verdict(not wrong, "; ".join(wrong))

@@ -3,7 +3,7 @@
 import adhex
 import numpy as np
 import pandas as pd
-from cases.files.probe import main
+from cases.files.probe import as_printed, main
 from cases.readers.kit import CONTROL, RECEIVERS, compare, job, truth
 
 
@@ -31,7 +31,8 @@ def findings():
         np.savetxt("map.csv", wide, "%.2f", ",", header=title, comments="")
         grid = {"shape": [400, 400, 1], "spacing": 0.25}
         try:
-            adhex.Job(job({"observed": "map.csv"}, grid=grid, accept=["all"])).check()
+            titled = adhex.Job(job({"observed": "map.csv"}, grid=grid, accept=["all"]))
+            (titled if CONTROL else as_printed(titled)).check()
             yield True, "a map under a title is read"
         except adhex.BadInputError as error:
             yield False, f"a map under a title is refused: {error}"

@@ -1,9 +1,10 @@
 """An ECG in mV has a title that gives the stimulator's setting, in volts. The recording must be
-read as mV, or be doubted. The control words it "Stimulus amplitude in V"."""
+refused, and be right as printed. The control words it "Stimulus amplitude in V"."""
 
 import adhex
 import pandas as pd
 from cases.bindings.kit import CONTROL, folder, sphere, verdict
+from cases.files.probe import as_printed
 
 job = adhex.Job(
     {
@@ -21,10 +22,7 @@ with folder() as root, adhex.Cluster(threads=1) as cluster:
     for words in "Stimulus voltage", "Stimulus amplitudes", "Pacing amplitude":
         path = root / f"{words}.csv"
         path.write_text(f"# {'Stimulus amplitude' if CONTROL else words} in V: 2.5\n{ecg}")
-        try:
-            beat = paced | {"observed_signals": path}
-            if (loss := cluster.run(job.replace(kind="gradient", beat=[beat])).loss) > 1e-12:
-                wrong.append(f"{words}: a loss of {loss:.3g} for 0")
-        except adhex.BadInputError as error:
-            assert '"units"' in str(error), error
+        given = job.replace(kind="gradient", beat=[paced | {"observed_signals": path}])
+        if (loss := cluster.run(as_printed(given)).loss) > 1e-12:
+            wrong.append(f"{words}: a loss of {loss:.3g} for 0")
 verdict(not wrong, "; ".join(wrong))

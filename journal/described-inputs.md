@@ -1,0 +1,41 @@
+# The job describes an input that adhex does not understand
+
+## The problem
+Up to 0.5.0 the readers searched a file's free text for words that might mean a rate or a unit, and passed over the rest.
+Each release added words, and each time models that tested it found the next ones. In 0.5.0 these gave a wrong answer with exit code 0:
+
+| the file says | what happened |
+|---|---|
+| `fs = 1200` beside the array in a `.mat` or `.npz` | a scale of 0.69 for 1, "Converged" |
+| `fs = 500` on the HDF5 file, and not on the dataset | 1.38 S/m for 0.3 |
+| `# units: mikrovolt`; NWB's `conversion`; `SR`; `DeltaT=2` | values 1,000 or 5,000,000 times too large, or played twice as fast |
+| Slicer's `# CoordinateSystem = LPS`, or `# units: cm` above points | electrodes on the far side of the heart |
+| `meanAPD50.npy` | 137 ms for 150 |
+
+The default was the fault: what was not recognised counted as harmless.
+
+## Options
+| option | outcome |
+|---|---|
+| Add the words that were found | Not built. Three releases had done that |
+| Raise a doubt for unknown text | Not built. `accept` is for the whole job, and says nothing of the rate or the unit |
+| Take `trace_interval` as the job's statement | Not built. Each failing job had one already |
+| Refuse unknown text until the job gives the input's rate, unit, gain or frame | Chosen. A form that is missing now costs one line, and no answer |
+
+## The design
+- Every reader turns what stands beside the values into lines of one title (`arrays/statements`). So an attribute, a variable and a remark are judged by one function, and a form that works in one place works in all.
+- `inputs/declaration` weighs those lines against the job's keys. One unknown line asks for all the keys of that kind of input, since it may qualify a known line, as "values x 1000" does under "units: mV".
+- The refusal prints the values that adhex would have assumed. A user can paste them unread, so the message quotes the unknown text first.
+- The table `{ data = ..., rate = ... }` is folded into options after the name when the job is parsed. Hashes, `continue_from`, `replace` and saved jobs know only names, and needed no change. No stored format changed.
+- The key `unit` travels as `:in=`, because `:unit=` of 0.5.0 replaces the file's unit, and the new key is checked against it.
+- LPS is never turned unasked. A mesh from Slicer lies in LPS too, and only the job knows where its grid came from.
+- Any multiple of 5 from 20 to 95 in the name of a map of durations may be its level, whatever word precedes it.
+
+## What failed on the way
+- Every other variable of a file counted at first. That refused a map beside its raw movie, and `case.h5` with a mask in it. Matrices and long lists are now arrays in their own right. A calibration that is stored as a matrix is therefore not seen.
+- Every word of a file's name that is a unit counted at first, and `second_lat.nii` was taken for seconds. Only six symbols count now.
+- `comment` and `long_name` were to be harmless keys. But "ECG in mikrovolt" can stand there, so their text is judged as a title is.
+
+## Checks
+`tests/signals/test_described_inputs.py` puts seeded random words into each place, for a recording, a map, electrodes and positions.
+Each must be refused even with every doubt accepted, and must give the clean loss with the printed line.

@@ -1,0 +1,221 @@
+#include "formats/arrays/statements.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <functional>
+#include <regex>
+
+#include "formats/arrays/labels.hpp"
+#include "formats/arrays/meshes.hpp"
+#include "formats/arrays/table.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+constexpr std::size_t longest_line = 4096;  // std::regex recurses for each letter.
+
+std::regex form(const std::string& text) { return std::regex(text, std::regex::icase); }
+
+/// "KEY = VALUE", "KEY: VALUE" or "KEY VALUE", where `_` stands for any joint between two words.
+std::regex keyed(const std::string& keys, const std::string& value) {
+  return form("(?:" + replaced(keys, "_", "[ _-]?") + ")(?![a-z])[ :=]*" + value);
+}
+
+/// `found` has the unit after the key, the figure, and the unit after that.
+std::vector<double> intervals_in(const std::smatch& found, bool is_rate) {
+  const double value = cell_value(found.str(2)).value_or(0);
+  std::string unit = replaced(lowercase(found.str(1) + found.str(3)), "hz", "Hz");
+  if (unit == "mHz") unit = "MHz";
+  if (!(value > 0)) return {};
+  if (unit.empty() && is_rate) return {1000 / value, 1 / value};
+  if (unit.empty()) return {value, 1000 * value};
+  const auto change = find_unit_change(unit, is_rate ? "kHz" : "ms");
+  if (!change) return {};
+  return {is_rate ? 1 / (*change)(value) : (*change)(value)};
+}
+
+Statement as_sampling(const std::string& text) {
+  struct Form {
+    std::regex pattern;
+    Statement::Kind kind;
+    bool is_rate;
+  };
+  static const std::string figure =
+      R"((?:[_(\[]?([km]?hz|[mu]?s)[)\]]?[ :=]+)?([\d.,]+(?:e[-+]?\d+)?) ?([^\d ]*))";
+  static const std::array<Form, 5> forms{
+      {{keyed("fs|sr|sfreq|srate|sampl(?:e|ing)_(?:rate|freq|frequency)|samples_per_second",
+              figure),
+        Statement::sampling, true},
+       {keyed("sampl(?:e|ing)_(?:interval|period)", figure), Statement::sampling, false},
+       {form(R"(()([\d.]+) ?(ms|msec)/sample)"), Statement::sampling, false},
+       {keyed("rate|frame_rate", figure), Statement::interval, true},
+       {keyed("dt|delta_t|interval", figure), Statement::interval, false}}};
+  std::smatch found;
+  for (const auto& [pattern, kind, is_rate] : forms) {
+    if (!std::regex_match(text, found, pattern)) continue;
+    if (auto intervals = intervals_in(found, is_rate); !intervals.empty())
+      return {kind, std::move(intervals)};
+  }
+  return {};
+}
+
+/// Each word must be a unit of voltage, length or time.
+Statement as_units(const std::string& text) {
+  static const std::regex word("[^ ,]+");
+  Statement units{Statement::units};
+  for (std::sregex_iterator at(text.begin(), text.end(), word), end; at != end; ++at) {
+    const std::string unit = at->str();
+    const std::string voltage = as_voltage_unit(unit);
+    if (voltage.empty() && !find_unit_change(unit, "mm") && !find_unit_change(unit, "ms"))
+      return {};
+    units.words.push_back(voltage.empty() ? unit : voltage);
+  }
+  return units.words.empty() ? Statement{} : units;
+}
+
+/// Plain words, and perhaps a unit after them: "ECG (uV)", "activation times in ms".
+Statement as_caption(const std::string& text) {
+  static const std::regex with_unit(R"((.*)(?: in |[(\[])([^ )\]]+)[)\]]?)");
+  std::smatch found;
+  const bool has_unit = std::regex_match(text, found, with_unit);
+  if (!std::ranges::all_of(words_of_name(lowercase(has_unit ? found.str(1) : text)), is_plain_word))
+    return {};
+  return has_unit ? as_units(found[2]) : Statement{Statement::harmless};
+}
+
+/// The one entry, if all are the same.
+template <class Entries>
+std::string spelled(const Entries& entries) {
+  constexpr std::size_t most_shown = 256;
+  const bool same = std::ranges::adjacent_find(entries, std::not_equal_to()) == entries.end();
+  return fmt::to_string(fmt::join(entries | std::views::take(same ? 1 : most_shown), " "));
+}
+
+std::string line_of(const Remark& remark) {
+  const std::vector<double>& numbers = remark.numbers;
+  const bool is_clock = lowercase(remark.name).starts_with('t') && is_time_axis(remark.name);
+  if (is_clock && numbers.size() > 2 && numbers[0] == 0 && !first_uneven(numbers))
+    return fmt::format("dt = {:.6g}", numbers.back() / static_cast<double>(numbers.size() - 1));
+  const std::string value = remark.texts.empty() ? spelled(numbers) : spelled(remark.texts);
+  return remark.name + " = " + (value.empty() && remark.texts.empty() ? "..." : value);
+}
+
+}  // namespace
+
+std::string as_voltage_unit(const std::string& word) {
+  for (const char* unit : {"V", "mV", "uV", "nV"}) {
+    // Case does not count, since no heart gives megavolts.
+    const auto change = word.empty() ? std::nullopt : find_unit_change(word, unit);
+    if (lowercase(word) == lowercase(unit) || (change && (*change)(1) == 1)) return unit;
+  }
+  const bool is_micro = lowercase(word) == "\u00b5v" || lowercase(word) == "\u03bcv";
+  return is_micro ? "uV" : "";
+}
+
+bool is_plain_word(const std::string& word) {
+  static const std::regex plain(
+      "(ecg|ekg|egm|electrogram|lead|ch|channel|signal|trace|recording|recorded|observed|data|"
+      "value|"
+      "amplitude|voltage|potential|vm|pressure|wavelet|unipolar|bipolar|electrode|receiver|point|"
+      "position|activation|time|lat|map|header)s?|[vupxyz]");
+  return word.size() < longest_line && std::regex_match(word, plain);
+}
+
+Statement read_statement(const std::string& line) {
+  // The first are identifiers and dates, the second change no value, and the last are BIOPAC's.
+  static const std::array harmless{
+      keyed("(?:patient|subject)(?:_id)?|date|author|institution|conventions|version|namespace|"
+            "neurodata_type|object_id|markups_fiducial_file_version",
+            R"((?:\S+|[\d :./T-]+))"),
+      keyed("gain|scale|scale_factor|conversion", R"(1(?:\.0*)?)"),
+      keyed("offset|add_offset|baseline", R"(0(?:\.0*)?)"), keyed("resolution", "-1"),
+      form(R"(\S+\.acq|\d+ channels)")};
+  static const std::regex units =
+      keyed("(?:amplitude_|voltage_)?units?|unit_name", R"((?:1(?:\.0*)? )?(.*))");
+  static const std::regex frame = keyed("coordinate_system|frame", "(ras|lps)");
+  static const std::regex caption =
+      keyed("name|title|long_name|standard_name|description|comments?", "(?:no )?(.*)");
+  static const std::regex marks(R"([#"'{}\s]+)");
+  if (line.size() > longest_line) return {};
+  const std::string text(trimmed(std::regex_replace(line, marks, " ")));
+  if (std::ranges::any_of(harmless, [&](auto& one) { return std::regex_match(text, one); }))
+    return {Statement::harmless};
+  std::smatch found;
+  if (std::regex_match(text, found, units)) return as_units(found[1]);
+  if (std::regex_match(text, found, frame))
+    return {Statement::frame, {}, {lowercase(found.str(1)) == "lps" ? "LPS" : "RAS"}};
+  if (std::regex_match(text, found, caption)) return read_statement(found[1]);
+  if (Statement sampling = as_sampling(text); sampling.kind != Statement::unknown) return sampling;
+  return as_caption(text);
+}
+
+bool is_read_elsewhere(const std::string& attribute, bool of_array) {
+  static const std::regex of_libraries(
+      "CLASS|NAME|VERSION|FLAVOR|PYTABLES_FORMAT_VERSION|H5PATH|(DIMENSION|REFERENCE|MATLAB)_\\w+|"
+      "_NCProperties|_Netcdf4\\w+|_nc3_strict|NX_class|signal|axes|\\w+_indices|coordinates|"
+      "spacing_mm|origin_mm|adhex_\\w+|Python\\..+");
+  static const Words of_arrays{"axis", "ancillary_variables", "flag_values", "flag_meanings",
+                               "actual_range"};
+  if (attribute.size() < longest_line && std::regex_match(attribute, of_libraries)) return true;
+  // A unit may have an entry for each trace, so it is a remark too.
+  return of_array && !lowercase(attribute).starts_with("unit") &&
+         std::ranges::count(attribute_names, attribute) + std::ranges::count(of_arrays, attribute) >
+             0;
+}
+
+std::optional<std::int64_t> values_to_read(const Shape& shape, bool is_text, const Shape& own) {
+  constexpr double longest_setting = 256;
+  constexpr double most_read = 1 << 20;
+  double count = 1;
+  for (const std::int64_t extent : shape) count *= static_cast<double>(extent);
+  const auto is_its_length = [&](auto extent) { return static_cast<double>(extent) == count; };
+  const bool is_array = std::ranges::count_if(shape, [](auto extent) { return extent > 1; }) > 1 ||
+                        (count > longest_setting && std::ranges::none_of(own, is_its_length));
+  if (is_array && !is_text) return std::nullopt;
+  return count <= most_read ? static_cast<std::int64_t>(count) : 0;
+}
+
+Words rows_of_codes(const std::vector<double>& codes, std::size_t rows) {
+  constexpr double micro_sign = 0xb5;
+  Words texts(rows);
+  for (std::size_t i = 0; i < codes.size() && rows > 0; ++i) {
+    const double code = codes[i];
+    const bool is_ascii = code > 0 && code < 128;
+    if (code != 0)
+      texts[i % rows] += is_ascii ? static_cast<char>(code) : (code == micro_sign ? 'u' : '?');
+  }
+  for (std::string& text : texts) text = std::string(trimmed(text));
+  return texts;
+}
+
+void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metadata& metadata) {
+  static const std::regex of_names = keyed(
+      "(?:(?:lead|ch|channel|electrode|receiver)_)?(?:name|label)s?|"
+      "(?:lead|channel|electrode|receiver|column)s",
+      "");
+  for (const Remark& remark : remarks) {
+    const Words& texts = remark.texts;
+    const std::string line = replaced(line_of(remark), "\n", " ");
+    const std::string own = unit_in(metadata.attributes);
+    if (!own.empty() && lowercase(line).starts_with("unit") && spelled(texts) == own) continue;
+    const bool is_list = shape.size() == 2 && texts.size() > 1 &&
+                         std::ranges::count(shape, std::ssize(texts)) == 1 &&
+                         read_statement(line).kind != Statement::units;
+    if (is_list) {
+      const char* prefix = remark.may_be_stale ? "attribute " : "";
+      metadata.others.push_back({.label = prefix + remark.name, .labels = texts});
+    }
+    if (!is_list || !std::regex_match(excerpt(remark.name), of_names))
+      metadata.title += line + '\n';
+  }
+}
+
+Array with_remarks(Array array, const std::vector<Remark>& remarks) {
+  Metadata metadata;
+  take_remarks(remarks, array.view.shape, metadata);
+  return by_labels(decoded(std::move(array), std::move(metadata)));
+}
+
+}  // namespace adhex::formats

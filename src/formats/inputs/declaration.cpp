@@ -1,0 +1,485 @@
+#include "formats/inputs/declaration.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "formats/arrays/axis_names.hpp"
+#include "formats/arrays/columns.hpp"
+#include "formats/arrays/elements.hpp"
+#include "formats/arrays/flags.hpp"
+#include "formats/arrays/options.hpp"
+#include "formats/arrays/statements.hpp"
+#include "formats/arrays/table_kinds.hpp"
+#include "formats/inputs/headings.hpp"
+#include "formats/inputs/name_matches.hpp"
+#include "formats/inputs/recording_header.hpp"
+#include "formats/text.hpp"
+
+namespace adhex::formats {
+namespace {
+
+Words tokens_of(const std::string& name) {
+  static const std::regex token(R"([^ _/,;:.()\[\]-]+)");
+  const std::string text = excerpt(name, 200);
+  return {std::sregex_token_iterator(text.begin(), text.end(), token), {}};
+}
+
+bool is_same_unit(const std::string& one, const std::string& other) {
+  const auto change = find_unit_change(one, other);
+  return change && (*change)(1) == 1;
+}
+
+std::vector<NameList> all_names(const Array& array) {
+  std::vector<NameList> lists;
+  for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis)
+    std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
+  return lists;
+}
+
+/// Weighs what one input's file says against the job's keys for it.
+class Hearing {
+ public:
+  Hearing(const Array& array, const FieldSpec& spec) : array_(array), spec_(spec) {
+    std::istringstream title(array.title);
+    for (std::string line; std::getline(title, line);) hear(line);
+    // A file's name is no statement, but it must not speak against what is assumed.
+    if (!is_in_memory()) hints_ = tokens_of(std::filesystem::path(source()).filename());
+  }
+
+  void hear(const std::string& line) {
+    const Statement statement = read_statement(line);
+    statement.kind == Statement::unknown ? add_unknown(line) : void(said_.emplace(line, statement));
+  }
+  void add_unknown(const std::string& text) {
+    if (unknown_.empty()) unknown_ = '"' + excerpt(trimmed(text), 80) + '"';
+  }
+  /// Of the lines that mean something only for other inputs, those that might for this one too.
+  void add_unknown_if(const std::function<bool(const Statement&)>& is_unclear) {
+    for (const auto& [line, statement] : said_) {
+      if (is_unclear(statement)) add_unknown(line);
+    }
+  }
+
+  /// The unit of `wanted`'s quantity. Empty if nothing gives one. `own` is the values' own.
+  std::string unit(const char* key, const std::string& wanted, const std::string& own) {
+    const auto suits = [&](const std::string& one) {
+      return !one.empty() && find_unit_change(one, wanted);
+    };
+    const std::string given = declared(key);
+    if (given.empty() && suits(array_.given_unit)) return array_.given_unit;
+    if (!given.empty()) unit_change(given, wanted);
+    Words units(suits(own) ? 1 : 0, own);
+    if (units.empty() && !own.empty()) unknown_ = "the unit \"" + excerpt(own) + '"';
+    for (const auto& [line, statement] : said_) {
+      const std::size_t first = units.size();
+      std::ranges::copy_if(statement.words, std::back_inserter(units), suits);
+      for (std::size_t i = first; i < units.size(); ++i) {
+        if (!is_same_unit(units[i], units[first]))
+          bad_input("it gives the units {} and {}; give all one", units[first], units[i]);
+        if (!is_same_unit(units[i], units.front())) add_unknown(line);
+      }
+    }
+    const auto is_given = [&](const std::string& one) { return is_same_unit(one, given); };
+    if (!given.empty() && !units.empty() && std::ranges::none_of(units, is_given))
+      bad_input("it has the unit {}, and the job says {}; correct one", units.front(), given);
+    std::string likely = units.empty() ? wanted : units.front();
+    for (const std::string& hint : units.empty() ? hints_ : Words()) {
+      static const Words known{"uV", "\u00b5V", "cm", "um", "s", "us"};
+      if (std::ranges::count(known, hint) > 0 && suits(hint)) add_unknown(likely = hint);
+    }
+    need(key, '"' + likely + '"');
+    return !given.empty() ? given : units.empty() ? "" : units.front();
+  }
+
+  /// An axis of times holds against a stated rate, which may be from before it was resampled.
+  void rate(std::optional<double> interval, bool has_clock, const char* interval_key) {
+    const auto refuse = [&](double apart, const std::string& text) {
+      bad_input(
+          "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart; give that as {}, or "
+          R"(correct "{}" if it does not hold)",
+          1000 / apart, apart, interval_key, excerpt(text, 80));
+    };
+    const auto agrees = [&](double apart) { return is_the_interval(apart, interval.value_or(0)); };
+    if (const double rate = number("rate", 0); rate > 0 && !agrees(1000 / rate))
+      refuse(1000 / rate, "rate = " + declared("rate"));
+    auto all = said_;
+    for (const std::string& hint : hints_) {
+      const Statement rate = read_statement("rate = " + hint);
+      if (lowercase(hint).ends_with("hz")) all.emplace(hint, rate);
+    }
+    std::erase_if(all, [](const auto& one) { return one.second.intervals.empty(); });
+    const auto is_sure = [](const auto& one) { return one.second.kind == Statement::sampling; };
+    const auto sure = std::ranges::count_if(all, is_sure);
+    std::erase_if(all, [&](const auto& one) {
+      return !interval || has_clock || std::ranges::any_of(one.second.intervals, agrees);
+    });
+    const bool is_confirmed = std::ranges::count_if(all, is_sure) < sure;
+    std::optional<double> likely = interval;
+    for (const auto& one : all) {
+      if (is_sure(one) && !is_confirmed) refuse(one.second.intervals.front(), one.first);
+      if (!is_confirmed) likely = one.second.intervals.front();
+      add_unknown(one.first);
+    }
+    need("rate", likely ? fmt::format("{:.6g}", 1000 / *likely) : "...");
+  }
+
+  /// Whether x and y are to be negated. Only the job knows whether the grid lies in LPS too.
+  bool is_turned() {
+    const std::string given = declared("frame");
+    std::string likely = std::ranges::count(hints_, "LPS") > 0 ? "LPS" : "grid";
+    for (const auto& [line, statement] : said_) {
+      if (statement.kind != Statement::frame) continue;
+      const std::string& own = statement.words.front();
+      if (own == "LPS") likely = own;
+      if (!given.empty() && given != "grid" && given != own)
+        bad_input("it has the frame {}, and the job says {}; correct one", own, given);
+    }
+    need("frame", '"' + likely + '"');
+    if (likely == "LPS" && given.empty()) {
+      refuse(R"(its positions are in LPS. The frame "LPS" turns them to RAS, the world of NIfTI )"
+             R"(images, and "grid" takes them as they are)");
+    }
+    return given == "LPS";
+  }
+
+  /// With the job's gain and offset.
+  std::function<double(double)> scale() {
+    const double gain = number("gain", 1);
+    const double offset = number("offset", 0);
+    if (gain == 1 && offset == 0) return nullptr;
+    if (gain != 1 && array_.packed)
+      bad_input("its own scale is applied already, so its gain must be 1");
+    return [=](double value) { return gain * value + offset; };
+  }
+
+  void need(const char* key, const std::string& likely) {
+    if (declared(key).empty()) missing_[key] = likely;
+  }
+
+  /// `others` are the keys that it may have beside those.
+  void close(const Words& others) const {
+    for (const auto& [key, value] : array_.declared) {
+      if (std::ranges::count(others, key) == 0) bad_input("the key {} has no meaning for it", key);
+    }
+    if (unknown_.empty() || missing_.empty()) return;
+    refuse(
+        fmt::format("it has {}, which adhex does not understand, and which may change its "
+                    "unit, scale, frame or sampling interval",
+                    unknown_));
+  }
+
+  [[noreturn]] void refuse(const std::string& finding) const {
+    Options keys = missing_;
+    for (const auto& [key, value] : array_.declared)
+      keys[key] = parse_number(value) ? value : '"' + value + '"';
+    const std::string name = spec_.key.substr(spec_.key.rfind('.') + 1);
+    std::string line = is_in_memory() ? fmt::format(R"("{}": {{"data": ...)", name)
+                                      : fmt::format("{} = {{ data = {:?}", name, source());
+    for (const auto& [key, value] : keys) {
+      line += is_in_memory() ? fmt::format(R"(, "{}": {})", key, value)
+                             : fmt::format(", {} = {}", key, value);
+    }
+    line += is_in_memory() ? "}" : " }";
+    for (auto& [key, value] : keys) std::erase(value, '"');
+    bad_input("{}. Check these values against the file, and describe it so: {}", finding,
+              name.empty() ? source() + spelled_as_options(keys) : line);
+  }
+
+ private:
+  bool is_in_memory() const { return spec_.array()->starts_with('<'); }
+  std::string source() const { return without_declaration(*spec_.array()); }
+  std::string declared(const char* key) const {
+    return array_.declared.contains(key) ? array_.declared.at(key) : "";
+  }
+  double number(const char* key, double otherwise) const {
+    return parse_number(declared(key)).value_or(otherwise);
+  }
+
+  const Array& array_;
+  const FieldSpec& spec_;
+  std::map<std::string, Statement> said_;  ///< By line, what is understood.
+  Words hints_;                            ///< The words of its file's name.
+  std::string unknown_;                    ///< The first thing that is not understood.
+  Options missing_;                        ///< The keys that the job lacks, with likely values.
+};
+
+/// Its own, or the one that all its names have, as in "V1_uV".
+std::string own_unit(const Array& array) {
+  const std::string& own = array.description.unit;
+  if (!own.empty()) return as_voltage_unit(own).empty() ? own : as_voltage_unit(own);
+  for (const NameList& list : all_names(array)) {
+    std::set<std::string> units;
+    for (const std::string& name : list.names) units.insert(voltage_unit_in(name));
+    if (units == std::set<std::string>{""}) continue;
+    return units.size() == 1 ? *units.begin() : fmt::to_string(fmt::join(list.names, ", "));
+  }
+  return {};
+}
+
+/// How many rows under a table's header stand apart from its samples, as BIOPAC's counts do.
+std::int64_t rows_apart(const Array& array) {
+  constexpr std::int64_t most_rows = 4;
+  if (array.headings.empty() && array.lists.empty()) return 0;
+  const std::vector<double> values = all_values(array.trimmed ? *array.trimmed : array);
+  const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
+  for (std::int64_t rows = 1; rows <= most_rows && 2 * rows < shape[0]; ++rows) {
+    const std::span head = std::span(values).first(rows * shape[1]);
+    double most = 0;
+    for (const double value : std::span(values).subspan(head.size()))
+      most = std::fmax(most, std::abs(value));
+    const auto is_apart = [&](double value) {
+      return value == std::floor(value) && ((most > 0 && std::abs(value) > 10 * most) ||
+                                            value == static_cast<double>(shape[0] - rows));
+    };
+    if (std::ranges::all_of(head, is_apart)) return rows;
+  }
+  return 0;
+}
+
+/// One that all traces share is a statement, and so is one under a statement's name. A lone text
+/// is the label by which they were selected.
+void hear_coordinate(Hearing& hearing, const Axis& side) {
+  if (!axis_meaning(side.name).empty() || may_head_flags(side.name) || may_head_weights(side.name))
+    return;
+  const auto is_key_of = [&](const char* value) {
+    return read_statement(side.name + value).kind != Statement::unknown &&
+           read_statement(side.name + " = any").kind == Statement::unknown;
+  };
+  const NameList all{"", side.labels.empty() ? as_names(side.coordinates) : side.labels};
+  if (all.names.empty() || side.name.empty()) return;
+  if (is_key_of(" = 1") || is_key_of(" = 0") || is_key_of(": mV") ||
+      (is_constant(all) && side.labels.size() != 1 && all.names.front() != "0"))
+    hearing.hear(side.name + " = " + (is_constant(all) ? all.names.front() : "..."));
+}
+
+/// Returns its unit.
+std::string hear_waveforms(Hearing& hearing, const Array& array, const Use& use,
+                           std::optional<double> interval) {
+  for (const Axis& scalar : array.description.scalars) hear_coordinate(hearing, scalar);
+  for (const Axis& axis : array.description.axes) {
+    for (const Axis& side : axis.beside) hear_coordinate(hearing, side);
+  }
+  const auto is_clock = [](const Axis& axis) {
+    const std::vector<double>& times = axis.coordinates;
+    return is_time_axis(axis.name) && times.size() > 1 &&
+           !(axis.unit.empty() && counts_from(times.front(), times));
+  };
+  hearing.rate(interval, std::ranges::any_of(array.description.axes, is_clock),
+               use.kind == Use::wavelet ? "wavelet_interval" : "time.trace_interval");
+  hearing.add_unknown_if([](const Statement& statement) {
+    return std::ranges::any_of(statement.words,
+                               [](auto& unit) { return find_unit_change(unit, "ms").has_value(); });
+  });
+  hearing.need("gain", "1");
+  return use.unit == "mV" ? hearing.unit("unit", "mV", own_unit(array)) : array.description.unit;
+}
+
+const Words& keys_of_waveforms() {
+  static const Words keys{"rate", "unit", "gain", "offset", "skip"};
+  return keys;
+}
+
+Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
+                            std::optional<double> interval) {
+  Hearing hearing(array, spec);
+  const std::string unit = hear_waveforms(hearing, array, use, interval);
+  if (const auto rows = array.declared.contains("skip") ? 0 : rows_apart(array); rows > 0) {
+    hearing.need("skip", std::to_string(rows));
+    hearing.refuse("its first row stands apart from the others, and may hold counts or settings");
+  }
+  hearing.close(keys_of_waveforms());
+  if (const auto scale = hearing.scale()) array = converted(std::move(array), scale);
+  array.description.unit = unit;
+  return array;
+}
+
+/// A map of times may count a camera's frames.
+void doubt_frames(Hearing& hearing) {
+  hearing.add_unknown_if([](const Statement& statement) {
+    return !statement.intervals.empty() && statement.intervals.front() != 1;
+  });
+}
+
+Array map_as_declared(Array array, const FieldSpec& spec) {
+  Hearing hearing(array, spec);
+  const std::string unit = hearing.unit("time_unit", "ms", array.description.unit);
+  if (unit.empty()) doubt_frames(hearing);
+  hearing.need("gain", "1");
+  hearing.close({"time_unit", "gain", "offset", "level", "unit", "frame"});
+  if (const auto scale = hearing.scale()) {
+    array = converted(std::move(array),
+                      [scale](double time) { return is_missing_time(time) ? NAN : scale(time); });
+  }
+  array.description.unit = unit;
+  return array;
+}
+
+/// A column whose heading has a unit is in mm or ms already.
+Array points_as_declared(Array array, const FieldSpec& spec, bool has_times) {
+  array = *in_order_of_axes(std::make_shared<Array>(std::move(array)));
+  Hearing hearing(array, spec);
+  Words own = array.column_units;
+  own.resize(4, array.description.unit);
+  std::array<UnitChange, 4> changes{};
+  const auto hear = [&](const char* key, const char* wanted, std::size_t first, std::size_t end) {
+    const auto known = std::find_if(&own[first], &own[end - 1], [](auto& u) { return !u.empty(); });
+    const std::string unit = hearing.unit(key, wanted, *known);
+    for (std::size_t i = first; i < end; ++i) {
+      if (!array.electrodes || own[i].empty()) changes[i] = unit_change(unit, wanted);
+    }
+    return unit;
+  };
+  hear("unit", "mm", 0, 3);
+  if (has_times && hear("time_unit", "ms", 3, 4).empty()) doubt_frames(hearing);
+  const double sign = hearing.is_turned() ? -1 : 1;
+  hearing.close({"unit", "time_unit", "frame", "gain", "offset", "level", "skip"});
+  const auto scale = hearing.scale();
+  if (scale && !has_times) bad_input("a gain or an offset is for times, and not for positions");
+  const auto is_none = [](const UnitChange& change) { return change(1) == 1; };
+  array.description.unit.clear();
+  if (sign > 0 && !scale && std::ranges::all_of(changes, is_none)) return array;
+
+  if (const ArrayPtr tight = array.trimmed) array = *tight;
+  const std::size_t width = array.view.shape[1];
+  std::vector<double> values = all_values(array);
+  array.unit_changes.resize(width);
+  for (std::size_t column = 0; column < (has_times ? 4U : 3U); ++column) {
+    const UnitChange before = array.unit_changes[column];
+    if (!is_none(changes[column])) array.unit_changes[column] = changes[column];
+    for (std::size_t i = column; i < values.size(); i += width) {
+      double& value = values[i];
+      if (column == 3 && is_missing_time(value)) value = NAN;
+      if (column == 3 && scale) value = before(scale(value / before(1)));
+      value = (column < 2 ? sign : 1) * changes[column](value);
+    }
+  }
+  array.view = matrix_of(std::move(values), width).view;
+  array.convert = nullptr;
+  return array;
+}
+
+/// Whether it is rows of x, y, z and time, and no map.
+bool lists_times(const Array& array, const FieldSpec& spec, const GridSpec& grid) {
+  const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
+  if (array.electrodes) return true;
+  if (shape.size() != 2 || shape[1] < 4 || shape[1] > 5 || !array.description.unit.empty())
+    return false;
+  Shape cells = grid.shape ? Shape(grid.shape->begin(), grid.shape->end()) : Shape();
+  std::erase(cells, 1);
+  return cells != array.view.shape || spec.key.ends_with("electrodes");
+}
+
+/// The words of a list of names that say something else than which receiver each one is.
+Words further_words(const NameList& list, const std::set<std::string>& known) {
+  Words words = words_of_name(lowercase(list.names.front()));
+  bool has_own_word = false;  // Whether a word that is no number tells the names apart.
+  for (const std::string& name : list.names) {
+    const Words its = words_of_name(lowercase(name));
+    if (!list.main) words.insert(words.end(), its.begin(), its.end());
+    has_own_word |= 0 < std::erase_if(words, [&](const std::string& word) {
+                      return list.main && !is_numeral(word) && std::ranges::count(its, word) == 0;
+                    });
+  }
+  const auto is_known = [&](const std::string& word) { return known.contains(word); };
+  const auto is_their_stem = [&](auto& word) { return !is_numeral(word) && is_known(word); };
+  const bool needs_stem = list.main && !has_own_word && std::ranges::none_of(words, is_their_stem);
+  const auto unit =
+      std::ranges::find_if(words, [](auto& w) { return !voltage_unit_in(w).empty(); });
+  const auto is_everywhere = [&](const std::string& word) {
+    return std::ranges::all_of(list.names, [&](const std::string& name) {
+      return std::ranges::count(words_of_name(name), word) > 0;
+    });
+  };
+  // As in "A_10uV".
+  if (unit != words.end() && unit != words.begin() && is_numeral(unit[-1]) && !is_known(unit[-1]) &&
+      list.names.size() > 1 && is_everywhere(unit[-1]))
+    return {unit[-1]};
+  std::erase_if(words, [&](const std::string& word) {
+    return is_known(word) || is_plain_word(word) || (is_numeral(word) && list.main) ||
+           !voltage_unit_in(word).empty();
+  });
+  if (needs_stem && !words.empty()) words.erase(words.begin());
+  return words;
+}
+
+}  // namespace
+
+std::string voltage_unit_in(const std::string& name) {
+  static const std::regex figures(R"(^\d+)");
+  for (const std::string& token : tokens_of(name)) {
+    const std::string unit = as_voltage_unit(std::regex_replace(token, figures, ""));
+    if (!unit.empty() && unit != "V" && token != "MV") return unit;  // That is the mitral valve.
+  }
+  return {};
+}
+
+std::string unit_of_recording(const Array& array) {
+  if (array.declared.contains("time_unit")) return array.declared.at("time_unit");
+  const auto declared = array.declared.find("unit");
+  if (declared != array.declared.end()) return declared->second;
+  const std::string own = array.electrodes ? "" : own_unit(array);
+  return find_unit_change(own, "mV") ? Hearing(array, {"", "<>"}).unit("unit", "mV", own) : own;
+}
+
+Array as_declared(Array array, const FieldSpec& spec, const Use& use,
+                  std::optional<double> interval, const GridSpec& grid) {
+  if (use.kind == Use::recording || use.kind == Use::wavelet)
+    return waveforms_as_declared(std::move(array), spec, use, interval);
+  const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
+  if (use.kind == Use::positions && shape.size() == 2 && shape[1] >= 3)
+    return points_as_declared(std::move(array), spec, false);
+  if (use.kind == Use::times && lists_times(array, spec, grid))
+    return shape[1] > 3 ? points_as_declared(std::move(array), spec, true) : array;
+  if (use.kind == Use::times) return map_as_declared(std::move(array), spec);
+  if (!array.declared.empty()) bad_input("only a recording or a table of points is described");
+  return array;
+}
+
+void weigh_trace_names(const Array& array, const ListedReceivers& receivers, const FieldSpec& spec,
+                       const JobFile& file) {
+  const Use use = use_of(spec, file);
+  std::set<std::string> known;
+  const auto learn = [&](const std::string& name) {
+    for (const std::string& word : words_of_name(lowercase(name))) known.insert(word);
+  };
+  learn(array.description.unit);
+  for (const NameList& column : receivers.columns) {
+    learn(column.heading);
+    std::ranges::for_each(column.names, learn);
+  }
+  Hearing hearing(array, spec);
+  hear_waveforms(hearing, array, use, use.interval ? use.interval : file.time.dt);
+  constexpr double most_volts = 0.2;  // More than any membrane has.
+  const auto is_large = [](double value) { return std::abs(value) > most_volts; };
+  const auto ends_with_v = [](const std::string& name) {
+    return name.size() > 2 && name.ends_with('V') && tokens_of(name).back() == "V";
+  };
+  const auto is_setting = [](const std::string& cell) {
+    return cell.find_first_of("=:") != std::string::npos || parse_number(cell);
+  };
+  const bool lacks_unit = use.unit == "mV" && array.description.unit.empty();
+  for (const NameList& list : all_names(array)) {
+    const Words& names = list.names;
+    const bool is_row = list.heading.empty() && array.description.axes.empty();
+    if (names.size() != receivers.positions.size() || (!list.main && !is_row)) continue;
+    const auto is_any_unit = [](const std::string& cell) { return is_unit(cell) || cell == "-"; };
+    if (holds_numbers(list) || (!list.main && std::ranges::all_of(names, is_any_unit))) continue;
+    // A title may happen to have a cell for each column, as "Rate: 500" has for two.
+    const auto settings = std::ranges::count_if(names, is_setting);
+    const bool is_title = names.size() <= 4 && settings > 0 &&
+                          (settings < std::ssize(names) || names.size() <= 2) &&
+                          !further_words({"", names}, known).empty();
+    const bool may_be_volts = lacks_unit && std::ranges::all_of(names, ends_with_v) &&
+                              std::ranges::none_of(all_values(array), is_large);
+    if (is_title || may_be_volts || !further_words(list, known).empty())
+      hearing.add_unknown(fmt::to_string(fmt::join(names, ", ")));
+  }
+  hearing.close(keys_of_waveforms());
+}
+
+}  // namespace adhex::formats

@@ -1,0 +1,249 @@
+"""What a file holds beside its values is understood, or else the job must describe that input."""
+
+import string
+from pathlib import Path
+
+import adhex
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.io
+import xarray as xr
+from lead_jobs import NAMES, POSITIONS, TWELVE, sheet
+from printed import as_printed
+
+SOUND = {"rate": 1000, "unit": "mV", "gain": 1}
+ELECTRODES = pd.DataFrame(POSITIONS, columns=list("xyz")).assign(name=NAMES)
+POINTS = pd.DataFrame({"x": [1, 2, 3, 4.5], "y": 2.5, "z": 0, "lat": [2.1, 3.2, 4.3, 5.4]})
+
+
+@pytest.fixture(scope="module")
+def run():
+    with adhex.Cluster(nodes=1) as cluster:
+        yield cluster.run
+
+
+@pytest.fixture(scope="module")
+def ecg(run):
+    return pd.DataFrame(run(sheet()).signals().T, columns=TWELVE)
+
+
+@pytest.fixture(autouse=True)
+def own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def new(suffix):
+    return f"file{len(list(Path().iterdir()))}.{suffix}"
+
+
+def as_text(table, above="", under="", below=""):
+    header, rows = table.to_csv(index=False).split("\n", 1)
+    Path(name := new("csv")).write_text(f"{above}\n{header}\n{under}{rows}{below}")
+    return name
+
+
+def as_hdf5(table, path, said):
+    """`path` is the object that gets the attributes, or ends in "/" for datasets there."""
+    with h5py.File(name := new("h5"), "w") as file:
+        file["study/beat/values"] = np.asarray(table)
+        if path.endswith("/"):
+            file.require_group(path).update(said)
+        else:
+            file[path or "/"].attrs.update(said)
+    return f"{name}:study/beat/values"
+
+
+def beside(table, said):
+    """In each place where a file or an object can say that of the table's numbers."""
+    values, line = np.asarray(table), "\n".join(f"# {k} = {v}" for k, v in said.items())
+    yield as_text(table, above=line)
+    yield as_text(table, below=line + "\n")
+    for path in "study/beat/values", "study/beat", "study", "", "study/beat/", "/":
+        yield (name := as_hdf5(table, path, said))
+        file, dataset = name.split(":")
+        yield h5py.File(file)[dataset]
+    np.savez(name := new("npz"), values=values, **said)
+    yield f"{name}:values"
+    scipy.io.savemat(name := new("mat"), {"values": values} | said)
+    yield f"{name}:values"
+    yield xr.DataArray(values, attrs=said)
+    frame = table.copy()
+    frame.attrs = said
+    yield frame
+
+
+def words(seed):
+    random = np.random.default_rng(seed)
+    word, other = ("".join(random.choice([*string.ascii_lowercase], 7)) for _ in range(2))
+    return word, other, [other, float(random.integers(2, 2000)), random.random()][seed % 3]
+
+
+def is_right_only_as_printed(run, job, loss, word):
+    with pytest.raises(adhex.BadInputError, match=word):
+        job.replace(accept="all").check()
+    return run(as_printed(job)).loss == pytest.approx(loss, rel=1e-9, abs=1e-20)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_unknown_word_beside_a_recording_passes(run, ecg, seed):
+    word, other, value = words(seed)
+    scipy.io.savemat(nested := new("mat"), {"values": ecg.to_numpy(), word: {other: value}})
+    for recording in [
+        *beside(ecg, {word: value}),
+        as_hdf5(ecg, "study/settings/", {word: value}),
+        f"{nested}:values",
+        as_text(ecg, above=f"# units: {word}"),
+        as_text(ecg, above=f"fs = 1000 Hz {word}"),
+        as_text(ecg, under=",".join([word] * 12) + "\n"),
+        as_hdf5(ecg, "study/beat/values", {"units": word}),
+        as_hdf5(ecg, "", {"description": word}),
+        *(as_text(ecg.rename(columns=form.format)) for form in [f"{{}} ({word})", f"{word}_{{}}"]),
+        ecg.add_suffix(f"_{word}"),
+        xr.DataArray(ecg.to_numpy(), {word: 500.0}),
+        xr.DataArray(ecg.to_numpy(), {word: ("lead", [value] * 12)}, ["sample", "lead"]),
+    ]:
+        job = sheet(observed_signals=recording)
+        assert is_right_only_as_printed(run, job, 0, word), recording
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_one_beside_points_or_a_map(run, ecg, seed):
+    word, _, value = words(seed)
+    times = pd.DataFrame(np.linspace(1, 14, 480).reshape(24, 20)).add_prefix("c")
+    for table, job in [
+        (POINTS, lambda given: sheet(observed=given)),
+        (times, lambda given: sheet(observed=given)),
+        (ELECTRODES[[*"xyz"]], lambda to: sheet(signals={"positions": to}, observed_signals=ecg)),
+    ]:
+        loss = run(job(table)).loss
+        for given in beside(table, {word: value}):
+            assert is_right_only_as_printed(run, job(given), loss, word), given
+
+
+def test_a_known_statement_counts_in_each_place(run, ecg):
+    for recording in beside(1000 * ecg, {"fs": 1000, "units": "uV", "gain": 1.0}):
+        assert run(sheet(observed_signals=recording)).loss < 1e-20, recording
+    for name in "fs", "SR", "samples_per_second":
+        for recording in beside(ecg, {name: 500}):
+            with pytest.raises(adhex.BadInputError, match="500 Hz its values are 2 ms apart"):
+                sheet(observed_signals=recording).check()
+    loss = pytest.approx(run(sheet(observed=POINTS)).loss)
+    for points in beside(POINTS / [10, 10, 10, 1], {"units": "cm"}):
+        # On unlabelled rows, their own attribute would be the unit of the times too.
+        if not hasattr(points, "dims") and "h5" not in str(points):
+            assert run(sheet(observed=points)).loss == loss, points
+
+
+def test_names_and_a_clock_beside_the_array_count(run, ecg):
+    turned = ecg.iloc[:, ::-1]
+    said = {"values": turned.to_numpy(), "leads": list(turned), "t": np.arange(15) / 1000}
+    np.savez("case.npz", other_beat=ecg, **said)
+    scipy.io.savemat("letters.mat", said)
+    scipy.io.savemat("cells.mat", said | {"leads": np.array(said["leads"], object)})
+    files = [f"{name}:values" for name in ["case.npz", "letters.mat", "cells.mat"]]
+    for recording in *files, *(as_hdf5(turned, at, {"leads": list(turned)}) for at in ["", "/"]):
+        assert run(sheet(observed_signals=recording)).loss == 0, recording
+    np.savez("slow.npz", **said | {"t": np.arange(15) / 500})
+    with pytest.raises(adhex.BadInputError, match=r"dt = 0\.002"):
+        sheet(observed_signals="slow.npz:values").check()
+
+
+def test_the_keys_are_applied_and_saved(run, ecg):
+    counts = (1000 * ecg - 7) / 4
+    counts.attrs = {"amplifier": "A"}
+    keys = {"rate": 1000, "unit": "uV", "gain": 4, "offset": 7}
+    for data in counts, counts.to_numpy(), as_text(counts, "amplifier A"):
+        result = run(sheet(observed_signals={"data": data} | keys))
+        assert result.loss < 1e-20
+        result.save(folder := new("result"))
+        assert run(f"{folder}/job.json").digest == run(result.job).digest == result.digest
+    points = POINTS * [-0.1, -0.1, 0.1, 0.001]
+    points.attrs = {"system": "A"}
+    keys = {"unit": "cm", "time_unit": "s", "frame": "LPS"}
+    for data in points, points.to_numpy(), as_text(points, "system A"):
+        result = run(sheet(observed={"data": data} | keys))
+        assert result.loss == pytest.approx(run(sheet(observed=POINTS)).loss)
+        result.save(folder := new("result"))
+        assert run(f"{folder}/job.json").digest == result.digest
+
+
+@pytest.mark.parametrize(
+    ("title", "keys", "cause"),
+    [
+        ("units: uV", SOUND, "the unit uV, and the job says mV"),
+        ("fs = 500", SOUND, "500 Hz"),
+        ("", SOUND | {"rate": 500}, "time.trace_interval"),
+        ("day 2", {"rate": 1000, "unit": "mV"}, "does not understand"),
+        ("", {"unit": "cm"}, "can't be converted"),
+        ("", {"frame": "LPS"}, "no meaning"),
+        ("", {"gain": 0}, "can't be 0"),
+        ("", {"skip": 15}, "can't be skipped"),
+        ("", {"rat": 1}, "did you mean"),
+    ],
+)
+def test_the_keys_are_checked(ecg, title, keys, cause):
+    with pytest.raises(adhex.BadInputError, match=cause):
+        sheet(observed_signals={"data": as_text(ecg, title)} | keys).check()
+
+
+def test_a_stored_scale_is_applied_once(run, ecg):
+    nwb = {"unit": "volts", "conversion": 2e-6, "offset": 0.0, "resolution": -1.0}
+    recording = as_hdf5(500 * ecg, "study/beat/values", nwb)
+    assert run(sheet(observed_signals=recording)).loss < 1e-20
+    with pytest.raises(adhex.BadInputError, match="applied already"):
+        sheet(observed_signals={"data": recording, "gain": 2e-6}).check()
+    recording = as_hdf5((ecg - 0.2) / 4, "study/beat/values", {"scale": 4, "offset": 0.2})
+    assert run(as_printed(sheet(observed_signals=recording), gain=4, offset=0.2)).loss < 1e-20
+
+
+def test_a_row_of_counts_or_settings_is_no_sample(run, ecg):
+    turned = ecg.iloc[:, ::-1]
+    channels = "".join(f"\n{lead}\nuV" for lead in turned)
+    biopac = (1000 * turned).set_axis([f"CH{i}" for i in range(1, 13)], axis=1)
+    title = "study.acq\n1 msec/sample\n12 channels" + channels
+    assert run(sheet(observed_signals=as_text(biopac, title))).loss < 1e-20
+    for table, above, rows in (biopac, title, [15]), (ecg, "", [1000, 200]):
+        under = "".join(",".join([str(cell)] * 12) + "\n" for cell in rows)
+        assert run(as_printed(sheet(observed_signals=as_text(table, above, under)))).loss < 1e-20
+
+
+def test_points_in_lps_need_their_frame(run, ecg):
+    def job(system, sign):
+        table = ELECTRODES.assign(x=sign * ELECTRODES.x, y=sign * ELECTRODES.y)
+        title = f"# Markups fiducial file version = 4.11\n# CoordinateSystem = {system}"
+        return sheet(signals={"positions": as_text(table, title)}, observed_signals=ecg)
+
+    for described in job("RAS", 1), as_printed(job("LPS", -1)):
+        assert run(described).loss < 1e-20
+    assert run(as_printed(job("LPS", 1), frame="grid")).loss < 1e-20
+
+
+def test_a_files_name_must_not_speak_against_it(run, ecg):
+    np.save("ecg_uV.npy", 1000 * ecg)
+    np.save("ecg_1000Hz.npy", ecg)
+    np.save("ecg_40Hz.npy", ecg)
+    assert run(as_printed(sheet(observed_signals="ecg_uV.npy"))).loss < 1e-20
+    assert run(sheet(observed_signals="ecg_1000Hz.npy")).loss == 0
+    assert run(as_printed(sheet(observed_signals="ecg_40Hz.npy"), rate=1000)).loss == 0
+
+
+def test_a_wavelet_is_heard_too(run):
+    def job(title, **interval):
+        np.savetxt(name := new("csv"), np.hanning(20), header=title)
+        source = {"center": [3, 3, 0], "radius": 0.01, "amplitude": 1, "wavelet": name} | interval
+        keys = {
+            "kind": "forward",
+            "grid": {"shape": [24, 24, 1], "spacing": 0.25},
+            "time": {"dt": 5e-5, "steps": 60},
+            "model": {"name": "acoustic", "speed": 1500.0},
+            "beat": [{"stimulus": [source], "receivers": [[4, 3, 0]]}],
+        }
+        return adhex.Job(keys)
+
+    clean = run(job("", wavelet_interval=1e-4)).digest
+    assert run(job("fs = 10 MHz", wavelet_interval=1e-4)).digest == clean
+    assert run(as_printed(job("probe 7", wavelet_interval=1e-4))).digest == clean
+    with pytest.raises(adhex.BadInputError, match="give that as wavelet_interval"):
+        job("fs = 10 MHz").check()
