@@ -113,9 +113,7 @@ class Future:
             return False
         if not self._fetch(even_if_doubted=even_if_doubted, arrays=())._is_described_in(folder):
             return False
-        ending = {"nifti": "nii", "hdf5": "h5"}.get(array_format, array_format)
-        outputs = json.loads((folder / "result.json").read_bytes())["outputs"]
-        return all((folder / f"{output}.{ending}").exists() for output in outputs)
+        return self._connection.has_arrays_in(self._ref, folder, array_format, even_if_doubted)
 
     def _wait(
         self,

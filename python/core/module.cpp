@@ -167,6 +167,18 @@ void write(Connection& connection, Ref job, const std::filesystem::path& folder,
   connection.call([&](Client& client) { client.write_result(job_of(job), folder, download); });
 }
 
+bool has_arrays_in(Connection& connection, Ref job, const std::filesystem::path& folder,
+                   const std::string& format, bool even_if_doubted) {
+  const client::Download download{false, formats::parse_array_format(format), even_if_doubted};
+  std::optional<std::string> fault;
+  connection.call([&](Client& client) {
+    client.with_result(job_of(job), download, [&](formats::Result& result) {
+      fault = formats::fault_of_arrays(folder, result, download.format, client.streams());
+    });
+  });
+  return !fault;
+}
+
 bool end(Connection& connection, Ref job, bool lacks, double timeout) {
   return connection.call([&](Client& client) { return client.end(job_of(job), lacks); }, timeout);
 }
@@ -312,6 +324,7 @@ void bind_connection(py::module_& module) {
       .def("fetch", fetch)
       .def("fetch_timeline", fetch_timeline)
       .def("write", write)
+      .def("has_arrays_in", has_arrays_in)
       .def("cancel", change<Action::cancel>)
       .def("stop", change<Action::stop>)
       .def("remove", change<Action::remove>)

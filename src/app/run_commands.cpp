@@ -9,8 +9,6 @@
 #include "client/archive_folder.hpp"
 #include "client/estimate.hpp"
 #include "client/slurm.hpp"
-#include "formats/result/array_file.hpp"
-#include "formats/result/assemble.hpp"
 #include "os/caller.hpp"
 #include "os/tuning.hpp"
 #include "setup/doubts/outcome.hpp"
@@ -98,7 +96,8 @@ formats::Result run_session(const RunOptions& options, client::Submission& submi
   Session session(options, submission, open_archive(options, submission), progress);
   if (may_be_repeated(options)) {
     session.wait();
-    if (const auto result = session.result_in(options.output.folder)) return *result;
+    if (const auto result = session.result_in(options.output.folder, options.output.format()))
+      return *result;
     options.output.check();
   }
   try {
@@ -170,18 +169,6 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   return result;
 }
 
-/// Another run may have written the folder, in another format or before a file was removed.
-void require_arrays(const formats::Result& result, const OutputOptions& output) {
-  for (const formats::ResultArray& array : formats::assembled_arrays(result)) {
-    const std::string file = array.name + formats::extension(output.format());
-    if (!std::filesystem::exists(std::filesystem::path(output.folder) / file)) {
-      bad_input(
-          "the result's folder {} lacks {}, and is never changed; remove it or choose another",
-          output.folder, file);
-    }
-  }
-}
-
 void run(const RunOptions& options) {
   if (options.slurm) {
     client::slurm::count_machines();  // Outside an allocation, say so before any input is read.
@@ -191,7 +178,6 @@ void run(const RunOptions& options) {
   if (!may_be_repeated(options)) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
   const formats::Result result = runner(options, file);
-  if (options.archive) require_arrays(result, options.output);
   present(result, options);
   // Slurm gives one notice, so the script must not start its next command.
   if (options.archive && has_notice())

@@ -132,7 +132,7 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
         return;
       }
       // A command with an archive may have been given twice at once.
-      const auto found = tie_.archive && !even_if_doubted ? result_in(place) : std::nullopt;
+      const auto found = tie_.archive && !even_if_doubted ? result_in(place, format) : std::nullopt;
       if (!found) throw;
       written = *found;
     }
@@ -145,10 +145,20 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
   return written;
 }
 
-std::optional<formats::Result> Session::result_in(const std::filesystem::path& folder) {
+/// That run may have had another format, and a file may have been removed or damaged since.
+std::optional<formats::Result> Session::result_in(const std::filesystem::path& folder,
+                                                  formats::ArrayFormat format) {
   if (!has_result(folder)) return std::nullopt;
-  formats::Result found = result();
-  delivered_ = has_result(folder, found);
+  std::optional<formats::Result> found;
+  client_.with_result(job_, {}, [&](formats::Result& result) {
+    if (!has_result(folder, result)) return;
+    if (const auto fault = formats::fault_of_arrays(folder, result, format, client_.streams())) {
+      bad_input("the result's folder {} {}, and is never changed; remove it or choose another",
+                folder.string(), *fault);
+    }
+    found = std::move(result);
+  });
+  delivered_ = found.has_value();
   if (!delivered_) return std::nullopt;
   print_note(fmt::format("{} has this result already, and stays as it is", folder.string()));
   return found;

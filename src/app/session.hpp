@@ -47,7 +47,8 @@ class Session {
   formats::Result result();
   formats::Result write_result(const std::filesystem::path& folder, formats::ArrayFormat format);
   /// The result, if another run of the job has written it to `folder`.
-  std::optional<formats::Result> result_in(const std::filesystem::path& folder);
+  std::optional<formats::Result> result_in(const std::filesystem::path& folder,
+                                           formats::ArrayFormat format);
   /// After an interrupt: ends the job, a fit at its last finished iteration, and waits for its
   /// result. Returns false at once if there will be none.
   bool stop();

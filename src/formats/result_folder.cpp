@@ -1,6 +1,7 @@
 #include "formats/result_folder.hpp"
 
 #include <algorithm>
+#include <fstream>
 
 #include "formats/blame.hpp"
 #include "formats/job/record.hpp"
@@ -16,6 +17,13 @@ namespace adhex::formats {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool have_same_bytes(const fs::path& one, const fs::path& other) {
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  using Reader = std::istreambuf_iterator<char>;
+  return std::equal(Reader(first), Reader(), Reader(second), Reader());
+}
 
 /// Runs `step`, which only writes, and blames the place if it fails.
 template <class Step>
@@ -113,6 +121,30 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
   files.write("report.html", report_html(noted, canvases, threads));
   canvases.clear();
   files.publish();
+}
+
+/// An array's file has the same bytes whenever it is written.
+std::optional<std::string> fault_of_arrays(const fs::path& folder, const Result& result,
+                                           ArrayFormat format, int threads) {
+  const std::vector<ResultArray> arrays = assembled_arrays(result);
+  const auto file_of = [&](const ResultArray& array) {
+    return file_stem(array) + extension(format);
+  };
+  for (const ResultArray& array : arrays) {
+    if (!fs::exists(folder / file_of(array))) return "lacks " + file_of(array);
+  }
+  const Draft afresh(fs::temp_directory_path());
+  Canvases canvases;
+  for (const ResultArray& array : arrays) {
+    const Frame frame = frame_of(result.job.problem, array);
+    add_canvases(array, create_array_file(afresh.path(), array.name, frame, format), canvases);
+  }
+  assemble(result, canvases, threads);
+  for (const ResultArray& array : arrays) {
+    if (!have_same_bytes(folder / file_of(array), afresh.path() / file_of(array)))
+      return "has a damaged or changed " + file_of(array);
+  }
+  return std::nullopt;
 }
 
 }  // namespace adhex::formats

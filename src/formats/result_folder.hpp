@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -77,6 +78,13 @@ void write_own_folder(const std::filesystem::path& folder,
 /// shows an input is left out if that input is lost.
 void write_result_folder(const std::filesystem::path& folder, const Result& result,
                          ArrayFormat format = ArrayFormat::npy, int threads = 0);
+
+/// For a folder that was written earlier: the first array that it lacks, or that is not the
+/// result's, in words that can follow its name. This needs the arrays' room in the temporary
+/// folder.
+std::optional<std::string> fault_of_arrays(const std::filesystem::path& folder,
+                                           const Result& result, ArrayFormat format,
+                                           int threads = 0);
 
 /// As result.json spells them.
 std::string_view name_of(JobKind kind);

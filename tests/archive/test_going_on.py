@@ -79,6 +79,25 @@ def test_a_folder_that_lacks_an_array_does_not_pass_for_the_result(job, tmp_path
     assert "lacks grad_sigma_l.npy" in finish(run.start(nodes=1), 2).stderr
 
 
+@pytest.mark.parametrize("array_format", ["npy", "hdf5", "nifti", "vti"])
+def test_a_damaged_array_does_not_pass_for_the_result(job, tmp_path, array_format):
+    package = pytest.importorskip("adhex")
+    run = ArchivedRun(job, tmp_path)
+    run.finish("--format", array_format, nodes=1)
+    (file,) = run.out.glob("grad_sigma_l.*")
+    whole = file.read_bytes()
+    flipped = whole[:-99] + bytes([whole[-99] ^ 1]) + whole[-98:]
+    with package.Cluster(threads=1, archive=tmp_path / "other") as cluster:
+        future = cluster.submit(job)
+        future.write(run.out, array_format)
+        for damaged in whole[:-99], flipped:
+            file.write_bytes(damaged)
+            with pytest.raises(package.BadInputError, match="already exists"):
+                future.write(run.out, array_format)
+    said = finish(run.start("--format", array_format, nodes=1), 2).stderr
+    assert f"damaged or changed {file.name}" in said
+
+
 def test_a_timeline_that_another_run_has_written_is_kept_and_named(fit, tmp_path):
     run = ArchivedRun(fit[0], tmp_path)
     trace = tmp_path / "trace.json"
