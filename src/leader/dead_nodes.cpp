@@ -65,6 +65,7 @@ void DeadNodes::vacate_places() {
   }
 }
 
+/// No record says which arrays a job has that a setback forgot, so those can't be looked for.
 bool DeadNodes::is_calm() const {
   const auto may_need_them = [](const auto& job) {
     const placement::LiveJob& live = job.second;
@@ -72,7 +73,7 @@ bool DeadNodes::is_calm() const {
            live.waiting.want == placement::Waiting::Want::nodes;
   };
   return !context_.copy_watch.warning() && context_.records.health().replaced.empty() &&
-         context_.job_table.unread().empty() &&
+         context_.job_table.unread().empty() && context_.job_table.forgotten().noticed().empty() &&
          std::ranges::none_of(context_.job_table.live(), may_need_them);
 }
 

@@ -1,6 +1,8 @@
 // Looks for a copy of each piece that the kept jobs need, one job at a time.
 #pragma once
 
+#include <set>
+
 #include "control/local_services.hpp"
 #include "queues/job_table.hpp"
 #include "queues/result_reader.hpp"
@@ -20,6 +22,9 @@ class PieceSearch {
 
  private:
   void search_after(JobId last);
+  std::set<ItemId> saved_ids(JobId id) const;
+  void search_saves(JobId id, const std::set<ItemId>& left);
+  void end_job(JobId id, bool has_all);
 
   Host& host_;
   control::LocalServices& services_;

@@ -100,6 +100,61 @@ TEST_F(Turnover, TheOnlyHolderOfAPieceStaysUntilItsJobIsRemoved) {
   EXPECT_EQ(state_of(last), State::left);
 }
 
+/// A movie that runs for an hour, and a node that is not one of its own.
+class TurnoverBesideAJob : public testing::Test {
+ protected:
+  static Workload movie() {
+    Workload made = wide_workload(1, 1, 280);
+    made.job.resources.save_every = made.job.problem.round_steps;
+    made.job.problem.beats[0].frames = {1};
+    return made;
+  }
+  TurnoverBesideAJob() {
+    spdlog::set_level(spdlog::level::off);
+    errand.start();
+    EXPECT_TRUE(world.run_until([&] { return audit.saves() > 1; }, 30min));
+  }
+  State state_of(const SimNode& node) {
+    const std::vector<Member>& members = cluster.leader()->node->view().members;
+    return std::ranges::find(members, node.name(), &Member::name)->state;
+  }
+
+  const Workload workload = movie();
+  World world{1};
+  SimCluster cluster{
+      world,
+      {.machines = 4, .slowness = 3600 / estimated_seconds(workload.job), .forget_after = 10min}};
+  Audit audit{cluster};
+  SimClient client{cluster, audit, {"ann"}};
+  Errand errand{client, workload, {.token = "job", .job = workload.job}};
+  SimNode& last = cluster.nodes().back();
+};
+
+TEST_F(TurnoverBesideAJob, TheOnlyHolderOfItsFrameStays) {
+  const auto is_frame = [](const auto& file) {
+    return file.first.find("voltage") != file.first.npos;
+  };
+  const auto frame = std::ranges::find_if(last.host.disk().files, is_frame);
+  ASSERT_NE(frame, last.host.disk().files.end());
+  const std::string file = frame->first;
+  for (SimNode& node : cluster.nodes()) {
+    cluster.kill(node);
+    if (&node == &last) continue;
+    node.host.disk().files.erase(file);
+    cluster.start(node);
+  }
+  world.run_for(15min);
+  ASSERT_FALSE(errand.finished());
+  EXPECT_EQ(state_of(last), State::down);
+}
+
+TEST_F(TurnoverBesideAJob, AnyOtherIsForgottenThoughTheJobKeepsFreeingItsSaves) {
+  cluster.kill(last);
+  world.run_for(15min);
+  ASSERT_FALSE(errand.finished());
+  EXPECT_EQ(state_of(last), State::left);
+}
+
 TEST_F(Turnover, NewcomersTakeThePlacesOfTheForgottenInEveryView) {
   // It misses most of the changes.
   SimNode& sleeper = cluster.nodes()[&cluster.nodes()[0] == cluster.leader() ? 1 : 0];
