@@ -304,6 +304,8 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
   const auto& call = std::get<jobs::Submit>(open.request);
   // The client then sends it again.
   if (fingerprint(call.job) != open.job_fingerprint) return jobs::Unavailable{changed_job_message};
+  // A repeat confirms the job too, and its first answer may never have come.
+  if (const auto few = context_.status_builder.too_few_machines()) return jobs::Unavailable{*few};
   const std::string queue = queues::resolve_queue(open.user, call.queue);
   const JobRecord* record = context_.job_table.find(open.user.name, call.token);
   if (record == nullptr) {

@@ -349,9 +349,10 @@ TEST_F(Calls, NothingIsSavedWhileTheRecordsHaveOneVoter) {
   const JobId id = wait(ask(alice, first).id).summary.id;
   records.lone = true;
   EXPECT_FALSE(ask_once("n0", alice, jobs::Submit{"second", "", tiny_job}));
-  EXPECT_FALSE(ask(alice, first).saved);
+  EXPECT_FALSE(ask_once("n0", alice, first));
   EXPECT_FALSE(ask(alice, jobs::GetResult{id}).outcome.saved);
   records.lone = false;
+  EXPECT_EQ(ask(alice, first).id, id);
   EXPECT_TRUE(ask(alice, jobs::Submit{"second", "", tiny_job}).saved);
   EXPECT_TRUE(ask(alice, jobs::GetResult{id}).outcome.saved);
 }
