@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "store/backups.hpp"
 #include "store/bulk_lookup.hpp"
 #include "store/chunk_server.hpp"
 #include "store/client_service.hpp"
@@ -35,6 +36,7 @@ struct NodeStore::Parts {
         finder(host, local, peers, downloads, ring, leader.fetch_view),
         repair(host, local, peers, replicator, ring, leader.shortfall_changed),
         mender(host, local, std::bind_front(&Parts::obtain, this), leader.shortfall_changed),
+        backups(host, peers, ring, leader.keepers),
         clients(host, store, leader) {
     local.watch_removals([this](const PieceId& id) {
       repair.forget(id);
@@ -47,10 +49,13 @@ struct NodeStore::Parts {
   void serve(const NodeName& from, const Ask& ask, const Peers::Respond& respond);
   void serve(const NodeName& from, const Offer& offer, const Peers::Respond& respond);
   void serve(const NodeName& from, const Read& read, const Peers::Respond& respond);
+  void serve(const NodeName& from, const HoldBackup& part, const Peers::Respond& respond) {
+    backups.serve(from, part, respond);
+  }
   void replicate(const PieceId& id, const Copy& copy, const PutDone& done);
   void top_up(const PieceId& id, const NodeName& holder);
   void replace_damaged(const PieceId& id);
-  void obtain(const PieceId& id, const Callback& done);
+  void obtain(const PieceId& id, const std::function<void(bool settled)>& done);
 
   /// Runs `callback` outside the present call, and once the store knows what it holds. A store
   /// whose disk does not tell still uses the others.
@@ -74,6 +79,7 @@ struct NodeStore::Parts {
   Mender mender;
   Scrub scrub{host, local};
   Collector collector{host, local};
+  Backups backups;
   ClientService clients;
   std::uint64_t damaged = 0;
   Lifetime lifetime;
@@ -85,7 +91,8 @@ void NodeStore::Parts::receive(const NodeName& from, const Request& request,
   const auto learn = [this](const auto& call) {
     if (local.life().id == 0) local.enter(call.life);
   };
-  std::visit(Overloaded{learn, [](const Read& /*read*/) {}}, request);
+  std::visit(Overloaded{learn, [](const Read& /*read*/) {}, [](const HoldBackup& /*part*/) {}},
+             request);
   local.when_listed_or_late(
       [=, this] { std::visit([&](const auto& call) { serve(from, call, respond); }, request); });
 }
@@ -98,7 +105,7 @@ void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
   });
   if (ask.life.id != local.life().id || !local.listed()) return;
   for (const PieceId& id : ask.ids) {
-    if (ask.obtain && local.find(id) == nullptr) obtain(id, [] {});
+    if (ask.obtain && local.find(id) == nullptr) obtain(id, [](bool /*settled*/) {});
     if (ask.top_up) repair.top_up(id);
     if (ask.hurry) repair.hurry(id);
     if (ask.have_third) repair.hear_of_third(id, *ask.have_third);
@@ -159,11 +166,15 @@ void NodeStore::Parts::replace_damaged(const PieceId& id) {
   mender.mend(id);
 }
 
-void NodeStore::Parts::obtain(const PieceId& id, const Callback& done) {
-  finder.find(id, [this, id, done](Fetched::Status status, const Copy& copy) {
-    if (status != Fetched::Status::found) return done();
-    holder.take(host.name(), {.id = id, .enclosed = copy, .life = local.life()},
-                [done](const auto& /*error*/) { done(); });
+/// If this disk can't take the piece, two others will do.
+void NodeStore::Parts::obtain(const PieceId& id, const std::function<void(bool)>& done) {
+  const auto taken = [this, id, done](const std::optional<std::string>& error) {
+    if (!error) return done(true);
+    count_fewest_copies(peers, ring, {id}, true, [done](std::size_t copies) { done(copies >= 2); });
+  };
+  finder.find(id, [=, this](Fetched::Status status, const Copy& copy) {
+    if (status != Fetched::Status::found) return done(status == Fetched::Status::lost);
+    holder.take(host.name(), {.id = id, .enclosed = copy, .life = local.life()}, taken);
   });
 }
 
@@ -224,11 +235,19 @@ void NodeStore::set_view(std::shared_ptr<const View> view) {
   parts_->local.enter(view->life);
   parts_->ring = Ring(std::move(view));
   parts_->repair.follow_ring();
+  parts_->backups.follow_ring(parts_->repair.draining());
 }
 
-Holdings NodeStore::review() { return parts_->collector.review(); }
+Holdings NodeStore::review() {
+  Holdings holdings = parts_->collector.review();
+  parts_->mender.add_to(holdings);
+  return holdings;
+}
 
-void NodeStore::collect(const Holdings& garbage) { parts_->collector.collect(garbage); }
+void NodeStore::collect(const Holdings& garbage) {
+  parts_->collector.collect(garbage);
+  parts_->mender.forget(garbage);
+}
 
 void NodeStore::keep_only(JobId job, Epoch epoch, std::uint32_t save,
                           const std::vector<ItemId>& keep, Epoch spared) {
@@ -240,13 +259,15 @@ bool NodeStore::drained() const {
     return listed.second.gone() || parts_->repair.is_handed_on(listed.first);
   };
   return parts_->repair.draining() && parts_->local.listed() &&
-         std::ranges::all_of(parts_->local.entries(), is_done) && parts_->holder.idle();
+         std::ranges::all_of(parts_->local.entries(), is_done) && parts_->holder.idle() &&
+         parts_->backups.are_handed_on();
 }
 
 void NodeStore::take_notice() { parts_->repair.take_notice(); }
 
 bool NodeStore::has_handed_over() {
-  return parts_->holder.idle() && parts_->repair.has_handed_over();
+  return parts_->holder.idle() && parts_->repair.has_handed_over() &&
+         parts_->backups.are_handed_on();
 }
 
 Shortfall NodeStore::shortfall() const {

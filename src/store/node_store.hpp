@@ -35,6 +35,7 @@ struct LeaderCalls {
   FetchView fetch_view;
   Callback shortfall_changed = [] {};  ///< Or it may have. It must not call the store at once.
   Recall recall;                       ///< Empty if there is no archive.
+  std::function<std::vector<NodeName>()> keepers = [] { return std::vector<NodeName>(); };
 };
 
 class NodeStore final : public Pieces {
@@ -81,7 +82,8 @@ class NodeStore final : public Pieces {
   void keep_only(JobId job, Epoch epoch, std::uint32_t save, const std::vector<ItemId>& keep,
                  Epoch spared = 0);
 
-  /// Whether this node is draining and has handed all its pieces on, so that it may leave.
+  /// Whether this node is draining and has handed on all its pieces and backups, so that it may
+  /// leave.
   bool drained() const;
   /// The node will soon end. It takes no more pieces, and keeps those that it hands on.
   void take_notice();

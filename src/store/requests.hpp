@@ -73,7 +73,21 @@ struct Read {
   };
 };
 
-using Request = std::variant<Ask, Offer, Read>;
-using Reply = std::variant<Ask::Reply, Offer::Reply, Read::Reply>;
+/// I am leaving, so keep this backup of the records. Its parts come in order.
+struct HoldBackup {
+  std::string name;
+  std::uint64_t size = 0;  ///< Of the whole file.
+  std::uint64_t offset = 0;
+  Bytes bytes;
+  ADHEX_FIELDS(name, size, offset, bytes)
+  struct Reply {
+    enum class State : std::uint8_t { failed, wants_more, held };
+    State state = State::failed;
+    ADHEX_FIELDS(state)
+  };
+};
+
+using Request = std::variant<Ask, Offer, Read, HoldBackup>;
+using Reply = std::variant<Ask::Reply, Offer::Reply, Read::Reply, HoldBackup::Reply>;
 
 }  // namespace adhex::store

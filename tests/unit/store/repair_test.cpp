@@ -60,6 +60,54 @@ TEST(Repair, TheScrubFindsDamageThatNoOneReads) {
   EXPECT_EQ(cluster.stores["n0"]->damaged(), 1U);
 }
 
+/// n0 finds its copy damaged while the only other holder is cut off, and no view says so.
+struct Mending : testing::Test {
+  Mending() {
+    EXPECT_EQ(cluster.put(piece, bytes), "");
+    cluster.world.run_for(5s);
+    cluster.damage("n0", piece);
+    network().mute = network().deaf = {cluster.preferred(piece, 1)};
+    EXPECT_EQ(cluster.get("n0", piece).status, Fetched::Status::unreachable);
+    cluster.world.run_for(30s);
+  }
+  sim::Network& network() { return cluster.world.network; }
+  void heal() {
+    network().mute = network().deaf = {};
+    cluster.world.run_for(10s);
+  }
+  std::uint64_t lacking() { return cluster.stores["n0"]->shortfall().pieces; }
+
+  StoreCluster cluster{"abc"};
+};
+
+TEST_F(Mending, ADamagedCopyIsCountedUntilItHasBeenFetched) {
+  EXPECT_EQ(lacking(), 1U);
+  heal();
+  EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 1}));
+  EXPECT_EQ(lacking(), 0U);
+}
+
+TEST_F(Mending, OrUntilItIsKnownToBeLost) {
+  cluster.damage(cluster.preferred(piece, 1), piece);
+  heal();
+  EXPECT_EQ(lacking(), 0U);
+}
+
+TEST_F(Mending, OrUntilTheLeaderCallsItGarbage) {
+  const Holdings asked = cluster.stores["n0"]->review();
+  EXPECT_EQ(asked.items, std::vector{piece.item});
+  cluster.stores["n0"]->collect(asked);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(lacking(), 0U);
+}
+
+TEST_F(Mending, OrUntilOthersHaveTwoCopiesThatItHasNoRoomFor) {
+  cluster.disk("n0").capacity = 0;
+  heal();
+  EXPECT_EQ(cluster.holders(piece).size(), 2U);
+  EXPECT_EQ(lacking(), 0U);
+}
+
 TEST(Repair, ADrainingNodeMayLeaveOnlyOnceTwoOtherMachinesHoldItsPieces) {
   StoreCluster cluster("abc");
   ASSERT_EQ(cluster.put(piece, bytes), "");
@@ -71,6 +119,21 @@ TEST(Repair, ADrainingNodeMayLeaveOnlyOnceTwoOtherMachinesHoldItsPieces) {
   cluster.start("n2");
   ASSERT_TRUE(cluster.world.run_until([&] { return cluster.stores["n0"]->drained(); }, 10s));
   EXPECT_TRUE(cluster.holders(piece).contains("n1") && cluster.holders(piece).contains("n2"));
+}
+
+TEST(Repair, ADrainHandsOnTheBackupsThatWereSetAside) {
+  StoreCluster cluster("abbcd");
+  const std::string name = "records/set-aside/1.bak";
+  const Bytes backup = some_bytes(2 * chunk_size + 5);
+  cluster.disk("n0").files[name] = backup;
+  cluster.disk("n3").capacity = cluster.disk("n4").capacity = 0;
+  cluster.announce("n0", Member::State::draining);
+  cluster.world.run_for(30s);
+  EXPECT_FALSE(cluster.stores["n0"]->drained());
+  cluster.disk("n4").capacity = sim::SimDisk::usual_capacity;
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.stores["n0"]->drained(); }, 10s));
+  for (const NodeName node : {"n1", "n4"})
+    EXPECT_TRUE(cluster.disk(node).files[name].view() == backup.view()) << node;
 }
 
 TEST(Repair, ADrainedNodeTakesNothingFromOneWithAnOlderView) {
