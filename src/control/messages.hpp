@@ -128,7 +128,8 @@ struct Order {
   std::optional<std::string> yield;  ///< Why it should give way after its next save, if it should.
   bool rewrite = false;              ///< A piece of its last save is on no disk.
   bool start_saving = false;         ///< It began on one machine, and a second has joined.
-  ADHEX_FIELDS(job, epoch, stop, yield, rewrite, start_saving)
+  bool allow_steps = false;          ///< Ends Assignment::withholds_steps.
+  ADHEX_FIELDS(job, epoch, stop, yield, rewrite, start_saving, allow_steps)
 };
 
 struct NoCall {

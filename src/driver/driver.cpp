@@ -25,9 +25,6 @@ constexpr Duration opening_patience = std::chrono::seconds(15);
 constexpr Duration timely = std::chrono::seconds(4);
 /// Long enough for what the last record has freed to be deleted.
 constexpr Duration wait_for_room = std::chrono::seconds(4);
-/// Frames that take the saved step's room cost the forward pass again, even without a crash.
-constexpr Duration least_wait_of_frames = std::chrono::minutes(5);
-constexpr const char* frames_took_step = "its frames needed the room of its saved step";
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
@@ -69,6 +66,7 @@ Driver::Driver(Host& host, Leadership& leadership, Assignment assignment)
       chronicle_(host, assignment_),
       late_(host.now()),
       order_{.job = assignment_.id, .epoch = assignment_.epoch},
+      withholds_steps_(assignment_.withholds_steps),
       started_(host.now()),
       last_record_(host.now()) {
   plan();
@@ -138,7 +136,6 @@ void Driver::begin(saves::CheckpointPlan planned) {
   if (work_->recoveries.all().size() > 1 &&
       !std::ranges::all_of(assignment_.interruptions, &Interruption::is_move))
     pacer_.expect_faults(host_.now(), assignment_.interruptions.size() > 1);
-  if (work_->plan.saves()) order_.save_plan.every = save_every_rounds(job);
   const auto& progress = assignment_.progress;
   if (progress) saved_effort_ = saves::decode_state(progress->state).earlier_effort;
   Setup setup{job_as_run(job),
@@ -203,8 +200,6 @@ void Driver::advance() {
   } else if (dispatch == nullptr) {
     if (work_->saves.kept() && !recording_) run_program();
   } else if (report_.done && report_.stage == order_.stage_number) {
-    if (must_film_again((*dispatch)->stage))
-      return recording_ ? void() : end_epoch({frames_took_step});
     (*dispatch)->totals = report_.totals;
     log_.stage_ended(host_.now(), (*dispatch)->stage);
     if (!loaded_) {
@@ -219,8 +214,7 @@ void Driver::advance() {
 }
 
 /// A job that waits for room may have taken it itself, with saves that only a later record frees.
-/// Its saved step goes last. Others may free some room meanwhile, so it first waits as it would
-/// for a missing piece.
+/// Its saved step stays: it has one only if the disks had room for that beside its result.
 void Driver::make_room() {
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   const bool films = dispatch != nullptr && has_pass((*dispatch)->stage, &sweep::Forward::films);
@@ -228,27 +222,8 @@ void Driver::make_room() {
                      std::holds_alternative<AwaitCotangents*>(*need_);
   if (!waits || !report_.lacks_room || recording_) return crowded_since_.reset();
   if (!crowded_since_) crowded_since_ = host_.now();
-  const Duration waited = host_.now() - *crowded_since_;
-  if (waited < wait_for_room) return;
-  std::optional<Progress> progress = work_->saves.drop_checkpoints(films);
-  const double patience =
-      std::max(seconds_worth_waiting(), films ? seconds(least_wait_of_frames) : 0);
-  if (!progress && (has_waited_for_room_ || seconds(waited) >= patience)) {
-    has_waited_for_room_ = true;
-    progress = work_->saves.give_up_step(films);
-    // The blocks' schedule rests on the checkpoints that this frees.
-    if (progress && films && work_->saves.is_in_resumed_beat())
-      return end_with(std::move(*progress), frames_took_step);
-  }
-  if (progress) record(std::move(*progress), [] {});
-}
-
-/// A beat that has given up its step can save no other, so it begins again. It does that only once,
-/// since the disks may never hold both.
-bool Driver::must_film_again(const Stage& done) const {
-  return work_->plan.saves() && work_->saves.has_given_up_beat() &&
-         has_pass(done, &sweep::Forward::films) && work_->saves.reverses() &&
-         std::ranges::count(work_->recoveries.all(), frames_took_step, &Recovery::cause) == 0;
+  if (host_.now() - *crowded_since_ < wait_for_room) return;
+  if (auto progress = work_->saves.drop_checkpoints(films)) record(std::move(*progress), [] {});
 }
 
 void Driver::pause(AwaitCotangents& need) {
@@ -260,18 +235,9 @@ void Driver::pause(AwaitCotangents& need) {
                    lifetime_.bind([this, &need](Inputs cotangents) {
                      if (state_ != State::paused) return;
                      need.cotangents = std::move(cotangents);
-                     guarded([this] { end_pause(); });
+                     state_ = State::running;
+                     guarded([this] { run_program(); });
                    }));
-}
-
-/// A beat that has given up its step can save no other, and a resumed one lacks its checkpoints.
-/// The next epoch has the cotangents, so it needs no room for the maps.
-void Driver::end_pause() {
-  state_ = State::running;
-  const saves::SaveTracker& saves = work_->saves;
-  if (saves.has_given_up_beat() && (work_->plan.saves() || saves.is_in_resumed_beat()))
-    return end_epoch({"its maps needed the room of its saved step"});
-  run_program();
 }
 
 void Driver::run_program() {
@@ -290,6 +256,7 @@ void Driver::run_program() {
     follow_in_timeline();
     return advance();
   }
+  order_regular_saves();
   fix_saves((*dispatch)->stage);
   ADHEX_CHECK((*dispatch)->stage.number == order_.stage_number + 1);
   order_.stage = encode((*dispatch)->stage);
@@ -328,7 +295,7 @@ void Driver::record(Progress progress, const Callback& then) {
 
 /// No step can be recorded before what is kept, which must not lose its room to one.
 bool Driver::has_room_for_steps() const {
-  return !report_.lacks_room && !work_->saves.has_given_up_beat();
+  return !withholds_steps_ && !report_.lacks_room && !work_->saves.has_skipped_keep();
 }
 
 bool Driver::saves_steps() const {
@@ -348,7 +315,7 @@ void Driver::fix_saves(const Stage& stage) {
   const bool sleeps = assignment_.job.problem.sleeps && !has_pass(stage, &sweep::Forward::dense);
   const auto ticks =
       work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses(), sleeps);
-  const bool for_archive = work_->fixed.for_archive_alone() && !report_.lacks_room;
+  const bool for_archive = work_->fixed.for_archive_alone() && has_room_for_steps();
   if ((saves_steps() || for_archive) && plan.every == 0) {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
   }
@@ -378,11 +345,15 @@ bool Driver::awaits_regular_save() const {
          host_.now() - beat_ended_ < opening_patience;
 }
 
-void Driver::pace_saves() {
-  order_.halt = 0;
+void Driver::order_regular_saves() {
   if (!has_room_for_steps()) order_.save_plan = {};
   if (has_room_for_steps() && work_->plan.saves())
     order_.save_plan.every = save_every_rounds(assignment_.job);
+}
+
+void Driver::pace_saves() {
+  order_.halt = 0;
+  order_regular_saves();
   const auto first_save = work_->saves.first_save();
   if (!saves_steps() || !first_save || report_.stage != order_.stage_number) return;
   if (order_.save_plan.every != 0 && !departure_) return;
@@ -621,6 +592,8 @@ Standing Driver::standing() const {
   standing.beats_at_once = program.beats_at_once();
   standing.lack = lack_;
   standing.stuck = report_.stuck;
+  if (withholds_steps_ && standing.note.empty())
+    standing.note = "it saves no step, since the disks have no room for one beside its result";
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();
   if (saved && !assignment_.single_machine) standing.saved = saved->position;

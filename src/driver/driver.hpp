@@ -23,6 +23,7 @@ class Driver {
   void rewrite_maps() { rewrites_maps_ = true; }
   void yield(const std::string& cause);
   void start_saving();
+  void allow_steps() { withholds_steps_ = false; }
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
   TimelineCopy close_timeline() { return chronicle_.close(); }
@@ -58,8 +59,6 @@ class Driver {
   void advance();
   void make_room();
   void pause(AwaitCotangents& need);
-  void end_pause();
-  bool must_film_again(const Stage& done) const;
   void run_program();
   void finish();
   void dismiss();
@@ -73,6 +72,7 @@ class Driver {
   void fix_saves(const Stage& stage);
   bool awaits_opening_save() const;
   bool awaits_regular_save() const;
+  void order_regular_saves();
   void pace_saves();
   void record(Progress progress, const Callback& then);
   /// The record may free what the program would go on to name, so that stops at once.
@@ -109,6 +109,7 @@ class Driver {
 
   State state_ = State::running;
   bool recording_ = false;  ///< The leader has yet to confirm a record.
+  bool withholds_steps_;    ///< See Assignment.
   bool stops_fit_ = false;
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;
@@ -123,7 +124,6 @@ class Driver {
   };
   std::optional<FailedCheck> failed_check_;
   std::optional<Duration> crowded_since_;
-  bool has_waited_for_room_ = false;  ///< In vain, so a fit does not wait again in each iteration.
 
   Duration started_;
   Duration last_record_;

@@ -61,6 +61,10 @@ void Drivers::start_saving(JobId job) {
   if (Driver* driver = jobs_->find(job)) driver->start_saving();
 }
 
+void Drivers::allow_steps(JobId job) {
+  if (Driver* driver = jobs_->find(job)) driver->allow_steps();
+}
+
 void Drivers::yield(JobId job, const std::string& cause) {
   if (Driver* driver = jobs_->find(job)) driver->yield(cause);
 }

@@ -57,6 +57,8 @@ class Drivers {
   /// can be moved with little loss.
   void yield(JobId job, const std::string& cause);
   void start_saving(JobId job);
+  /// Ends Assignment::withholds_steps.
+  void allow_steps(JobId job);
 
   std::vector<RunningJob> running() const;
 

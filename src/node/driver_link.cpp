@@ -101,6 +101,7 @@ void DriverLink::receive(const control::Order& order) {
   if (driven == nullptr) return;
   if (order.stop && !std::exchange(driven->obeyed.stop, true)) services_.stop_fit(order.job);
   if (order.rewrite) services_.rewrite_maps(order.job);
+  if (order.allow_steps) services_.allow_steps(order.job);
   if (order.start_saving && !std::exchange(driven->obeyed.start_saving, true))
     services_.start_saving(order.job);
   if (order.yield && !driven->obeyed.yield) {

@@ -18,13 +18,14 @@ class Node::Parts final : public control::LocalServices {
         records_(records),
         made_with_one_machine_(settings.single_machine),
         agent_(host, records, settings, *this),
-        store_(agent_.monitored_host(),
-               {std::bind_front(&Agent::may_read, &agent_),
-                std::bind_front(&Agent::fetch_job, &agent_),
-                std::bind_front(&Agent::fetch_view, &agent_),
-                std::bind_front(&Agent::report_copies, &agent_),
-                settings.archive.empty() ? store::Recall()
-                                         : std::bind_front(&Agent::recall, &agent_)}),
+        store_(
+            agent_.monitored_host(),
+            {std::bind_front(&Agent::may_read, &agent_),
+             std::bind_front(&Agent::fetch_job, &agent_),
+             std::bind_front(&Agent::fetch_view, &agent_),
+             std::bind_front(&Agent::report_copies, &agent_),
+             settings.archive.empty() ? store::Recall() : std::bind_front(&Agent::recall, &agent_),
+             [&records] { return records.health().keepers; }}),
         porter_(host, store_, settings.open_archive) {
     forget_jobs();
     if (made_with_one_machine_) store_.set_made_with_one_machine();
@@ -79,6 +80,7 @@ class Node::Parts final : public control::LocalServices {
   void stop_fit(JobId job) override { drivers_->stop_fit(job); }
   void rewrite_maps(JobId job) override { drivers_->rewrite_maps(job); }
   void start_saving(JobId job) override { drivers_->start_saving(job); }
+  void allow_steps(JobId job) override { drivers_->allow_steps(job); }
   void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
   std::vector<RunningJob> running() const override { return drivers_->running(); }
 

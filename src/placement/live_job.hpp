@@ -45,6 +45,9 @@ struct Contact {
   Position offered;
   Position next_offered;
   Duration next_offered_at{};
+  /// Whether the disks have room for its saved steps. A new leader must find that out again.
+  enum class RoomForSteps : std::uint8_t { awaited, found, from_the_start };
+  RoomForSteps room_for_steps = RoomForSteps::awaited;
 };
 
 /// What has gone wrong with the job lately. Epochs writes it.

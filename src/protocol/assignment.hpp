@@ -67,9 +67,11 @@ struct Assignment {
   bool was_removed = false;  ///< In records that were set back. So may its inputs have been.
   std::optional<Duration> archive_period;  ///< See ArchiveUse.
   TimelineCopy timeline;                   ///< Of the earlier epochs.
+  /// A saved step might take the room of its result, and is never given up. So it saves none.
+  bool withholds_steps = false;
   ADHEX_FIELDS(id, epoch, job, placement, shares, progress, interruptions, seconds_so_far,
                single_machine, silence, pause, temporary, waited_for_holders, set_back, was_removed,
-               archive_period, timeline)
+               archive_period, timeline, withholds_steps)
 };
 
 /// Why a driver can't go on in its epoch.

@@ -23,17 +23,17 @@ std::uint64_t iterates_of(const fit::Settings& settings) {
                          : components * std::min(settings.iterations, fit::Curvature::most_pairs);
 }
 
+std::uint64_t field_bytes(const model::Problem& problem) {
+  std::uint64_t field = 0;
+  for (const model::BlockInfo& block : problem.blocks) field += block.cells * sizeof(double);
+  return field;
+}
+
 std::uint64_t output_bytes(const Job& job) {
   if (job.kind == JobKind::verify) return 0;
   const model::Problem& problem = job.problem;
-  std::uint64_t field = 0;
-  for (const model::BlockInfo& block : problem.blocks) field += block.cells * sizeof(double);
-  // Frames are written beside the beat's own saves, which can't be given up for them.
-  const std::uint64_t frames = problem.frame_count();
-  const std::uint64_t beside_frames = frames == 0 || job.resources.save_every == 0
-                                          ? 0
-                                          : 8 * equation_of(problem).info().states.size();
-  std::uint64_t readouts = (model::further_fields(problem) + frames + beside_frames) * field;
+  const std::uint64_t field = field_bytes(problem);
+  std::uint64_t readouts = model::further_fields(problem) * field + movie_bytes(job);
   for (const model::Beat& beat : problem.beats) {
     for (const model::Observable& output : observables_of(beat)) {
       const std::optional<model::Table> table = output.table(problem, beat);
@@ -119,6 +119,14 @@ std::uint64_t input_bytes(const Job& job, const std::function<bool(const Hash&)>
     }
   }
   return bytes;
+}
+
+std::uint64_t movie_bytes(const Job& job) {
+  const std::uint64_t frames = job.problem.frame_count();
+  if (frames == 0) return 0;
+  const std::uint64_t beside_frames =
+      job.resources.save_every == 0 ? 0 : 8 * equation_of(job.problem).info().states.size();
+  return (frames + beside_frames) * field_bytes(job.problem);
 }
 
 LastingBytes lasting_bytes(const Job& job) {

@@ -16,6 +16,9 @@ struct LastingBytes {
 };
 
 LastingBytes lasting_bytes(const Job& job);
+/// Its frames, with room for the beat's own saves, which can't be given up for them. 0 without
+/// frames.
+std::uint64_t movie_bytes(const Job& job);
 
 /// Of the pieces for which `counts` says so: those of one content are stored once. Masks and lists
 /// may take more.

@@ -25,6 +25,22 @@ constexpr std::uint64_t most_left_to_others = 8;
 std::uint64_t at_most(std::uint64_t room) { return room + room / (Capacity::precision - 1); }
 std::uint64_t at_least(std::uint64_t room) { return room - room / 8; }
 
+int teams_of(const LiveJob& live) {
+  return std::max(live.run.placement.teams(live.demand.blocks.size()), 1);
+}
+
+/// Its saved step, which stays until the next one or the result is recorded, and that next one.
+std::uint64_t bytes_of_steps(const LiveJob& live) {
+  return teams_of(live) * live.demand.disk_of_saves;
+}
+
+/// What a job that has started needs in order to end, since it never gives up its saved step.
+std::uint64_t result_and_steps(const LiveJob& live) {
+  const bool has_steps =
+      live.progress || live.contact.room_for_steps != placement::Contact::RoomForSteps::awaited;
+  return live.demand.lasting.outputs + (has_steps ? bytes_of_steps(live) : 0);
+}
+
 /// The largest result of those before `id` that `counts`. They can end one by one.
 template <class Counts>
 std::uint64_t largest_before(const JobTable& job_table, const JobTable::Queue& queue, JobId id,
@@ -87,6 +103,14 @@ bool locks_out(const JobTable& job_table, const JobTable::Queue& queue, const Jo
 std::uint64_t results_of_running(JobTable& job_table) {
   return claims_of_started(job_table, [](const LiveJob& other) {
     return holds_nodes(other) * other.demand.lasting.outputs;
+  });
+}
+
+/// What a job that takes `own` bytes leaves to the running ones.
+std::uint64_t left_to_others(JobTable& job_table, const LiveJob& live, std::uint64_t own) {
+  return claims_of_started(job_table, [&](const LiveJob& other) {
+    const bool counts = other.id != live.id && holds_nodes(other);
+    return counts * std::min(result_and_steps(other), most_left_to_others * own);
   });
 }
 
@@ -158,7 +182,7 @@ bool goes_on_saving(const LiveJob& live) {
 /// fifths of its shares of the disks: see saves/room.cpp.
 std::uint64_t bytes_of_saves(const LiveJob& live) {
   const control::Demand& demand = live.demand;
-  const int teams = std::max(live.run.placement.teams(demand.blocks.size()), 1);
+  const int teams = teams_of(live);
   std::uint64_t memory = 0;
   std::uint64_t disk = 0;
   count_work(live.run.shares.size() * 5ns);
@@ -168,7 +192,7 @@ std::uint64_t bytes_of_saves(const LiveJob& live) {
   }
   const std::uint64_t all =
       demand.disk_per_checkpoint * demand.segments.count(0, demand.segments.rounds);
-  const std::uint64_t rest = teams * demand.disk_of_saves;
+  const std::uint64_t rest = bytes_of_steps(live);
   const std::uint64_t fewest = teams * saves::fewest_checkpoints * demand.disk_per_checkpoint;
   return rest + std::min({teams * all, memory, std::max(disk - std::min(disk, rest), fewest)});
 }
@@ -232,22 +256,35 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& l
   };
   if (own > at_most(*room)) return lack("; remove some results");
   if (!is_behind_others(job_table, live)) {
-    const std::uint64_t left = claims_of_started(job_table, [&](const LiveJob& other) {
-      return holds_nodes(other) * std::min(other.demand.lasting.outputs, most_left_to_others * own);
-    });
-    if (own + left <= at_most(*room)) return std::nullopt;
+    if (own + left_to_others(job_table, live, own) <= at_most(*room)) return std::nullopt;
     return lack(" beside those of the running jobs; remove some results");
   }
   const auto is_to_come = [](const LiveJob& other) {
     return other.run.epoch == 0 || other.paused();
   };
   const JobTable::Queue& queue = job_table.queues().at(job_table.kept().at(live.id).summary.queue);
-  const std::uint64_t left =
-      job_table.fresh_bytes().sum() + largest_before(job_table, queue, live.id, is_to_come) +
-      claims_of_started(job_table,
-                        [](const LiveJob& other) { return other.demand.lasting.outputs; });
+  const std::uint64_t left = job_table.fresh_bytes().sum() +
+                             largest_before(job_table, queue, live.id, is_to_come) +
+                             claims_of_started(job_table, result_and_steps);
   if (own + left <= at_least(*room)) return std::nullopt;
   return lack(" beside those of the running jobs and of those before it in its queue");
+}
+
+/// What its saves have taken already counts as room. A movie's size is known exactly, so it needs
+/// no margin. It also has room for steps, which then add only the finished beats' maps.
+bool has_room_for_steps(JobTable& job_table, const LiveJob& live,
+                        const placement::Occupancy& occupancy) {
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  if (!room || bytes_of_steps(live) == 0) return true;
+  const std::uint64_t result = live.demand.lasting.outputs;
+  const std::uint64_t movie =
+      live.job.kind == JobKind::fit ? 0 : std::min(movie_bytes(live.job), result);
+  const std::uint64_t steps = movie > 0 ? result - movie : bytes_of_steps(live);
+  const std::uint64_t margin = (result - movie + steps) / 8;
+  const std::uint64_t own = still_to_write(live) + steps + margin;
+  const std::uint64_t taken =
+      room_for_saves(occupancy, {live.id}).value_or(0) - room_for_saves(occupancy, {}).value_or(0);
+  return own + left_to_others(job_table, live, own) <= *room + taken;
 }
 
 std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,

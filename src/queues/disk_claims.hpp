@@ -17,6 +17,11 @@ bool is_behind_others(const JobTable& job_table, const placement::LiveJob& live)
 std::optional<std::string> start_waits_for(JobTable& job_table, const placement::LiveJob& live,
                                            const placement::Occupancy& occupancy);
 
+/// Whether a running job could still end if it saved steps. A saved step is never given up, so a
+/// job whose result alone has room runs without.
+bool has_room_for_steps(JobTable& job_table, const placement::LiveJob& live,
+                        const placement::Occupancy& occupancy);
+
 /// Counts the `missing` inputs of a new job as coming, or else says why they must wait. They
 /// leave room for the saves and results of all running jobs, and for the results of those that wait
 /// in `queue`, if one is given.

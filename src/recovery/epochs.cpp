@@ -10,6 +10,7 @@
 #include "placement/planner.hpp"
 #include "protocol/branches.hpp"
 #include "protocol/crowd.hpp"
+#include "queues/disk_claims.hpp"
 #include "recovery/failed_checks.hpp"
 #include "saves/save_tracker.hpp"
 
@@ -17,6 +18,7 @@ namespace adhex::recovery {
 
 using placement::LiveJob;
 using placement::Move;
+using RoomForSteps = placement::Contact::RoomForSteps;
 
 namespace {
 
@@ -100,6 +102,8 @@ void Epochs::begin(LiveJob& live, Placement placement, std::vector<Share> shares
                live.run.placement.nodes.size(), live.run.placement.nodes.front());
   open_tree(host_, live.run.placement);
   second_copies_.begin_epoch(live);
+  if (queues::has_room_for_steps(job_table_, live, {members_, host_.name()}))
+    live.contact.room_for_steps = RoomForSteps::from_the_start;
   assign(live.id, live.run.epoch);
 }
 
@@ -129,7 +133,7 @@ void Epochs::assign(JobId id, Epoch epoch) {
              job_table_.kept().at(id).pause, temporary_, run.waited_for_holders.value_or(0),
              set_back, job_table_.forgotten().was_removed(id),
              archive && archive->keeps_everything() ? std::optional(archive->period) : std::nullopt,
-             timelines_.of(id)}});
+             timelines_.of(id), live.contact.room_for_steps == RoomForSteps::awaited}});
     live.contact.assignment_arrived = host_.now() + transfer;
     if (!live.contact.overdue_since) live.contact.overdue_since = host_.now() + 4 * transfer;
     send_order(live);
@@ -186,13 +190,14 @@ void Epochs::send_order(const LiveJob& live) {
                              job_table_.kept().at(live.id).stop,
                              live.move.is_ordered() ? std::optional(live.move.cause) : std::nullopt,
                              has_lost_an_item(live),
-                             live.move.step == Move::Step::to_save};
+                             live.move.step == Move::Step::to_save,
+                             live.contact.room_for_steps == RoomForSteps::found};
   if (!live.run.active) return;
   const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
     send(host_, driver, order);
   };
   if (order.stop || order.yield || order.start_saving) return recorder_.then(tell);
-  if (order.rewrite) tell();  // That does no harm even from a deposed leader.
+  if (order.rewrite || order.allow_steps) tell();  // These do no harm even from a deposed leader.
 }
 
 void Epochs::resume(const LiveJob& live) {
@@ -208,7 +213,18 @@ void Epochs::take(LiveJob& live, const control::Paused& paused) {
   job_table_.pause(live, paused.shown);
 }
 
+void Epochs::look_for_room_for_steps() {
+  std::optional<placement::Occupancy> idle;
+  for (LiveJob& live : job_table_.started()) {
+    if (!live.run.active || live.contact.room_for_steps != RoomForSteps::awaited) continue;
+    if (!idle) idle.emplace(members_, host_.name());
+    if (queues::has_room_for_steps(job_table_, live, *idle))
+      live.contact.room_for_steps = RoomForSteps::found;
+  }
+}
+
 void Epochs::tick() {
+  look_for_room_for_steps();
   second_copies_.keep_only(job_table_.live());
   for (const LiveJob& live : job_table_.started()) show_if_copied(live.id);
   for (LiveJob& live : job_table_.started()) {

@@ -51,6 +51,7 @@ class Epochs {
 
  private:
   void tick();
+  void look_for_room_for_steps();
   void look_for_lost_copy(placement::LiveJob& live);
   void assign(JobId id, Epoch epoch);
   void hear(placement::LiveJob& live, const Standing& standing);

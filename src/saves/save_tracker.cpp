@@ -327,7 +327,7 @@ std::optional<Progress> SaveTracker::next_record() {
                             ? complete_.end()
                             : std::ranges::lower_bound(complete_, shown_.begin()->second.save);
   const std::uint32_t latest = of_ticks == complete_.begin() ? 0 : *std::prev(of_ticks);
-  if (beat_ && !has_given_up_beat() && latest > std::max(beat_->first_save, last_number())) {
+  if (beat_ && !has_skipped_keep() && latest > std::max(beat_->first_save, last_number())) {
     const int tick = static_cast<int>(latest - beat_->first_save);
     Progress progress = beat_->point;
     progress.save = latest;
@@ -413,19 +413,6 @@ std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
     if (beat_ && next.manifest.find(id.name) == nullptr) beat_->dropped.insert(id);
   }
   return next;
-}
-
-/// The beat goes first, and then the beats before it.
-std::optional<Progress> SaveTracker::give_up_step(bool for_frames) {
-  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
-  if (!waiting) return std::nullopt;
-  for (const auto go_back : {before_beat, before_evaluation}) {
-    Progress next = renumbered(go_back(last_.value_or(Progress())), *waiting - 1);
-    if (!frees_any(next)) continue;
-    if (beat_) beat_->is_given_up = true;
-    return next;
-  }
-  return std::nullopt;
 }
 
 /// A forward step's own state stays.

@@ -88,13 +88,12 @@ class SaveTracker {
   /// The last record, less all that depends on the missing `item`.
   Progress fallback(const std::string& item);
 
-  // These two make room for what is to be kept or shown, and perhaps `for_frames`. Each gives a
-  // record that frees something, if there is one. It may have the number of the last.
-  /// The saved step stays, but a recovery would have to compute its checkpoints again.
+  /// Makes room for what is to be kept or shown, and perhaps `for_frames`. It gives a record that
+  /// frees something, if there is one, which may have the number of the last. The saved step stays,
+  /// but a recovery would have to compute its checkpoints again.
   std::optional<Progress> drop_checkpoints(bool for_frames);
-  std::optional<Progress> give_up_step(bool for_frames);
-  /// If so, none of the open beat's further saves can be recorded.
-  bool has_given_up_beat() const { return beat_ && (beat_->is_given_up || has_skipped_keep_); }
+  /// If so, none of the open beat's saves can be recorded.
+  bool has_skipped_keep() const { return beat_ && has_skipped_keep_; }
 
   /// The last record, or the job's start, under a new number. The epoch must end with it.
   Progress last_again();
@@ -119,7 +118,6 @@ class SaveTracker {
     std::optional<schedule::Cursor> cursor;
     schedule::Action action{schedule::Action::Kind::load, 0};  ///< The cursor's last.
     std::set<ItemId> dropped;  ///< Checkpoints that were freed to make room.
-    bool is_given_up = false;
   };
 
   ItemId item(std::uint32_t save, const std::string& name) const;

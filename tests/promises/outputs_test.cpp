@@ -114,13 +114,13 @@ TEST(Outputs, ABlockWaitsForTheDisksAndPilesUpNoFrames) {
   EXPECT_EQ(digest_with_frames(rig), calm_digest_with_frames(JobKind::forward, 1));
 }
 
-TEST(Outputs, AJobThatGivesUpItsSavesForItsResultKeepsItsFrames) {
+TEST(Outputs, AJobThatFreesItsCheckpointsForItsResultKeepsItsFramesAndItsSavedBeats) {
   Rig rig(job_with_outputs(JobKind::gradient, 2, 14), 3);
   rig.turns_away = [&](const PieceId& id) {
-    return id.item.name == "grad_initial_v_1" && has_saved(rig, model::activation_name(0));
+    return id.item.name == "grad_initial_v_1" && rig.world.now() < std::chrono::minutes(2);
   };
   EXPECT_EQ(digest_with_frames(rig), calm_digest_with_frames(JobKind::gradient, 2));
-  EXPECT_FALSE(has_saved(rig, model::activation_name(0)));
+  EXPECT_TRUE(has_saved(rig, model::activation_name(0)));
 }
 
 TEST(Outputs, AFlipInAFrameIsFound) {

@@ -63,7 +63,7 @@ TEST(Pause, TheCotangentsMayComeWhileTheFirstOnesAreStillToBeLoaded) {
   EXPECT_TRUE(rig.outcome);
 }
 
-TEST(Pause, AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore) {
+TEST(Pause, TheMapsOfAResumedBeatWaitForRoomAndLeaveItsSavedStep) {
   const Scene scene{.blocks = {3, 1, 1}, .resources = {.save_every = 20}};
   Rig alone(seeded(scene), 3);
   alone.run();
@@ -76,16 +76,16 @@ TEST(Pause, AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore) {
   rig.turns_away = [&](const PieceId&) { return rig.world.now() < filled + 40s; };
   rig.assign();
   rig.run([&] { return rig.shown.has_value(); });
+  EXPECT_GT(rig.progress.value().position.step, 20);
   rig.job = alone.job;
   rig.pause = Pause::over;
   rig.resume(cotangents_of(rig.job));
   rig.run();
   EXPECT_EQ(rig.outcome.value().digest, alone.outcome.value().digest);
-  ASSERT_EQ(rig.troubles.size(), 1U);
-  EXPECT_EQ(rig.troubles[0].cause, "its maps needed the room of its saved step");
+  EXPECT_TRUE(rig.troubles.empty());
 }
 
-TEST(Pause, TheReversePassIsSavedThoughTheMapsTookTheRoomOfTheSavedStep) {
+TEST(Pause, TheReversePassIsSavedThoughTheMapsHaveWaitedForRoom) {
   const Scene scene{.blocks = {3, 1, 1}, .resources = {.save_every = 20}};
   Rig alone(seeded(scene), 3);
   alone.run();

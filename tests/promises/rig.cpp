@@ -49,6 +49,7 @@ void Rig::assign(std::vector<std::uint32_t> node_of_block) {
   assignment.pause = pause;
   assignment.single_machine = single_machine;
   assignment.archive_period = archive_period;
+  assignment.withholds_steps = withholds_steps;
   assignment.temporary = temporary;
   assignment.set_back = set_back;
   assignment.was_removed = was_removed;

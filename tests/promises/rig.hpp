@@ -29,6 +29,7 @@ class Rig : driver::Leadership, store::Pieces {
   void stop_fit() { drivers_->stop_fit(drivers_->running().at(0).job); }
   void yield(const std::string& cause) { drivers_->yield(drivers_->running().at(0).job, cause); }
   void start_saving() { drivers_->start_saving(drivers_->running().at(0).job); }
+  void allow_steps() { drivers_->allow_steps(drivers_->running().at(0).job); }
   void rewrite_maps() { drivers_->rewrite_maps(drivers_->running().at(0).job); }
   /// An output on the whole grid, with 0 where no cell is simulated.
   Values output(const std::string& name) const;
@@ -58,6 +59,7 @@ class Rig : driver::Leadership, store::Pieces {
   std::size_t most_troubles = 3;
   Pause pause = Pause::none;  ///< For the next assign().
   bool single_machine = false;
+  bool withholds_steps = false;
   std::optional<Duration> archive_period;
   bool temporary = false;
   bool set_back = false;

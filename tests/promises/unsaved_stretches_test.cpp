@@ -307,7 +307,8 @@ TEST(UnsavedStretches, ADenseRerunCountsOnceThoughItsBeatIsLost) {
   expect_same(rig, calm);
 }
 
-TEST(UnsavedStretches, AJobsOwnSavesMakeRoomForItsResult) {
+/// Without room for a step too, the leader has it save none.
+TEST(UnsavedStretches, AJobsOwnSavesLeaveRoomForItsResult) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
     for (const int beats : {1, 3}) {
       SCOPED_TRACE(fmt::format("kind {}, {} beats", int(kind), beats));
@@ -320,9 +321,12 @@ TEST(UnsavedStretches, AJobsOwnSavesMakeRoomForItsResult) {
         return false;
       });
       scene.resources.save_every = 10;
-      for (const double spare : {1.0, 1.3, 2.0}) {
+      std::uint64_t steps = 0;
+      for (const Footprint& print : footprints(cut(scene).job)) steps += print.disk_of_saves;
+      for (const std::uint64_t spare : {std::uint64_t{0}, needed * 3 / 10, needed, steps}) {
         Rig rig(cut(scene), 3);
-        rig.room = static_cast<std::uint64_t>(spare * static_cast<double>(needed));
+        rig.room = needed + spare;
+        rig.withholds_steps = spare < steps;
         rig.run([&] { return rig.world.now() > 10min; });
         expect_same(rig, calm.outcome.value());
       }
@@ -346,9 +350,9 @@ class FullDisks : public ::testing::Test {
   }
 
   void run_to_save(Phase phase, int step) {
-    rig->run([&] {
+    rig->run([&, end = rig->world.now() + 10min] {
       const Position at = rig->progress.value_or(Progress()).position;
-      return (at.beat == 1 && at.phase == phase && at.step == step) || rig->world.now() > 10min;
+      return (at.beat == 1 && at.phase == phase && at.step == step) || rig->world.now() > end;
     });
     ASSERT_EQ(rig->progress.value().position.phase, phase);
   }
@@ -386,34 +390,36 @@ TEST_F(FullDisks, FramesTakeTheRoomOfCheckpointsAndTheSavesGoOn) {
   rig->assign();
 }
 
-TEST_F(FullDisks, FramesLeaveTheSavedStepForMinutesAndTheSavesGoOn) {
+TEST_F(FullDisks, FramesLeaveTheSavedStepAndTheSavesGoOn) {
   start({100, 207, 230});
   run_to_save(Phase::forward, 200);
-  fill_disks_for(2min);
+  fill_disks_for(20min);
   EXPECT_EQ(rig->progress.value().position.step, 200);
   run_to_save(Phase::reverse, 100);
   rig->assign();
 }
 
-TEST_F(FullDisks, FramesTakeTheSavedStepsRoomAsTheLastResort) {
+TEST_F(FullDisks, FramesOfAResumedBeatNeverTakeTheSavedStepsRoom) {
   start({100, 207, 230});
-  rig->tells_causes = true;
-  rig->turns_away = [this](const PieceId& id) {
-    return id.item.name == "voltage_1_0001" && rig->progress->position.step > 0;
-  };
   run_to_save(Phase::forward, 150);
   rig->assign();
-  rig->run([&] { return rig->progress->position.step == 0 || rig->world.now() > 20min; });
-  EXPECT_EQ(rig->progress->position.step, 0);
-  EXPECT_GT(rig->world.now(), 5min);
-  run_for(10min);
+  run_to_save(Phase::forward, 200);
+  fill_disks_for(20min);
+  EXPECT_EQ(rig->progress.value().position.step, 200);
+  EXPECT_TRUE(rig->troubles.empty());
+  rig->assign();
 }
 
-TEST_F(FullDisks, ABeatWhoseFramesTookItsStepIsSavedAgainOnceThereIsRoom) {
+TEST_F(FullDisks, AJobThatWithheldItsStepsSavesOnceItIsAllowedTo) {
   start({100, 207, 230});
-  run_to_save(Phase::forward, 200);
-  fill_disks_for(6min);
-  EXPECT_EQ(rig->progress.value().position.step, 0);
+  rig->withholds_steps = true;
+  rig->run([&] {
+    const Position at = rig->standing().position;
+    return at.beat == 1 && at.step > 120;
+  });
+  EXPECT_FALSE(rig->progress);
+  EXPECT_TRUE(rig->standing().note.starts_with("it saves no step"));
+  rig->allow_steps();
   run_to_save(Phase::reverse, 100);
   rig->assign();
 }
@@ -442,15 +448,16 @@ TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
   rig->assign();
 }
 
-TEST_F(FullDisks, AResultTakesTheSavedStepsRoomOnlyAsTheLastResort) {
+TEST_F(FullDisks, AResultTakesTheRoomOfCheckpointsButNeverOfTheSavedStep) {
   start();
   run_to_save(Phase::reverse, 100);
   rig->turns_away = [](const PieceId&) { return true; };
   rig->run([&] { return rig->standing().position.phase == Phase::finishing; });
-  run_for(25s);
+  run_for(20min);
   EXPECT_EQ(rig->progress.value().position.phase, Phase::reverse);
   EXPECT_EQ(rig->progress->manifest.find("state.5"), nullptr);
-  turn_away_until_freed("", "adjoint");
+  rig->turns_away = [](const PieceId&) { return false; };
+  rig->assign();
 }
 
 TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/lasting_bytes.hpp"
 #include "protocol/piece_calls.hpp"
 #include "sim/sim_client.hpp"
 #include "store/copy.hpp"
@@ -166,6 +167,85 @@ TEST_F(SecondCopies, AJobStaysWhereItIsWhileNoDiskHasRoomForItsResult) {
   finish_job();
 }
 
+/// Nobody can know of a loss before the limit of silence, so that step is shown with one copy left.
+TEST_F(SecondCopies, AStepWhoseHolderDiesAsItIsRecordedIsSoonOnTwoMachinesAgain) {
+  start_job();
+  ASSERT_TRUE(run_until([&] { return shown().first == Phase::reverse; }));
+  const auto before = shown();
+  bool is_recording = false;
+  world.network.tap = [&](const Message& message) {
+    if (message.channel != Channel::cluster) return true;
+    const control::Message decoded = control::decode_message(message.bytes);
+    const auto* report = std::get_if<control::Report>(&decoded);
+    if (report == nullptr || !std::holds_alternative<Progress>(report->call)) return true;
+    return !std::exchange(is_recording, true);  // So that no later save frees this one.
+  };
+  ASSERT_TRUE(world.run_until([&] { return is_recording; }, 1min));
+  const auto latest_save = [&](SimNode& node) {
+    std::uint32_t save = 0;
+    for (const auto& [name, bytes] : node.host.disk().files)
+      save = std::max(save, store::FileName::parse(name).value().id.item.save);
+    return node.name() == audit.placements().front().front() ? 0 : save;
+  };
+  const auto holder = std::ranges::max_element(cluster.nodes(), {}, latest_save);
+  const auto files = holder->host.disk().files;
+  cluster.cut_power(*holder);
+  world.run_for(5s);
+  std::size_t still_needed = 0;
+  for (const auto& [name, bytes] : files) {
+    const auto copies = std::ranges::count_if(cluster.nodes(), [&, &file = name](SimNode& node) {
+      return node.node && node.host.disk().files.contains(file);
+    });
+    EXPECT_NE(copies, 1) << name;
+    still_needed += copies > 0 && !store::FileName::parse(name).value().id.is_input();
+  }
+  EXPECT_GT(still_needed, 0U);
+  EXPECT_NE(shown(), before);
+  world.network.tap = {};
+}
+
+/// Each disk has this much room once the inputs have come.
+class TightDisks : public SecondCopies {
+ protected:
+  TightDisks() : SecondCopies(2) {}
+
+  void start_with_room(std::uint64_t bytes) {
+    for (SimNode& node : cluster.nodes()) {
+      SimDisk& disk = node.host.disk();
+      disk.capacity = disk.capacity - disk.free_bytes() + lasting.inputs + bytes;
+    }
+    world.run_for(30s);
+    start_job();
+  }
+
+  const LastingBytes lasting = lasting_bytes(workload.job);
+};
+
+TEST_F(TightDisks, AJobWhoseResultAloneHasRoomSavesNoStepAndEnds) {
+  start_with_room(3 * lasting.outputs);
+  world.run_for(10s);
+  EXPECT_THAT(status().standing.note, HasSubstr("it saves no step"));
+  finish_job();
+  EXPECT_EQ(audit.saves(), 0U);
+}
+
+TEST_F(TightDisks, ItSavesOnceThereIsMore) {
+  start_with_room(3 * lasting.outputs);
+  for (SimNode& node : cluster.nodes()) node.host.disk().capacity = SimDisk::usual_capacity;
+  EXPECT_TRUE(run_until([&] { return audit.saves() > 0; }));
+  EXPECT_EQ(status().epoch, 1U);
+  finish_job();
+}
+
+class AnyRoom : public TightDisks, public testing::WithParamInterface<int> {};
+
+TEST_P(AnyRoom, AJobsOwnSavesNeverHoldUpItsResult) {
+  start_with_room(GetParam() * lasting.outputs);
+  finish_job();
+}
+
+INSTANTIATE_TEST_SUITE_P(TimesItsResult, AnyRoom, testing::Values(4, 5, 6, 7, 8, 10, 12, 16, 24));
+
 /// The shown step's two holders are off, two other machines take later saves and are lost, and
 /// every node that is left restarts.
 class LaterSavesAreLost : public SecondCopies {
@@ -264,6 +344,20 @@ class TwoMachines : public SecondCopies {
     return last.value().id;
   }
 };
+
+TEST_F(SecondCopies, ARepeatedSubmissionWaitsForTwoMachinesAsANewOneDoes) {
+  start_job();
+  jobs::Submit submit{.token = "job", .job = workload.job};
+  submit.job.resources.save_every = workload.job.problem.round_steps;
+  EXPECT_EQ(ask(submit).id, 1U);
+  for (SimNode& node : cluster.nodes()) {
+    if (&node != cluster.leader())
+      ask(jobs::ChangeNode{node.name(), jobs::ChangeNode::Action::drain});
+  }
+  const Answer answer = world.call_and_wait(cluster.leader()->name(), Service::jobs, {"ann", true},
+                                            jobs::encode_request(submit));
+  EXPECT_FALSE(jobs::read_reply<jobs::Submit>(answer.reply.value()));
+}
 
 TEST_F(TwoMachines, AWriteThatHangsHoldsNoResult) {
   start_job();

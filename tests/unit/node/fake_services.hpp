@@ -61,6 +61,7 @@ class FakeServices final : public control::LocalServices {
   void start(const Assignment& assignment) override;
   void end(JobId job) override;
   void stop_fit(JobId job) override { runs_.at(job).stop = true; }
+  void allow_steps(JobId /*job*/) override {}
   void rewrite_maps(JobId /*job*/) override {}
   void start_saving(JobId job) override {
     if (!stage_.drifts) runs_.at(job).yield = "a second machine has joined";
