@@ -8,7 +8,7 @@
 
 **Fix.** A node that has left a line starts no errand until it has the new leader's view (`Agent::run_errand`). The leader already sends an errand again if a node does not have it.
 
-**Tests.** `Forked.ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView`, and `reruns/restore_unpacks_into_the_former_life`, which is racy. That failed 3 of 3 before the fix, once on a real disk.
+**Tests.** `Forked.ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView`, and `reruns/restore_unpacks_into_the_former_life`, which is racy. That failed 3 of 3 before the fix, once on a real disk. With the fix it was run once, and held through its 40 restores.
 
 ## The cases that failed
 The long run's own output was not yet there, so these are the causes of repeats.

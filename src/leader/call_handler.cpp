@@ -140,8 +140,12 @@ const JobRecord& CallHandler::readable(const User& user, JobId id, JobSeal seal)
   const auto record = context_.job_table.kept().find(id);
   if (record == context_.job_table.kept().end()) {
     if (context_.job_table.forgotten().contains(id)) {
-      if (context_.job_table.forgotten().recorded().is_in_gap(id))
-        bad_input("there is no job {}: the cluster skipped that id when it restarted", id);
+      if (context_.job_table.forgotten().recorded().is_in_gap(id)) {
+        bad_input(
+            "there is no job {}: that id was skipped at a restart. If a job had it, the cluster "
+            "restarted on disks from before that job",
+            id);
+      }
       bad_input("job {} has been removed, or never was: the records were set back to before it",
                 id);
     }

@@ -224,6 +224,26 @@ def test_a_node_that_names_itself_at_a_listed_address_needs_no_leader(start_node
     assert (tmp_path / "later/identity").read_text().split()[1] != "n2"
 
 
+def test_commands_take_the_long_ids_that_follow_a_restart(job, tmp_path):
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        assert cluster.submit(job) == "1"
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        first, second = cluster.submit(job), cluster.submit(job)
+        assert (len(first), int(second)) == (15, int(first) + 1)
+        result = cluster.result(second, tmp_path / "out")
+        assert (result["id"], result["sequence"]) == (second, int(second))
+
+        def listed(*more):
+            return [line.split()[0] for line in cluster.run("results", *more).stdout.splitlines()]
+
+        assert listed() == ["1", first, second]
+        assert listed("--after", first) == [second]
+        assert "skipped at a restart" in cluster.run("status", 2, code=2).stderr
+        cluster.run("remove", first)
+        assert listed() == ["1", second]
+        assert cluster.json("status")["forgotten"] == []
+
+
 def test_an_operators_file_can_be_revoked_and_replaced(tmp_path):
     with lasting_cluster(tmp_path / "ports", 1) as borrowed:
         address = borrowed.member("n0")["address"]
