@@ -33,3 +33,6 @@ Wrong arithmetic was not tried: the moments lie between rounds. Nor were fits, w
 ## Again for 0.4.0
 Seeds 1000 to 1249 gave 6,250 flips in the arrays of values. Of these 1,147 mattered, and all were repaired. One named another machine.
 Seeds 21000 to 21999 of `tests/combinations` ran once each on the engine, with no comparison, and none failed a check.
+
+## Again for 0.6.0
+See [remnants-2](bugs/remnants-2.md), which draws by allocation site.

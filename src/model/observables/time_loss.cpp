@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "model/guarded.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::model {
@@ -123,6 +124,7 @@ TimeLoss::TimeLoss(const Problem& problem, int beat, const Cells& cells, const F
   const Values& observed = input_named(inputs, names[0]);
   if (reads_ghosts()) {
     listed_ = is_centred() ? checked_centres(observed, cells) : checked_electrodes(observed, cells);
+    listed_parity_ = parity_of(std::as_bytes(std::span(listed_)));
     return;
   }
   observed_ = &observed;
@@ -188,6 +190,7 @@ void TimeLoss::for_each_term(const Values& times, const Box& box, Visit visit) c
     interpolate({places, shares, electrode.observed - clock, electrode.weight, held_out,
                  listed.pixel, &listed});
   }
+  check_parity("electrodes", listed_parity_ ^ parity_of(std::as_bytes(std::span(listed_))));
   if (observed_ == nullptr) return;
   double whole = 1;
   cells_.for_each(box, [&](Index cell, auto) {

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/parity.hpp"
 #include "model/band/arrivals.hpp"
 #include "model/observables/observable.hpp"
 
@@ -79,6 +80,7 @@ class TimeLoss final : public Loss {
   const Values* weights_ = nullptr;
   const Values* pixels_ = nullptr;
   std::vector<Centre> listed_;  ///< An electrode's `pixel` is its number.
+  Parity listed_parity_ = 0;
   std::vector<std::uint64_t> set_aside_;
 };
 
