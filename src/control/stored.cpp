@@ -92,6 +92,7 @@ Hash checksum_of(Job job) {
   // Nor is it another job for what a release decides.
   job.numerics = 0;
   job.fit.fields_first = false;
+  job.fit.recovery.reset();
   job.problem.upgraded = false;
   job.problem.settled_numerics = 0;
   if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();

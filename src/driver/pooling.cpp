@@ -79,6 +79,12 @@ void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
   if (timed > 0) result.count = timed * timed / inverses;
 }
 
+/// How many neighbouring residuals of a waveform are worth one that is independent.
+double steps_alike(const fit::WaveformFindings& found) {
+  const double correlation = std::clamp(found.correlation.value_or(0), 0.0, 0.9999);
+  return std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
+}
+
 /// The beats' noises are independent, so their pulls add up as squares. Noise that is smooth over
 /// several steps pulls as much as fewer, independent values would.
 void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState> beats,
@@ -89,9 +95,7 @@ void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState
                        const fit::WaveformFindings& found) {
     if (found.values == 0 || !(squares > 0)) return;
     const double noise = weight * std::max(rms.value_or(0), fit::least_trace_residual);
-    const double correlation = std::clamp(found.correlation.value_or(0), 0.0, 0.9999);
-    const double steps_alike = std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
-    const double variance = noise * noise * steps_alike / found.values;
+    const double variance = noise * noise * steps_alike(found) / found.values;
     on_size += variance;
     on_speed += variance * found.stretch / squares;
   };
@@ -103,6 +107,7 @@ void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState
     add(given.trace_weight, beat.outcome.trace_rms, beat.trace_weight, found->traces());
     if (given.signals)
       add(given.signals->weight, beat.outcome.signal_rms, beat.signal_weight, found->signals);
+    result.independent_signal_values += found->signals.values / steps_alike(found->signals);
   }
   result.pull_on_size = std::sqrt(on_size);
   result.pull_on_speed = std::sqrt(on_speed);
@@ -119,7 +124,7 @@ std::optional<fit::RepolarisationMisfit> pooled_repolarisation(const model::Prob
   double variance = 0;
   for (std::size_t number = 0; number < beats.size(); ++number) {
     const std::optional<RepolarisationOutcome>& found = beats[number].outcome.repolarisation;
-    if (!found || !found->findings) continue;
+    if (!found || !found->findings || !found->rms) continue;
     const double weight = problem.beats[number].repolarisation.value().weight;
     fitted.add_square(found->rms);
     held_out.add_square(found->held_out_rms);

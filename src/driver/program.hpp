@@ -190,8 +190,12 @@ class Program {
   Routine limit_trust_of_regions(fit::Phase phase, Ops& ops);
 
   // In program_durations.cpp.
+  sweep::Names sharpened_registers(const fit::Request& request) const;
+  /// Before and after the request's evaluation: see fit::RepolarisationUse. The first may run
+  /// `ops`.
+  Routine amend_repolarisation(const fit::Request& request, Ops& ops);
+  Routine restore_repolarisation(const fit::Request& request);
   Routine count_recorded_recoveries(Recording of, int loose, double& count);
-  Routine match_t_waves(int beat, int loose, bool& matches);
   /// Takes all trust from fields whose level a fitted offset hides.
   Routine check_level_of_durations();
   void add_late_residuals(double& usual, Ops& ops) const;

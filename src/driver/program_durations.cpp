@@ -2,6 +2,7 @@
 // them.
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
@@ -31,12 +32,16 @@ constexpr int draws = 32;
 constexpr double halving_width = 1.5;  // mm
 constexpr double halving_share = 0.02;
 
-/// A T wave lasts for this many deviations of the repolarisation times on each side of their mean,
-/// and begins earlier by this share of the durations.
-constexpr double wave_deviations = 2;
-constexpr double wave_lead = 0.15;
-/// In variances of the noise: what it must explain. A false wave then passes at three deviations.
-constexpr double least_wave = 9;
+// And those behind these in journal/fits-of-repolarisation.md.
+
+constexpr double surroundings_width = 5;  // mm
+/// A cell lies in a narrow patch if its level is off its surroundings' mean by over both: so many
+/// of their variances, squared, and this much. Beside a straight edge the first is at most 1.
+constexpr double narrow_variances = 1.75;
+constexpr double least_contrast = 0.03;
+/// Its margin reaches as far as this blur of it is over this share.
+constexpr double margin_width = 0.5;  // mm
+constexpr double margin_share = 0.1;
 
 const std::string late_name = "durations.late";
 const std::string shown_name = "durations.shown";
@@ -56,7 +61,94 @@ Ops recoveries(const model::Problem& problem, int beat, int loose) {
   return {late, fit::Copy{late_name, shown_name}, Map{Map::known, shown_name}};
 }
 
+void add_blurred(const std::string& name, double width, const Grid& grid, Ops& ops) {
+  fit::AnyOps sweeps{fit::Copy{name, fit::solution_name}};
+  fit::add_blur(width, grid, sweeps);
+  for (const fit::AnyOp& op : sweeps)
+    std::visit([&](const auto& known) { ops.emplace_back(known); }, op);
+}
+
+/// Writes 0 where a beat's durations are longer than around, and else 1. Long patches hold out
+/// against their neighbours, and are found well.
+void add_short_cells(const model::Problem& problem, int beat, Ops& ops) {
+  Combine durations{shown_name};
+  if (problem.beats[beat].timed()) {
+    durations.multiples = {{1, model::repolarisation_name(beat)},
+                           {-1, model::activation_name(beat)}};
+  }
+  ops.emplace_back(durations);
+  add_blurred(shown_name, surroundings_width, problem.grid, ops);
+  ops.insert(ops.end(),
+             {Combine{shown_name, {{1, shown_name}, {-1, fit::solution_name}}},
+              Map{Map::positive, shown_name}, Combine{shown_name, {{-1, shown_name}}, 1}});
+}
+
+/// Halves these trusts in the unknown's narrow patches, among the cells of an add_short_cells().
+/// Two sums, of which the first counts the cells there.
+void add_narrow_patches(const fit::Unknown& unknown, const std::set<std::string>& trusts,
+                        const Grid& grid, Ops& ops) {
+  const std::string blurred = fit::solution_name;
+  ops.emplace_back(fit::TakeLevels{unknown, own_name});
+  add_blurred(own_name, surroundings_width, grid, ops);
+  ops.insert(ops.end(),
+             {Combine{sums_name, {{1, own_name}, {-1, blurred}}}, Map{Map::square, sums_name},
+              Map{Map::square, own_name}, Pair{chance_name, Pair::product, blurred, blurred}});
+  add_blurred(own_name, surroundings_width, grid, ops);
+  ops.insert(
+      ops.end(),
+      {Combine{own_name,
+               {{1, sums_name}, {-narrow_variances, blurred}, {narrow_variances, chance_name}}},
+       Combine{sums_name, {{1, sums_name}}, -least_contrast * least_contrast},
+       Pair{own_name, Pair::least, own_name, sums_name}, Map{Map::positive, own_name},
+       Pair{own_name, Pair::product, own_name, shown_name}, fit::SumRegions{own_name}});
+  add_blurred(own_name, margin_width, grid, ops);
+  ops.insert(ops.end(), {Combine{own_name, {{1, own_name}, {1, blurred}}, -margin_share},
+                         Map{Map::positive, own_name}, Combine{own_name, {{-0.5, own_name}}, 1}});
+  for (const std::string& trust : trusts)
+    ops.emplace_back(Pair{trust, Pair::product, trust, own_name});
+  ops.insert(ops.end(),
+             {fit::Drop{{own_name, shown_name, sums_name, chance_name}}, fit::drop_smoother()});
+}
+
 }  // namespace
+
+sweep::Names Program::sharpened_registers(const fit::Request& request) const {
+  sweep::Names names;
+  if (request.repolarisation != fit::RepolarisationUse::sharpened) return names;
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    if (problem_.beats[beat].has_recorded_repolarisation())
+      names.push_back(sweep::sharpened_name(beat));
+  }
+  return names;
+}
+
+/// It settles no ledger before the evaluation does, since a recovery repeats it.
+Routine Program::amend_repolarisation(const fit::Request& request, Ops& ops) {
+  if (request.repolarisation == fit::RepolarisationUse::as_recorded) co_return;
+  TeamOps all = stages_.for_first_team(std::exchange(ops, {}));
+  for (Ops& own : all) {
+    for (const std::string& name : sharpened_registers(request))
+      own.emplace_back(sweep::HandOut{name});
+    own.emplace_back(sweep::UseRepolarisation{request.repolarisation});
+  }
+  sweep::Totals totals;
+  co_await stages_.run(std::move(all), totals, saves_.first_tick());
+}
+
+Routine Program::restore_repolarisation(const fit::Request& request) {
+  if (request.repolarisation == fit::RepolarisationUse::as_recorded) co_return;
+  TeamOps all(stages_.teams(), Ops{sweep::UseRepolarisation{}});
+  for (int number = 0; number < std::ssize(problem_.beats); ++number) {
+    const model::Beat& beat = problem_.beats[number];
+    if (request.repolarisation == fit::RepolarisationUse::to_be_sharpened &&
+        beat.has_recorded_repolarisation())
+      all.front().emplace_back(sweep::Sharpen{number, beats_[number].outcome.offset - beat.clock});
+  }
+  all.front().emplace_back(sweep::Settle{});
+  sweep::Totals totals;
+  co_await stages_.run(std::move(all), totals);
+  state_.receipt.add(totals.receipt);
+}
 
 /// Counts the cells that repolarise while the beat's waveform has fitted values.
 Routine Program::count_recorded_recoveries(Recording of, int loose, double& count) {
@@ -79,35 +171,6 @@ Routine Program::count_recorded_recoveries(Recording of, int loose, double& coun
   for (std::size_t i = 0; i < sums.size(); i += 2) count += sums[i];
 }
 
-// Where a recording is flat, a simulated T wave costs the same wherever it lies, and nothing pulls
-// it to the true one. So it must explain the recording better than a flat line does.
-Routine Program::match_t_waves(int beat, int loose, bool& matches) {
-  co_await substitute(Ops(), {});  // The probes have left their own recordings.
-  Ops ops = recoveries(problem_, beat, loose);
-  ops.insert(ops.end(),
-             {sweep::Compare{late_name, shown_name}, fit::Drop{{late_name, shown_name}}});
-  Values sums;
-  co_await add_up(std::move(ops), sums);
-  const double cells = sums[1];
-  const double mean = (sums[0] + cells - sums[2]) / (2 * cells);
-  const double reach = wave_deviations * std::sqrt(std::max(sums[0] / cells - mean * mean, 0.0));
-  const model::Signals& signals = problem_.signals.value();
-  const int columns = signals.samples_before(problem_.steps);
-  const auto column = [&](double time) {
-    return static_cast<int>(std::clamp<double>(time / (signals.stride * problem_.dt), 0, columns));
-  };
-  double start = INFINITY;
-  for (const model::Stimulus& stimulus : problem_.beats[beat].stimuli)
-    start = std::min(start, stimulus.first_step * problem_.dt);
-  const double lead = wave_lead * (mean - (start < mean ? start : 0));
-  Ops matching{fit::MatchRows{sweep::fitted_name(model::signals_name(beat)),
-                              model::observed_signals_name(beat),
-                              ending().beats[beat].outcome.signal_gain, columns,
-                              column(mean - reach - lead), column(mean + reach)}};
-  co_await add_up(std::move(matching), sums);
-  matches = (sums[1] - sums[2]) * sums[0] > least_wave * sums[2];
-}
-
 // A job that has nothing but loose clocks is refused. Only the fitted tissue tells whether a
 // waveform beside them lasts until it repolarises.
 Routine Program::check_level_of_durations() {
@@ -122,10 +185,7 @@ Routine Program::check_level_of_durations() {
   for (const Recording& of : all_recordings()) {
     double count = 0;
     if (of.is_waveform()) co_await count_recorded_recoveries(of, number, count);
-    bool shows_level = count > 0;
-    if (shows_level && of.kind == model::Output::signals)
-      co_await match_t_waves(of.beat, number, shows_level);
-    if (shows_level) co_return;
+    if (count > 0 && (of.kind == model::Output::traces || ending().shows_level)) co_return;
   }
   Ops ops{Combine{fit::trust_name}};
   for (const fit::Unknown& unknown : unknowns)
@@ -165,21 +225,22 @@ void Program::add_late_residuals(double& usual, Ops& ops) const {
   }
 }
 
-// Neighbours repolarise together, so the regulariser can flatten a patch at little cost to the
-// misfit. What it leaves there is too small a part of all residuals for the verdict's checks.
+// Neighbours repolarise together, so a narrow, deep patch gives nearly the recording of a wider,
+// shallow one, which the regulariser prefers. The residuals may show what is left of the
+// difference, though too little for the verdict's checks. But even if they don't, such a patch's
+// depth is open.
 Routine Program::doubt_flattened_patches() {
+  const std::vector<Recording> recordings = all_recordings();
   const auto is_late = [](const Recording& of) { return of.kind == model::Output::repolarisation; };
   if (assignment_.job.fit.regions > 0 || trust().unknowns_of(fit::Phase::recovery).empty() ||
-      std::ranges::none_of(all_recordings(), is_late)) {
+      std::ranges::none_of(recordings, is_late)) {
     co_return;
   }
   co_await substitute(Ops(), {});  // The probes have left their own recordings.
   const std::string blurred = fit::solution_name;
   Ops ops;
   const auto blur = [&](const std::string& name, double width) {
-    fit::AnyOps sweeps{fit::Copy{name, blurred}};
-    fit::add_blur(width, problem_.grid, sweeps);
-    add_all(sweeps, ops);
+    add_blurred(name, width, problem_.grid, ops);
   };
   double usual = INFINITY;
   add_late_residuals(usual, ops);
@@ -210,10 +271,19 @@ Routine Program::doubt_flattened_patches() {
               fit::Drop{{weights_name, sums_name, bound_name, chance_name}}, fit::drop_smoother()});
   add_trust_only_in(own_name, ops);
   co_await add_up(std::move(ops), sums);
-  if (sums[0] > 0) {
+  double doubted = sums[0];
+  for (const fit::Unknown& unknown : trust().unknowns_of(fit::Phase::recovery)) {
+    Ops halving;
+    add_short_cells(problem_, std::ranges::find_if(recordings, is_late)->beat, halving);
+    add_narrow_patches(unknown, {fit::trust_name, fit::trust_name_of(assignment_.job.fit, unknown)},
+                       problem_.grid, halving);
+    co_await add_up(std::move(halving), sums);
+    doubted += sums[0];
+  }
+  if (doubted > 0) {
     ending().verdict +=
-        " The residuals of repolarisation have a patch that the smoothing may have flattened, so "
-        "the tissue there has half the trust.";
+        " The durations have a narrow patch, which neighbours may have flattened, so the tissue "
+        "there has half the trust.";
   }
 }
 

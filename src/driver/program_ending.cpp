@@ -128,20 +128,23 @@ Routine Program::begin_ending() {
         (problem_.sleeps && settings.trial_tolerance(problem_.tolerance)))
       take_misfit(evaluated(problem_, beats_), history.back());
   }
+  const fit::Course course = optimiser_->course().value_or(fit::Course{
+      fit::ended_early(history, optimiser_->converged(), settings.iterations), iterations_done()});
   Evidence evidence{optimiser_->verdict(),
                     optimiser_->converged(),
                     beats,
                     settings.noise,
                     history.empty() ? 0 : history.back().on_bound,
-                    fit::ended_early(history, optimiser_->converged(), settings.iterations)};
-  evidence.weak_site =
-      weak_site(std::exchange(state_.lost_site, std::nullopt), iterations_done(), beats_);
+                    course.ended_early};
+  evidence.weak_site = weak_site(std::exchange(state_.lost_site, std::nullopt),
+                                 course.conducting_iterations, beats_);
   for (const model::Beat& beat : problem_.beats) {
     if (!beat.has_recorded_repolarisation() || beat.repolarisation.value().is_lowered) continue;
     evidence.repolarisation_noise =
         std::max(evidence.repolarisation_noise, 1 / std::sqrt(beat.repolarisation.value().weight));
   }
   saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
+  ending.shows_level = course.shows_level;
   ending.has_weak_site = evidence.weak_site && evidence.weak_site->fires;
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();
   for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)

@@ -30,6 +30,7 @@ Routine Program::commit(Ops& ops) {
   if (optimiser_) {
     state_.optimiser = optimiser_->state();
     std::ranges::copy(optimiser_->kept(), std::back_inserter(kept));
+    std::ranges::copy(sharpened_registers(optimiser_->ask()), std::back_inserter(kept));
   }
   std::erase_if(kept, [&](const auto& name) { return assignment_.job.inputs.contains(name); });
   if (assignment_.job.fit.planted) kept.emplace_back(sweep::Plant::recorded_name);
@@ -123,12 +124,14 @@ Routine Program::iterate(bool restored) {
     } else if (request.then == Then::evaluate_coarse) {
       co_await evaluate_coarse(request, ops);
     } else {
+      co_await amend_repolarisation(request, ops);
       // The search's last map is handed out, so it has the job's own tolerance.
       const bool is_result =
           !state_.ending && (request.then == Then::finish || request.may_be_last);
       Routine run = is_result ? evaluate(Evaluator::Request{std::exchange(ops, {})})
                               : evaluate(std::exchange(ops, {}), request.then == Then::evaluate);
       co_await run;
+      co_await restore_repolarisation(request);
       if (!state_.ending) note_lost_site();
       if (request.then == Then::finish) co_return;
       if (iterations_done() == 0 && !state_.ending) note_captures();

@@ -19,6 +19,8 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
 
 /// Nobody knows how many evaluations a coarse descent will take, so each adds less than the last.
 double Program::fraction_of_search(double run) const {
+  if (const fit::Settings& settings = assignment_.job.fit; settings.recovery)  // It has several.
+    return (iterations_done() + run) / (iterations_done() + run + settings.iterations + 1);
   const bool has_passed = optimiser_ && !optimiser_->history().empty();
   const double coarse = has_passed ? optimiser_->coarse_evaluations() -
                                          optimiser_->history().back().coarse_evaluations

@@ -307,27 +307,11 @@ class Block {
     return sums;
   }
 
-  Sums operator()(const MatchRows& op) const {
-    const Values& recorded = registers_.read(op.recorded);
-    Sums sums(3);
-    if (recorded.empty()) return sums;
-    const Values& simulated = registers_.read(op.simulated);
-    for (std::size_t row = 0; row < recorded.size(); row += op.columns) {
-      std::array<Values, 2> known;
-      for (std::size_t i = row + op.first; i < row + op.end; ++i) {
-        if (std::isnan(recorded.at(i))) continue;
-        known[0].push_back(recorded[i]);
-        known[1].push_back(recorded[i] - op.gain * simulated.at(i));
-      }
-      if (known[0].empty()) continue;
-      const auto count = static_cast<double>(known[0].size());
-      sums[0].add(count - 1);
-      for (const int part : {0, 1}) {
-        const double mean = std::accumulate(known[part].begin(), known[part].end(), 0.0) / count;
-        for (const double value : known[part]) sums[1 + part].add((value - mean) * (value - mean));
-      }
-    }
-    return sums;
+  Sums operator()(const ShiftLevels& op) {
+    const Range range(op.unknown);
+    for (double& level : registers_.at(level_name(op.unknown.name)))
+      level = range.nearest_level(level + op.by);
+    return {};
   }
 
   Sums operator()(const KeepWithin& op) {

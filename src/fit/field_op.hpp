@@ -300,17 +300,11 @@ struct ListKnown {
   }
 };
 
-/// Of two tables that one block holds, in the columns from `first` up to `end` where `recorded` is
-/// not NaN. Each row loses its mean there. Sums: the degrees of freedom, the squares of `recorded`,
-/// and those of what `gain` times `simulated` leaves of it.
-struct MatchRows {
-  std::string simulated;
-  std::string recorded;
-  double gain = 1;
-  int columns = 0;
-  int first = 0;
-  int end = 0;
-  ADHEX_FIELDS(simulated, recorded, gain, columns, first, end)
+/// Adds a number to all levels of an unknown that is no fibre, within the bounds.
+struct ShiftLevels {
+  Unknown unknown;
+  double by = 0;
+  ADHEX_FIELDS(unknown, by)
 };
 
 /// Sets a register to 0 in the cells whose time lies in no span. One without a time is left.
@@ -326,7 +320,7 @@ using FieldOp =
                  Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
                  StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
                  Appraise, Write, SumEntries, Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes,
-                 ListKnown, KeepWithin, MatchRows>;
+                 ListKnown, KeepWithin, ShiftLevels>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

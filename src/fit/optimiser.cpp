@@ -2,6 +2,7 @@
 
 #include "fit/curvature.hpp"
 #include "fit/lbfgs.hpp"
+#include "fit/recovery_searches.hpp"
 #include "fit/smoother.hpp"
 #include "fit/two_grids.hpp"
 
@@ -15,6 +16,7 @@ void forget_earlier_sources(std::vector<Iteration>& history) {
 }
 
 std::unique_ptr<Optimiser> make_optimiser(const Settings& settings, const Bytes& state) {
+  if (settings.recovery) return make_recovery_searches(settings, state);
   if (settings.coarse) return make_two_grids(settings, state);
   return make_descent(settings, state);
 }
@@ -28,6 +30,7 @@ int most_registers(const Settings& settings) {
   for (const Unknown& unknown : settings.unknowns) {
     const auto components = static_cast<int>(unknown.components().size());
     count += for_component * components + for_target * static_cast<int>(unknown.targets.size());
+    if (settings.recovery) count += components + static_cast<int>(unknown.targets.size());
     widest = std::max(widest, components);
   }
   const int regulariser = 2 * widest + 1;  // Its padded vectors.

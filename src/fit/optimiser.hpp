@@ -53,6 +53,8 @@ struct Evaluated {
   std::optional<double> held_out_signal_rms;
   std::optional<RepolarisationMisfit> repolarisation;
   UnreachedPart of_unreached;
+  /// How many of the smoothed signals' residuals are independent. It is never written.
+  double independent_signal_values = 0;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
                misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
                signal_rms, held_out_signal_rms, repolarisation, of_unreached)
@@ -68,6 +70,9 @@ struct Evaluated {
     return loss > of_unreached.misfit ? loss - of_unreached.misfit : loss;
   }
 };
+
+/// What a descent moves, in a fit that makes several. See recovery_searches.hpp.
+enum class Subject : std::uint8_t { everything, sketch, conduction, recovery, contrast, result };
 
 /// One line of a fit's history. Iteration 0 is the first guess.
 struct Iteration {
@@ -86,9 +91,13 @@ struct Iteration {
   std::set<int>
       inside;  ///< The InsideBeats of its search (see starts.hpp), also only in the last row.
   double smoothing = 0;  ///< Its Request::least_smoothing.
+  Subject subject = Subject::everything;
   ADHEX_FIELDS(number, evaluations, loss, evaluated, gradient_norm, step, weight, on_bound,
-               coarse_evaluations, has_gradient, sources, inside, smoothing)
-  std::uint32_t unwritten_fields() const { return smoothing > 0 ? 0 : inside.empty() ? 2 : 1; }
+               coarse_evaluations, has_gradient, sources, inside, smoothing, subject)
+  std::uint32_t unwritten_fields() const {
+    if (subject != Subject::everything) return 0;
+    return smoothing > 0 ? 1 : inside.empty() ? 3 : 2;
+  }
 
   double movable_loss() const { return evaluated.movable(loss); }
 };
@@ -96,6 +105,14 @@ struct Iteration {
 /// A history is in every save's record, which has no room for the sources and the fronts of
 /// every row.
 void forget_earlier_sources(std::vector<Iteration>& history);
+
+/// How an evaluation takes the recorded repolarisation.
+enum class RepolarisationUse : std::uint8_t {
+  as_recorded,
+  left_out,
+  to_be_sharpened,  ///< As recorded. What the run leaves of each point is then added to a copy.
+  sharpened,        ///< That copy.
+};
 
 struct Request {
   enum class Then : std::uint8_t {
@@ -123,10 +140,18 @@ struct Request {
   bool anchors = false;
   double least_smoothing = 0;  ///< ms. For `evaluate`: signals are smoothed by at least so much.
   bool may_be_last = false;    ///< For `run`. Only such a one is followed by `done`.
+  RepolarisationUse repolarisation = RepolarisationUse::as_recorded;
 
   bool evaluates() const {
     return then == Then::evaluate || then == Then::run || then == Then::evaluate_coarse;
   }
+};
+
+/// What the history of several descents does not tell.
+struct Course {
+  bool ended_early = false;       ///< As in error_bars.hpp, of any descent.
+  int conducting_iterations = 0;  ///< Those up to the last that could change a front.
+  bool shows_level = false;       ///< See level_scan.hpp.
 };
 
 /// Deterministic: equal answers give equal requests.
@@ -156,6 +181,8 @@ class Optimiser {
   virtual std::string verdict() const = 0;
   /// Whether it finished at a minimum.
   virtual bool converged() const = 0;
+  /// Nothing if it made only one search.
+  virtual std::optional<Course> course() const { return std::nullopt; }
   /// Whether no bit has flipped in its copy of the settings.
   virtual bool has_its_settings() const = 0;
 };

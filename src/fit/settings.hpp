@@ -68,6 +68,14 @@ struct InsideStart {
   ADHEX_FIELDS(beat, first_number, sources, goes_first)
 };
 
+/// What a fit to recorded repolarisation does beyond one descent. See recovery_searches.hpp.
+struct RecoveryPlan {
+  bool conducts_apart = false;  ///< Whether conduction is fitted to the other recordings alone.
+  bool has_waveforms = false;   ///< Whether those show recovery too.
+  bool scans_level = false;     ///< Whether only signals can show the level of the durations.
+  ADHEX_FIELDS(conducts_apart, has_waveforms, scans_level)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -97,17 +105,19 @@ struct Settings {
   bool weighs_traces = false;
   /// ms. The least smoothing of signals in each stage of the search but the last. See search.hpp.
   std::vector<double> smoothings;
-  std::optional<double> tolerance;  ///< Of its trial steps, if it is not the default.
-  bool fields_first = false;        ///< Whether whole fields move before the sites' starts do.
+  std::optional<double> tolerance;       ///< Of its trial steps, if it is not the default.
+  bool fields_first = false;             ///< Whether whole fields move before the sites' starts do.
+  std::optional<RecoveryPlan> recovery;  ///< A fit that was stored before 0.6.0 has none.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance, fields_first)
+               weighs_traces, smoothings, tolerance, fields_first, recovery)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
   std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
-  std::uint32_t unwritten_fields() const {
+  std::uint32_t unwritten_fields() const { return recovery ? 0 : 1 + unwritten_before_recovery(); }
+  std::uint32_t unwritten_before_recovery() const {
     if (fields_first) return 0;
     if (tolerance) return 1;
     if (!smoothings.empty()) return 2;

@@ -108,7 +108,6 @@ struct RepolarisationSpec {
   Given given = Given::nothing;
   std::optional<FieldSpec> field;  ///< A map, or electrodes.
   std::optional<double> weight;
-  double default_weight = 1;
 
   bool is_recorded() const { return given == Given::times || given == Given::durations; }
 };

@@ -196,7 +196,7 @@ struct Repolarisation {
   bool of_durations = false;  ///< Whether the recorded times count from each cell's activation.
   bool weighted = false;      ///< Whether a map comes with weights.
   double weight = 1;          ///< What its misfit is multiplied by.
-  bool is_lowered = false;    ///< Whether that is a default under 1, which implies no noise.
+  bool is_lowered = false;    ///< Whether that is 0.5.0's default of 0.1, which implies no noise.
   ADHEX_FIELDS(threshold, observation, of_durations, weighted, weight, is_lowered)
   std::uint32_t unwritten_fields() const { return is_lowered ? 0 : 1; }
 };

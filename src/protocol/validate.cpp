@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/error_bars.hpp"
+#include "fit/recovery_searches.hpp"
 #include "fit/starts.hpp"
 #include "model/band/premises.hpp"
 #include "model/equation.hpp"
@@ -394,6 +395,8 @@ void validate_fit(const Job& job) {
   if (!std::ranges::is_permutation(targets, differentiated)) {
     bad_input("a fit's unknowns must move each differentiated parameter once");
   }
+  if (job.fit.recovery && std::ranges::none_of(job.fit.unknowns, fit::sets_recovery))
+    bad_input("a fit of recovery needs an unknown that sets it");
   if (!job.fit.coarse) return;
   if (!may_coarsen(job.problem, job.fit) || !suits_coarse_grid(job.problem, job.fit))
     bad_input("this fit can have no coarse grid");

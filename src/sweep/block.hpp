@@ -61,12 +61,15 @@ class Block {
   // In block_recordings.cpp.
   Routine run(const Rerecord& op);
   Routine run(const Substitute& op);
+  Routine run(const Sharpen& op);
+  Routine run(const UseRepolarisation& op);
   Routine run(const Weigh& op);
   Routine run(const CountReceivers& op);
   Routine run(const MeasureShared& op);
   Routine rerecord_times(const Rerecord& op, model::Output kind);
   void rerecord_waveforms(const Rerecord& op, const model::Observable& of);
   void restore_inputs();
+  void restore_repolarisation();
   // In block_teams.cpp.
   Routine run(const HandOut& op);
   Routine run(const HandIn& op);
@@ -168,6 +171,7 @@ class Block {
   fit::Registers registers_;
   std::set<std::string, std::less<>> inputs_;
   Names substituted_;  ///< The inputs that other registers stand in for.
+  Names amended_;      ///< Those that a UseRepolarisation has replaced since.
   bool loaded_ = false;
   bool corrupted_ = false;
 

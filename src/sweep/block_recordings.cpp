@@ -4,6 +4,7 @@
 
 #include "fit/starts.hpp"
 #include "model/observables/delay.hpp"
+#include "model/observables/names.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {
@@ -14,6 +15,9 @@ namespace {
 
 /// The register that holds an input while another stands in for it.
 std::string replaced_name(const std::string& input) { return "replaced." + input; }
+
+/// The same during a UseRepolarisation.
+std::string unamended_name(const std::string& input) { return "unamended." + input; }
 
 /// Whether a trace has a value as near to that step as its closest two are to each other.
 bool is_recorded_at(std::span<const double> trace, double step) {
@@ -91,7 +95,42 @@ Routine Block::run(const Rerecord& op) {
   }
 }
 
+Routine Block::run(const Sharpen& op) {
+  constexpr model::Output kind = model::Output::repolarisation;
+  ghosts_->set_beat(op.beat);
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat), kind);
+  const Names names = observable(kind).compared_names(problem_->beats[op.beat], op.beat);
+  Values times;
+  co_await outputs_->read_all_for(loss, names, times);
+  const double offset = loss.offset_in({op.offset});
+  registers_[sharpened_name(op.beat)] = loss.rerecorded(
+      times, [&](const Recorded& at) { return 2 * at.observed - (at.simulated + offset); });
+}
+
+void Block::restore_repolarisation() {
+  for (const std::string& input : std::exchange(amended_, {})) {
+    registers_[input] = std::move(registers_.at(unamended_name(input)));
+    registers_.erase(unamended_name(input));
+  }
+}
+
+Routine Block::run(const UseRepolarisation& op) {
+  restore_repolarisation();
+  const bool is_sharpened = op.how == fit::RepolarisationUse::sharpened;
+  if (!is_sharpened && op.how != fit::RepolarisationUse::left_out) co_return;
+  for (int number = 0; number < std::ssize(problem_->beats); ++number) {
+    const model::Beat& beat = problem_->beats[number];
+    if (!beat.has_recorded_repolarisation()) continue;
+    const bool is_map = beat.of_repolarisation() == model::Observation::map;
+    Values amended = is_sharpened ? get(sharpened_name(number))
+                                  : Values(is_map ? cells_->owned_count() : 0, NAN);
+    const std::string& input = amended_.emplace_back(model::observed_repolarisation_name(number));
+    registers_[unamended_name(input)] = std::exchange(registers_.at(input), std::move(amended));
+  }
+}
+
 void Block::restore_inputs() {
+  restore_repolarisation();
   for (const std::string& input : std::exchange(substituted_, {})) {
     registers_[input] = std::move(registers_.at(replaced_name(input)));
     registers_.erase(replaced_name(input));

@@ -13,6 +13,7 @@
 #include "base/hash.hpp"
 #include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
+#include "fit/optimiser.hpp"
 #include "fit/screen.hpp"
 #include "model/band/kinks.hpp"
 #include "model/band/width.hpp"
@@ -308,6 +309,23 @@ struct Substitute {
   ADHEX_FIELDS(by, stimuli, gain)
 };
 
+/// The register with a beat's recorded repolarisation after a Sharpen.
+inline std::string sharpened_name(int beat) { return "sharpened." + std::to_string(beat); }
+
+/// Adds to a copy of each recorded repolarisation what the beat's last run has left of it.
+struct Sharpen {
+  int beat = 0;
+  double offset = 0;
+  ADHEX_FIELDS(beat, offset)
+};
+
+/// Says how all beats take their recorded repolarisation, or what stands in for it, until the next
+/// of these, the next Substitute or the epoch's end.
+struct UseRepolarisation {
+  fit::RepolarisationUse how = fit::RepolarisationUse::as_recorded;
+  ADHEX_FIELDS(how)
+};
+
 /// For a fit to the Larchmont run's planted fields: see model/larchmont.hpp.
 struct Plant {
   enum class What : std::uint8_t {
@@ -382,12 +400,13 @@ struct SealFrames {
   ADHEX_FIELDS(frames)
 };
 
-using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
-                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
-                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
-                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
-                        CountReceivers, Look, Gauge, MeasureShared, SortArrivals, TakeTotals,
-                        FindPaths, CarryWeights, GaugePaths, SealFrames, MarkSite>;
+using Op =
+    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
+                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
+                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
+                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
+                 MeasureShared, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths,
+                 SealFrames, MarkSite, Sharpen, UseRepolarisation>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 from numpy_mesh import Array, Fields
-from numpy_models import TISSUE, Heart
+from numpy_models import Heart
 from numpy_run import Beat, Simulation
 from random_case import Case
 from random_signals import OTHER_TERMS
@@ -33,22 +33,11 @@ class CaseWithOutputs(Case):
                     draw(beat, keys)
         if self.fit:
             self.job["fit"].pop("held_out", None)  # A result does not list those durations.
-            self.lower_default_weights()
         elif self.dice.maybe(0.7):
             others = self.dice.pick([], *[self.job["differentiate"]] * 3)
             self.job["differentiate"] = others + self.dice.some(
                 [f"initial_{s}" for s in self.states]
             )
-
-    def lower_default_weights(self) -> None:
-        """As the manual says of `repolarisation_weight`, if conduction is fitted with the cells."""
-        conducts = [name in (*TISSUE, "fibres") for name in self.job["fit"]["parameters"]]
-        timed = any("observed" in keys or "electrodes" in keys for keys in self.job["beat"])
-        if not timed or all(conducts) or not any(conducts):
-            return
-        for beat, keys in zip(self.beats, self.job["beat"], strict=True):
-            if "later" in beat and "repolarisation_weight" not in keys:
-                beat["later"]["weight"] = 0.1
 
     def draw_parameters(self) -> Fields:
         usual = self.model.typical

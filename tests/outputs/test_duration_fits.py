@@ -5,7 +5,7 @@ import nibabel
 import numpy as np
 import pytest
 from brief_beats import sheet, written
-from harness import adhex_json, read_result
+from harness import adhex_json, read_result, wait_until
 
 SHAPE, SPACING = (32, 28, 1), 0.4
 PLACES = np.moveaxis(np.indices(SHAPE), 0, -1) * SPACING
@@ -173,28 +173,43 @@ def long_beat(kind, tau_close=150, **beat):
     )
 
 
-@pytest.mark.parametrize(("tau_close", "end"), [(150, 500), (220, 350), (220, 500)])
-def test_signals_fix_the_level_only_if_they_have_the_fitted_t_wave(tau_close, end):
+def loose_fit(tau_close, end, noise=0.02, iterations=1, **signals):
+    """Of a strand that takes 130 ms to activate. Its last spike comes as the guess repolarises."""
     keys = {
-        "signals": {"positions": [[10, 8, 1], [5, 5, 1]]},
-        "time": {"duration": 500, "trace_interval": 1},
+        "grid": {"shape": [120, 3, 1], "spacing": 0.3},
+        "tissue": {"sigma_l": 0.1, "sigma_t": 0.1},
+        "signals": {"positions": [[x, 0.3, 1] for x in (5, 11, 18, 24, 29, 34)], **signals},
+        "time": {"duration": 420, "trace_interval": 1},
     }
     truth = adhex.run(long_beat("forward", tau_close, repolarisation=True).replace(**keys))
-    waves = np.random.default_rng(0).normal(truth.signals(), 0.02 * abs(truth.signals()).max())
+    dice = np.random.default_rng(0)
+    waves = dice.normal(truth.signals(), noise * abs(truth.signals()).max())
     waves[:, end:] = np.nan
-    beat = {"observed_signals": waves, "observed_repolarisation": truth.repolarisation() + 30}
-    fit = {"parameters": ["tau_close"], "bounds": {"tau_close": [50, 300]}, "iterations": 1}
-    result = adhex.run(long_beat("fit", offset="fit", **beat).replace(fit=fit, **keys))
-    is_false = tau_close != 150
-    assert ("any level of tau_close" in result.info["verdict"]) == is_false
-    assert result["trust"].max() == 0 if is_false else np.median(result["trust"]) > 0.5
+    times = dice.normal(truth.repolarisation() + 30, 2)
+    job = long_beat("fit", 70, offset="fit", observed_signals=waves, observed_repolarisation=times)
+    fit = {"parameters": ["tau_close"], "bounds": {"tau_close": [30, 160]}, "pinned": True}
+    return adhex.run(job.replace(fit=fit | {"iterations": iterations}, **keys))
+
+
+@pytest.mark.parametrize("tau_close", [45, 70, 125])
+def test_t_waves_give_the_level_that_a_fitted_clock_hides(tau_close):
+    result = loose_fit(tau_close, 420)
+    assert np.median(result["tau_close"]) == pytest.approx(tau_close, rel=0.1)
+    assert "any level of tau_close" not in result.info["verdict"]
+    assert np.median(result["trust"]) > 0.5
+
+
+def test_a_late_spike_does_not_pass_for_the_t_wave():
+    result = loose_fit(125, 200)
+    assert "any level of tau_close" in result.info["verdict"]
+    assert result["trust"].max() == 0
 
 
 @pytest.mark.parametrize(
     ("beat", "fit", "weight"),
     [
-        ({}, {}, 0.1),
-        ({}, {"smoothness": 0}, 0.1),
+        ({}, {}, 1),
+        ({}, {"smoothness": 0}, 1),
         ({}, {"regions": np.ones(SHAPE)}, 1),
         ({"repolarisation_weight": 2}, {}, 2),
     ],
@@ -239,16 +254,109 @@ def test_a_flattened_patch_has_half_the_trust(in_patch):
     assert np.median(result["trust"][FROM_PATCH > 6]) > 0.8
 
 
-def test_short_durations_make_no_slow_tissue():
-    patch = FROM_PATCH < 3
+PATCH = np.hypot(PLACES[..., 0] - 8, PLACES[..., 1] - 5) < 2.5
+BOTH = {"parameters": ["tau_close", "scale"], "bounds": {"tau_close": [4, 30], "scale": [0.1, 2]}}
+
+
+def short_patch(**keys):
+    job = wider("forward", repolarisation=True).replace(**keys)
+    return adhex.run(job.replace(model={"tau_close": np.where(PATCH, 7.0, GUESS)}))
+
+
+@pytest.mark.parametrize(
+    ("front", "weight"), [("observed", {"repolarisation_weight": 4}), ("observed_signals", {})]
+)
+def test_short_durations_make_no_slow_tissue(front, weight):
+    places = [[x, y, 1] for x in (2, 6, 10) for y in (2, 5, 9)]
+    keys = {"signals": {"positions": places}, "time": {"trace_interval": 1}}
+    truth, dice = short_patch(**keys), np.random.default_rng(0)
+    fronts = {
+        "observed": dice.normal(truth.activation(), 1),
+        "observed_signals": dice.normal(truth.signals(), 0.3 * truth.signals().std()),
+    }
+    beat = {"observed_apd": dice.normal(truth.apd(), 0.5), front: fronts[front]} | weight
+    job = wider("fit", **beat).replace(fit=BOTH | {"iterations": 20, "pinned": True}, **keys)
+    result = adhex.run(job)
+    scale = result["sigma_l"] / job.keys["tissue"]["sigma_l"]
+    assert np.median(scale[PATCH]) == pytest.approx(1, abs=0.1)
+    assert np.median(result["tau_close"][PATCH]) < 0.8 * GUESS
+
+
+def test_a_narrow_patch_has_half_the_trust_though_few_points_leave_no_sign_of_it():
+    patch = FROM_PATCH < 2
     truth = adhex.run(long_beat("forward", np.where(patch, 75.0, 150), repolarisation=True))
     dice = np.random.default_rng(0)
-    apd, times = dice.normal(truth.apd(), 2), dice.normal(truth.activation(), 2)
-    bounds = {"tau_close": [50, 300], "scale": [0.1, 2]}
-    keys = {"parameters": list(bounds), "bounds": bounds}
-    job = long_beat("fit", observed_apd=apd, observed=times).replace(fit=keys)
-    scale = adhex.run(job)["sigma_l"] / job.keys["tissue"]["sigma_l"]
-    assert np.median(scale[patch]) == pytest.approx(1, abs=0.12)
+    cells = dice.choice(np.argwhere(FROM_PATCH >= 0), 150, replace=False)
+    rows = np.column_stack([0.3 * cells, dice.normal(truth.apd()[tuple(cells.T)], 2)])
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [50, 300]}, "iterations": 15}
+    result = adhex.run(long_beat("fit", observed_apd=rows).replace(fit=keys))
+    assert result["trust"][patch].max() < 0.5 < np.median(result["trust"][FROM_PATCH > 6])
+
+
+def test_a_second_search_restores_the_contrast_and_reports_the_true_misfit():
+    apd = np.random.default_rng(0).normal(short_patch().apd(), 1)
+    keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [4, 30]}}
+    job = wider("fit", observed_apd=apd).replace(fit=keys)
+    result = adhex.run(job)
+    history = result.info["history"]
+    first = [row for row in history if "search" not in row][-1]
+    assert history[-1]["search"] == "result"
+    assert history[-1]["misfit"] < 0.98 * first["misfit"]
+    assert {row["weight"] for row in history if row.get("search") == "contrast"} == {
+        first["weight"]
+    }
+    assert history[-1]["misfit"] == pytest.approx(np.mean((result.apd() - apd) ** 2) / 2, rel=1e-5)
+
+
+def long_search(folder):
+    """A job file with two beats, whose fit makes every kind of search."""
+    keys = {
+        "grid": {"shape": [12, 10, 1], "spacing": 0.4, "blocks": [2, 1, 1]},
+        "signals": {"positions": [[1, 3, 1], [4, 2, 1]]},
+        "time": {"dt": 0.1, "duration": 60, "trace_interval": 1},
+    }
+    truth = adhex.run(sheet(repolarisation=True).replace(**keys))
+    dice = np.random.default_rng(0)
+    late = dice.normal(truth.repolarisation() + 5, 1)
+    arrays = {
+        "signals": dice.normal(truth.signals(), 0.05 * truth.signals().std()),
+        "map": late,
+        "rows": np.column_stack([PLACES[:12, :10].reshape(-1, 3), late.ravel()])[::2],
+    }
+    for name, values in arrays.items():
+        np.save(folder / f"{name}.npy", values)
+    (beat,) = sheet(observed_signals="signals.npy", offset="fit").keys["beat"]
+    beats = [beat | {"observed_repolarisation": f"{name}.npy"} for name in ("map", "rows")]
+    job = sheet("fit").replace(beat=beats, fit=BOTH | {"iterations": 16}, **keys)
+    return written(job.replace(model={"tau_close": 8}, resources={"save_every": 400}), folder)
+
+
+def await_search(cluster, job_id, calm, search):
+    """The job's status, once it has made the first iteration of that search."""
+    rows = [row.get("search") for row in calm["history"]].index(search) + 1
+    wait_until(lambda: len(cluster.json("status", job_id)["history"]) >= rows)
+    return cluster.json("status", job_id)
+
+
+def test_a_crash_in_any_search_changes_no_bit(cluster, tmp_path):
+    job = long_search(tmp_path)
+    calm = cluster.result(cluster.submit(job), tmp_path / "calm")
+    job_id = cluster.submit(job)
+    for search in ("conduction", "recovery", "contrast"):
+        await_search(cluster, job_id, calm, search)
+        cluster.cut_power()
+        adhex_json("cluster", "up", "--dir", cluster.folder)
+    crashed = cluster.result(job_id, tmp_path / "crashed")
+    assert crashed["recoveries"]
+    for name in ("digest", "history", "receipt", "verdict"):
+        assert crashed[name] == calm[name]
+
+    job_id = cluster.submit(job)
+    await_search(cluster, job_id, calm, "conduction")
+    cluster.run("stop", job_id)
+    stopped = cluster.result(job_id, tmp_path / "stopped")
+    assert stopped["verdict"].startswith("Stopped on request")
+    assert stopped["history"][-1]["misfit"] == pytest.approx(stopped["misfit"])
 
 
 def test_noisy_durations_leave_the_fields_flat():

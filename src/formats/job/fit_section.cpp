@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "fit/error_bars.hpp"
-#include "fit/signatures.hpp"
 #include "formats/job/sections.hpp"
 #include "formats/limits.hpp"
 #include "model/equation.hpp"
@@ -179,35 +178,6 @@ int read_members(const Entry& bars, const fit::Settings& settings) {
                            : bars.whole(fit::least_members, fit::most_members);
 }
 
-bool names_conduction(const Entry& parameter) {
-  if (!parameter.is_text()) return false;
-  const std::string name = parameter_meant(parameter.text());
-  return name == fit::fibres_name || name == fit::scale_name || fit::only_conducts({name, {name}});
-}
-
-// Noise calls for a far stiffer regulariser on a field of durations than on one of speed. So slow
-// tissue, which uncouples neighbours, would be the cheaper way to sharpen their durations. A lower
-// weight leaves the speed to the activation times, and lowers the former regulariser alike.
-// Only keys decide, so that a fit's function and a job that repeats the fit have its misfit.
-void lower_default_repolarisation_weights(const Section& table, JobFile& job) {
-  constexpr double lowered = 0.1;  // See journal/bugs/desks-1.md.
-  const auto is_timed = [](const BeatSpec& beat) { return beat.observed || beat.electrodes; };
-  if (table["regions"] || std::ranges::none_of(job.beats, is_timed)) return;
-  const std::vector<Entry> parameters = table["parameters"].list(most_unknowns);
-  const auto conducting = std::ranges::count_if(parameters, names_conduction);
-  if (conducting == 0 || conducting == std::ssize(parameters)) return;
-  bool is_used = false;
-  for (BeatSpec& beat : job.beats) {
-    if (!beat.repolarisation || !beat.repolarisation->is_recorded()) continue;
-    beat.repolarisation->default_weight = lowered;
-    is_used |= !beat.repolarisation->weight;
-  }
-  if (!is_used) return;
-  job.fit.notes.push_back(fmt::format(
-      "repolarisation_weight is {} by default, so that the durations make no slow tissue",
-      lowered));
-}
-
 /// One file may serve as a fit and, with only its kind changed, as a job of another kind. That
 /// takes the fit's step, and all of the fit that it continues.
 void read_for_another_kind(const Section& table, JobFile& job, ContinueFrom continue_from) {
@@ -232,8 +202,6 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
       {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
        "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
        "keep_own", "coarse", "pinned", "error_bars", "tolerance"});
-  if (job.kind == JobKind::fit || table["continue_from"])
-    lower_default_repolarisation_weights(table, job);
   if (job.kind != JobKind::fit) return read_for_another_kind(table, job, continue_from);
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.

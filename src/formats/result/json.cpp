@@ -100,6 +100,10 @@ Json json_of(const fit::Iteration& iteration) {
   if (const auto& found = iteration.evaluated.repolarisation)
     add_repolarisation(found->rms, found->held_out_rms, json);
   if (iteration.smoothing > 0) json["signal_smoothing"] = iteration.smoothing;
+  if (iteration.subject != fit::Subject::everything) {
+    json["search"] = std::array{"", "sketch", "conduction", "recovery", "contrast", "result"}.at(
+        static_cast<int>(iteration.subject));
+  }
   return json;
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "fit/signatures.hpp"
+#include "fit/recovery_searches.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -67,13 +67,26 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
   }
 }
 
-bool may_show_durations(const model::Beat& beat) {
-  return beat.fixes_durations() || beat.has_recorded_signals() ||
-         beat.of_traces() == model::Observation::traces;
+bool has_recorded_waveforms(const model::Beat& beat) {
+  return beat.has_recorded_signals() || beat.of_traces() == model::Observation::traces;
 }
 
-bool sets_speed(const fit::Unknown& unknown) {
-  return fit::only_conducts(unknown) || unknown.quickens != 0;
+/// Regions have no regulariser, which could make one field cheaper than another.
+std::optional<fit::RecoveryPlan> plan_recovery(const Job& job) {
+  const auto any_beat = [&](auto is) { return std::ranges::any_of(job.problem.beats, is); };
+  const fit::Settings& settings = job.fit;
+  const auto recovering = std::ranges::count_if(settings.unknowns, fit::sets_recovery);
+  if (recovering == 0 || !any_beat(&model::Beat::has_recorded_repolarisation)) return std::nullopt;
+  const auto has_times = [](const model::Beat& beat) {
+    return beat.of_times() != model::Observation::none;
+  };
+  const bool descends_again = settings.regions == 0 && settings.iterations > 0;
+  fit::RecoveryPlan plan{.has_waveforms = any_beat(has_recorded_waveforms)};
+  plan.conducts_apart = descends_again && recovering < std::ssize(settings.unknowns) &&
+                        (plan.has_waveforms || any_beat(has_times));
+  plan.scans_level =
+      !any_beat(&model::Beat::fixes_durations) && any_beat(&model::Beat::has_recorded_signals);
+  return descends_again || plan.scans_level ? std::optional(plan) : std::nullopt;
 }
 
 /// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
@@ -97,9 +110,12 @@ Values smoothings_of(const JobFile& file, const Job& job) {
 void require_level_of_durations(const JobFile& file, const Job& job) {
   const auto& beats = job.problem.beats;
   const auto loose = std::ranges::find_if(beats, &model::Beat::has_loose_clock);
-  if (loose == beats.end() || std::ranges::any_of(beats, may_show_durations)) return;
+  if (loose == beats.end() || std::ranges::any_of(beats, &model::Beat::fixes_durations) ||
+      std::ranges::any_of(beats, has_recorded_waveforms)) {
+    return;
+  }
   for (const fit::Unknown& unknown : job.fit.unknowns) {
-    if (sets_speed(unknown)) continue;
+    if (!fit::sets_recovery(unknown)) continue;
     bad_input(
         R"({}.offset is "fit", but repolarisation times alone can't tell a later clock from )"
         "longer durations, so nothing would fix the level of {}. Give the offset as a number, "
@@ -113,6 +129,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   settings.grain = blur(beats, job.problem.grid);
   settings.smoothings = smoothings_of(file, job);
   settle_clocks(file, beats, job);
+  settings.recovery = plan_recovery(job);
   if (file.fit.quadratic && !settings.weight) return settle_fixed_weights(beats, job, notes);
   settings.timed_beats = static_cast<int>(
       std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));

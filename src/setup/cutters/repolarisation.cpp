@@ -23,8 +23,7 @@ RepolarisationCutter::RepolarisationCutter(const JobFile& file, int number, Arra
   const RepolarisationSpec& spec = beat.repolarisation.value();
   settings_ = {.threshold = *file.repolarisation_threshold.number(),
                .of_durations = spec.given == RepolarisationSpec::Given::durations,
-               .weight = spec.weight.value_or(spec.default_weight),
-               .is_lowered = !spec.weight && spec.default_weight < 1};
+               .weight = spec.weight.value_or(1)};
   if (!spec.field) return;
   if (file.kind == JobKind::fit) holding_out_.recording = file.fit.recording;
   name_ = describe(*spec.field);
