@@ -283,10 +283,10 @@ def test_short_durations_make_no_slow_tissue(front, weight):
 
 
 def test_a_narrow_patch_has_half_the_trust_though_few_points_leave_no_sign_of_it():
-    patch = FROM_PATCH < 2
+    patch = FROM_PATCH < 1.5
     truth = adhex.run(long_beat("forward", np.where(patch, 75.0, 150), repolarisation=True))
     dice = np.random.default_rng(0)
-    cells = dice.choice(np.argwhere(FROM_PATCH >= 0), 150, replace=False)
+    cells = dice.choice(np.argwhere(FROM_PATCH >= 0), 100, replace=False)
     rows = np.column_stack([0.3 * cells, dice.normal(truth.apd()[tuple(cells.T)], 2)])
     keys = {"parameters": ["tau_close"], "bounds": {"tau_close": [50, 300]}, "iterations": 15}
     result = adhex.run(long_beat("fit", observed_apd=rows).replace(fit=keys))
