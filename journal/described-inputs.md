@@ -31,6 +31,13 @@ The default was the fault: what was not recognised counted as harmless.
 - LPS is never turned unasked. A mesh from Slicer lies in LPS too, and only the job knows where its grid came from.
 - Any multiple of 5 from 20 to 95 in the name of a map of durations may be its level, whatever word precedes it.
 
+## Names of traces
+`receiver_order` guessed which of the receivers' columns were names: it knew timestamps, impedances, groups, rings and poles. That is gone.
+Lists that match give the order. Any other lists on both sides need `order = "receivers"`. The price is that key for a table of receivers with a column such as `impedance`, beside traces with names that it lacks.
+A final row of means is now found by its numbers, since `Moyenne` was in no list of words.
+
+The guessing in `flags` and `point_rows` stays. A heading that they do not know raises a doubt, and no key could yet settle a single column or row.
+
 ## What failed on the way
 - Every other variable of a file counted at first. That refused a map beside its raw movie, and `case.h5` with a mask in it. Matrices and long lists are now arrays in their own right. A calibration that is stored as a matrix is therefore not seen.
 - Every word of a file's name that is a unit counted at first, and `second_lat.nii` was taken for seconds. Only six symbols count now.
@@ -39,3 +46,7 @@ The default was the fault: what was not recognised counted as harmless.
 ## Checks
 `tests/signals/test_described_inputs.py` puts seeded random words into each place, for a recording, a map, electrodes and positions.
 Each must be refused even with every doubt accepted, and must give the clean loss with the printed line.
+
+With 87 respellings of two clean tables, none is misread. Six that 0.5.0 read now need a description: titles such as "Tusodu report" or "Source: Nalago", an upper row of headings, and the unit "M V".
+
+The readers were meant to shrink, and did not. About 900 lines went, and about 1,440 came: the two new parts, and the code that looks at a file's other variables in three formats.

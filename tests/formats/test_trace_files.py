@@ -70,6 +70,8 @@ def test_receivers_columns_are_found_by_name(tmp_path: Path) -> None:
         table(POSITIONS) + ",,\n",
         "x,y,z\n" + table(POSITIONS),
         "Name;Z;Y (um);X (cm)\nA;0;500;0,1\nB;0;250;0,225\n",
+        "label,r,a,s,defined\nA,1,0.5,0,1\nB,2.25,0.25,0,1\n",
+        "# columns = id,x,y,z,label\n1,1,0.5,0,A,2,0\n2,2.25,0.25,0,B,2,0\n",
         "lat,x,y,z\n3,1,0.5,0\n,2.25,0.25,0\n",
     ):
         assert loss(write_job(tmp_path, RECORDED, EVERY_HALF_MS, receivers)) == expected, receivers
@@ -171,7 +173,7 @@ def test_traces_columns_follow_the_receivers_names(tmp_path: Path) -> None:
     [
         ("r1,r0", POSITIONS, '"r1" before "r0"'),
         ("V02 (mV),V01 (mV)", POSITIONS, '"V02" before "V01"'),
-        ("base,apx", NAMED.format("apex", "base"), '"base", which is receiver 2'),
+        ("base,apx", NAMED.format("apex", "base"), "do not match"),
     ],
 )
 def test_a_header_against_the_receivers_order_is_refused(

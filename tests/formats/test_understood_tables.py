@@ -70,6 +70,7 @@ def test_each_form_gives_the_clean_electrodes(tmp_path: Path) -> None:
         (named(*"ABC", after=f"Mean LAT,{WRONG}\n"), "sum up the others"),
         (named("avg", "single", "avg").replace("name", "signal"), "sum up the others"),
         (tagged("single", "single", "avg", names="ABC"), "sum up the others"),
+        ("name,x,y,z,lat\nA,1,1,0,2\nB,0,1,0,3\nC,1,0,0,5\nMoyenne,0.67,0.67,0,3.3\n", "sum up"),
         (named("A", "#2", "C"), "start a remark"),
         ('x,y,z,lat,note\n1,1,0,2,"\n1,0,0,3,good\n0,1,0,4,"\n0,0,0,1,good\n', "ditto"),
         ('a,b,x,y,z,lat,c\nA,B,1,1,0,2,0\n",",1,0,0,3,0\n', "ditto"),
@@ -141,13 +142,18 @@ def test_channels_may_be_named_by_numbers(tmp_path: Path) -> None:
     assert "another order" in adhex_json("check", job("0,1", "10", RECORDED), code=2)["error"]
 
 
-def test_numbers_within_catheters_are_no_ids(tmp_path: Path) -> None:
+def test_numbers_within_catheters_may_be_ids(tmp_path: Path) -> None:
     def job(header):
         receivers = "id,x,y,z\n1,1,0.5,0\n2,2,0.5,0\n3,3,0.5,0\n"
         values = table(RECORDED[[0, 1, 0]].T)
         return write_job(tmp_path, f"{header}\n{values}", EVERY_HALF_MS, receivers)
 
-    assert loss(job("His 1,CS 1,CS 2")) == loss(job("a,b,c"))
+    plain = loss(job("a,b,c"))
+    path = job("His 1,CS 1,CS 2")
+    assert 'order = "receivers"' in refusal(path)
+    described = '{"data": "observed_traces.csv", "order": "receivers"}'
+    path.write_text(path.read_text().replace('"observed_traces.csv"', described))
+    assert loss(path) == plain
     for header in "His 2,CS 1,RV 3", "CS 3,His 2,CS 1", "E2,E1,E3", "2-His,1-CS,3-RV":
         assert "traces" in refusal(job(header))
 

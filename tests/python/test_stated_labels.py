@@ -111,7 +111,7 @@ def test_places_must_not_speak_against_the_order(local: adhex.Cluster) -> None:
     for receivers, form in [
         (named, right),
         (named, right.assign_coords(x=right.x + 80)),
-        (PLACES, headed.iloc[:, SWAPPED]),
+        (PLACES, {"data": headed.iloc[:, SWAPPED], "order": "receivers"}),
     ]:
         assert local.run(sheet(receivers=receivers, observed_traces=form)).loss < 1e-20
     wrong = right.assign_coords(name=NAMES)
@@ -129,7 +129,7 @@ def test_places_must_not_speak_against_the_order(local: adhex.Cluster) -> None:
 )
 def test_numbers_that_may_give_another_order_are_refused(column: Any, headings: str) -> None:
     traces = pd.DataFrame(np.ones((40, COUNT)), columns=headings.split())
-    refused("different orders", receivers=PLACES.assign(**column), observed_traces=traces)
+    refused("different orders|before", receivers=PLACES.assign(**column), observed_traces=traces)
 
 
 def test_a_lone_trace_is_not_another_receivers(local: adhex.Cluster) -> None:
@@ -151,7 +151,11 @@ def test_a_lone_trace_is_not_another_receivers(local: adhex.Cluster) -> None:
         {"impedance": [101, 120, 98, 133, 111, 107], "type": ["uni", "bi"] * 3},
     ],
 )
-def test_measurements_are_no_names(local: adhex.Cluster, columns: Any) -> None:
+def test_the_job_says_that_other_columns_are_no_names(local: adhex.Cluster, columns: Any) -> None:
     headings = [f"CS {2 * i + 1}-{2 * i + 2}" for i in range(COUNT)]
     traces = pd.DataFrame(recorded(local), columns=headings)
-    assert local.run(sheet(receivers=PLACES.assign(**columns), observed_traces=traces)).loss < 1e-20
+    receivers, in_order = PLACES.assign(**columns), {"data": traces, "order": "receivers"}
+    refused('order = "receivers"', receivers=receivers, observed_traces=traces)
+    assert local.run(sheet(receivers=receivers, observed_traces=in_order)).loss < 1e-20
+    backwards = PLACES.assign(name=headings[::-1])
+    refused("names give another order", receivers=backwards, observed_traces=in_order)

@@ -48,7 +48,8 @@ def test_a_sign_counts_beside_what_all_headings_share(run, ecg, form):
 
 
 @pytest.mark.parametrize(
-    "form", ["{}_uV", "{} uV", "{}/\u00b5V", "uV_{}", "{}_microvolts", "{} (UV)"]
+    "form",
+    ["{}_uV", "{} uV", "{}/\u00b5V", "uV_{}", "{}_microvolts", "{} (UV)", "{} \uff08uV\uff09"],
 )
 def test_a_unit_in_all_headings_needs_no_brackets(run, ecg, saved, form):
     table = (1000 * ecg).rename(columns=form.format)
@@ -58,7 +59,12 @@ def test_a_unit_in_all_headings_needs_no_brackets(run, ecg, saved, form):
 
 @pytest.mark.parametrize(
     ("title", "factor"),
-    [("# units: uV", 1e3), ("Unit,\u00b5V", 1e3), ("ECG in V", 1e-3)],
+    [
+        ("# units: uV", 1e3),
+        ("Unit,\u00b5V", 1e3),
+        ("ECG in V", 1e-3),
+        ("# Exported: 2020-02-24", 1),
+    ],
 )
 def test_a_title_may_give_the_unit(run, ecg, saved, title, factor):
     assert run(sheet(observed_signals=saved(factor * ecg, title + "\n"))).loss < 1e-30
@@ -113,6 +119,10 @@ def test_empty_rows_and_columns_beside_a_clock_are_padding(run, ecg, saved):
     for padded in [line + "," for line in lines], [*lines[:5], "," * 12, *lines[5:]]:
         file.write_text("\n".join(padded) + "\n")
         assert run(sheet(observed_signals=file)).loss == 0
+
+
+def test_a_last_lead_may_be_empty(run, ecg, saved):
+    assert run(sheet(observed_signals=saved(ecg.assign(I=np.nan)))).loss == 0
 
 
 def test_a_lead_may_be_called_t(run):

@@ -291,7 +291,8 @@ Array both_readings(const Body& body) {
                    static_cast<std::int64_t>(width)};
   if (tight.view.shape == full && !empty_lines_are_cells(body)) return tight;
   Array whole = headed(whole_matrix(body), body);
-  whole.title = tight.title;  // Beside empty columns, a header may pass for a title.
+  // In the reading that has another width than the header, that passes for a title.
+  whole.title = tight.title = (tight.lists.size() > whole.lists.size() ? tight : whole).title;
   if (whole.description.unit.empty()) whole.description.unit = tight.description.unit;
   if (whole.gaps.mixed_units.empty()) whole.gaps.mixed_units = tight.gaps.mixed_units;
   if (whole.view.shape != tight.view.shape) whole.trimmed = std::make_shared<Array>(tight);

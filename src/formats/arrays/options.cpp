@@ -76,7 +76,9 @@ void check_declared(const std::string& key, const std::string& value) {
     bad_input(R"(its frame must be "grid", "RAS" or "LPS", not "{}")", excerpt(value));
   if (key.ends_with("unit") && !is_unit(value))
     bad_input(R"(its {} must be a unit such as "uV", "cm" or "s", not "{}")", key, excerpt(value));
-  if (key == "frame" || key.ends_with("unit")) return;
+  if (key == "order" && value != "receivers")
+    bad_input(R"(its order can only be "receivers", not "{}")", excerpt(value));
+  if (key == "frame" || key == "order" || key.ends_with("unit")) return;
   const double number = number_in(value, key);
   const bool is_sound = key == "skip"   ? number >= 0 && number == std::floor(number)
                         : key == "gain" ? number != 0

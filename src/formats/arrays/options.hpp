@@ -24,8 +24,8 @@ struct NameAndOptions {
 };
 
 /// The keys that describe an input: see inputs/declaration.hpp.
-inline constexpr std::array declaration_keys{"rate",   "unit",  "time_unit", "gain",
-                                             "offset", "frame", "skip",      "level"};
+inline constexpr std::array declaration_keys{"rate",  "unit", "time_unit", "gain", "offset",
+                                             "frame", "skip", "level",     "order"};
 
 std::string spelled_as_options(const Options& declaration);
 std::string without_declaration(const std::string& name);

@@ -143,6 +143,25 @@ class Remarks {
   WordSet plain_names_;
 };
 
+/// A last row with the others' means or sums, to the digits that it shows, needs no known label.
+bool ends_in_summary(const std::vector<Row>& rows, const Columns& columns) {
+  const std::size_t others = rows.size() - 1;
+  if (rows.size() < 4 || !columns.contains(Role::time) || cell_value(rows.back()[0]) ||
+      pattern_of(rows.back()[0]) == pattern_of(rows[others - 1][0]))
+    return false;
+  return std::ranges::all_of(columns, [&](const auto& column) {
+    const auto cell = [&](std::size_t row) { return cell_in(rows[row], column.second.place); };
+    double sum = 0;
+    for (std::size_t row = 0; row < others; ++row) sum += cell_value(cell(row)).value_or(NAN);
+    const std::string_view last = cell(others);
+    const std::size_t mark = std::min(last.find_first_of(".,"), last.size() - 1);
+    const double slack = 1e-9 + 0.51 * std::pow(0.1, last.size() - 1 - mark);
+    const double value = cell_value(last).value_or(NAN);
+    return std::fmin(std::abs(value - sum), std::abs(value - sum / static_cast<double>(others))) <
+           slack;
+  });
+}
+
 }  // namespace
 
 std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
@@ -159,6 +178,10 @@ std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const
       bad_input("it is past the limit of {} electrodes", most_electrodes);
     }
     rows.push_back(row);
+  }
+  if (ends_in_summary(rows, columns)) {
+    bad_input(R"(line {}: "{}" may sum up the others; remove it, or move it up if it is a point)",
+              rows.back().line, excerpt(rows.back()[0]));
   }
   return rows;
 }

@@ -55,7 +55,13 @@ std::optional<Header> find_header(const Table& table) {
     if (std::ranges::count_if(cells, [](auto cell) { return !cell_value(cell); }) < 2) continue;
     Header header{table[i].headings(), i + 1, true, i};
     if (table.spaced()) header.headings = rejoined(header.headings);
+    // 3D Slicer's tables name the axes of RAS, and its lists have more cells than headings.
+    const Words ras{"r", "a", "s"};
+    if (const auto axes = std::ranges::search(header.headings, ras);
+        !axes.empty() && header.headings.front() == "label")
+      std::ranges::copy(Words{"x", "y", "z"}, axes.begin());
     if (point_columns(header.headings).empty()) continue;
+    if (header.headings.front() == "columns = id") header.complete = false;
     take_units(table, header);
     return header;
   }

@@ -124,13 +124,15 @@ bool is_plain_word(const std::string& word) {
 }
 
 Statement read_statement(const std::string& line) {
-  // The first are identifiers and dates, the second change no value, and the last are BIOPAC's.
+  // Identifiers, dates, settings that change no value, and BIOPAC's first lines.
   static const std::array harmless{
       keyed("(?:patient|subject)(?:_id)?|date|author|institution|conventions|version|namespace|"
             "neurodata_type|object_id|markups_fiducial_file_version",
             R"((?:\S+|[\d :./T-]+))"),
+      keyed("[a-z]+", R"(\d{4}-\d\d-\d\d(?:[ T][\d:.]+Z?)?)"),
       keyed("gain|scale|scale_factor|conversion", R"(1(?:\.0*)?)"),
-      keyed("offset|add_offset|baseline", R"(0(?:\.0*)?)"), keyed("resolution", "-1"),
+      keyed("offset|add_offset|baseline", R"(0(?:\.0*)?)"),
+      keyed("resolution", "-1"),
       form(R"(\S+\.acq|\d+ channels)")};
   static const std::regex units =
       keyed("(?:amplitude_|voltage_)?units?|unit_name", R"((?:1(?:\.0*)? )?(.*))");

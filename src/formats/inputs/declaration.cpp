@@ -280,7 +280,7 @@ std::string hear_waveforms(Hearing& hearing, const Array& array, const Use& use,
 }
 
 const Words& keys_of_waveforms() {
-  static const Words keys{"rate", "unit", "gain", "offset", "skip"};
+  static const Words keys{"rate", "unit", "gain", "offset", "skip", "order"};
   return keys;
 }
 
@@ -401,7 +401,7 @@ Words further_words(const NameList& list, const std::set<std::string>& known) {
     return {unit[-1]};
   std::erase_if(words, [&](const std::string& word) {
     return is_known(word) || is_plain_word(word) || (is_numeral(word) && list.main) ||
-           !voltage_unit_in(word).empty();
+           !voltage_unit_in(word).empty() || known.contains(in_brackets(word));
   });
   if (needs_stem && !words.empty()) words.erase(words.begin());
   return words;

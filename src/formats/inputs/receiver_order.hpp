@@ -1,6 +1,6 @@
-// Which trace is which receiver's. If both sides have names, they match or the job is refused.
-// Otherwise the traces are in the receivers' order, and nothing that they carry may speak against
-// that.
+// Which trace is which receiver's. Names that match give the order. If either side has other names,
+// adhex does not guess what they mean: the job must say that the traces are in the receivers'
+// order.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,8 @@ namespace adhex::formats {
 
 /// For each receiver, the place of its trace.
 using TraceOrder = std::vector<std::size_t>;
+
+[[noreturn]] void refuse_order(const std::string& finding);
 
 /// Nothing if no names give an order, and none speak against the one that the traces have. Each
 /// list has an entry for each receiver. `title` is the text above a table that heads no columns.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <regex>
 #include <set>
 
 #include "base/error.hpp"
@@ -12,6 +13,7 @@
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/flags.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/receiver_order.hpp"
 #include "formats/inputs/side_values.hpp"
@@ -84,39 +86,10 @@ std::vector<std::size_t> misplaced_traces(const std::vector<Point>& own,
   return misplaced;
 }
 
-/// 1.5 and -2 from "(1.5, -2)" or "x=1.5 y=-2". In "1-2" the dash is no sign.
-std::vector<double> numbers_in_label(const std::string& label) {
-  std::vector<double> numbers;
-  for (std::size_t at = 0, end = 0; (at = label.find_first_of("0123456789", end)) != label.npos;) {
-    const bool negative = at > end + (end > 0 ? 1 : 0) && label[at - 1] == '-';
-    end = label.find_first_not_of("0123456789.", at);
-    const auto number = parse_number(label.substr(at, end - at));
-    if (number) numbers.push_back(negative ? -*number : *number);
-  }
-  return numbers;
-}
-
-/// Labels such as "(1.5, 2)" may be places, but don't say along which axes. So they move no trace.
-void refuse_places_in_labels(const NameList& list, const std::vector<Point>& positions) {
-  const std::size_t count = numbers_in_label(list.names.front()).size();
-  if (count < 2 || count > 3) return;
-  std::vector<Point> own(positions.size());
-  std::vector<Point> theirs(positions.size());
-  std::size_t in_place = 0;
-  for (std::size_t i = 0; i < positions.size(); ++i) {
-    const std::vector<double> numbers = numbers_in_label(list.names[i]);
-    if (numbers.size() != count) return;
-    std::ranges::copy(numbers, own[i].begin());
-    std::copy_n(positions[i].begin(), count, theirs[i].begin());
-    in_place += are_one_place(own[i], theirs[i]) ? 1 : 0;
-  }
-  const std::vector<std::size_t> misplaced = misplaced_traces(own, theirs);
-  // A few labels such as "CS 1-2" may meet a place by chance.
-  if (misplaced.empty() || 2 * (in_place + misplaced.size()) <= positions.size()) return;
-  bad_input(
-      R"(its trace {} is called "{}", which may be another receiver's place; give the receivers )"
-      R"(those names in a column "name", or remove them if the traces are in the receivers' order)",
-      misplaced.front() + 1, excerpt(list.names[misplaced.front()]));
+/// Labels such as "(1.5, 2)" or "x=1.5 y=2" may be places, but don't say along which axes.
+bool may_be_place(const std::string& label) {
+  static const std::regex pair(R"(\d\.\d+[^\d.]+\d|\d[^\d.]+\d+\.\d|\d ?[,;] ?-?\d|y ?=)");
+  return std::regex_search(excerpt(label, 100), pair);
 }
 
 /// By the x, y and z that the traces have, if any. Those must then be the receivers'. Beside an
@@ -184,22 +157,28 @@ std::optional<TraceOrder> order_along(const Array& array, std::size_t axis,
                                       const ListedReceivers& receivers) {
   if (receivers.positions.size() == 1) return std::nullopt;
   const std::vector<NameList> lists = lists_along(array, axis);
+  if (array.declared.contains("order")) {
+    for (const NameMatch& match : find_matches(lists_of(receivers), lists)) {
+      if (match.certainty == Certainty::sure && !std::ranges::is_sorted(match.order))
+        bad_input(R"(its names give another order than the receivers'; remove them or "order")");
+    }
+    return std::nullopt;
+  }
   const auto named = order_by_names(lists_of(receivers), lists, array.title);
   auto order = order_by_places(coordinates_along(array, axis), receivers.positions, named);
   for (const NameList& list : lists) {
-    if (!order) refuse_places_in_labels(list, receivers.positions);
+    const auto place = std::ranges::find_if(list.names, may_be_place);
+    if (!order && place != list.names.end())
+      refuse_order(fmt::format(R"(its "{}" may be another receiver's place)", excerpt(*place)));
   }
   return order;
 }
 
-/// Whether it says what was measured, as "V" does, or starts a count, as "ch1" does.
-bool names_no_receiver(Words words, const Words& receiver) {
-  static const std::set<std::string> quantities{
-      "v",        "vm",    "u",         "p",      "voltage", "signal",   "trace",
-      "pressure", "value", "potential", "values", "data",    "recorded", "observed"};
+/// Whether it only says what was measured, as "V" does, or starts a count, as "ch1" does.
+bool names_no_receiver(const Words& words, const Words& receiver) {
   const bool starts_count = words.size() <= 2 && (words.back() == "0" || words.back() == "1");
-  if (starts_count) return std::ranges::count(receiver, words.front()) == 0;
-  return std::ranges::all_of(words, [](const auto& word) { return quantities.contains(word); });
+  return starts_count ? std::ranges::count(receiver, words.front()) == 0
+                      : std::ranges::all_of(words, is_plain_word);
 }
 
 /// A lone trace has no order, but may be another receiver's.
@@ -238,9 +217,8 @@ void refuse_other_name(const Array& array, const ListedReceivers& receivers) {
       other = list.names.front();
   }
   if (other.empty()) return;
-  bad_input(
-      R"(its trace is called "{}" and the receiver "{}"; call the two alike, or remove one name)",
-      excerpt(other), excerpt(name->names.front()));
+  refuse_order(fmt::format(R"(its trace is called "{}" and the receiver "{}")", excerpt(other),
+                           excerpt(name->names.front())));
 }
 
 /// Headings such as "t1", "t10", "t2" have been sorted as text.
@@ -268,7 +246,8 @@ ArrayPtr with_rows_from(const Array& array, std::size_t axis, const ListedReceiv
   Array ordered = order && !std::ranges::is_sorted(*order) ? picked(array, axis, *order) : array;
   const auto is_place = [](const Axis* one) { return spatial_axis(one->name).has_value(); };
   ordered.gaps.shuffled_receivers =
-      !order && std::ranges::none_of(coordinates_along(array, axis), is_place) &&
+      !order && !array.declared.contains("order") &&
+      std::ranges::none_of(coordinates_along(array, axis), is_place) &&
       are_shuffled_alone(receivers, lists_along(array, axis));
   return axis == 0 ? std::make_shared<Array>(std::move(ordered)) : transposed(std::move(ordered));
 }
@@ -324,7 +303,8 @@ bool has_names_along(const Array& array, std::size_t axis) {
 ArrayPtr rows_of_receivers(const ArrayPtr& array, const ListedReceivers& receivers) {
   const Shape& shape = array->view.shape;
   const std::vector<Axis>& axes = array->description.axes;
-  if (receivers.positions.size() == 1 && !array->electrodes) refuse_other_name(*array, receivers);
+  if (receivers.positions.size() == 1 && !array->electrodes && !array->declared.contains("order"))
+    refuse_other_name(*array, receivers);
   // The axes that may be the receivers'. Others of one value may stand beside them and the times.
   std::vector<std::size_t> fitting;
   std::vector<std::size_t> long_axes;

@@ -107,7 +107,7 @@ void fold_declarations(Json& value, const std::string& key) {
   Options declaration;
   for (const std::string name : declaration_keys) {
     const Entry entry = table[name];
-    const bool is_text = name == "frame" || name.ends_with("unit");
+    const bool is_text = name == "frame" || name == "order" || name.ends_with("unit");
     if (entry) declaration[name] = is_text ? entry.text() : fmt::to_string(entry.number());
   }
   value = *table["data"].array_name().array() + spelled_as_options(declaration);

@@ -15,7 +15,9 @@ def findings():
             np.savetxt(
                 "v.csv", traces, "%.9f", ",", header="a,b,c,d" if CONTROL else headings, comments=""
             )
-            given = job({"receivers": numbered, "observed_traces": "v.csv"})
+            # The poles' numbers may be the receivers' ids, so the job states the order.
+            said = {"order": "receivers"} if headings.startswith("CS") else {}
+            given = job({"receivers": numbered, "observed_traces": {"data": "v.csv"} | said})
             yield compare(f"a recording headed {headings}", cluster, given, 0)
 
         i, j = np.arange(11, 23), np.arange(12)

@@ -32,7 +32,8 @@ def findings():
             ("ring(n)", beside(plain, ring=("n", ["ring 2", "ring 1", "ring 4", "ring 3"]))),
             ("ecg(k)", beside(plain, ecg=("k", np.sin(0.05 * np.arange(len(traces)))))),
         ]:
-            given = job({"receivers": receivers, "observed_traces": recorded})
+            said = {"order": "receivers"} if what == "ring(n)" else {}  # Those may be names.
+            given = job({"receivers": receivers, "observed_traces": {"data": recorded} | said})
             yield compare(f"traces with {what}", cluster, given, 0)
 
 
