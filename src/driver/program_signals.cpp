@@ -54,7 +54,11 @@ double preference_for(const BeatOutcome& rival, const BeatOutcome& best) {
   const double of_durations = saved(later.findings.value_or(fit::Findings()).fitted(),
                                     best.repolarisation.value_or(later).rms.value_or(0),
                                     later.rms.value_or(0), fit::least_repolarisation_noise);
-  return of_durations + saved(found.fitted(), best.rms, rival.rms, fit::least_noise) +
+  // A point that is set aside counts as one that is just too far off.
+  const double set_aside = static_cast<double>(found.suspects) -
+                           static_cast<double>(best.findings.value_or(found).suspects);
+  return of_durations - telling_variances * set_aside +
+         saved(found.fitted(), best.rms, rival.rms, fit::least_noise) +
          of_waveforms(found.traces(), &BeatOutcome::trace_rms) +
          of_waveforms(found.signals, &BeatOutcome::signal_rms);
 }

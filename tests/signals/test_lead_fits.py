@@ -76,6 +76,15 @@ def test_an_ecg_on_another_clock_leaves_the_speed_alone(run, offset, sites):
     assert again.info["misfit"] == pytest.approx(fit.info["misfit"], rel=1e-6)
 
 
+def test_recorded_times_do_not_vouch_for_the_clock_of_an_ecg(run):
+    dice = np.random.default_rng(0)
+    x, y = dice.integers(0, 20, (2, 25))
+    times = dice.normal(run(sheet(site(4, 5))).activation()[x, y, 0], 0.5)
+    keys = {"observed": np.c_[0.8 * x, 0.8 * y, 0 * x, times], "signal_weight": (0.5 / 0.02) ** 2}
+    fit = run(fitting(sheet(site(4, 5), observed_signals=cut(run, -4, site(4, 5)), **keys)))
+    assert scale_of(fit) == pytest.approx(1, abs=0.05)
+
+
 def test_an_ecg_on_the_runs_clock_keeps_the_first_search(run):
     ecg = cut(run, 0, site(4, 5))
     tried = run(fitting(sheet(site(4, 5), observed_signals=ecg)))
