@@ -4,8 +4,8 @@ namespace adhex::store {
 namespace {
 
 constexpr std::size_t most_under_way = 4;
-constexpr std::size_t most_reviewed = 256;
-constexpr Duration try_again_after = std::chrono::seconds(2);
+constexpr std::size_t most_checked_at_once = 256;
+constexpr Duration mend_again_after = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void Mender::forget(const PieceId& id) {
 }
 
 void Mender::add_to(Holdings& review) {
-  for (std::size_t count = 0; count < most_reviewed && !unreviewed_.empty(); ++count) {
+  for (std::size_t count = 0; count < most_checked_at_once && !unreviewed_.empty(); ++count) {
     const PieceId id = std::move(unreviewed_.extract(unreviewed_.begin()).value());
     id.is_input() ? review.inputs.push_back(id.content) : review.items.push_back(id.item);
   }
@@ -56,7 +56,7 @@ void Mender::end_try(const PieceId& id, bool settled) {
   if (settled && !waiting_.contains(id)) forget(id);
   if (!settled && lacking_.contains(id)) {
     unreviewed_.insert(id);
-    host_.after(try_again_after, lifetime_.bind([this, id] {
+    host_.after(mend_again_after, lifetime_.bind([this, id] {
       if (lacking_.contains(id)) mend(id);
     }));
   }
