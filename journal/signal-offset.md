@@ -17,7 +17,7 @@
 
 One block holds all of a beat's signals, so the scan needs no further run and no message. The offset is at a minimum, so it adds nothing to the gradient, and the search never sees the valley between the clock and the speed. It reaches boxes, pinned sites and any pulse, since it moves no stimulus. Every offset is compared on the same recorded samples, so none gains by dropping some.
 
-A free offset in the only search would bring tines-3 back. So it is a second search, which must lower the misfit by 9 variances of the noise. The regulariser has no say in that. Successive residuals that correlate by r count as (1 - r) / (1 + r) of a value each.
+A free offset in the only search would bring tines-3 back. So it is a second search, which must lower the misfit by 9 variances of the noise. The regulariser has no say in that. It must also have found another clock: two searches that were cut short differ by more than noise, and the second once took a sound fit's delay of 6 ms from its site's start. Successive residuals that correlate by r count as (1 - r) / (1 + r) of a value each.
 
 Results stay on the run's clock, and state `signal_offset`. Shifting the maps and starts back would give negative starts, which no job can repeat.
 

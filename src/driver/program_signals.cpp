@@ -28,6 +28,9 @@ constexpr double telling_variances = 9;
 /// A search that a lower limit cuts off is only a first look.
 constexpr int fewest_iterations = 12;
 
+/// ms. Two fits whose stimuli all start this close together have found the same clock.
+constexpr double same_time = 0.25;
+
 bool has_offset_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->offset_rule == model::Term::Offset::doubted;
 }
@@ -37,6 +40,19 @@ bool has_direction_in_doubt(const model::Beat& beat) {
   const auto moves = [](const model::Stimulus& site) { return site.smooth.has_value(); };
   return beat.has_recorded_signals() && beat.signals.value().fit_gain && beat.has_only_signals() &&
          std::ranges::any_of(beat.stimuli, moves);
+}
+
+/// Of each stimulus, on its recording's clock.
+Values onsets_in(const saves::Ending& search, model::Problem problem) {
+  place_sources(search.history.back().sources, problem);
+  Values onsets;
+  for (std::size_t beat = 0; beat < problem.beats.size(); ++beat) {
+    for (const model::Stimulus& site : problem.beats[beat].stimuli) {
+      onsets.push_back(search.beats[beat].outcome.signal_offset +
+                       (site.smooth ? site.smooth->start : site.first_step * problem.dt));
+    }
+  }
+  return onsets;
 }
 
 /// By how many variances of the noise `rival` is the better. Values that are alike count as fewer.
@@ -114,7 +130,11 @@ bool Program::has_better_signals() const {
     if (problem_.beats[beat].has_recorded_signals()) margin += telling_variances;
   }
   const bool is_more_upright = beats_upside_down(ending()).size() < beats_upside_down(best).size();
-  return preference > (is_more_upright ? -margin : margin);
+  if (is_more_upright) return preference > -margin;
+  // With the same clock it is no rival, but the same fit, and at most a few steps further on.
+  const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
+  return preference > margin &&
+         !std::ranges::equal(onsets_in(ending(), problem_), onsets_in(best, problem_), is_same);
 }
 
 Routine Program::weigh_signals() {
