@@ -15,7 +15,8 @@ using Weights = std::map<int, double>;
 
 void subtract(Weights& from, double factor, const Weights& other) {
   for (const auto& [key, weight] : other) {
-    if (std::abs(from[key] -= factor * weight) < 1e-12) from.erase(key);
+    from[key] -= factor * weight;
+    if (std::abs(from[key]) < 1e-12) from.erase(key);
   }
 }
 
