@@ -1,4 +1,4 @@
-"""The README's known issues, the table of open bugs and the cases agree."""
+"""The known issues, the table of open bugs and the cases agree."""
 
 import re
 
@@ -7,9 +7,13 @@ from runner import all_cases, table
 
 
 def test_the_known_issues_are_the_open_bugs() -> None:
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    rows = re.findall(r"(?m)^\| ([a-z]+-\d+(?:, [a-z]+-\d+)*) \|", section)
-    assert sorted(bug for row in rows for bug in row.split(", ")) == sorted(table("open_bugs"))
+    entries = (ROOT / "docs/known-issues.md").read_text().split("\n### ")[1:]
+    listed = {
+        bug[1]: re.findall(r"tests/bugs/cases/([\w/]+)\.py", entry)
+        for entry in entries
+        if (bug := re.match(r".* \(([a-z]+-\d+)\)\n", entry))
+    }
+    assert listed == table("open_bugs")
 
 
 def test_each_open_bug_has_a_case() -> None:

@@ -380,7 +380,8 @@ def test_half_the_stimulus_fires_in_the_fastest_tissue_that_the_fit_may_reach(lo
     write("wall.vtu", grid_of(2 * nodes, cubes))
     times = np.linalg.norm(2 * nodes - 12, axis=1) / 0.7
     np.savetxt("lat.csv", np.c_[2 * nodes, times][::7], delimiter=",")
-    assert main("to-grid wall.vtu --electrodes lat.csv --site 12 12 12 --out case".split()) == 0
+    site = ["--site", "12", "12", "12"]
+    assert main(["to-grid", "wall.vtu", "--electrodes=lat.csv", *site, "--out=case"]) == 0
     keys = tomllib.loads(Path("case/job.toml").read_text())
     sigma = keys["tissue"]["sigma_l"] * keys["fit"]["bounds"]["scale"][1]
     (site,) = keys["beat"][0]["stimulus"]
