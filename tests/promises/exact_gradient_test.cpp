@@ -7,6 +7,7 @@
 #include "model/reference.hpp"
 #include "promises/rig.hpp"
 #include "protocol/footprint.hpp"
+#include "support/sweeps.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -68,14 +69,14 @@ Scene alive_scene(std::uint64_t seed) {
 }
 
 TEST(ExactGradient, RandomPartitionsMatchTheReference) {
-  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+  for (std::uint64_t seed = 0; seed < swept(60); ++seed) {
     SCOPED_TRACE(seed);
     expect_reference(alive_scene(seed), 3);
   }
 }
 
 TEST(ExactGradient, RandomPartitionsPassVerify) {
-  for (std::uint64_t seed = 100; seed < 140; ++seed) {
+  for (std::uint64_t seed = 100; seed < 100 + swept(40); ++seed) {
     SCOPED_TRACE(seed);
     expect_verified(alive_scene(seed), 3);
   }

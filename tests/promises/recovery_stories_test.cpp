@@ -8,6 +8,7 @@
 
 #include "promises/rig.hpp"
 #include "protocol/footprint.hpp"
+#include "support/sweeps.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -124,7 +125,7 @@ class Story {
 
 TEST(RecoveryStories, CopiesOfBlocksFromDifferentEpochsChangeNothing) {
   const char* stories = std::getenv("ADHEX_STORIES");  // NOLINT(concurrency-mt-unsafe)
-  const int count = stories == nullptr ? 60 : std::stoi(stories);
+  const int count = stories == nullptr ? int{swept(60)} : std::stoi(stories);
   for (int seed = 0; seed < count; ++seed) {
     SCOPED_TRACE(seed);
     Story(seed).tell();

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "promises/rig.hpp"
+#include "support/sweeps.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
@@ -151,7 +152,7 @@ TEST(Teams, TheLossOfALeftOverSaveCostsTheBeatBeforeNothing) {
 TEST(Teams, MayChangeAfterEverySave) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
     const Outcome serial = outcome_of(beats(4, kind));
-    for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    for (std::uint64_t seed = 0; seed < swept(3); ++seed) {
       sim::Random random(seed);
       Rig rig(cut(beats(4, kind)), 3, seed);
       for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
@@ -192,7 +193,7 @@ TEST(Teams, GoOnAfterOneOfThemLosesANode) {
 TEST(Teams, SurviveFaultsAndRegroupingsAtAnyInstant) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
     const Outcome serial = outcome_of(beats(3, kind));
-    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    for (std::uint64_t seed = 0; seed < swept(8); ++seed) {
       SCOPED_TRACE(seed);
       sim::Random random(seed);
       Rig rig(cut(beats(3, kind)), 8, seed);

@@ -8,6 +8,7 @@
 #include "sim/sim_log.hpp"
 #include "sim/simulation.hpp"
 #include "store/copy.hpp"
+#include "support/sweeps.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -1304,7 +1305,7 @@ TEST_F(ClusterArchives, NothingThatItWasSaidToHaveIsLostAndNoIdRecurs) {
 }
 
 TEST_F(ClusterArchives, StormsBreakNoPromise) {
-  for (std::uint64_t seed = 0; seed < 12; ++seed)
+  for (std::uint64_t seed = 0; seed < swept(12); ++seed)
     EXPECT_EQ(simulate({.seed = seed, .archive = true}).violation, "") << "seed " << seed;
 }
 

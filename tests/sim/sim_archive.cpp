@@ -1,4 +1,5 @@
 #include "sim/sim_archive.hpp"
+#include "support/sweeps.hpp"
 
 #include <algorithm>
 #include <cstdlib>
@@ -139,7 +140,7 @@ OpenArchive SimArchive::opener(World& world, Host& host) {
 
 std::pair<std::uint64_t, std::uint64_t> archive_seeds() {
   const char* given = std::getenv("ADHEX_ARCHIVE_SEEDS");
-  const std::string seeds = given != nullptr ? given : "0-11";
+  const std::string seeds = given != nullptr ? given : "0-" + std::to_string(swept(12) - 1);
   return {std::stoul(seeds), std::stoul(seeds.substr(seeds.find('-') + 1))};
 }
 

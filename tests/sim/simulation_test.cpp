@@ -1,4 +1,5 @@
 #include "sim/simulation.hpp"
+#include "support/sweeps.hpp"
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -19,13 +20,14 @@ TEST_F(Simulation, KeepsEveryPromiseUnderFaults) {
   std::size_t recoveries_in_reverse = 0;
   std::size_t team_epochs = 0;
   std::size_t resumed_with_room = 0;
-  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+  for (std::uint64_t seed = 0; seed < swept(100); ++seed) {
     const Verdict verdict = simulate({seed});
     EXPECT_EQ(verdict.violation, "") << "replay it: adhex_sim " << seed << " --verbose";
     recoveries_in_reverse += verdict.recoveries_in_reverse;
     team_epochs += verdict.team_epochs;
     resumed_with_room += verdict.resumed - verdict.short_of_room;
   }
+  if (!sweeps_are_whole) return;
   EXPECT_GT(recoveries_in_reverse, 10U);
   EXPECT_GT(team_epochs, 10U);
   EXPECT_GT(resumed_with_room, 100U);
@@ -33,16 +35,16 @@ TEST_F(Simulation, KeepsEveryPromiseUnderFaults) {
 
 TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
   std::size_t moves = 0;
-  for (std::uint64_t seed = 0; seed < 15; ++seed) {
+  for (std::uint64_t seed = 0; seed < swept(15); ++seed) {
     const Verdict verdict = simulate({.seed = seed, .moves = true});
     EXPECT_EQ(verdict.violation, "") << "replay it: adhex_sim " << seed << " --moves --verbose";
     moves += verdict.moves;
   }
-  EXPECT_GT(moves, 30U);
+  EXPECT_GT(moves, sweeps_are_whole ? 30U : 0U);
 }
 
 TEST_F(Simulation, KeepsThemIfNodesAreDrainedAgainJustAfterAResume) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+  for (std::uint64_t seed = 0; seed < swept(20); ++seed) {
     EXPECT_EQ(simulate({.seed = seed, .frequent_fault = "second drain"}).violation, "")
         << "replay it: adhex_sim " << seed << " --frequent 'second drain' --verbose";
   }
@@ -65,7 +67,7 @@ TEST_F(Simulation, AStepThatStatusShowsIsRecordedThoughAFailedCheckFollowsAtOnce
 }
 
 TEST_F(Simulation, KeepsThemWithZonesAndNotices) {
-  for (std::uint64_t seed = 100; seed < 140; ++seed) {
+  for (std::uint64_t seed = 100; seed < 100 + swept(40); ++seed) {
     EXPECT_EQ(simulate({.seed = seed, .zones = 3}).violation, "")
         << "replay it: adhex_sim " << seed << " --zones 3 --verbose";
   }
@@ -73,8 +75,8 @@ TEST_F(Simulation, KeepsThemWithZonesAndNotices) {
 
 TEST_F(Simulation, ASeedReplaysExactly) {
   std::vector<std::uint64_t> traces;
-  for (std::uint64_t seed = 0; seed < 10; ++seed) traces.push_back(simulate({seed}).trace);
-  for (std::uint64_t seed = 10; seed-- > 0;)
+  for (std::uint64_t seed = 0; seed < swept(10); ++seed) traces.push_back(simulate({seed}).trace);
+  for (std::uint64_t seed = traces.size(); seed-- > 0;)
     EXPECT_EQ(simulate({seed}).trace, traces[seed]) << seed;
   EXPECT_NE(traces[0], traces[1]);
 }

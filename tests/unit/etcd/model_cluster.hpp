@@ -10,6 +10,7 @@
 
 #include "etcd/guard.hpp"
 #include "model_replica.hpp"
+#include "support/sweeps.hpp"
 
 namespace adhex::etcd::test {
 
@@ -19,7 +20,7 @@ inline std::vector<std::uint64_t> seeds(std::uint64_t count, std::uint64_t first
     const char* wanted = std::getenv(name);
     return wanted != nullptr ? std::stoull(wanted) : otherwise;
   };
-  std::vector<std::uint64_t> all(number("ADHEX_GUARD_SEEDS", count));
+  std::vector<std::uint64_t> all(number("ADHEX_GUARD_SEEDS", swept(count)));
   std::iota(all.begin(), all.end(), number("ADHEX_GUARD_FIRST_SEED", first));
   return all;
 }
