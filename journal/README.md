@@ -67,6 +67,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Every recovery is a new epoch, and no saved item's name is used twice](epochs-and-saves.md)
 - [The process's own memory comes out of the spare part of the limit](memory-overhead.md)
 - [Beats side by side](beats-side-by-side.md)
+- [A saved step is never given up for room](saved-step-and-room.md)
+- [Each save checks all that it rests on](saves-check-their-ground.md)
 
 ## Recovery
 
@@ -95,6 +97,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A fleet turns over by introductions, and by reusing slots](turnover.md)
 - [Zones spread copies and seats, and a notice is a drain that keeps its copies](zones.md)
 - [On Slurm, one srun and its pipes make a temporary cluster](slurm.md)
+- [A plain `run` keeps a fit's iterations](kept-progress.md)
+- [Six leads on last copies](last-copies.md)
 
 ## The cluster
 
@@ -123,6 +127,9 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Ids after the records are set back](setbacks.md)
 - [A job is settled once](settled-jobs.md)
 - [An earlier release's unfinished jobs are upgraded by the leader](upgrading-jobs.md)
+- [Job ids from the clock](ids-from-the-clock.md)
+- [Slurm's variables may be another job's](inherited-slurm-variables.md)
+- [A seat names its machine](seats-and-machines.md)
 
 ## Fits
 
@@ -142,6 +149,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [No step loses a front](keeping-the-front.md)
 - [Advice that helps, and what `smoothness` means](advice.md)
 - [Error bars](error-bars.md)
+- [Fits of repolarisation: a recording moves only what it can show](fits-of-repolarisation.md)
+- [The clock and the sign of recorded signals](signal-offset.md)
 
 ## Files, the command and Python
 
@@ -160,6 +169,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [How long a client waits for a node](client-waiting.md)
 - [The Python binding](python-binding.md)
 - [A researcher's own loop](python-loops.md)
+- [The job describes an input that adhex does not understand](described-inputs.md)
+- [What a job inherits from a fit, a mesh or an image](inherited-meanings.md)
 
 ## Runs of the main job
 
@@ -193,6 +204,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Cases for the findings that had none](last-findings.md)
 - [Details that left the manual](inner-workings.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
+- [Quicker checks](quicker-checks.md)
 
 ## Suspicions that nobody has settled
 
@@ -205,3 +217,4 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Leads from testing 0.4.0 and its fixes](leads-fixes.md)
 - [Leads from testing later fixes](leads-later-fixes.md)
 - [Leads from testing 0.5.0](leads-release.md)
+- [The known issues of 0.5.0, and what had been tried](known-issues-0.5.0.md)

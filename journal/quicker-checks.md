@@ -1,0 +1,22 @@
+# Quicker checks
+
+## The problem
+The checks took 27 minutes on 32 cores, and every change waits for them. By [the last look](quick-loop.md), over half of the work was simulation under the address sanitizer.
+
+We timed each C++ test of the release build by its processor time. All of them took about 2,400 s, and 40 of the 1,500 tests took half of that. Most of those 40 are sweeps over seeds.
+
+| program | processor seconds | its longest sweep |
+|---|---|---|
+| `test_promises` | 844 | 75 |
+| `test_sim` | about 800 | 63 |
+| `test_etcd` | 518 | 65 |
+
+## The changes
+- Under a sanitizer, the long sweeps run their first fifth (`tests/support/sweeps.hpp`). The release build runs every seed, and only it is asked whether a sweep met its rare events.
+- The searches for planted bugs are left out under the address sanitizer. They run each seed in a child, and pass over a child that dies, so they would have hidden its reports anyway.
+- That sanitizer's build of the product is at `-O2`. The tests' own code stays at `-Og`.
+
+Sweeps whose seeds choose a kind, such as `flip_registers` and `Relaying`, stay whole, since a fifth would skip some kinds.
+
+## Not done
+Compiling the tests by folder would save about 30 processor-minutes. But their files share many private names, which would all have to change.
