@@ -36,7 +36,7 @@ Results stay on the run's clock, and state `signal_offset`. Shifting the maps an
 
 **A wrong guess.** Beats with recorded times were left out at first, since times fix the speed. But well-weighted signals outvote them: 4 ms late, beside 25 times, a scale of 1 was 1.37 and "Converged". So they are tried too, and each kind of recording adds its own variances to the comparison.
 
-**The cost.** The six sound fits take 1.7 to 2.2 times the cell-steps, for a second search that loses. A trigger would save that, but none was found that is no guess: a lead-in leaves its start off the bounds, and the fields leave little slope by the offset. Giving `signal_offset` a number or `"fit"` makes it one search again.
+**The cost.** The six sound fits take 1.7 to 2.2 times the cell-steps, for a second search that loses. With the higher default of iterations too, `bench/fit_signals.py unipolar --seeds 400 400` took 55 s for 11 s, in one run of each on a busy machine; its Dice went from 0.98 to 0.99. A trigger would save the second search, but none was found that is no guess: a lead-in leaves its start off the bounds, and the fields leave little slope by the offset. Giving `signal_offset` a number or `"fit"` makes it one search again.
 
 ## The sign
 

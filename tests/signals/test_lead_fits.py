@@ -71,6 +71,7 @@ def test_an_ecg_on_another_clock_leaves_the_speed_alone(run, offset, sites):
     fit = run(job)
     start = min((source["start"] for source in beat_of(fit).get("sources", [])), default=0)
     assert scale_of(fit) == pytest.approx(1, abs=0.05)
+    assert fit.info["verdict"].startswith("Converged") and fit["trust"].any()
     assert beat_of(fit)["signal_offset"] + start == pytest.approx(offset, abs=0.5)
     again = run(job.replace(kind="forward", fit={"continue_from": fit}))
     assert again.info["misfit"] == pytest.approx(fit.info["misfit"], rel=1e-6)
