@@ -217,4 +217,4 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Leads from testing 0.4.0 and its fixes](leads-fixes.md)
 - [Leads from testing later fixes](leads-later-fixes.md)
 - [Leads from testing 0.5.0](leads-release.md)
-- [The known issues of 0.5.0, and what had been tried](known-issues-0.5.0.md)
+- [The known issues of 0.5.0, and what had been tried](known-issues-history.md)
