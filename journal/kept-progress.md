@@ -15,7 +15,9 @@ These were judged from the code, and not built. A run under 5 s makes one `lstat
 
 **Room.** The folder must not be what fails a sound run. It is not made unless the disk has four times the job's estimate free. If the result can't be written, the folder is removed and the write is tried again.
 
-**A changed job.** Its result removes the earlier job's progress too, and a note says so at the start. That result occupies `--out`, so the earlier command could not be given again as it was, and nothing else would ever remove the folder.
+**A changed job.** It leaves the earlier job's progress, and a note says so at the start. At first its result removed that too, since nothing else ever would. A model that tested it then gave a changed job by mistake, read "starts afresh", and pressed Ctrl-C. That wrote a result, and so deleted the killed fit. A folder that is left over costs less.
+
+**The parents of `--out`.** The same tester found that a long fit made missing ones as private as an archive, so that colleagues could not read its result. They are now made first, as the result would make them.
 
 **Test.** `tests/archive/test_kept_progress.py`.
 

@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "app/delivery.hpp"
 #include "app/terminal.hpp"
 #include "app/waiting.hpp"
@@ -34,6 +32,10 @@ std::vector<std::string> listing_of(const fs::path& folder) {
   return names;
 }
 
+bool has_state(const fs::path& jobs_folder) {
+  return !archive::Catalogue(listing_of(jobs_folder), {}).entries().empty();
+}
+
 }  // namespace
 
 KeptProgress::KeptProgress(const fs::path& out, client::Submission& submission)
@@ -54,8 +56,8 @@ void KeptProgress::open(client::Submission& submission) {
     for (const std::string& note : opened.notes) print_note(note);
     if (!opened.has_state) {
       return print_note(
-          fmt::format("{} has no iteration of this job, so it starts afresh. That folder goes when "
-                      "the result arrives",
+          fmt::format("{} has no iteration of this job, so it starts afresh. Another job's "
+                      "iterations stay there until you delete them",
                       folder_.native()));
     }
     use_ = opened.use;
@@ -78,6 +80,8 @@ bool KeptProgress::prepare_if_due() {
   due_.reset();
   try {
     std::error_code unknown;
+    // They will be the result's parents, which must not be as private as an archive's.
+    fs::create_directories(folder_.parent_path(), unknown);
     const std::uint64_t wanted = copies_to_have_room_for * client::estimate(submission_.job()).disk;
     if (fs::space(folder_.parent_path(), unknown).available < wanted)
       fail("the disk of {} has too little room to spare", folder_.native());
@@ -99,8 +103,10 @@ bool KeptProgress::remove() const {
   if (!is_there_and_ours()) return false;
   bool has_removed = false;
   std::error_code ignored;
+  const std::string own_key = archive::key_of(submission_.job());
   for (const std::string& key : listing_of(folder_)) {
     if (key.size() != Hash().hex().size()) continue;
+    if (key != own_key && key != use_.earlier_key && has_state(folder_ / key)) continue;
     for (const std::string& name : listing_of(folder_ / key)) {
       if (archive::ObjectName::parse(name))
         has_removed |= fs::remove(folder_ / key / name, ignored);
@@ -113,14 +119,11 @@ bool KeptProgress::remove() const {
 
 void KeptProgress::leave() const {
   if (!is_there_and_ours()) return;
-  const auto has_state = [this](const std::string& key) {
-    return !archive::Catalogue(listing_of(folder_ / key), {}).entries().empty();
-  };
-  if (has_state(archive::key_of(submission_.job()))) {
+  if (has_state(folder_ / archive::key_of(submission_.job()))) {
     print_note(
         fmt::format("the fit's progress stays in {}, and the same command goes on from there",
                     folder_.native()));
-  } else if (std::ranges::none_of(listing_of(folder_), has_state)) {
+  } else if (use_.earlier_key.empty()) {
     remove();
   }
 }

@@ -21,8 +21,7 @@ class KeptProgress {
   /// returns true, so that the caller has the archiving begin.
   bool prepare_if_due();
 
-  /// Removes it, with what other jobs have left there, but for foreign files. Returns whether there
-  /// was anything.
+  /// Removes it, but for other jobs' iterations and foreign files. Returns whether anything went.
   bool remove() const;
   /// For a run that ends without its result: says where the progress is, if there is any.
   void leave() const;

@@ -1,6 +1,7 @@
 """A long `run` of a fit keeps its iterations beside --out, though it is given no archive."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -44,15 +45,29 @@ def test_the_same_command_goes_on_after_a_kill(fit, tmp_path, nodes):
     assert not run.archive.exists()
 
 
-def test_a_changed_job_takes_nothing_and_leaves_only_foreign_files(fit, tmp_path):
+def test_a_changed_job_neither_takes_nor_removes_the_progress(fit, tmp_path):
     run = PlainRun(fit[0], tmp_path)
     kill_all(run.start_keeping())
     (notes := run.files()[0].with_name("notes.txt")).touch()
-    run.job = write_job(tmp_path / "other", kind="fit", iterations=1)
-    result, said = run.finish(nodes=1)
+    kept = run.files()
+    other = PlainRun(write_job(tmp_path / "other", kind="fit", iterations=1), tmp_path)
+    result, said = other.finish(nodes=1)
     assert "starts afresh" in said
     assert not result["recoveries"]
+    assert run.files() == kept
+    shutil.rmtree(run.out)
+    assert "taken from the archive: iteration" in run.finish(nodes=1)[1]
     assert run.files() == [notes]
+
+
+def test_the_results_new_parents_are_not_made_private(fit, tmp_path):
+    run = PlainRun(fit[0], tmp_path / "new")
+    before = os.umask(0o022)
+    try:
+        kill_all(run.start_keeping())
+    finally:
+        os.umask(before)
+    assert run.folder.stat().st_mode & 0o777 == 0o755
 
 
 def test_damaged_progress_costs_only_time(fit, tmp_path):
