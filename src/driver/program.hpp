@@ -213,6 +213,12 @@ class Program {
   /// If the Ending has a rival, this register is 1 where their fields agree, and else 0.
   static constexpr const char* agreed_name = "weak.agreed";
 
+  // In program_rivals.cpp.
+  Routine try_rivals();
+  /// These two write the verdict's sentences, if their rival explains more than the fields do.
+  Routine try_anisotropy(std::string& fault);
+  Routine try_filter(int beat, std::string& fault);
+
   // In program_rims.cpp.
   Routine check_rims();
 

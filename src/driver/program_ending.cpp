@@ -146,6 +146,7 @@ Routine Program::begin_ending() {
   saves::Ending ending{.history = history, .beats = beats_, .ended_early = evidence.still_gaining};
   ending.shows_level = course.shows_level;
   ending.has_weak_site = evidence.weak_site && evidence.weak_site->fires;
+  ending.was_held_back = optimiser_->was_held_back();
   if (!misses_the_recordings(evidence)) state_.at_guess.clear();
   for (std::size_t beat = 0; beat < state_.at_guess.size(); ++beat)
     ending.beats[beat].outcome.at_guess = state_.at_guess[beat];

@@ -246,6 +246,7 @@ Routine Program::find_trust(bool restored) {
                     freedom.placed, freedom.unknowns));
   }
   co_await check_rims();
+  co_await try_rivals();
   co_await doubt_flattened_patches();
   co_await check_level_of_durations();
   ending().has_trust = true;

@@ -35,6 +35,9 @@ constexpr double least_missing = 1.0 / 3;
 /// A rim that makes up for less than the first has done no harm. Uneven tissue gives the second.
 constexpr double harmless_slowing = 0.03;
 constexpr double usual_slowing = 0.12;
+/// Above both of these, a window explains the rim and the residuals together better than walls do.
+constexpr double half_of_window = 0.25;
+constexpr double likely_deviations = 2;
 /// What the field of a window with few points leaves in the residuals, at least.
 constexpr double least_left = 0.1;
 
@@ -189,8 +192,13 @@ Routine Program::doubt_walls(bool has_edges, bool& found) {
     // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves
     // them.
     found = regression.shows_the_lead() && (has_edges || slowing > harmless_slowing);
-    const bool may_be_false = has_edges && regression.is_blind() && slowing > usual_slowing &&
-                              missing + least_deviations * regression.deviation() > least_missing;
+    // The field and the residuals share what a window lacks, so each alone may look like chance.
+    const bool is_possible = missing + least_deviations * regression.deviation() > least_missing;
+    const bool is_likely =
+        missing > std::max(half_of_window, likely_deviations * regression.deviation());
+    const bool may_be_false =
+        has_edges && regression.is_blind() &&
+        ((is_possible && slowing > usual_slowing) || (is_likely && slowing > harmless_slowing));
     if (found) {
       co_await lower_trust_near(leads_name, 0);
     } else if (may_be_false && !ending().has_weak_site) {

@@ -6,6 +6,9 @@
 // So the fitted tissue is run with its stimuli halved. Those that then fail are doubled, which
 // leaves them no latency to speak of, and the search is made again. Unless the recordings rule that
 // second fit out, the first is trusted only where the two agree.
+//
+// Such a stimulus also starts no front in faster tissue. So it may hold the whole search back,
+// without bending anything. The same trial shows that.
 #include <algorithm>
 
 #include "driver/freedom.hpp"
@@ -118,7 +121,8 @@ std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
   return sites;
 }
 
-/// A beat needs no trial if the fit has done no more at its sites than to the whole field.
+/// A beat needs no trial if the search was free, and has done no more at its sites than to the
+/// whole field.
 Routine Program::suspect_sites() {
   const sweep::Names fields = fitted_conductivities(assignment_.job.fit);
   if (!is_heart() || fields.empty() || ending().history.empty()) co_return;
@@ -140,7 +144,8 @@ Routine Program::suspect_sites() {
   ops.emplace_back(drop_scratch());
   co_await add_up(std::move(ops), sums);
   const std::vector<saves::SiteNumber> bent = marked(trial.sites, sums);
-  std::erase_if(trial.sites, [&](const auto& site) { return !has_beat(bent, site.first); });
+  if (!ending().was_held_back)
+    std::erase_if(trial.sites, [&](const auto& site) { return !has_beat(bent, site.first); });
   if (!trial.sites.empty()) ending().site_trial = std::move(trial);
 }
 
@@ -204,7 +209,8 @@ Routine Program::compare_searches(std::vector<saves::SiteNumber> weak, double pr
   Values sums;
   co_await add_up(std::move(ops), sums);
   const std::vector<saves::SiteNumber> disputed = marked(compared, sums);
-  std::erase_if(weak, [&](const auto& site) { return !has_beat(disputed, site.first); });
+  if (!ending().was_held_back || preference <= decisive)
+    std::erase_if(weak, [&](const auto& site) { return !has_beat(disputed, site.first); });
   if (weak.empty()) co_return;
   const auto [beat, stimulus] = weak.front();
   ending().has_weak_site = preference > decisive;
@@ -226,6 +232,8 @@ Routine Program::try_sites(bool restored) {
       co_await search_with_doubled_stimuli(restored, preference);
       if (optimiser_->verdict().starts_with(fit::stopped_on_request))
         undecided = "the fit was stopped before it had tried a stronger one";
+      else if (optimiser_->was_held_back() && !optimiser_->converged())
+        undecided = "even a doubled one holds the search back";
     } catch (const Failure& failure) {
       // The job's own stimuli are sound. But nothing can follow a beat that is half run.
       if (failure.kind() != FailureKind::refused || saves_.first_save()) throw;

@@ -315,12 +315,36 @@ struct KeepWithin {
   ADHEX_FIELDS(name, times, spans)
 };
 
+/// Sums, for each bin of the grid, a field's logarithm and the directions of one beat's fronts. See
+/// bearings.hpp.
+struct SumBearings {
+  std::string times;
+  std::string field;
+  std::vector<std::string> fibres;  ///< Their three parts, or none if they are uniform.
+  Index bin{};                      ///< In cells.
+  ADHEX_FIELDS(times, field, fibres, bin)
+};
+
+/// Sums how each of several low-pass filters changes the match of two tables that one block holds.
+/// See low_pass.hpp.
+struct TryFilters {
+  std::string simulated;
+  std::string recorded;
+  double gain = 1;
+  std::vector<int> rows;
+  int columns = 0;
+  double delay = 0;      ///< Of the simulation. This and the next two are in columns.
+  double smoothing = 0;  ///< That of the loss.
+  Values widths;
+  ADHEX_FIELDS(simulated, recorded, gain, rows, columns, delay, smoothing, widths)
+};
+
 using FieldOp =
     std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
                  Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
                  StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
                  Appraise, Write, SumEntries, Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes,
-                 ListKnown, KeepWithin, ShiftLevels>;
+                 ListKnown, KeepWithin, ShiftLevels, SumBearings, TryFilters>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

@@ -181,6 +181,8 @@ class Optimiser {
   virtual std::string verdict() const = 0;
   /// Whether it finished at a minimum.
   virtual bool converged() const = 0;
+  /// Whether it has had to reject several steps because they lost a front.
+  virtual bool was_held_back() const = 0;
   /// Nothing if it made only one search.
   virtual std::optional<Course> course() const { return std::nullopt; }
   /// Whether no bit has flipped in its copy of the settings.

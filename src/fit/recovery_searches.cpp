@@ -38,8 +38,9 @@ enum class Task : std::uint8_t {
 struct Ended {
   std::string reason = stopped_falling;
   std::optional<Subject> unconverged;
-  bool early = false;  ///< Whether any of them was still gaining.
-  ADHEX_FIELDS(reason, unconverged, early)
+  bool early = false;      ///< Whether any of them was still gaining.
+  bool held_back = false;  ///< Whether any of them was.
+  ADHEX_FIELDS(reason, unconverged, early, held_back)
 };
 
 struct Searches {
@@ -179,6 +180,7 @@ class RecoverySearches final : public Optimiser {
     return state_.is_stopped ? stopped_on_request : state_.ended.reason;
   }
   bool converged() const override { return !state_.is_stopped && !state_.ended.unconverged; }
+  bool was_held_back() const override { return state_.ended.held_back; }
   std::optional<Course> course() const override {
     return Course{state_.ended.early, state_.conducting_iterations, state_.shows_level};
   }
@@ -321,6 +323,7 @@ class RecoverySearches final : public Optimiser {
 
   void note_ending(const Descent& descent) {
     Ended& ended = state_.ended;
+    ended.held_back |= descent.was_held_back();
     ended.early |= ended_early(descent.history(), descent.converged(), settings_.iterations);
     if (ended.unconverged || descent.converged()) return;
     ended.unconverged = state_.subject;

@@ -138,6 +138,8 @@ Search::Next Search::judge_in_stage(const Trial& trial, const Settings& settings
   return before_lift_ ? go_on(Trial(*before_lift_), settings) : descend();
 }
 
+bool Search::was_held_back() const { return fronts_lost_ >= losses_before_widening; }
+
 bool Search::loses_front(const Trial& trial) const {
   return loses_a_front(history_.back().evaluated.fronts, trial.evaluated.fronts);
 }
@@ -221,7 +223,7 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
       slight_gain_at(history_.back().movable_loss(), settings) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
   if (curvature_.evaluations().size() == 1)
-    return finish(fronts_lost_ >= losses_before_widening ? steps_lose_fronts : no_step_lowers);
+    return finish(was_held_back() ? steps_lose_fronts : no_step_lowers);
   curvature_.forget();
   clear_move();
   return Next::aim;

@@ -58,6 +58,7 @@ class Search {
   const std::vector<Iteration>& history() const { return history_; }
   const std::string& reason() const { return reason_; }
   bool converged() const { return converged_; }
+  bool was_held_back() const;
 
   /// The ops that write the levels of the move in hand, from the last accepted iteration.
   void add_move(const Settings& settings, const Memory& memory, std::vector<FieldOp>& ops) const;

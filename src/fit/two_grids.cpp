@@ -150,6 +150,9 @@ class TwoGrids final : public Optimiser {
     return at_limit ? reached_limit(settings_.iterations) : exact_->verdict();
   }
   bool converged() const override { return exact_ ? exact_->converged() : state_.converged; }
+  bool was_held_back() const override {
+    return exact_ ? exact_->was_held_back() : coarse_->was_held_back();
+  }
   bool has_its_settings() const override {
     return fingerprint(settings_) == settings_fingerprint_ && coarse_->has_its_settings() &&
            (!exact_ || exact_->has_its_settings());

@@ -94,9 +94,10 @@ struct Ending {
   bool has_rival = false;               ///< Whether stronger stimuli fit about as well, or better.
   bool has_examined_sites = false;      ///< Whether it is decided which need a trial.
   bool shows_level = false;             ///< As in a fit::Course.
+  bool was_held_back = false;           ///< As its fit::Optimiser said.
   ADHEX_FIELDS(history, verdict, beats, unused, ended_early, radius, probes, has_trust, textures,
                members, loss, outputs, site_trial, has_weak_site, has_rival, has_examined_sites,
-               shows_level)
+               shows_level, was_held_back)
 };
 
 /// A fit that searches from several starts, until it has an Ending. See fit/starts.hpp.

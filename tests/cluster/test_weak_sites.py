@@ -165,3 +165,20 @@ def test_a_true_stimulus_that_suffices_only_for_its_basin_passes() -> None:
     out = fit_of_small_site(save(np.minimum(0.16 + 0.03 * APART, 0.4)), 0.35, 0.35)
     assert read_result(out)["verdict"].startswith("Converged")
     assert np.median(np.load(out / "trust.npy")) > 0.9
+
+
+@pytest.mark.parametrize(("faster", "amplitude"), [(2, 0.2), (6, 0.2)])
+def test_a_search_that_its_stimulus_holds_back_has_no_trust(faster: int, amplitude: float) -> None:
+    tables: Keys = {"grid": {"shape": (32, 32, 1), "spacing": 0.4}, "time": {"duration": 70}}
+    guess = {"sigma_l": 0.25, "sigma_t": 0.15}
+    true = {name: faster * value for name, value in guess.items()}
+    strong = {"stimulus": [pace((6, 7, 0), radius=1.5, amplitude=1.5)]}
+    times = activation(sheet(tissue=true, beat=[strong], **tables))
+    weak = {"stimulus": [pace((6, 7, 0), radius=1, amplitude=amplitude, pinned=True)]}
+    weak_beat = weak | {"observed": save(np.random.default_rng(0).normal(times, 0.5))}
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.2, 8]}}
+    out = run(
+        sheet(tissue=guess, beat=[weak_beat], **tables) | {"kind": "fit", "fit": fit}, "--threads=1"
+    )
+    assert "Stimulus 0 of beat 0" in read_result(out)["verdict"]
+    assert not np.load(out / "trust.npy").any()

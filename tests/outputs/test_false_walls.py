@@ -4,6 +4,7 @@ import adhex
 import numpy as np
 import pytest
 from brief_beats import STIMULUS
+from scipy.ndimage import map_coordinates
 
 SPACING, HALF, MARGIN = 0.35, 5.0, 3.0
 
@@ -39,3 +40,30 @@ def test_a_window_is_told_from_true_walls(kind, goes_on):
         fit = local.run(job.replace(kind="fit", grid={"mask": window}, beat=[beat], fit=keys))
     assert ("rim has no trust" in fit.info["verdict"]) == goes_on
     assert fit["trust"][window & (out > HALF - 2)].any() != goes_on
+
+
+def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
+    def sheet(margin, sigma):
+        grid = {"shape": [52 + 2 * margin] * 2 + [1], "origin": [-margin / 4, -margin / 4, 0]}
+        return adhex.Job(
+            {
+                "kind": "forward",
+                "grid": grid | {"spacing": 0.25},
+                "time": {"duration": 45, "dt": 0.05},
+                "tissue": {"sigma_l": sigma, "sigma_t": sigma},
+                "beat": [beat],
+            }
+        )
+
+    beat = {"stimulus": [STIMULUS | {"center": [4, 5, 0]}]}
+    dice = np.random.default_rng(4)
+    places = np.column_stack([51 * dice.random((64, 2)), np.zeros(64)])
+    keys = {"parameters": ["scale"], "bounds": {"scale": [0.1, 2]}}
+    with adhex.Cluster(nodes=1, threads=1) as local:
+        window = local.run(sheet(20, 0.3)).activation()[20:72, 20:72]
+        times = map_coordinates(window, places.T, order=1) + dice.normal(0, 0.3, 64)
+        beat["observed"] = np.column_stack([places / 4, times])
+        fit = local.run(sheet(0, 0.25).replace(kind="fit", fit=keys))
+    false = abs(fit["sigma_l"] / 0.3 - 1) > 0.2
+    assert false.mean() > 0.1
+    assert (false & (fit["trust"] > 0.5)).mean() < 0.02
