@@ -151,6 +151,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Error bars](error-bars.md)
 - [Fits of repolarisation: a recording moves only what it can show](fits-of-repolarisation.md)
 - [The clock and the sign of recorded signals](signal-offset.md)
+- [Rival explanations: fits that were wrong and yet trusted](rival-explanations.md)
 
 ## Files, the command and Python
 
