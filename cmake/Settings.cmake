@@ -18,10 +18,6 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 if(ADHEX_SANITIZE)
   add_compile_options(-fsanitize=${ADHEX_SANITIZE} -fno-sanitize-recover=all -g1 -Og)
-  # The address sanitizer's tests take far longer than their build. The tests' own code stays at -Og.
-  if(ADHEX_SANITIZE MATCHES address)
-    add_compile_options(-O2)
-  endif()
   # At -Og, GCC 12 sees through msgpack's own `delete` but not its `new`, and warns wrongly.
   add_compile_options(-Wno-mismatched-new-delete)
   # Asio's fences, which the thread sanitizer does not model, would each draw a warning.

@@ -14,9 +14,11 @@ We timed each C++ test of the release build by its processor time. All of them t
 ## The changes
 - Under a sanitizer, the long sweeps run their first fifth (`tests/support/sweeps.hpp`). The release build runs every seed, and only it is asked whether a sweep met its rare events.
 - The searches for planted bugs are left out under the address sanitizer. They run each seed in a child, and pass over a child that dies, so they would have hidden its reports anyway.
-- That sanitizer's build of the product is at `-O2`. The tests' own code stays at `-Og`.
 
 Sweeps whose seeds choose a kind, such as `flip_registers` and `Relaying`, stay whole, since a fifth would skip some kinds.
+
+## What failed
+6e582a65 also built the product at `-O2` under the address sanitizer, since one simulated test had fallen from 43 to 28 s so. But seven folders of `src/` had then taken 82 to 99 processor-seconds each, and none of them had finished compiling. At `-O2` without a sanitizer the whole product takes 10 to 20 processor-minutes. With a cold cache, the compilers would cost about what the shorter sweeps could still gain, so we stopped that build and went back to `-Og`.
 
 ## Not done
 Compiling the tests by folder would save about 30 processor-minutes. But their files share many private names, which would all have to change.
