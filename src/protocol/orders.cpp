@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "model/larchmont.hpp"
+#include "sweep/item.hpp"
 
 namespace adhex {
 
@@ -57,8 +58,14 @@ void Report::merge(const Report& other) {
   }
 }
 
+/// A record that makes room for the result names all frames, though no save may have followed them.
+/// Without its sum, no piece can be found again.
 void Report::drop_unsaved_items() {
-  written.erase(written.lower_bound({saves.empty() ? 0 : saves.back() + 1, ""}), written.end());
+  std::erase_if(written, [this](const auto& item) {
+    const auto& [save, name] = item.first;
+    if (!saves.empty() && save <= saves.back()) return false;
+    return !done || sweep::Item::named(name).kind != sweep::Item::Kind::frame;
+  });
 }
 
 Job job_as_run(Job job) {

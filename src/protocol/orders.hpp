@@ -133,7 +133,7 @@ struct Report {
   std::string note;
   bool writing = false;  ///< Whether any checkpoint is still on its way to the disks.
   std::vector<EpochWork> earlier_work;  ///< In the first stage: one for each epoch.
-  WrittenItems written;           ///< After the last recorded save, and up to the last of `saves`.
+  WrittenItems written;           ///< Unrecorded: up to the last of `saves`; if done, all frames.
   std::optional<NodeName> stuck;  ///< As in a Standing.
   bool lacks_room = false;        ///< For a piece that must be written.
   /// Those that are new. Unlike the rest, they are neither merged nor repeated.

@@ -123,6 +123,26 @@ TEST(Outputs, AJobThatFreesItsCheckpointsForItsResultKeepsItsFramesAndItsSavedBe
   EXPECT_TRUE(has_saved(rig, model::activation_name(0)));
 }
 
+TEST(Outputs, AResultThatWaitsForRoomKeepsTheFramesThatFollowTheLastSave) {
+  for (const JobKind kind : {JobKind::forward, JobKind::gradient}) {
+    for (const auto& [beats, save_every] : {std::pair(1, 0), {1, 100}, {2, 0}, {2, 100}}) {
+      SCOPED_TRACE(fmt::format("kind {}, {} beats, every {}", int(kind), beats, save_every));
+      Rig rig(job_with_outputs(kind, beats, save_every), 3);
+      std::optional<Duration> full_since;
+      rig.turns_away = [&](const PieceId& id) {
+        if (id.item.name == model::frame_name(beats - 1, 11)) {
+          full_since = rig.world.now();
+          return false;
+        }
+        return full_since && rig.world.now() < *full_since + std::chrono::seconds(10) &&
+               !id.item.name.starts_with("voltage_");
+      };
+      EXPECT_EQ(digest_with_frames(rig), calm_digest_with_frames(kind, beats));
+      EXPECT_TRUE(rig.troubles.empty());
+    }
+  }
+}
+
 TEST(Outputs, AFlipInAFrameIsFound) {
   const Digest calm = calm_digest_with_frames(JobKind::forward, 1);
   const PlantBug plant("flip-in-a-frame", 30);
