@@ -40,9 +40,17 @@ Results stay on the run's clock, and state `signal_offset`. Shifting the maps an
 
 ## The sign
 
-The scan counts only positive gains, since half a period's delay turns a wave over. If the best fit's gain is still negative, a third search begins with the beat's sites mirrored in the grid's centre. The burden is reversed there: the upright fit is taken unless it is worse by 9 variances. On the strip it finds the true end.
+Where the direction is in doubt, the scan counts only positive gains, since half a period's delay turns a wave over. If the best fit's gain is still negative, a third search begins with the beat's sites mirrored in the grid's centre. The burden is reversed there: the upright fit is taken unless it is worse by 9 variances. On the strip it finds the true end.
 
 A mirrored site may miss a mask's tissue, or stop in a local minimum. So a negative gain that survives is a fault, and takes all trust. That also hits a recording whose sign really is reversed; the verdict says to negate it. Refusing negative gains outright was not chosen, since with pinned sites or recorded times they are sound.
+
+**A wrong guess.** The scan at first counted only positive gains in every beat. So a pinned site's reversed ECG, which is sound, never found its clock: cut 4 ms late, it gave a scale of 1.33 and "Converged". Now both signs count where the direction is not in doubt. In 30 random fits with 1 to 9 leads, the upright recordings ended as before, and the reversed ones as the upright. Before, none of the 23 that were reversed and on another clock had found it.
+
+## A run that ends in the QRS
+
+A model working as a tester cut an ECG 3 ms late, and ended the run at 20 ms, with a front under way. The recording's last samples were compared with the simulation's held value. The fit shortened that overhang to 1.4 ms, and said "Converged" of a scale of 1.24.
+
+Leaving those samples out was not built. The loss would jump whenever a fitted offset drops one, and a search that drops 12 values of mere noise would win by more than the 9 variances. So it is a fault, whose cure is a longer run. The error in speed is about the overhang's share of the run, so one under 2% passes.
 
 ## Three smaller causes
 

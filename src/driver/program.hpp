@@ -118,6 +118,7 @@ class Program {
   std::set<int> beats_upside_down(const saves::Ending& search) const;
   /// Sentences for the verdict, or none.
   std::string doubt_of_direction() const;
+  Routine doubt_overhangs();
   bool has_better_signals() const;
   /// As weigh_start().
   Routine weigh_signals();

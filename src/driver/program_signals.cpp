@@ -12,15 +12,19 @@
 // The figures are in journal/signal-offset.md.
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "driver/program.hpp"
 #include "driver/verdict.hpp"
 #include "fit/objective.hpp"
+#include "model/observables/delay.hpp"
+#include "model/observables/names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
 namespace {
 
+using model::has_direction_in_doubt;
 using Stage = saves::SignalTrial::Stage;
 
 /// The variances of the noise by which one fit must be better, for each beat.
@@ -31,15 +35,13 @@ constexpr int fewest_iterations = 12;
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
 
+/// A recording that outlasts the run by this share of it can move the speed by about as much.
+constexpr double least_overhang = 0.02;
+/// ms. A cell's upstroke shows in the signals for so long after it has activated.
+constexpr double upstroke = 2;
+
 bool has_offset_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->offset_rule == model::Term::Offset::doubted;
-}
-
-/// Times, traces or a pinned stimulus tell which way a front runs.
-bool has_direction_in_doubt(const model::Beat& beat) {
-  const auto moves = [](const model::Stimulus& site) { return site.smooth.has_value(); };
-  return beat.has_recorded_signals() && beat.signals.value().fit_gain && beat.has_only_signals() &&
-         std::ranges::any_of(beat.stimuli, moves);
 }
 
 /// Of each stimulus, on its recording's clock.
@@ -118,6 +120,41 @@ std::string Program::doubt_of_direction() const {
       "has any trust. Check its sites and the electrodes' order. If the recording's sign is "
       "reversed, negate it.",
       *beats.begin());
+}
+
+/// Beyond the run's end the simulation keeps its last value, which is right only if no front is
+/// under way. Else the fit shortens the overhang with a false offset, and makes up with the speed.
+Routine Program::doubt_overhangs() {
+  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+    if (!problem_.beats[beat].has_recorded_signals() || !problem_.beats[beat].timed()) continue;
+    const double end = problem_.steps * problem_.dt;
+    const double overhang = -ending().beats[beat].outcome.signal_offset;
+    if (overhang < least_overhang * end) continue;
+    std::map<int, Values> recorded;
+    co_await find_recorded_spans(beat, recorded);
+    const auto outlasts = [&](const Values& spans) {
+      return spans.size() % 2 == 1 || spans.back() > (1 + least_overhang) * end;
+    };
+    if (std::ranges::none_of(recorded | std::views::values, outlasts)) continue;
+    const std::string times = model::activation_name(beat);
+    const std::string last = "overhang.last";
+    Ops ops{fit::Copy{times, last}, fit::Map{fit::Map::known, last},
+            fit::KeepWithin{last, times, {end - upstroke, end + upstroke}}, fit::SumRegions{last},
+            fit::Drop{{last}}};
+    Values sums;
+    co_await add_up(std::move(ops), sums);
+    if (sums.front() == 0) continue;
+    Ops voiding{fit::Combine{last}};
+    add_trust_only_in(last, voiding);
+    co_await add_up(std::move(voiding), sums);
+    const std::string fault = fmt::format(
+        "The signals of beat {} begin at least {:.1f} ms after the run, and go on after it has "
+        "ended with a front under way. That bends the speed, so nothing has any trust. Lengthen "
+        "time.duration until it outlasts the fronts or the recording.",
+        beat, overhang);
+    ending().verdict = with_fault(ending().verdict, fault);
+    co_return;
+  }
 }
 
 /// Whether the search that has just ended beats the best one.

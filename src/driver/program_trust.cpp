@@ -249,6 +249,7 @@ Routine Program::find_trust(bool restored) {
   co_await try_rivals();
   co_await doubt_flattened_patches();
   co_await check_level_of_durations();
+  co_await doubt_overhangs();
   ending().has_trust = true;
 }
 

@@ -86,6 +86,27 @@ def test_recorded_times_do_not_vouch_for_the_clock_of_an_ecg(run):
     assert scale_of(fit) == pytest.approx(1, abs=0.05)
 
 
+@pytest.mark.parametrize("offset", [-4, 20])
+def test_a_pinned_site_finds_the_clock_of_an_ecg_that_is_upside_down(run, offset):
+    fit = run(
+        fitting(sheet(site(4, 5, pinned=True), observed_signals=-cut(run, offset, site(4, 5))))
+    )
+    assert beat_of(fit)["signal_offset"] == pytest.approx(offset, abs=0.5)
+    assert scale_of(fit) == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize(
+    ("offset", "duration", "is_doubted"), [(-3, 20, True), (-3, 32, False), (0, 20, False)]
+)
+def test_a_late_ecg_must_not_outlast_a_run_that_ends_in_its_qrs(run, offset, duration, is_doubted):
+    ecg = cut(run, offset, site(4, 5))
+    ecg[:, 20:] = np.nan
+    fit = run(fitting(sheet(site(4, 5), duration=duration, observed_signals=ecg)))
+    assert ("Lengthen time.duration" in fit.info["verdict"]) == is_doubted
+    assert fit["trust"].any() != is_doubted
+    assert is_doubted or scale_of(fit) == pytest.approx(1, abs=0.05)
+
+
 def test_an_ecg_on_the_runs_clock_keeps_the_first_search(run):
     ecg = cut(run, 0, site(4, 5))
     tried = run(fitting(sheet(site(4, 5), observed_signals=ecg)))

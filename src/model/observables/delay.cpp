@@ -39,8 +39,9 @@ class Match {
     product_ += simulated * recorded;
     square_ += simulated * simulated;
   }
-  double misfit(const Term& term) const {
-    const bool can_fit = product_ > 0 && std::isnormal(square_);
+  double misfit(const Beat& beat) const {
+    const Term& term = beat.signals.value();
+    const bool can_fit = (product_ > 0 || !has_direction_in_doubt(beat)) && std::isnormal(square_);
     const double gain = !term.fit_gain ? term.gain : (can_fit ? product_ / square_ : 0);
     return gain * (gain * square_ - 2 * product_);
   }
@@ -64,7 +65,7 @@ Values only_where_recorded(Values rows, const Waves& waves) {
 }
 
 /// The best multiple of `step`. It smooths only once, and so is a little off beside a gap.
-int scan(const Waves& waves, const Term& term, int step) {
+int scan(const Waves& waves, const Beat& beat, int step) {
   const auto columns = static_cast<int>(waves.columns);
   const double width = std::max<double>(waves.width, step);
   const Values simulated = smoothed(waves.simulated, columns, width);
@@ -79,7 +80,7 @@ int scan(const Waves& waves, const Term& term, int step) {
           match.add(simulated[first + std::clamp(j - delay, 0, columns - 1)], recorded[first + j]);
         }
       }
-      if (match.misfit(term) < best.first) best = {match.misfit(term), delay};
+      if (match.misfit(beat) < best.first) best = {match.misfit(beat), delay};
     }
   }
   return best.second;
@@ -129,7 +130,13 @@ void gather_delayed_rows(std::span<double> rows, std::size_t columns, double del
   });
 }
 
-double best_delay(const Waves& waves, const Term& term) {
+bool has_direction_in_doubt(const Beat& beat) {
+  const auto moves = [](const Stimulus& site) { return site.smooth.has_value(); };
+  return beat.has_only_signals() && beat.signals.value().fit_gain &&
+         std::ranges::any_of(beat.stimuli, moves);
+}
+
+double best_delay(const Waves& waves, const Beat& beat) {
   const auto compared = [&](Values rows) {
     return smoothed(only_where_recorded(std::move(rows), waves), waves.columns, waves.width);
   };
@@ -142,12 +149,12 @@ double best_delay(const Waves& waves, const Term& term) {
     for (std::size_t i = 0; i < recorded.size(); ++i) {
       if (!std::isnan(waves.recorded[i])) match.add(simulated[i], recorded[i]);
     }
-    return match.misfit(term);
+    return match.misfit(beat);
   };
   const auto columns = static_cast<double>(waves.columns);
   const auto step = static_cast<int>(
       std::clamp(std::max(scanned_step / waves.interval, waves.width / 8), 1.0, columns));
-  return nearest_minimum(misfit_at, scan(waves, term, step), step, columns);
+  return nearest_minimum(misfit_at, scan(waves, beat, step), step, columns);
 }
 
 }  // namespace adhex::model

@@ -25,9 +25,13 @@ struct Waves {
   Values recorded;  ///< NaN where there is none.
 };
 
-/// The delay of the simulated rows, in columns, that leaves the least misfit. Every delay is
-/// scanned, so no first guess is needed. A fitted gain counts only if it is positive, since half a
-/// period's delay turns a wave over.
-double best_delay(const Waves& waves, const Term& term);
+/// Whether its signals alone must tell which way a front runs, and by their sign. Times, traces or
+/// a pinned stimulus would tell that too.
+bool has_direction_in_doubt(const Beat& beat);
+
+/// The delay of the beat's simulated signals, in columns, that leaves the least misfit. Every delay
+/// is scanned, so no first guess is needed. If the direction is in doubt, a fitted gain counts only
+/// if it is positive.
+double best_delay(const Waves& waves, const Beat& beat);
 
 }  // namespace adhex::model

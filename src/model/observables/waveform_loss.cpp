@@ -57,7 +57,7 @@ double WaveformLoss::best_offset(const Values& values, const Alignment& alignmen
     std::ranges::copy(row.delayed, std::back_inserter(waves.simulated));
     std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
   });
-  return waves.recorded.empty() ? 0 : best_delay(waves, of_.term(beat_)) * interval();
+  return waves.recorded.empty() ? 0 : best_delay(waves, beat_) * interval();
 }
 
 void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment,

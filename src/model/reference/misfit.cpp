@@ -326,7 +326,7 @@ double signal_offset(const Beat& beat, Waves waves) {
   for (std::size_t i = 0; i < waves.recorded.size(); ++i) {
     if (is_row_held_out(beat, i / waves.columns, leads, term)) waves.recorded[i] = NAN;
   }
-  return best_delay(waves, term) * waves.interval;
+  return best_delay(waves, beat) * waves.interval;
 }
 
 }  // namespace
