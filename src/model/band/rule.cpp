@@ -102,11 +102,13 @@ struct BandRule::State {
             width.early_floor * usual, period - last_stimulus};
   }
 
-  /// Of a crossing. Its tile woke before any that is near enough to matter had one. Those of the
-  /// last period don't count, since only a save notes them.
+  /// Of a crossing. Its tile left rest before any that is near enough to matter had one. It may
+  /// have woken long before, with a stimulus beyond a cavity. Crossings of the last period don't
+  /// count, since only a save notes them.
   bool is_past_horizon(Index tile, int period) const {
+    const int left_rest = std::min(tiles[tile].first_stirred, period);
     return width.checks_horizon && period < band::period_of(problem.steps - 1) &&
-           (period - tiles.mask[tile].wakes) * (band::period_steps * problem.dt) > width.horizon;
+           (period - left_rest) * (band::period_steps * problem.dt) > width.horizon;
   }
 
   /// A fingerprint that was wrong stays so.

@@ -35,6 +35,7 @@ struct Lingering {
 struct TileRecord {
   int due = band::never;  ///< When it must wake, if it has tissue.
   Octants stirred = 0;    ///< Those that have been seen over the floor.
+  int first_stirred = band::never;  ///< When the first of them was.
   /// A lower bound on the parts of a screening length from its far side to an uncrossed cell.
   int depth = deepest;
   /// When it learnt of tissue, near or far, in which a front may be slow. Only some models ask.

@@ -76,6 +76,7 @@ void stir(Index tile, Octants stirred, int period, TileTable& tiles) {
   const Octants fresh = stirred & ~tiles[tile].stirred;
   if (fresh == 0) return;
   tiles[tile].stirred |= fresh;
+  tiles[tile].first_stirred = std::min(tiles[tile].first_stirred, period);
   octants.for_each([&](Index octant) {
     if ((fresh & bit_of(octant)) == 0) return;
     const Box touched = octants.shifted(tile + octant - Index{1, 1, 1});
