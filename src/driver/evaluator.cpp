@@ -13,6 +13,7 @@
 #include "model/readout.hpp"
 #include "model/sources.hpp"
 #include "model/watched.hpp"
+#include "protocol/footprint.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -91,12 +92,24 @@ Fingerprint Evaluator::seal() const {
   return seal;
 }
 
+std::optional<std::string> Evaluator::gauged() const {
+  const model::Parameter* second = gauged_conductivity(assignment_.job);
+  if (second == nullptr || linearised_ != nullptr) return std::nullopt;
+  return second->name;
+}
+
+sweep::Names Evaluator::summed_over_beats() const {
+  sweep::Names names = variables(problem_);
+  if (const auto name = gauged()) names.push_back(*name);
+  return names;
+}
+
 /// What the finished beats of this evaluation have left for later.
 sweep::Names Evaluator::carried(bool reverse) const {
   const std::size_t finished = state_.evaluation.beats.size();
   sweep::Names names =
       outputs_of_beats(problem_, wants_maps(reverse) && linearised_ == nullptr ? finished : 0);
-  for (const std::string& name : variables(problem_)) {
+  for (const std::string& name : summed_over_beats()) {
     if (!reverse || finished == 0) break;
     names.push_back(model::gradient_name(name));
     if (keeps_remainders()) names.push_back(sweep::remainder_name(names.back()));
@@ -419,7 +432,7 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
     const sweep::BandTotals& band = measured.bands.at(team);
     const double scale = coarser * adjoint_scale(assignment_.job, problem_, number, sums, band);
     ops.emplace_back(sweep::Reverse{pull, scale, has_plain_adjoint(), !band.lacks_midpoints,
-                                    reach_of_kinks(number, band), keeps_remainders()});
+                                    reach_of_kinks(number, band), keeps_remainders(), gauged()});
   }
   if (assignment_.job.kind != JobKind::verify) ops.emplace_back(fit::Drop{{pull}});
   ops.emplace_back(sweep::Settle{team < batch.beats});
@@ -437,7 +450,7 @@ Ops Evaluator::hand_in(const Batch& batch, bool reverse) const {
     if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
     for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
   }
-  for (const std::string& name : variables(problem_)) {
+  for (const std::string& name : summed_over_beats()) {
     if (!reverse) break;
     const std::string sum = model::gradient_name(name);
     lists.push_back({sweep::Names(givers, sum), true, keeps_remainders() ? sum : ""});

@@ -69,6 +69,10 @@ class Evaluator {
   bool films() const;
   int most_beats_at_once() const { return films() ? 1 : plan_.teams(); }
   void plan_evaluation(bool reverse);
+  /// The gauged_conductivity(), unless the request needs no gauges.
+  std::optional<std::string> gauged() const;
+  /// Those whose gradients the beats add up.
+  sweep::Names summed_over_beats() const;
   sweep::Names carried(bool reverse) const;
   bool wants_maps(bool reverse) const { return assignment_.job.kind != JobKind::fit || !reverse; }
   bool keeps_maps_early(const Batch& batch, int first_tick) const;

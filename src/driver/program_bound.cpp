@@ -54,9 +54,13 @@ Routine Program::gauge_beats(model::Gauges& gauges) {
 }
 
 Routine Program::gauge_gradients(model::Gauges& gauges) {
+  const model::Parameter* second = model::second_conductivity(problem_);
+  std::vector<model::Parameter> gauged;
+  std::ranges::copy_if(problem_.parameters, std::back_inserter(gauged),
+                       &model::Parameter::differentiate);
+  if (second != nullptr) gauged.push_back(*second);
   Ops ops;
-  for (const auto& [name, uniform, differentiate] : problem_.parameters) {
-    if (!differentiate) continue;
+  for (const auto& [name, uniform, differentiate] : gauged) {
     const std::string gradient = model::gradient_name(name);
     const bool is_weighed = !uniform && !model::is_fibre(name);
     ops.insert(ops.end(), {sweep::Gauge{gradient}, sweep::Gauge{gradient, gradient},
@@ -65,10 +69,10 @@ Routine Program::gauge_gradients(model::Gauges& gauges) {
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals);
   std::size_t next = 0;
-  for (const auto& [name, uniform, differentiate] : problem_.parameters) {
-    if (!differentiate) continue;
+  for (const auto& [name, uniform, differentiate] : gauged) {
     const double factor = model::is_fibre(name) ? 1 : std::abs(uniform.value_or(1));
-    model::GradientSize& size = gauges.gradients[model::array_of(name)];
+    model::GradientSize& size = differentiate ? gauges.gradients[model::array_of(name)]
+                                              : gauges.second_conductivity.emplace();
     size.peak = std::max(size.peak, largest_of(totals, next));
     size.sum += totals.sums[next++].value();
     size.squares += totals.sums[next++].value();

@@ -164,9 +164,11 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
   const std::size_t width = problem.parameters.size();
   for (std::size_t p = 0; p < width; ++p) {
     const std::string& name = problem.parameters[p].name;
-    if (!problem.parameters[p].differentiate) continue;
+    const bool is_second = &problem.parameters[p] == second_conductivity(problem);
+    if (!problem.parameters[p].differentiate && !is_second) continue;
     const Values& gradient = result.outputs.at(gradient_name(name));
-    GradientSize& size = gauges.gradients[array_of(name)];
+    GradientSize& size =
+        is_second ? gauges.second_conductivity.emplace() : gauges.gradients[array_of(name)];
     for (std::size_t i = 0; i < gradient.size(); ++i)
       size.add(gradient[i], is_fibre(name) ? 1 : table[i * width + p]);
   }
@@ -187,12 +189,19 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   }
   std::vector<Passage> passages;
   const bool is_bounded = problem.sleeps && pass == ReferencePass::gradient;
-  for (Care care = is_bounded ? Care::least : Care::usual;;) {
-    ReferenceResult result = run_cardiac(problem, cells, inputs, pass, care, passages);
-    if (!is_bounded || care == Care::dense) return result;
+  if (!is_bounded) return run_cardiac(problem, cells, inputs, pass, Care::usual, passages);
+  const Parameter* second = second_conductivity(problem);
+  Problem gauged = problem;
+  if (second != nullptr) gauged.parameters[second - problem.parameters.data()].differentiate = true;
+  ReferenceResult result;
+  Care care = Care::least;
+  do {
+    result = run_cardiac(gauged, cells, inputs, pass, care, passages);
+    if (care == Care::dense) break;
     care = care_needed(problem, gauges_of(problem, cells, inputs, result, passages));
-    if (care == Care::least) return result;
-  }
+  } while (care != Care::least);
+  if (second != nullptr) result.outputs.erase(gradient_name(second->name));
+  return result;
 }
 
 }  // namespace adhex::model

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "fit/site_fronts.hpp"
+#include "model/band/bound.hpp"
 #include "model/beat_memory.hpp"
 #include "model/equation.hpp"
 #include "model/sources.hpp"
@@ -173,8 +174,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   const std::uint64_t state = owned * equation.info().states.size();
   const std::uint64_t samples = readout * sizeof(model::Sample);
   const std::uint64_t longest = std::max(owned, readout * word);
-  const std::uint64_t wanted =
-      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const std::uint64_t wanted = gradient_fields(job);
   const std::uint64_t inputs = job.larchmont_seed ? 6 : job.inputs.size() - inputs_of_signals(job);
   const std::uint64_t readouts = problem.beats.size() + model::further_fields(problem);
   // A fit puts its readouts by, and has two copies of other recordings. Its ensemble also needs
@@ -306,6 +306,16 @@ double estimated_seconds(const Job& job, const model::BlockInfo& block) {
                          problem.rounds() * cost::per_round;
   return forward * static_cast<double>(problem.beats.size()) *
          (job.kind == JobKind::forward ? 1 : cost::gradient_in_forward_passes);
+}
+
+const model::Parameter* gauged_conductivity(const Job& job) {
+  const bool is_bounded = job.kind == JobKind::gradient || job.kind == JobKind::verify;
+  return is_bounded ? model::second_conductivity(job.problem) : nullptr;
+}
+
+std::size_t gradient_fields(const Job& job) {
+  return std::ranges::count(job.problem.parameters, true, &model::Parameter::differentiate) +
+         (gauged_conductivity(job) != nullptr ? 1 : 0);
 }
 
 }  // namespace adhex

@@ -13,6 +13,12 @@ namespace adhex {
 /// What a node takes beside its blocks: the process itself, with its buffers.
 inline constexpr std::uint64_t process_bytes = std::uint64_t{40} << 20;
 
+/// The conductivity whose gradient the job computes only to hold the other's to its bound. A fit
+/// hands out no gradient, and so has none.
+const model::Parameter* gauged_conductivity(const Job& job);
+/// The parameters whose gradients the job computes, with that one.
+std::size_t gradient_fields(const Job& job);
+
 /// The bytes that a block holds, or several.
 struct MemoryNeeds {
   std::uint64_t fixed = 0;

@@ -10,6 +10,7 @@
 #include "model/beat_memory.hpp"
 #include "model/observables/names.hpp"
 #include "model/readout.hpp"
+#include "protocol/footprint.hpp"
 #include "protocol/piece.hpp"
 
 namespace adhex {
@@ -42,8 +43,7 @@ std::uint64_t output_bytes(const Job& job) {
     if (beat.timed()) readouts += field;
   }
   if (job.kind == JobKind::forward) return readouts;
-  const std::uint64_t wanted =
-      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const std::uint64_t wanted = gradient_fields(job);
   const std::uint64_t iterates = job.kind == JobKind::fit ? iterates_of(job.fit) : 0;
   return wanted * field + std::max(readouts, iterates * field);
 }

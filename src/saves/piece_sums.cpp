@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/beat_memory.hpp"
+#include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
 #include "sweep/saves.hpp"
 
@@ -23,8 +24,7 @@ constexpr std::size_t most_items_of_fitted_field = 32;
 
 std::uint8_t sum_length(const Assignment& assignment, int depth) {
   const model::Problem& problem = assignment.job.problem;
-  const std::size_t fields =
-      std::ranges::count(problem.parameters, true, &model::Parameter::differentiate);
+  const std::size_t fields = gradient_fields(assignment.job);
   const bool fits = assignment.job.kind == JobKind::fit;
   const std::size_t items =
       depth + sweep::chunk_ends(problem, 2 * problem.rounds()).size() + other_items_of_passes +

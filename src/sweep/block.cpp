@@ -392,6 +392,7 @@ Routine Block::run(const Reverse& op) {
   for (const model::Parameter& parameter : problem_->parameters) {
     if (parameter.differentiate) gradient.padded[parameter.name].resize(info_.padded);
   }
+  if (op.gauged) gradient.padded[*op.gauged].resize(info_.padded);
   const Values& pull = get(op.pull);
   auto seeds = outputs_->seeds(pull);
   if (op.reach_of_kinks > 0) {

@@ -135,7 +135,9 @@ struct Reverse {
   bool by_halves = false;         ///< Only if no block lacks its midpoints: see midpoints.hpp.
   double reach_of_kinks = 0;      ///< Unless it is 0, each team's BandTotals get the pull's kinks.
   bool keeps_remainders = false;  ///< Of the gradients, which only a wide adjoint can.
-  ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders)
+  /// A parameter of the tissue that gets a gradient too, though it is not differentiated.
+  std::optional<std::string> gauged;
+  ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders, gauged)
 };
 
 /// Writes a seeded direction for each differentiated parameter, uphill if there is a gradient.

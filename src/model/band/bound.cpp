@@ -62,8 +62,13 @@ double cells_behind(const Problem& problem, const Gauges& gauges, double travel)
 double part_of_delays(const Gauges& gauges, const std::string& array) {
   constexpr double least = 1.0 / 6;
   const auto& all = gauges.gradients;
-  if (!all.contains("sigma_l") || !all.contains("sigma_t") || array == sources_name) return 1;
-  const double whole = all.at("sigma_l").weighed_sum + all.at("sigma_t").weighed_sum;
+  const auto size_of = [&](const char* name) {
+    return all.contains(name) ? all.at(name) : gauges.second_conductivity;
+  };
+  const std::optional<GradientSize> along = size_of("sigma_l");
+  const std::optional<GradientSize> across = size_of("sigma_t");
+  if (!along || !across || array == sources_name) return 1;
+  const double whole = along->weighed_sum + across->weighed_sum;
   return whole > 0 ? std::clamp(all.at(array).weighed_sum / whole, least, 1.0) : 1;
 }
 
@@ -355,6 +360,20 @@ bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double re
   const double expected = std::max(of_noise, passage.pull / 2);
   const double error = margin_of_sum * lead * passage.delays;
   return expected > 0 && error > likely_over * allowed * expected;
+}
+
+const Parameter* second_conductivity(const Problem& problem) {
+  const Parameter* second = nullptr;
+  int differentiated = 0;
+  for (const Parameter& parameter : problem.parameters) {
+    if (!is_conductivity(parameter.name)) continue;
+    if (parameter.differentiate) {
+      ++differentiated;
+    } else {
+      second = &parameter;
+    }
+  }
+  return problem.sleeps && differentiated == 1 ? second : nullptr;
 }
 
 Care care_needed(const Problem& problem, Gauges gauges) {

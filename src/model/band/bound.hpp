@@ -8,6 +8,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -87,13 +88,18 @@ struct SleepingBeat {
   double latest = 0;  ///< Of all its activation times, if it has a cotangent.
 };
 
+/// The other conductivity, if the problem sleeps and only one is differentiated. The estimate of
+/// that one's error needs both gradients, so the other is computed too, but is not handed out.
+const Parameter* second_conductivity(const Problem& problem);
+
 /// What is known once the reverse passes have ended.
 struct Gauges {
   double loss = 0;
   std::vector<SleepingBeat> beats;
   double cells = 0;
   TissueSizes tissue;
-  std::map<std::string, GradientSize> gradients;  ///< By array_of().
+  std::map<std::string, GradientSize> gradients;    ///< By array_of().
+  std::optional<GradientSize> second_conductivity;  ///< It need not be within any bound.
 };
 
 /// With which band a gradient is computed.

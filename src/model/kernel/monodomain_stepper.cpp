@@ -296,7 +296,8 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
 Parity MonodomainStepper::fold(Fields& padded_gradient) {
   const auto gradient = [&](std::size_t number) -> double* {
     const Parameter& parameter = problem_.parameters[number];
-    if (!parameter.differentiate) return nullptr;
+    // The tensors' sensitivities serve all of the tissue's parameters, so the caller may add one.
+    if (!parameter.differentiate && !padded_gradient.contains(parameter.name)) return nullptr;
     Values& values = padded_gradient[parameter.name];
     values.resize(rows_.cells().padded_count());
     return values.data();
