@@ -28,6 +28,10 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
                                                 "time.dense = true saves the first attempt",
                                                 outcome.dense_reruns)});
   }
+  if (outcome.other_reruns > 0) {
+    rows.push_back({"reruns", fmt::format("{} in all: the gradient needed more tiles awake",
+                                          outcome.reruns())});
+  }
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
   }

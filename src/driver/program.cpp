@@ -58,6 +58,7 @@ Routine Program::run() {
   for (const BeatState& beat : beats_) outcome_.beats.push_back(beat.outcome);
   outcome_.receipt = state_.receipt;
   outcome_.dense_reruns = state_.dense_reruns;
+  outcome_.other_reruns = state_.other_reruns;
 }
 
 void Program::check_copies() const {

@@ -32,7 +32,9 @@ Routine Program::evaluate_within_bound() {
     if (needed == Care::least) co_return;
     ADHEX_CHECK(needed > care);
     (needed == Care::dense ? state_.repeats_densely : state_.repeats_wider) = true;
-    if (needed == Care::dense) state_.dense_reruns += std::ranges::count_if(beats_, has_slept);
+    const auto made_dense = needed == Care::dense ? std::ranges::count_if(beats_, has_slept) : 0;
+    state_.dense_reruns += made_dense;
+    state_.other_reruns += std::ssize(beats_) - made_dense;
     saves_.forget_shown();
   }
 }

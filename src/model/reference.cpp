@@ -111,6 +111,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
       held = !is_too_near_a_fit(problem, passages[beat], residual);
     }
     if (!held) run.forward(pass, nullptr);
+    if (!held && !dense) ++result.reruns;
     reference::Misfit found = misfit(nullptr);
     add_signals(problem, beat, inputs, electrodes.signals(), found);
     ReferenceBeat& summary = found.summary;
@@ -196,7 +197,9 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   ReferenceResult result;
   Care care = Care::least;
   do {
+    const std::size_t reruns_before = result.reruns + result.beats.size();
     result = run_cardiac(gauged, cells, inputs, pass, care, passages);
+    result.reruns += reruns_before;
     if (care == Care::dense) break;
     care = care_needed(problem, gauges_of(problem, cells, inputs, result, passages));
   } while (care != Care::least);

@@ -208,10 +208,15 @@ struct Outcome {
   Bytes timeline;          ///< See timeline/packing.hpp. Results from before 0.4.0 have none.
   /// The parts of `digest`, by output, so that some can be fetched alone. It may be empty.
   std::map<std::string, Digest> digests;
+  /// Of beats that did not change to a dense run: in the usual band, or densely once more.
+  std::uint32_t other_reruns = 0;
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
-               threads, dense_reruns, field_errors, source_gradient, timeline, digests)
+               threads, dense_reruns, field_errors, source_gradient, timeline, digests,
+               other_reruns)
 
+  /// How often a beat was computed again to keep the bound.
+  std::uint32_t reruns() const { return dense_reruns + other_reruns; }
   /// The mean of the beats'.
   double computed_share() const;
   /// The part of `digest` that is not of arrays.

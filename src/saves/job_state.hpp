@@ -154,10 +154,11 @@ struct JobState {
   bool repeats_wider = false;
   std::vector<fit::OffsetGap> offset_gaps;  ///< By beat, of the same iteration as `set_aside`.
   std::optional<SignalTrial> signal_trial;  ///< Until it has ended, `contest` has its best search.
+  std::uint32_t other_reruns = 0;           ///< As in the Outcome.
   ADHEX_FIELDS(evaluations, receipt, optimiser, evaluation, earlier_effort, set_aside, segments,
                depth, dense_reruns, has_large_checkpoints, standing, ending, at_guess,
                repeats_densely, contest, verification, coarse_evaluations, lost_site, repeats_wider,
-               offset_gaps, signal_trial)
+               offset_gaps, signal_trial, other_reruns)
 };
 
 /// Of all its recordings, as in fit/set_aside.hpp.

@@ -229,6 +229,7 @@ std::string result_json(const Result& result) {
       {"threads", outcome.threads},
       {"computed_cells", outcome.computed_cells},
       {"computed_share", outcome.computed_share()},
+      {"reruns", outcome.reruns()},
       {"dense_reruns", outcome.dense_reruns},
       {"outputs", json_of(arrays_of(result))},
       {"notes", result.notes},
