@@ -57,9 +57,9 @@ def test_a_short_stall_keeps_the_bound(tmp_path):
 
 
 def hairpin(folder, length):
-    """The front comes back along the other side of a wall."""
+    """The front comes back along the other side of a wall, in tiles that it has crossed before."""
     x, y, _ = np.indices((240, 16, 1))
-    np.save(folder / "mask.npy", (x > length) | (y // 2 != 4))
+    np.save(folder / "mask.npy", (x > length) | (y // 2 != 5))
     stimulus = {"lo": [0, 0, 0], "hi": [2, 1.4, 0], "duration": 2, "amplitude": 0.5}
     return strip(
         grid={"shape": x.shape, "mask": "mask.npy"},
