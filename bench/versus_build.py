@@ -82,6 +82,21 @@ def heart(options: argparse.Namespace) -> list[str]:
     return ["run", str(ventricles.write_job(options, "gradient", site, []))]
 
 
+def heart_near_a_fit(options: argparse.Namespace) -> list[str]:
+    """The ventricles against their own map, with 0.3 ms of noise."""
+    site = ventricles.write_scar(options.data, options.work)
+    job: Job = tomllib.loads(ventricles.write_job(options, "gradient", site, []).read_text())
+    noisy = options.work / "own_noisy_map.npy"
+    del job["beat"][0]["observed"]
+    if not noisy.exists():
+        own = options.work / "own_map"
+        run(options, options.adhex[-1], written(options, job | {"kind": "forward"}), own)
+        times = np.load(own / "activation_0.npy")
+        np.save(noisy, times + np.random.default_rng(1).normal(0, 0.3, times.shape))
+    job["beat"][0]["observed"] = noisy.name
+    return written(options, job)
+
+
 JOBS: dict[str, Callable[[argparse.Namespace], list[str]]] = {
     "stand-in": lambda _: larchmont(384, 384, 128),
     "one-block": lambda _: larchmont(128, 128, 64, extra="--steps 2000 --blocks 1 1 1"),
@@ -93,6 +108,7 @@ JOBS: dict[str, Callable[[argparse.Namespace], list[str]]] = {
     "sleepless-dense": lambda options: sleepless(options, dense=True),
     "niederer": niederer,
     "ventricles": heart,
+    "ventricles-near-a-fit": heart_near_a_fit,
 }
 
 
@@ -119,9 +135,11 @@ def compare(options: argparse.Namespace, name: str) -> None:
                 for file in out.glob("*.npy")
             )
             thread_seconds = result["seconds"] * result["threads"]
+            dense = result["job"]["simulated_cells"] * result["job"]["steps"]
             print(
                 f"{name}, build {number}: {result['seconds']:.2f} s, "
                 f"share {result.get('computed_share', 1):.2f}, "
+                f"{result['effort']['cell_steps'] / dense:.2f} dense passes, "
                 f"waiting {result['effort']['waiting'] / thread_seconds:.0%}, off by {error:.0e}",
                 flush=True,
             )
