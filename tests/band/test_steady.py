@@ -50,6 +50,20 @@ def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):
     job["beat"] = [job["beat"][0] | {"offset": offset} for offset in (3, -2.9)]
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert (run.share, run.info["dense_reruns"]) == (Run(tmp_path, sheet()).share, 0)
+        assert run.info["reruns"] == 2
+
+
+@pytest.mark.parametrize(("fibres", "reruns"), [([1, 3, 0], 0), ([0, 1, 0], 1)])
+def test_one_conductivity_alone_runs_again_only_if_it_hardly_matters(fibres, reruns, tmp_path):
+    job = strip(time={"steps": 2000}, tissue={"fibres": fibres})
+    job = recorded(tmp_path, job, lambda times: times / 5)
+    alone = job | {"differentiate": ["sigma_l"]}
+    both = Run(tmp_path, job | {"differentiate": ["sigma_l", "sigma_t"]})
+    for run in near_dense(tmp_path, alone), Run(tmp_path, alone, "--reference"):
+        assert run.share == both.share
+        assert (run.info["reruns"], run.info["dense_reruns"]) == (reruns, 0)
+        assert set(run.arrays) == set(both.arrays) - {"grad_sigma_t"}
+    command("verify", tmp_path, alone)
 
 
 @pytest.mark.parametrize(

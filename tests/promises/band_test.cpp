@@ -211,6 +211,57 @@ TEST(Band, AMessageWithAnotherMaskIsNeverApplied) {
   }
 }
 
+/// Ends each epoch at its first save.
+Outcome outcome_with_crashes(const CutJob& job, int teams) {
+  Rig rig(job, 4);
+  rig.teams = teams;
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  EXPECT_FALSE(rig.refusal) << rig.refusal.value_or("");
+  return rig.outcome.value_or(Outcome());
+}
+
+// The front comes back along a wall. Only the thin one has tiles with tissue on both its sides.
+TEST(Band, ASaveKeepsWhenEachTileLeftRest) {
+  for (const int wall_begins : {8, 10}) {
+    const Scene scene{
+        .grid = {{200, 24, 1}, {0.25, 0.27, 0.23}},
+        .blocks = {4, 1, 1},
+        .round_steps = 8,
+        .steps = 5200,
+        .kind = JobKind::forward,
+        .tissue = [=](Index c) { return c[0] > 180 || c[1] < wall_begins || c[1] >= 12; },
+        .resources = {.save_every = 1200},
+        .sleeps = true};
+    const Outcome first = outcome_of(scene);
+    const Outcome crashed = outcome_with_crashes(cut(scene), 1);
+    EXPECT_EQ(first.dense_reruns, wall_begins == 8 ? 0U : 1U);
+    EXPECT_EQ(crashed.dense_reruns, first.dense_reruns);
+    EXPECT_EQ(crashed.digest, first.digest);
+  }
+}
+
+TEST(Band, TheSecondConductivitysGradientOutlastsCrashesAndIsNotHandedOut) {
+  Scene scene = bar({5, 2, 1});
+  scene.steps = 400;
+  scene.beats = 2;
+  CutJob job = cut(scene);
+  job.job.problem.parameters.at(1).differentiate = false;
+  ASSERT_NE(gauged_conductivity(job.job), nullptr);
+  Rig rig(job, 1);
+  rig.run();
+  ASSERT_TRUE(rig.outcome);
+  EXPECT_EQ(rig.outcome->digests.at("grad_sigma_l"), outcome_of(scene).digests.at("grad_sigma_l"));
+  EXPECT_FALSE(rig.outcome->digests.contains("grad_sigma_t"));
+  for (const int teams : {1, 2}) {
+    const Outcome crashed = outcome_with_crashes(job, teams);
+    EXPECT_EQ(crashed.digest, rig.outcome->digest);
+    EXPECT_EQ(crashed.receipt, rig.outcome->receipt);
+  }
+}
+
 TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
   Scene scene = bar({5, 2, 1});
   scene.steps = 400;
