@@ -27,7 +27,7 @@ which is why most of the test must wait for the reverse pass.
 | a narrow passage while the front is wide elsewhere | the gradient's own concentration, its squared 1-norm over its squared 2-norm, caps the cells too |
 | a few electrodes | each time's last bit counts, at random; of many, a quarter |
 | a front that nearly fails in a scar | if the gradient peaks in a scar, one point may be off by a delay of four whole maps |
-| one conductivity has a fifth of the delays | its part of the gradient stands for that, but at least a sixth. Without it, the slabs' `sigma_l` needed a rerun. With one conductivity alone the part is unknown, and counts as 1 |
+| one conductivity has a fifth of the delays | its part of the gradient stands for that, but at least a sixth. Without it, the slabs' `sigma_l` needed a rerun. With one conductivity alone the part was unknown, and counted as 1, until [both were gauged](needless-reruns.md) |
 | a plane front in even tissue | its cells all round alike, so nothing averages. Cells whose neighbours have the same time count as many as the grid is wide |
 | several beats | their errors are independent, unless they are paced alike |
 
