@@ -35,7 +35,7 @@ The kernel accumulates the tensors' sensitivities whichever parameters are wante
 The job thus costs what a gradient by both conductivities costs, and its estimate for the wanted array is the one that such a job has. The second array needs no bound of its own. Fits compute no second gradient.
 
 On a sheet of 320 x 16 cells, far from a fit and with fibres along (1, 3), a gradient of `sigma_l` alone **spent 0.419, and now spends 0.194.** With fibres across the front's way it hardly matters, and still runs twice, as it does beside `sigma_t`.
-SEEDS
+We ran 100 new seeds of `test_steady.py` with one conductivity alone, against their dense runs. They are made to be hard, and 45 ran once. The worst error was 0.046 of its bound. `bench/users_clock.py` was not run again.
 
 ## Counting
 `dense_reruns` missed a rerun in the usual band, and a beat that had run densely before the whole gradient was repeated. `reruns` counts them all. `dense_reruns` keeps its meaning, since its advice, `dense = true`, does not suit the others.

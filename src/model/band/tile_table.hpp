@@ -33,8 +33,8 @@ struct Lingering {
 
 /// All times are periods. Only an owned tile has the last five.
 struct TileRecord {
-  int due = band::never;  ///< When it must wake, if it has tissue.
-  Octants stirred = 0;    ///< Those that have been seen over the floor.
+  int due = band::never;            ///< When it must wake, if it has tissue.
+  Octants stirred = 0;              ///< Those that have been seen over the floor.
   int first_stirred = band::never;  ///< When the first of them was.
   /// A lower bound on the parts of a screening length from its far side to an uncrossed cell.
   int depth = deepest;
