@@ -1,9 +1,10 @@
 // What the transport costs. Two node processes trade messages both ways on loopback, while one of
 // them times short messages there and back.
 //
-//   link_bench BYTES [BUSY_THREADS [untuned]]
+//   link_bench BYTES [BUSY_THREADS]
 //
-// BUSY_THREADS compute threads spin in each process. `untuned` leaves malloc at its defaults.
+// BUSY_THREADS compute threads spin in each process.
+// Preload libtcmalloc_minimal.so.4 for a node's heap.
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -113,8 +114,8 @@ void measure(const Load& load) {
 
 int main(int argc, char** argv) try {
   const std::span arguments(argv, argc);
-  if (argc < 2) bad_input("usage: link_bench BYTES [BUSY_THREADS [untuned]]");
-  if (argc < 4) os::tune_process_for_node();
+  if (argc < 2) bad_input("usage: link_bench BYTES [BUSY_THREADS]");
+  os::tune_process_for_node();
   measure({std::stoul(arguments[1]), argc > 2 ? std::stoi(arguments[2]) : 0});
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -13,3 +13,13 @@ target_include_directories(adhex_app PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 add_executable(adhex main.cpp)
 target_link_libraries(adhex PRIVATE adhex_app)
 install(TARGETS adhex)
+
+# heap.cpp replaces a process's heap, so it belongs to the program and not to the library.
+get_target_property(sources adhex_app SOURCES)
+list(FILTER sources EXCLUDE REGEX "/heap\\.cpp$")
+set_target_properties(adhex_app PROPERTIES SOURCES "${sources}")
+if(NOT ADHEX_SANITIZE)
+  pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
+  target_sources(adhex PRIVATE heap.cpp)
+  target_link_libraries(adhex PRIVATE PkgConfig::tcmalloc)
+endif()

@@ -6,7 +6,6 @@
 #include "app/waiting.hpp"
 #include "formats/job/record.hpp"
 #include "formats/result/stored_inputs.hpp"
-#include "os/tuning.hpp"
 
 namespace adhex::app {
 namespace {
@@ -43,7 +42,6 @@ struct ResultsOptions : ClientOptions {
 };
 
 void submit(const SubmitOptions& options) {
-  os::keep_freed_memory();
   formats::JobFile file = setup::read_job_file(options.job);
   client::Client client = connect(options);
   const client::Submission submission = client.prepare(std::move(file));
@@ -65,7 +63,6 @@ void write_only_timeline(client::Client& client, client::JobRef job, const Resul
 }
 
 void result(const ResultOptions& options) {
-  os::keep_freed_memory();
   const bool wants_folder = !options.output.folder.empty();
   if (!wants_folder && !options.output.timeline) bad_input("--out or --timeline is required");
   options.output.check();

@@ -10,7 +10,6 @@
 #include "client/estimate.hpp"
 #include "client/slurm.hpp"
 #include "os/caller.hpp"
-#include "os/tuning.hpp"
 #include "setup/doubts/outcome.hpp"
 
 namespace adhex::app {
@@ -204,7 +203,6 @@ Table size_rows(const formats::Prepared& prepared) {
 }
 
 void check(const JobOptions& options) {
-  os::keep_freed_memory();
   formats::JobFile file = setup::read_job_file(options.job);
   const std::vector<Capacity> nodes = options.capacities();
   // With no machines named, the job may be meant for larger ones than this.

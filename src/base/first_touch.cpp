@@ -1,6 +1,5 @@
 #include "base/first_touch.hpp"
 
-#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -9,10 +8,11 @@
 #include <cstdint>
 #include <deque>
 #include <mutex>
-#include <utility>
 
 namespace adhex {
 namespace {
+
+std::atomic<double*> new_stride = nullptr;
 
 /// Parts of living arrays that have not been touched, the most urgent first.
 class Expected {
@@ -22,11 +22,11 @@ class Expected {
     return expected;
   }
 
-  bool waiting() const { return waiting_ && !touching_; }
+  bool waiting() const { return (waiting_ || new_stride != nullptr) && !touching_; }
 
-  void add(std::span<double> part, bool urgent = false) {
+  void add(std::span<double> part) {
     const std::lock_guard lock(mutex_);
-    urgent ? parts_.push_front(part) : parts_.push_back(part);
+    parts_.push_back(part);
     waiting_ = true;
   }
 
@@ -55,6 +55,8 @@ class Expected {
   std::span<double> take() {
     constexpr std::size_t huge_page = (2 << 20) / sizeof(double);
     const std::lock_guard lock(mutex_);
+    if (double* const stride = new_stride.exchange(nullptr))
+      parts_.emplace_front(stride, heap_stride_bytes / sizeof(double));
     if (parts_.empty()) return {};
     const std::span<double> piece =
         parts_.front().first(std::min(parts_.front().size(), huge_page));
@@ -81,19 +83,6 @@ bool memory_is_expected() { return Expected::all().waiting(); }
 
 void touch_expected_memory() { Expected::all().touch_some(); }
 
-void prepare_heap() {
-  constexpr std::ptrdiff_t stride = 32 << 20;
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
-  static auto* const bottom = static_cast<char*>(sbrk(0));
-  static char* top = bottom;
-  char* const old = std::exchange(top, static_cast<char*>(sbrk(0)));
-  const bool large = top - bottom > 16 * stride;
-  if (top != old) mallopt(M_TOP_PAD, large ? stride : 128 << 10);
-  if (!large || top <= old) return;
-  char* const first = old - reinterpret_cast<std::uintptr_t>(old) % getpagesize();
-  madvise(first, top - first, MADV_HUGEPAGE);
-  Expected::all().add({reinterpret_cast<double*>(top - stride), stride / sizeof(double)}, true);
-}
+void expect_heap_stride(void* first) { new_stride = static_cast<double*>(first); }
 
 }  // namespace adhex

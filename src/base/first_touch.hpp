@@ -1,6 +1,7 @@
 // Memory that will be written later, which idle threads have the system provide beforehand.
 #pragma once
 
+#include <cstddef>
 #include <span>
 
 namespace adhex {
@@ -14,8 +15,8 @@ bool memory_is_expected();
 /// Has the system provide a huge page of what is expected. It changes no contents.
 void touch_expected_memory();
 
-/// Call it after each task. Once the heap is large it grows in long strides, which get huge pages
-/// and are expected: a block that filled fresh pages would hold up all its neighbours.
-void prepare_heap();
+constexpr std::size_t heap_stride_bytes = 32 << 20;
+/// The heap has grown by a stride, which is expected before all else. This allocates nothing.
+void expect_heap_stride(void* first);
 
 }  // namespace adhex

@@ -230,7 +230,6 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
     const bool goes_on = is_short && spent < turn && !self.replaced;
     task = goes_on ? group.waiting.pop(self.number) : std::nullopt;
   }
-  prepare_heap();
   lock_by_polling(lock);
   --group.served_by;
   total += spent;

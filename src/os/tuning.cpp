@@ -1,6 +1,5 @@
 #include "os/tuning.hpp"
 
-#include <malloc.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -9,13 +8,6 @@
 #include <csignal>
 
 namespace adhex::os {
-
-void keep_freed_memory() {
-  // One heap that only release_spare_memory() shrinks: see base/pages.hpp.
-  ::mallopt(M_ARENA_MAX, 1);
-  ::mallopt(M_MMAP_MAX, 0);
-  ::mallopt(M_TRIM_THRESHOLD, -1);
-}
 
 void limit_thread_stacks() {
   pthread_attr_t defaults;
@@ -28,8 +20,6 @@ void limit_thread_stacks() {
 }
 
 void tune_process_for_node() {
-  keep_freed_memory();
-
   rlimit descriptors{};
   if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
     descriptors.rlim_cur = descriptors.rlim_max;
