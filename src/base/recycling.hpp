@@ -1,5 +1,5 @@
-// An allocator for small things that every round makes and drops. A node has one heap, under one
-// lock, and the C library keeps only blocks of up to 1 KiB on each thread. This keeps larger ones.
+// An allocator for small things that every round makes and drops. It keeps blocks on each thread,
+// whatever the heap does: the C library keeps only those of up to 1 KiB.
 #pragma once
 
 #include <cstddef>
