@@ -39,8 +39,8 @@ A final row of means is now found by its numbers, since `Moyenne` was in no list
 The guessing in `flags` and `point_rows` stays. A heading that they do not know raises a doubt, and no key could yet settle a single column or row.
 
 ## What failed on the way
-- Every other variable of a file counted at first. That refused a map beside its raw movie, and `case.h5` with a mask in it. Matrices and long lists are now arrays in their own right. A calibration that is stored as a matrix is therefore not seen.
-- Every word of a file's name that is a unit counted at first, and `second_lat.nii` was taken for seconds. Only six symbols count now.
+- Every other variable of a file counted at first. That refused a map beside its raw movie, and `case.h5` with a mask in it. Matrices and long lists are now arrays in their own right. A calibration that is stored as a matrix was therefore not seen; see below.
+- Every word of a file's name that is a unit counted at first, and `second_lat.nii` was taken for seconds. Only a few symbols, and other names than `second`, count now.
 - `comment` and `long_name` were to be harmless keys. But "ECG in mikrovolt" can stand there, so their text is judged as a title is.
 
 ## Checks
@@ -50,3 +50,20 @@ Each must be refused even with every doubt accepted, and must give the clean los
 With 87 respellings of two clean tables, none is misread. Six that 0.5.0 read now need a description: titles such as "Tusodu report" or "Source: Nalago", an upper row of headings, and the unit "M V".
 
 The readers were meant to shrink, and did not. About 900 lines went, and about 1,440 came: the two new parts, and the code that looks at a file's other variables in three formats.
+
+## What a second tester found
+A model that had written none of this tried about 150 files. These gave a wrong loss with no refusal:
+
+| the file | why it passed | now |
+|---|---|---|
+| MATLAB 7.3 with `leads` as a cell array in another order; a struct or a pickled dict called `header` | A variable that was not read became the line `leads = ...`, which is a title of plain words | Cells of text are read. Any other unread variable is unknown under every name |
+| a calibration of 12 x 2 numbers, a matrix `t`, or `gain/data` beside `ecg/data` | They counted as other arrays | They count by their shape, their name or their fewer axes |
+| `ecg_microvolts.npy`, `ecg_fs500.npy`, an only member `ecg_uV`, a Series `V1_counts` | Only single symbols in the name that the job gave were heard | The array's own name and spelled units count |
+| the title `Voltage/V` | `V` is also a plain word | It is unknown |
+| a row of `4.88` under the header; a last row of medians or maxima | Only large whole numbers, and only means and sums, were looked for | They are found by their numbers |
+
+The printed line was a trap too. It quoted only the first unknown line, and proposed `gain = 1` for a file that said `gain = 200`.
+It now quotes eight, and has `"?"` for a key of which an unknown line speaks. Proposing 200 was no option, since WFDB divides by its gain and NWB multiplies.
+
+Any unknown word in a file's name can't be refused, since names hold patients and dates. So `ecg_counts.npy` is still read as mV.
+A line pasted unread is also still wrong where only free text, such as "Alle Werte in uV", says otherwise.

@@ -192,9 +192,11 @@ def others_of(value: Any) -> tuple[Axis, ...]:
         if not axes_of(value) and (rows := row_numbers(value)):
             own.append(rows)
         return (*levels_of(value.index, 0), *own)
-    # A level of repolarisation is all that a map's own name can say.
-    level = _core.other_level_in(str(getattr(value, "name", "")))
-    return tuple([Axis("level", labels=[level])] if level else []) + tuple(
+    # A level of repolarisation and a voltage's unit are all that an array's own name can say.
+    title = str(getattr(value, "name", ""))
+    unit = _core.voltage_unit_in(title)
+    said = {"level": _core.other_level_in(title), "named": unit and f"{title} ({unit})"}
+    return tuple(Axis(key, labels=[label]) for key, label in said.items() if label) + tuple(
         (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
             along=axes[0] if axes else None
         )
@@ -226,19 +228,30 @@ def _contents(group: Any, prefix: str, used: list[str], own: tuple[int, ...]) ->
     """As add_group() in formats/arrays/hdf5_attributes.cpp gives them."""
     remarks = _other_attributes(group, prefix, of_array=False)
     for name in group:
-        if name in used or name[0] == "#" or hasattr(group.get(name, getlink=True), "path"):
+        is_used = name in used and not (prefix and name == used[0])
+        if is_used or name[0] == "#" or hasattr(group.get(name, getlink=True), "path"):
             continue
         member = group[name]
         if _is_h5py(member) and not member.is_scale:
-            count = _core.values_to_read(member.shape or (), member.dtype.kind in "OS", own)
+            is_text = member.dtype.kind in "OS"
+            count = _core.values_to_read(prefix + name, member.shape or (), is_text, own)
             if count is not None:
                 remarks.append(_remark(prefix + name, member[()] if count else []))
-        elif hasattr(member, "keys") and used[0] not in member and "signal" not in member.attrs:
+            if "rate" in member.attrs and not member.shape:
+                remarks += _other_attributes(member, f"{prefix}{name}/", of_array=True)
+        elif hasattr(member, "keys") and not _is_another_recording(member, used[0], own):
             is_deep = prefix.count("/") > _DEEPEST
             remarks += (
                 [Remark(prefix)] if is_deep else _contents(member, f"{prefix}{name}/", used, own)
             )
     return remarks
+
+
+def _is_another_recording(group: Any, name: str, own: tuple[int, ...]) -> bool:
+    if "signal" in group.attrs or name not in group:
+        return "signal" in group.attrs
+    shape = getattr(group.get(name), "shape", own) or ()
+    return len(shape) - shape.count(1) >= len(own) - own.count(1)
 
 
 def _remark(name: str, given: Any) -> Remark:

@@ -279,6 +279,7 @@ void bind_inputs(py::module_& module) {
   module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
   module.def("other_level_in", formats::other_level_in);
+  module.def("voltage_unit_in", formats::voltage_unit_in);
   module.def("is_read_elsewhere", formats::is_read_elsewhere);
   module.def("values_to_read", formats::values_to_read);
   module.def("options_of", options_of);

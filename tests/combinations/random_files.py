@@ -66,7 +66,7 @@ class Files:
                 dtype = values.dtype.newbyteorder(self.dice.pick("<", ">"))
                 np.save(path, values.astype(dtype, self.dice.pick("C", "F")))
             case ".npz":
-                np.savez_compressed(path, other=np.eye(2), x=values)
+                np.savez_compressed(path, other=np.eye(5), x=values)
                 return f"{path.name}:x"
             case ".h5":
                 with h5py.File(path, "w") as file:

@@ -80,7 +80,7 @@ def check(local: adhex.Cluster, job: Any, right: float, sound: bool, what: Any) 
             return
         if not re.search('it has "(gain|kind) = ', str(error)):  # Those need a description.
             pytest.fail(f"{what} is refused: {error}")
-        result = local.run(as_printed(job()))
+        result = local.run(as_printed(job(), gain=1))
     assert result.loss == pytest.approx(right, rel=1e-6, abs=1e-12), what
     if what[0] % 4 == 0:
         result.save(folder := f"saved-{what[0]}")

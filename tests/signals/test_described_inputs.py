@@ -5,6 +5,7 @@ from pathlib import Path
 
 import adhex
 import h5py
+import hdf5storage
 import numpy as np
 import pandas as pd
 import pytest
@@ -80,10 +81,10 @@ def words(seed):
     return word, other, [other, float(random.integers(2, 2000)), random.random()][seed % 3]
 
 
-def is_right_only_as_printed(run, job, loss, word):
+def is_right_only_as_printed(run, job, loss, word, **changes):
     with pytest.raises(adhex.BadInputError, match=word):
         job.replace(accept="all").check()
-    return run(as_printed(job)).loss == pytest.approx(loss, rel=1e-9, abs=1e-20)
+    return run(as_printed(job, **changes)).loss == pytest.approx(loss, rel=1e-9, abs=1e-20)
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -105,7 +106,7 @@ def test_no_unknown_word_beside_a_recording_passes(run, ecg, seed):
         xr.DataArray(ecg.to_numpy(), {word: ("lead", [value] * 12)}, ["sample", "lead"]),
     ]:
         job = sheet(observed_signals=recording)
-        assert is_right_only_as_printed(run, job, 0, word), recording
+        assert is_right_only_as_printed(run, job, 0, word, **SOUND), recording
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -247,3 +248,124 @@ def test_a_wavelet_is_heard_too(run):
     assert run(as_printed(job("probe 7", wavelet_interval=1e-4))).digest == clean
     with pytest.raises(adhex.BadInputError, match="give that as wavelet_interval"):
         job("fs = 10 MHz").check()
+
+
+def in_each_file(values, said):
+    np.savez(name := new("npz"), values=values, **said)
+    yield f"{name}:values"
+    scipy.io.savemat(name := new("mat"), {"values": values} | said)
+    yield f"{name}:values"
+    yield (name := as_hdf5(values, "study/beat/", said))
+    yield h5py.File(name.split(":")[0])["study/beat/values"]
+
+
+def as_matlab_73(said):
+    hdf5storage.savemat(name := new("mat"), said, store_python_metadata=False)
+    return f"{name}:values"
+
+
+def is_left_open(recording, key):
+    """The printed line has no value for that key, so it is refused too if it is pasted unread."""
+    job = sheet(observed_signals=recording)
+    with pytest.raises(adhex.BadInputError, match=f'{key}"?( =|:) "\\?"'):
+        job.check()
+    with pytest.raises(adhex.BadInputError):
+        as_printed(job).check()
+    return True
+
+
+def test_cells_of_matlab_73_name_the_traces(run, ecg):
+    turned = ecg.iloc[:, ::-1]
+    said = {"leads": np.array(list(turned), object), "units": np.array(["uV"] * 12, object)}
+    recording = as_matlab_73({"values": 1000 * turned.to_numpy()} | said)
+    assert run(sheet(observed_signals=recording)).loss < 1e-20
+
+
+@pytest.mark.parametrize("name", ["header", "data", "patient", "comments"])
+def test_a_variable_that_is_not_read_is_harmless_under_no_name(ecg, name):
+    said = {"values": ecg.to_numpy(), name: {"fs": 500}}
+    scipy.io.savemat("struct.mat", said)
+    np.savez("pickled.npz", **said)
+    assert is_left_open("struct.mat:values", "rate")
+    assert is_left_open("pickled.npz:values", "rate")
+
+
+def test_no_value_is_proposed_against_the_file(ecg):
+    for title, key in [
+        ("gain = 200", "gain"),
+        ("baseline: 1024", "offset"),
+        ("units: mikrovolt", "unit"),
+        ("Sampling rate: 500 Hz, filtered", "rate"),
+    ]:
+        assert is_left_open(as_text(ecg, "# a line\n" * 3 + f"# {title}"), key)
+        with pytest.raises(adhex.BadInputError, match=title[:10]):
+            sheet(observed_signals=as_text(ecg, f"# a line\n# {title}")).check()
+    assert is_left_open(as_hdf5(ecg, "settings/", {"fs": 500}), "rate")
+    nwb = as_hdf5(ecg, "study/beat/", {"starting_time": 0.0})
+    with h5py.File(nwb.split(":")[0], "a") as file:
+        file["study/beat/starting_time"].attrs["rate"] = 500.0
+    assert is_left_open(nwb, "rate")
+
+
+def test_a_matrix_may_be_a_calibration_or_a_clock(run, ecg):
+    values = ecg.to_numpy()
+    for said in {"cal": np.full((12, 2), 5.0)}, {"t": 2.0 * np.indices(values.shape)[0]}:
+        for recording in in_each_file(values, said):
+            assert is_left_open(recording, "gain"), recording
+    others = {"second": values, "electrodes": np.ones((12, 3)), "mask": np.ones((24, 20))}
+    for recording in in_each_file(values, others):
+        assert run(sheet(observed_signals=recording)).loss == 0
+
+
+def test_so_may_a_lesser_array_of_the_same_name(run, ecg):
+    name = as_hdf5(ecg, "study/clock/", {"values": 2.0 * np.arange(15)})
+    for recording in name, h5py.File(name.split(":")[0])["study/beat/values"]:
+        with pytest.raises(adhex.BadInputError, match="clock/values = 0 2 4"):
+            sheet(observed_signals=recording).check()
+    assert run(sheet(observed_signals=as_hdf5(ecg, "study/next/", {"values": ecg}))).loss == 0
+
+
+def test_a_name_counts_in_any_spelling_and_within_the_file(run, ecg):
+    microvolts = 1000 * ecg.to_numpy()
+    np.save("ecg_microvolts.npy", microvolts)
+    np.savez("only.npz", ecg_uV=microvolts)
+    scipy.io.savemat("only.mat", {"ecg_uV": microvolts})
+    for file, member in ("only.h5", "uV/ecg"), ("ecg_uV.h5", "a/b"):
+        with h5py.File(file, "w") as written:
+            written[member] = microvolts
+    for name in "ecg_microvolts.npy", "only.npz", "only.mat", "only.h5", "ecg_uV.h5:a/b":
+        assert run(as_printed(sheet(observed_signals=name))).loss < 1e-20, name
+    named = sheet(observed_signals=xr.DataArray(microvolts, name="ecg_uV"))
+    assert "says uV" in str(named.check()["notes"])
+    for name in "ecg_fs500", "ecg_500_Hz", "ecg500Hz", "ecg_0.5kHz":
+        np.save(f"{name}.npy", ecg)
+        with pytest.raises(adhex.BadInputError, match="rate = 500,"):
+            sheet(observed_signals=f"{name}.npy").check()
+
+
+def test_a_last_v_in_a_title_may_be_the_unit(run, ecg):
+    job = sheet(observed_signals=as_text(ecg / 1000, "Voltage/V"))
+    assert run(as_printed(job, unit="V")).loss < 1e-20
+
+
+@pytest.mark.parametrize("figure", [1, 4.88, 200])
+def test_a_row_of_one_figure_is_no_sample(run, ecg, figure):
+    recording = as_text(1000 * ecg, "units: uV", ",".join([str(figure)] * 12) + "\n")
+    assert run(as_printed(sheet(observed_signals=recording), skip=1)).loss < 1e-20
+
+
+@pytest.mark.parametrize("summary", ["median", "max", "min", "mean"])
+def test_a_last_row_of_summaries_needs_no_known_label(summary):
+    points = POINTS.assign(name=["P1", "P2", "P3", "P4"])
+    for label in "Wert", "":
+        table = pd.concat([points, POINTS.agg([summary]).assign(name=label)])
+        for columns in table, table[["name", *POINTS]]:
+            with pytest.raises(adhex.BadInputError, match="may sum up the others"):
+                sheet(observed=as_text(columns)).check()
+    sheet(observed=as_text(POINTS.assign(name=list("ABCD")))).check()
+
+
+def test_a_lone_traces_name_is_heard_too(ecg):
+    sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"]).check()
+    with pytest.raises(adhex.BadInputError, match='"V1_counts", which adhex does not understand'):
+        sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"].rename("V1_counts")).check()

@@ -291,11 +291,29 @@ void add_attributes(const Hdf5Id& object, const std::string& prefix, bool may_be
     const hssize_t count = entries_in(attribute);
     if (count <= 0 || is_read_elsewhere(name, H5Iget_type(*object) == H5I_DATASET)) continue;
     Remark remark{prefix + name, {}, texts(object, name.c_str()), may_be_stale};
-    remark.numbers.resize(values_to_read({count}, false, {count}).value_or(0));
+    remark.numbers.resize(values_to_read(name, {count}, false, {count}).value_or(0));
     if (remark.numbers.empty() || H5Aread(*attribute, H5T_NATIVE_DOUBLE, remark.numbers.data()) < 0)
       remark.numbers.clear();
     if (remark.texts != Words{""}) remarks.push_back(std::move(remark));
   }
+}
+
+/// A cell array of MATLAB 7.3 refers to a dataset for each cell. Empty unless all are lines of
+/// text.
+Words texts_of_cells(const Hdf5Id& cells, std::int64_t count) {
+  constexpr std::int64_t most_letters = 4096;
+  std::vector<hobj_ref_t> references(count);
+  if (H5Dread(*cells, H5T_STD_REF_OBJ, H5S_ALL, H5S_ALL, H5P_DEFAULT, references.data()) < 0)
+    return {};
+  Words found;
+  for (const hobj_ref_t& reference : references) {
+    const Hdf5Id cell(H5Rdereference2(*cells, H5P_DEFAULT, H5R_OBJECT, &reference));
+    if (!cell || text_attribute(cell, "MATLAB_class") != "char") return {};
+    const Shape shape = extents_of(cell);
+    if (shape.size() != 2 || shape[1] != 1 || shape[0] > most_letters) return {};
+    found.push_back(rows_of_codes(stored_axis(cell, shape[0]).coordinates, 1).front());
+  }
+  return found;
 }
 
 void add_variable(const Hdf5Id& variable, const std::string& name, const Shape& own,
@@ -303,12 +321,16 @@ void add_variable(const Hdf5Id& variable, const std::string& name, const Shape& 
   const Hdf5Id type(H5Dget_type(*variable));
   const std::string matlab = text_attribute(variable, "MATLAB_class");
   const bool is_text = H5Tget_class(*type) == H5T_STRING || matlab == "char" || matlab == "cell";
-  const auto count = values_to_read(extents_of(variable), is_text, own);
+  const auto count = values_to_read(name, extents_of(variable), is_text, own);
   if (!count || text_attribute(variable, "CLASS") == "DIMENSION_SCALE") return;
   Remark& remark = remarks.emplace_back(Remark{name});
   if (*count == 0 || H5Dget_storage_size(*variable) == 0 ||
       H5Pget_external_count(*Hdf5Id(H5Dget_create_plist(*variable))) != 0)
     return;
+  if (matlab == "cell") {
+    remark.texts = texts_of_cells(variable, *count);
+    return;
+  }
   StoredAxis held = stored_axis(variable, *count);
   remark.texts = std::move(held.labels);
   remark.numbers = std::move(held.coordinates);
@@ -325,8 +347,20 @@ struct Search {
   int visits_left = 10'000;
 };
 
-/// A group within it that has a dataset of the same name, or NeXus's "signal", is another
-/// recording.
+/// Whether it has NeXus's "signal", or a dataset of the same name and as many axes.
+bool is_another_recording(const Hdf5Id& group, const Search& search) {
+  if (H5Aexists(*group, "signal") > 0) return true;
+  if (H5Lexists(*group, search.used[0].c_str(), H5P_DEFAULT) <= 0) return false;
+  H5L_info_t link{};
+  H5Lget_info(*group, search.used[0].c_str(), &link, H5P_DEFAULT);
+  if (link.type != H5L_TYPE_HARD) return true;
+  const auto axes = [](const Shape& shape) {
+    return std::ssize(shape) - std::ranges::count(shape, 1);
+  };
+  const Hdf5Id twin(H5Dopen2(*group, search.used[0].c_str(), H5P_DEFAULT));
+  return !twin || axes(extents_of(twin)) >= axes(search.shape);
+}
+
 void add_group(const Hdf5Id& group, const std::string& prefix, Search& search) {
   auto& [shape, used, may_be_stale, remarks, visits_left] = search;
   add_attributes(group, prefix, may_be_stale, remarks);
@@ -337,15 +371,19 @@ void add_group(const Hdf5Id& group, const std::string& prefix, Search& search) {
   };
   H5Literate(*group, H5_INDEX_NAME, H5_ITER_INC, nullptr, collect, &names);
   for (const std::string& name : names) {
-    if (std::ranges::count(used, name) > 0) continue;
+    if (std::ranges::count(used, name) > 0 && (prefix.empty() || name != used[0])) continue;
     const Hdf5Id member(H5Oopen(*group, name.c_str(), H5P_DEFAULT));
     if (!member || --visits_left < 0 || std::ranges::count(prefix, '/') > 8) {
       remarks.push_back({prefix + name});
       return;
     }
-    if (H5Iget_type(*member) == H5I_DATASET) add_variable(member, prefix + name, shape, remarks);
-    if (H5Iget_type(*member) == H5I_GROUP &&
-        H5Lexists(*member, used[0].c_str(), H5P_DEFAULT) <= 0 && H5Aexists(*member, "signal") <= 0)
+    if (H5Iget_type(*member) == H5I_DATASET) {
+      add_variable(member, prefix + name, shape, remarks);
+      // NWB keeps the rate on its starting time.
+      if (H5Aexists(*member, "rate") > 0 && extents_of(member).empty())
+        add_attributes(member, prefix + name + '/', false, remarks);
+    }
+    if (H5Iget_type(*member) == H5I_GROUP && !is_another_recording(member, search))
       add_group(member, prefix + name + '/', search);
   }
 }
@@ -399,7 +437,7 @@ Array with_attributes(Array array, const Hdf5Id& dataset) {
   add_coordinates(dataset, array.view.shape, metadata);
   metadata.title = text_attribute(dataset, "adhex_title");
   take_remarks(remarks_on(dataset, metadata), array.view.shape, metadata);
-  return by_labels(decoded(std::move(array), std::move(metadata)));
+  return with_own_name(by_labels(decoded(std::move(array), std::move(metadata))), path_of(dataset));
 }
 
 }  // namespace adhex::formats

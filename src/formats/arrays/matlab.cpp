@@ -118,7 +118,7 @@ std::vector<Remark> other_variables(const File& file, const std::string& own, co
     const bool is_real = kind >= MAT_C_DOUBLE && kind <= MAT_C_UINT64 && other->isComplex == 0;
     const auto count =
         is_text || is_real || kind == MAT_C_SPARSE
-            ? values_to_read({other->dims, other->dims + other->rank}, is_text, shape)
+            ? values_to_read(name, {other->dims, other->dims + other->rank}, is_text, shape)
             : 0;
     if (!count) continue;
     Remark& remark = remarks.emplace_back(Remark{name});
@@ -144,9 +144,10 @@ Array read_with_matio(const ArraySource& source, const Bytes& bytes) {
   require_inflatable(source, packed_size(shape, 1));
   if (Mat_VarReadDataAll(file.get(), variable.get()) != 0 || complained())
     bad_input("it is cut off or damaged");
-  return with_remarks(
+  Array array = with_remarks(
       packed_array({variable, variable->data, variable->nbytes}, dtype, shape, Order::fortran),
       other_variables(file, name, shape));
+  return with_own_name(std::move(array), name);
 }
 
 /// By the header's version field, in either byte order. Its text may name any version.

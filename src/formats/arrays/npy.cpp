@@ -116,7 +116,7 @@ std::optional<Remark> remark_in(const Zip& zip, const std::string& name, const S
   try {
     const std::string dtype = parse_dtype(after_key(start, "descr"));
     const bool is_text = dtype.starts_with("<U") || dtype.starts_with("|S");
-    const auto count = values_to_read(parse_shape(after_key(start, "shape")), is_text, own);
+    const auto count = values_to_read(name, parse_shape(after_key(start, "shape")), is_text, own);
     if (count.value_or(0) == 0) return count ? std::optional(Remark{name}) : std::nullopt;
     const Bytes bytes = unpack(zip, name + ".npy", source);
     if (!is_text) return Remark{name, all_values(parse_npy(bytes))};
@@ -157,7 +157,7 @@ Array read_npz(const ArraySource& source) {
     if (auto remark = name == own ? std::nullopt : remark_in(zip, name, array.view.shape, source))
       remarks.push_back(*std::move(remark));
   }
-  return with_remarks(std::move(array), remarks);
+  return with_own_name(with_remarks(std::move(array), remarks), own);
 }
 
 }  // namespace adhex::formats

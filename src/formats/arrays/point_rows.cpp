@@ -1,9 +1,12 @@
 #include "formats/arrays/point_rows.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <cctype>
 #include <cmath>
+#include <numeric>
 #include <set>
+#include <span>
 
 #include "base/error.hpp"
 #include "formats/arrays/spellings.hpp"
@@ -143,23 +146,40 @@ class Remarks {
   WordSet plain_names_;
 };
 
-/// A last row with the others' means or sums, to the digits that it shows, needs no known label.
-bool ends_in_summary(const std::vector<Row>& rows, const Columns& columns) {
-  const std::size_t others = rows.size() - 1;
-  if (rows.size() < 4 || !columns.contains(Role::time) || cell_value(rows.back()[0]) ||
-      pattern_of(rows.back()[0]) == pattern_of(rows[others - 1][0]))
+/// The sum, mean, median, least and greatest of the values that are not missing.
+std::array<double, 5> summaries_of(std::vector<double> values) {
+  std::erase_if(values, [](double value) { return std::isnan(value); });
+  if (values.empty()) return {NAN, NAN, NAN, NAN, NAN};
+  std::ranges::sort(values);
+  const std::size_t count = values.size();
+  const double sum = std::accumulate(values.begin(), values.end(), 0.0);
+  return {sum, sum / static_cast<double>(count), (values[(count - 1) / 2] + values[count / 2]) / 2,
+          values.front(), values.back()};
+}
+
+/// A last row with one such summary of each column, to the digits that it shows, needs no known
+/// label.
+bool ends_in_summary(const std::vector<Row>& rows, const Columns& columns, std::size_t label_at) {
+  if (rows.size() < 4 || !columns.contains(Role::time)) return false;
+  const std::span others = std::span(rows).first(rows.size() - 1);
+  const std::string_view label = cell_in(rows.back(), label_at);
+  if ((!label.empty() && cell_value(label)) ||
+      pattern_of(label) == pattern_of(cell_in(others.back(), label_at)))
     return false;
-  return std::ranges::all_of(columns, [&](const auto& column) {
-    const auto cell = [&](std::size_t row) { return cell_in(rows[row], column.second.place); };
-    double sum = 0;
-    for (std::size_t row = 0; row < others; ++row) sum += cell_value(cell(row)).value_or(NAN);
-    const std::string_view last = cell(others);
+  std::bitset<5> kinds;
+  kinds.set();
+  for (const auto& [role, column] : columns) {
+    std::vector<double> values;
+    for (const Row& row : others)
+      values.push_back(cell_value(cell_in(row, column.place)).value_or(NAN));
+    const std::string_view last = cell_in(rows.back(), column.place);
     const std::size_t mark = std::min(last.find_first_of(".,"), last.size() - 1);
     const double slack = 1e-9 + 0.51 * std::pow(0.1, last.size() - 1 - mark);
-    const double value = cell_value(last).value_or(NAN);
-    return std::fmin(std::abs(value - sum), std::abs(value - sum / static_cast<double>(others))) <
-           slack;
-  });
+    const auto summaries = summaries_of(std::move(values));
+    for (std::size_t i = 0; i < summaries.size(); ++i)
+      kinds[i] = kinds[i] && std::abs(cell_value(last).value_or(NAN) - summaries[i]) < slack;
+  }
+  return kinds.any();
 }
 
 }  // namespace
@@ -179,9 +199,10 @@ std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const
     }
     rows.push_back(row);
   }
-  if (ends_in_summary(rows, columns)) {
+  for (const std::size_t label_at : std::set<std::size_t>{0, name_column.value_or(0)}) {
+    if (!ends_in_summary(rows, columns, label_at)) continue;
     bad_input(R"(line {}: "{}" may sum up the others; remove it, or move it up if it is a point)",
-              rows.back().line, excerpt(rows.back()[0]));
+              rows.back().line, excerpt(cell_in(rows.back(), label_at)));
   }
   return rows;
 }

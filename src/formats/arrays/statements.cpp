@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <regex>
 
 #include "formats/arrays/labels.hpp"
@@ -15,6 +16,16 @@ namespace adhex::formats {
 namespace {
 
 constexpr std::size_t longest_line = 4096;  // std::regex recurses for each letter.
+
+constexpr std::string_view not_read = "(not read)";
+
+// The keys of the statements that give a value of the input's description.
+constexpr const char* rate_keys =
+    "fs|sr|sfreq|srate|sampl(?:e|ing)_(?:rate|freq|frequency)|samples_per_second";
+constexpr const char* period_keys = "sampl(?:e|ing)_(?:interval|period)";
+constexpr const char* unit_keys = "(?:amplitude_|voltage_)?units?|unit_name";
+constexpr const char* gain_keys = "gain|scale|scale_factor|conversion";
+constexpr const char* offset_keys = "offset|add_offset|baseline";
 
 std::regex form(const std::string& text) { return std::regex(text, std::regex::icase); }
 
@@ -45,10 +56,8 @@ Statement as_sampling(const std::string& text) {
   static const std::string figure =
       R"((?:[_(\[]?([km]?hz|[mu]?s)[)\]]?[ :=]+)?([\d.,]+(?:e[-+]?\d+)?) ?([^\d ]*))";
   static const std::array<Form, 5> forms{
-      {{keyed("fs|sr|sfreq|srate|sampl(?:e|ing)_(?:rate|freq|frequency)|samples_per_second",
-              figure),
-        Statement::sampling, true},
-       {keyed("sampl(?:e|ing)_(?:interval|period)", figure), Statement::sampling, false},
+      {{keyed(rate_keys, figure), Statement::sampling, true},
+       {keyed(period_keys, figure), Statement::sampling, false},
        {form(R"(()([\d.]+) ?(ms|msec)/sample)"), Statement::sampling, false},
        {keyed("rate|frame_rate", figure), Statement::interval, true},
        {keyed("dt|delta_t|interval", figure), Statement::interval, false}}};
@@ -80,9 +89,29 @@ Statement as_caption(const std::string& text) {
   static const std::regex with_unit(R"((.*)(?: in |[(\[])([^ )\]]+)[)\]]?)");
   std::smatch found;
   const bool has_unit = std::regex_match(text, found, with_unit);
-  if (!std::ranges::all_of(words_of_name(lowercase(has_unit ? found.str(1) : text)), is_plain_word))
-    return {};
+  const Words words = words_of_name(lowercase(has_unit ? found.str(1) : text));
+  if (!std::ranges::all_of(words, is_plain_word)) return {};
+  if (!has_unit && words.size() > 1 && words.back() == "v") return {};  // It may be volts.
   return has_unit ? as_units(found[2]) : Statement{Statement::harmless};
+}
+
+/// The rates in a name, as "500Hz" from "ecg_500_Hz" or "ecg-fs500".
+Words rates_in(const std::string& name) {
+  static const std::regex rate(
+      R"((\d+(?:\.\d+)?)[ _-]?([km]?hz)|(?:^|[^a-z])fs[_=]?(\d+)(?![\d.]*[ _-]?[km]?hz))",
+      std::regex::icase);
+  const std::string text = excerpt(name, 400);
+  Words rates;
+  for (std::sregex_iterator at(text.begin(), text.end(), rate), end; at != end; ++at)
+    rates.push_back((*at)[3].matched ? at->str(3) + "Hz" : at->str(1) + at->str(2));
+  return rates;
+}
+
+/// Whether a word of a name is more likely a unit than anything else, which "V", "m", "NV" and
+/// "second" are not.
+bool is_surely_unit(const std::string& word) {
+  static const Words symbols{"uV", "uv", "\u00b5V", "\u03bcV", "nV", "cm", "um", "s", "sec", "us"};
+  return std::ranges::count(symbols, word) > 0 || (word.size() > 3 && lowercase(word) != "second");
 }
 
 /// The one entry, if all are the same.
@@ -99,10 +128,26 @@ std::string line_of(const Remark& remark) {
   if (is_clock && numbers.size() > 2 && numbers[0] == 0 && !first_uneven(numbers))
     return fmt::format("dt = {:.6g}", numbers.back() / static_cast<double>(numbers.size() - 1));
   const std::string value = remark.texts.empty() ? spelled(numbers) : spelled(remark.texts);
-  return remark.name + " = " + (value.empty() && remark.texts.empty() ? "..." : value);
+  return remark.name + " = " +
+         (value.empty() && remark.texts.empty() ? std::string(not_read) : value);
 }
 
 }  // namespace
+
+Words tokens_of(const std::string& name) {
+  static const std::regex token(R"([^ _/,;:.()\[\]-]+)");
+  const std::string text = excerpt(name, 200);
+  return {std::sregex_token_iterator(text.begin(), text.end(), token), {}};
+}
+
+Words hints_in(const std::string& name) {
+  Words hints = rates_in(name);
+  for (const std::string& word : tokens_of(name)) {
+    if (word == "LPS") hints.push_back(word);
+    if (is_surely_unit(word)) std::ranges::move(as_units(word).words, std::back_inserter(hints));
+  }
+  return hints;
+}
 
 std::string as_voltage_unit(const std::string& word) {
   for (const char* unit : {"V", "mV", "uV", "nV"}) {
@@ -130,12 +175,11 @@ Statement read_statement(const std::string& line) {
             "neurodata_type|object_id|markups_fiducial_file_version",
             R"((?:\S+|[\d :./T-]+))"),
       keyed("[a-z]+", R"(\d{4}-\d\d-\d\d(?:[ T][\d:.]+Z?)?)"),
-      keyed("gain|scale|scale_factor|conversion", R"(1(?:\.0*)?)"),
-      keyed("offset|add_offset|baseline", R"(0(?:\.0*)?)"),
+      keyed(gain_keys, R"(1(?:\.0*)?)"),
+      keyed(offset_keys, R"(0(?:\.0*)?)"),
       keyed("resolution", "-1"),
       form(R"(\S+\.acq|\d+ channels)")};
-  static const std::regex units =
-      keyed("(?:amplitude_|voltage_)?units?|unit_name", R"((?:1(?:\.0*)? )?(.*))");
+  static const std::regex units = keyed(unit_keys, R"((?:1(?:\.0*)? )?(.*))");
   static const std::regex frame = keyed("coordinate_system|frame", "(ras|lps)");
   static const std::regex caption =
       keyed("name|title|long_name|standard_name|description|comments?", "(?:no )?(.*)");
@@ -153,6 +197,21 @@ Statement read_statement(const std::string& line) {
   return as_caption(text);
 }
 
+bool leaves_open(const std::string& line, const std::string& key) {
+  const auto speaks = [](const std::string& keys) {
+    return form(R"([#"'{\s]*(?:[^=:]*/)?(?:[a-z]+_)?(?:)" + replaced(keys, "_", "[ _-]?") +
+                R"()["']?\s*(?:[:=]|[-\d]).*)");
+  };
+  static const std::map<std::string, std::regex> of_key{
+      {"rate", speaks(fmt::format(R"({}|{}|\w+/rate)", rate_keys, period_keys))},
+      {"unit", speaks(unit_keys)},
+      {"time_unit", speaks(unit_keys)},
+      {"gain", speaks(gain_keys)},
+      {"offset", speaks(offset_keys)}};
+  if (line.ends_with(not_read)) return key != "offset" && key != "skip";
+  return of_key.contains(key) && std::regex_match(excerpt(line, 200), of_key.at(key));
+}
+
 bool is_read_elsewhere(const std::string& attribute, bool of_array) {
   static const std::regex of_libraries(
       "CLASS|NAME|VERSION|FLAVOR|PYTABLES_FORMAT_VERSION|H5PATH|(DIMENSION|REFERENCE|MATLAB)_\\w+|"
@@ -167,7 +226,32 @@ bool is_read_elsewhere(const std::string& attribute, bool of_array) {
              0;
 }
 
-std::optional<std::int64_t> values_to_read(const Shape& shape, bool is_text, const Shape& own) {
+namespace {
+
+/// Whether a matrix may be the clock or the calibration of `own`, by its name or by its few values
+/// for each row or column.
+bool may_qualify(const std::string& name, Shape shape, Shape own) {
+  constexpr std::int64_t most_settings = 4;
+  if (is_time_axis(name) || leaves_open(name + " = ", "gain") ||
+      leaves_open(name + " = ", "offset"))
+    return true;
+  for (Shape* one : {&shape, &own}) {
+    std::erase(*one, 1);
+    std::ranges::sort(*one);
+  }
+  if (shape.size() != 2 || own.size() != 2 || shape == own) return false;
+  if (std::ranges::all_of(words_of_name(lowercase(name)), is_plain_word)) return false;
+  const auto follows = [&](std::size_t axis) {
+    return std::ranges::count(own, shape[axis]) > 0 && shape[1 - axis] <= most_settings;
+  };
+  // Two lists of points share only their width.
+  return follows(1) || (follows(0) && own[0] > most_settings);
+}
+
+}  // namespace
+
+std::optional<std::int64_t> values_to_read(const std::string& name, const Shape& shape,
+                                           bool is_text, const Shape& own) {
   constexpr double longest_setting = 256;
   constexpr double most_read = 1 << 20;
   double count = 1;
@@ -175,7 +259,8 @@ std::optional<std::int64_t> values_to_read(const Shape& shape, bool is_text, con
   const auto is_its_length = [&](auto extent) { return static_cast<double>(extent) == count; };
   const bool is_array = std::ranges::count_if(shape, [](auto extent) { return extent > 1; }) > 1 ||
                         (count > longest_setting && std::ranges::none_of(own, is_its_length));
-  if (is_array && !is_text) return std::nullopt;
+  if (is_array && !is_text)
+    return may_qualify(name, shape, own) ? std::optional<std::int64_t>(0) : std::nullopt;
   return count <= most_read ? static_cast<std::int64_t>(count) : 0;
 }
 
@@ -212,6 +297,12 @@ void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metada
     if (!is_list || !std::regex_match(excerpt(remark.name), of_names))
       metadata.title += line + '\n';
   }
+}
+
+Array with_own_name(Array array, const std::string& name) {
+  if (!hints_in(name).empty())
+    array.title += fmt::format("{}{}\n", own_name_key, replaced(name, "\n", " "));
+  return array;
 }
 
 Array with_remarks(Array array, const std::vector<Remark>& remarks) {

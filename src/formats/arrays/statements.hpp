@@ -26,6 +26,16 @@ struct Statement {
 
 Statement read_statement(const std::string& line);
 
+/// Whether a line that is not understood speaks of this key of the input's description, as
+/// "gain = 200" does. No value may then be proposed for it.
+bool leaves_open(const std::string& line, const std::string& key);
+
+/// The parts of a name between its marks.
+Words tokens_of(const std::string& name);
+
+/// The units, the rates and the frame that the name of a file or an array may give.
+Words hints_in(const std::string& name);
+
 /// "uV" from "UV", "µV" or "microvolts". Empty unless it is a known unit of voltage.
 std::string as_voltage_unit(const std::string& word);
 
@@ -45,13 +55,21 @@ bool is_read_elsewhere(const std::string& attribute, bool of_array);
 
 /// How many values of another variable to read. Nothing for a matrix of numbers, or a long list
 /// that follows no axis of `own`: those are arrays in their own right, and say nothing of this one.
-std::optional<std::int64_t> values_to_read(const Shape& shape, bool is_text, const Shape& own);
+/// 0 for one that may be this one's clock or calibration.
+std::optional<std::int64_t> values_to_read(const std::string& name, const Shape& shape,
+                                           bool is_text, const Shape& own);
 
 /// Text as MATLAB stores it: a number for each letter, with `rows` texts side by side.
 Words rows_of_codes(const std::vector<double>& codes, std::size_t rows);
 
 /// Adds them to the title. A text for each row or column of a matrix becomes a coordinate.
 void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metadata& metadata);
+
+/// What starts the line that gives an array's name within its file.
+constexpr std::string_view own_name_key = "\tstored as ";
+
+/// With that line if the name has hints, which are weighed as those of the file's name are.
+Array with_own_name(Array array, const std::string& name);
 
 /// For the formats that have no other metadata.
 Array with_remarks(Array array, const std::vector<Remark>& remarks);

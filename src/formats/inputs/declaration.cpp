@@ -23,12 +23,6 @@
 namespace adhex::formats {
 namespace {
 
-Words tokens_of(const std::string& name) {
-  static const std::regex token(R"([^ _/,;:.()\[\]-]+)");
-  const std::string text = excerpt(name, 200);
-  return {std::sregex_token_iterator(text.begin(), text.end(), token), {}};
-}
-
 bool is_same_unit(const std::string& one, const std::string& other) {
   const auto change = find_unit_change(one, other);
   return change && (*change)(1) == 1;
@@ -45,10 +39,13 @@ std::vector<NameList> all_names(const Array& array) {
 class Hearing {
  public:
   Hearing(const Array& array, const FieldSpec& spec) : array_(array), spec_(spec) {
+    std::string name;
     std::istringstream title(array.title);
-    for (std::string line; std::getline(title, line);) hear(line);
+    for (std::string line; std::getline(title, line);)
+      line.starts_with(own_name_key) ? void(name += line.substr(own_name_key.size())) : hear(line);
     // A file's name is no statement, but it must not speak against what is assumed.
-    if (!is_in_memory()) hints_ = tokens_of(std::filesystem::path(source()).filename());
+    if (!is_in_memory()) name += ':' + array_file_of(source()).filename().string();
+    hints_ = hints_in(name);
   }
 
   void hear(const std::string& line) {
@@ -56,7 +53,16 @@ class Hearing {
     statement.kind == Statement::unknown ? add_unknown(line) : void(said_.emplace(line, statement));
   }
   void add_unknown(const std::string& text) {
-    if (unknown_.empty()) unknown_ = '"' + excerpt(trimmed(text), 80) + '"';
+    const std::string quoted = '"' + excerpt(trimmed(text), 80) + '"';
+    if (unknown_.size() <= most_quoted && std::ranges::count(unknown_, quoted) == 0)
+      unknown_.push_back(unknown_.size() < most_quoted ? quoted : "more");
+    // What the last part of "header/gain = 1" says is what would be proposed.
+    if (read_statement(text.substr(text.rfind('/', text.find(" = ")) + 1)).kind ==
+        Statement::harmless)
+      return;
+    for (const char* key : {"rate", "unit", "time_unit", "frame", "gain", "offset"}) {
+      if (leaves_open(std::string(trimmed(text)), key)) open_.insert(key);
+    }
   }
   /// Of the lines that mean something only for other inputs, those that might for this one too.
   void add_unknown_if(const std::function<bool(const Statement&)>& is_unclear) {
@@ -74,7 +80,12 @@ class Hearing {
     if (given.empty() && suits(array_.given_unit)) return array_.given_unit;
     if (!given.empty()) unit_change(given, wanted);
     Words units(suits(own) ? 1 : 0, own);
-    if (units.empty() && !own.empty()) unknown_ = "the unit \"" + excerpt(own) + '"';
+    if (units.empty() && !own.empty()) {
+      unknown_.insert(unknown_.begin(), "the unit \"" + excerpt(own) + '"');
+      open_.insert(key);
+    } else if (!units.empty()) {
+      open_.erase(key);
+    }
     for (const auto& [line, statement] : said_) {
       const std::size_t first = units.size();
       std::ranges::copy_if(statement.words, std::back_inserter(units), suits);
@@ -89,8 +100,7 @@ class Hearing {
       bad_input("it has the unit {}, and the job says {}; correct one", units.front(), given);
     std::string likely = units.empty() ? wanted : units.front();
     for (const std::string& hint : units.empty() ? hints_ : Words()) {
-      static const Words known{"uV", "\u00b5V", "cm", "um", "s", "us"};
-      if (std::ranges::count(known, hint) > 0 && suits(hint)) add_unknown(likely = hint);
+      if (suits(hint) && !is_same_unit(hint, wanted)) add_unknown(likely = hint);
     }
     need(key, '"' + likely + '"');
     return !given.empty() ? given : units.empty() ? "" : units.front();
@@ -108,10 +118,7 @@ class Hearing {
     if (const double rate = number("rate", 0); rate > 0 && !agrees(1000 / rate))
       refuse(1000 / rate, "rate = " + declared("rate"));
     auto all = said_;
-    for (const std::string& hint : hints_) {
-      const Statement rate = read_statement("rate = " + hint);
-      if (lowercase(hint).ends_with("hz")) all.emplace(hint, rate);
-    }
+    for (const std::string& hint : hints_) all.emplace(hint, read_statement("rate = " + hint));
     std::erase_if(all, [](const auto& one) { return one.second.intervals.empty(); });
     const auto is_sure = [](const auto& one) { return one.second.kind == Statement::sampling; };
     const auto sure = std::ranges::count_if(all, is_sure);
@@ -170,11 +177,17 @@ class Hearing {
     refuse(
         fmt::format("it has {}, which adhex does not understand, and which may change its "
                     "unit, scale, frame or sampling interval",
-                    unknown_));
+                    fmt::join(unknown_, " and ")));
   }
 
   [[noreturn]] void refuse(const std::string& finding) const {
     Options keys = missing_;
+    const char* advice = "Check these values against the file";
+    for (const std::string& key : open_) {
+      if (!missing_.contains(key == "offset" ? "gain" : key)) continue;
+      keys[key] = R"("?")";
+      advice = R"(Replace each "?" and check the other values, by what the file says)";
+    }
     for (const auto& [key, value] : array_.declared)
       keys[key] = parse_number(value) ? value : '"' + value + '"';
     const std::string name = spec_.key.substr(spec_.key.rfind('.') + 1);
@@ -186,11 +199,13 @@ class Hearing {
     }
     line += is_in_memory() ? "}" : " }";
     for (auto& [key, value] : keys) std::erase(value, '"');
-    bad_input("{}. Check these values against the file, and describe it so: {}", finding,
+    bad_input("{}. {}, and describe it so: {}", finding, advice,
               name.empty() ? source() + spelled_as_options(keys) : line);
   }
 
  private:
+  static constexpr std::size_t most_quoted = 8;
+
   bool is_in_memory() const { return spec_.array()->starts_with('<'); }
   std::string source() const { return without_declaration(*spec_.array()); }
   std::string declared(const char* key) const {
@@ -203,8 +218,9 @@ class Hearing {
   const Array& array_;
   const FieldSpec& spec_;
   std::map<std::string, Statement> said_;  ///< By line, what is understood.
-  Words hints_;                            ///< The words of its file's name.
-  std::string unknown_;                    ///< The first thing that is not understood.
+  Words hints_;                            ///< Of its file's name, and of its own.
+  Words unknown_;                          ///< The first things that are not understood.
+  std::set<std::string> open_;             ///< The keys of which such things speak.
   Options missing_;                        ///< The keys that the job lacks, with likely values.
 };
 
@@ -239,6 +255,21 @@ std::int64_t rows_apart(const Array& array) {
     if (std::ranges::all_of(head, is_apart)) return rows;
   }
   return 0;
+}
+
+/// Whether its first row has one figure for all traces, such as a gain or a rate, from which none
+/// of them goes on. A stored number that `scale` takes to 0 is the traces' rest.
+bool starts_with_setting(const Array& array, const std::function<double(double)>& scale) {
+  const Array& table = array.trimmed ? *array.trimmed : array;
+  const Shape& shape = table.view.shape;
+  if (array.headings.empty() || shape.size() != 2 || shape[0] < 3 || shape[1] < 3) return false;
+  const std::vector<double> values = all_values(table);
+  const double first = values[0];
+  for (std::int64_t i = 0; i < shape[1]; ++i) {
+    if (values[i] != first || !(std::abs(values[shape[1] + i] - first) > std::abs(first) / 2))
+      return false;
+  }
+  return first != 0 && (!scale || std::abs(scale(first)) > 1e-6 * std::abs(scale(0)));
 }
 
 /// One that all traces share is a statement, and so is one under a statement's name. A lone text
@@ -291,6 +322,11 @@ Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
   if (const auto rows = array.declared.contains("skip") ? 0 : rows_apart(array); rows > 0) {
     hearing.need("skip", std::to_string(rows));
     hearing.refuse("its first row stands apart from the others, and may hold counts or settings");
+  }
+  if (!array.declared.contains("skip") && starts_with_setting(array, hearing.scale())) {
+    hearing.need("skip", R"("?")");
+    hearing.refuse(
+        "its first row has one figure throughout; skip 1 if that is a setting, or else 0");
   }
   hearing.close(keys_of_waveforms());
   if (const auto scale = hearing.scale()) array = converted(std::move(array), scale);
@@ -463,7 +499,11 @@ void weigh_trace_names(const Array& array, const ListedReceivers& receivers, con
     return cell.find_first_of("=:") != std::string::npos || parse_number(cell);
   };
   const bool lacks_unit = use.unit == "mV" && array.description.unit.empty();
-  for (const NameList& list : all_names(array)) {
+  std::vector<NameList> lists = all_names(array);
+  for (const Axis& scalar : array.description.scalars) {
+    if (scalar.name == "name") lists.push_back({scalar.name, scalar.labels, true});  // A Series'.
+  }
+  for (const NameList& list : lists) {
     const Words& names = list.names;
     const bool is_row = list.heading.empty() && array.description.axes.empty();
     if (names.size() != receivers.positions.size() || (!list.main && !is_row)) continue;
