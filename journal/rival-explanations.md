@@ -31,6 +31,16 @@ Seven blurs would be about a thousand sweeps on a large grid, so bins were chose
 
 **Left.** One 4:1 sheet, paced in a corner across its fibres, has fronts that all run one way. Its field is flat, and no recording of that beat could tell.
 
+**The limit, tried again.** Another model fitted 343 sound tissues and 113 with a wrong ratio of 1.5 to 3, each to one beat, with 0.5.0. The sound ones were smooth (up to 50% RMS), scarred, graded, half slow, or walls with turning fibres. A copy of the check in NumPy judged them. The last 115 were drawn after the options had been chosen.
+
+| limit on the variation saved | sound fits named, of 256 and 87 | wrong fits named, of 85 and 28 |
+|---|---|---|
+| **0.035** | 9, 1 | 75, 28 |
+| 0.06 | 5, 1 | 71, 26 |
+| 0.09 of the field's variation, kept between 0.035 and 0.1 | 2, 1 | 71, 27 |
+
+Weighting the bins by how fast the bearings turn, or taking only the earliest quarter, separated them no better. Each higher limit trusts about as many wrong fits as it frees sound ones, and freed none of the later ones. So the limit stays, and 3% of such tissues lose their trust.
+
 ## Filters (`fit/low_pass`)
 The first guess was that the fit would absorb the filter altogether. It does so only below the cutoff: from 70 to 120 Hz, the recordings had 0 to 0.65 of the simulation. So the rival must be flat below its cutoff, which four rounds of taking away a triangular mean give.
 
@@ -47,7 +57,16 @@ In NumPy, on 48 ECGs and 36 sets of electrograms, with Butterworth filters that 
 Filters at 200 Hz pass by their width. Those at 100 Hz fail, though they did little harm to uniform sheets, since scarred ones had up to 33% off. 
 **Tried, and undone:** the verdict advised a `signal_smoothing` of three times the filter's width, since that cured the uniform sheets above. But smooth fields had 15 to 51% of their cells off with it, and 1 to 17% without. And a sheet of 16 mm, whose QRS is no longer than that smoothing, came out 28% off and passed the check. The verdict now asks for the unfiltered recording.
 
-**Left.** A wide `signal_smoothing` still hides a filter. The cure is to filter the simulation in the loss.
+**By the power that is lacking.** That ladder misses ECGs that are fitted with a `signal_smoothing`, and some that are filtered causally. A causal filter shifts each frequency by another time, and a smoothed loss hardly sees any filter. Dropping the smoothing from the check would have named two of eight unfiltered ECGs in NumPy, whose smoothed fits had sharp parts of their own. So the powers above each cutoff are compared, beyond white noise's, which needs no phase. The recording is first scaled up to the simulation's size, and a fit that leaves 40% of the signals is not judged. The table gives the share of the simulation's that the recording lacks, less three deviations, in NumPy.
+
+| recording | no smoothing (limit 0.25) | smoothing of 4 to 25 ms (limit 0.5) |
+|---|---|---|
+| unfiltered ECGs and electrograms | at most 0.00 | at most 0.27 |
+| electrograms, causal at 220 Hz | at most 0.09 | |
+| ECG, 40 Hz, both ways | | 0.47 to 0.95 |
+| ECG, 40 Hz, causal | 0.31 to 0.66 in seven of twelve, and under 0.2 in the others | 0.37 to 0.90 |
+
+**Left.** A fit without smoothing can take up most of a causal filter, and noise of 3% of the peak hides the rest. It can hide a filter from a smoothed fit too. The cure is to filter the simulation in the loss.
 
 ## A rim that the field and the residuals share (`driver/program_walls`)
 With 64 electrodes in a camera's window, 9% of uniform tissue was over 20% off and trusted. The residuals lacked 0.34 of the wall's lead, at 2.4 deviations, and the slow rim made up for 0.10 more. The limits of [caveats-21](bugs/caveats-21.md) were 2.5 and 0.12, so each part alone passed.
@@ -66,5 +85,3 @@ These are fits by the engine, after the limits were set.
 | 8 unfiltered ECGs | 0 |
 | 5 filtered at 40 Hz | 5 |
 | 3 filtered at 100 Hz | 2 |
-
-A causal filter at 40 Hz on the sheet of 16 mm was not named. Its residual failed the verdict, but it kept its trust.

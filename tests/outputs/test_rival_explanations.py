@@ -57,8 +57,9 @@ def test_a_field_that_follows_the_fronts_direction_has_no_trust(local, true, gue
     assert not fit["trust"].any() if is_wrong else np.median(fit["trust"]) > 0.8
 
 
-@pytest.mark.parametrize("apply", [signal.filtfilt, None])
-def test_a_filtered_ecg_has_no_trust(local, apply):
+@pytest.mark.parametrize("smoothing", [0, 25])
+@pytest.mark.parametrize("apply", [signal.filtfilt, signal.lfilter, None])
+def test_a_filtered_ecg_has_no_trust(local, apply, smoothing):
     electrodes = np.random.default_rng(1).uniform([-30, -30, 15], [45, 45, 40], (6, 3))
     job = paced(sigma_t=0.2).replace(
         grid={"blocks": [2, 1, 1]},
@@ -70,6 +71,6 @@ def test_a_filtered_ecg_has_no_trust(local, apply):
         ecg = apply(*signal.butter(2, 40, fs=1000), ecg)
     ecg = np.random.default_rng(0).normal(ecg, 0.005 * abs(ecg).max())
     ecg[1, 30:40] = np.nan
-    fit = local.run(fitted(job, observed_signals=ecg))
+    fit = local.run(fitted(job, observed_signals=ecg, signal_smoothing=smoothing))
     assert ("seem to be filtered" in fit.info["verdict"]) == bool(apply)
     assert fit["trust"].any() != bool(apply)
