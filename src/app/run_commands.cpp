@@ -213,8 +213,10 @@ void check(const JobOptions& options) {
   const client::Submission submission(std::move(file), terminal_patience(), 0, vet);
   vet(submission.job());
   const double seconds = client::estimated_wall_seconds(submission.job(), nodes);
+  const double again = client::recomputations(submission.job(), nodes);
   if (options.json) {
     Json json = client::to_json(submission.prepared());
+    json["recomputations"] = again;
     json["estimated_seconds"] = seconds;
     return print_json(json);
   }
@@ -223,6 +225,11 @@ void check(const JobOptions& options) {
   rows.push_back(
       {"estimated time", fmt::format("{:.3g} s for each evaluation on {}", seconds,
                                      options.is_local() ? "this machine" : "the cluster")});
+  if (again > 1) {
+    rows.push_back(
+        {"recomputation",
+         fmt::format("{:.3g} forward passes there; more memory or disk would make it 1", again)});
+  }
   for (const std::string& note : submission.prepared().notes) rows.push_back({"note", note});
   print_table(rows);
 }

@@ -7,8 +7,8 @@
 #include "base/error.hpp"
 #include "base/sizes.hpp"
 #include "protocol/awake.hpp"
+#include "protocol/checkpoint_planner.hpp"
 #include "protocol/cost_model.hpp"
-#include "protocol/recomputation.hpp"
 
 namespace adhex::client {
 namespace {
@@ -29,19 +29,13 @@ double ample_core_seconds(const Job& job) {
   return seconds;
 }
 
-/// For a node that has every `nodes`-th block.
-double slowdown_on(const Job& job, std::size_t nodes, const Capacity& node) {
-  if (job.kind == JobKind::forward) return 1;
-  const std::vector<Footprint> blocks = footprints(job);
-  Footprint needs;
-  std::vector<std::size_t> places;
-  for (std::size_t block = 0; block < blocks.size(); block += nodes)
-    needs += blocks[places.emplace_back(block)];
-  const std::uint64_t memory =
-      std::min({node.memory, needs.ample, job.resources.memory_per_node.value_or(node.memory)});
-  auto budget = budget_of(job, needs, memory, std::min<std::uint64_t>(node.threads, places.size()));
-  budget.savings = savings_of(job, guess_awake(job), blocks, places);
-  return slowdown(preferred_segments(job), save_every_rounds(job), {budget});
+/// It is 1 if the job does not fit there. A node that has not told of its disk has any.
+double recomputations_on(const Job& job, std::size_t nodes, const Capacity& node) {
+  const Share machine{node.memory, node.disk > 0 ? node.free_disk : any_disk, node.threads};
+  const auto plan = CheckpointPlanner(plan_terms(job), block_weights(job, footprints(job)),
+                                      guess_awake(job), {.single_machine = nodes == 1})
+                        .plan_on(nodes, machine);
+  return plan ? plan->recomputations : 1;
 }
 
 }  // namespace
@@ -58,9 +52,10 @@ Estimate estimate(const Job& job) {
   total.ample_memory = all.ample;
   total.disk = all.disk;
   total.core_seconds = ample_core_seconds(job);
-  if (const auto& limit = job.resources.memory_per_node) {
-    total.core_seconds *= slowdown_on(
-        job, 1, {.threads = static_cast<int>(job.problem.blocks.size()), .memory = *limit});
+  if (job.resources.memory_per_node) {
+    const Capacity node{.threads = static_cast<int>(job.problem.blocks.size()),
+                        .memory = 2 * all.ample};
+    total.core_seconds *= time_factor(recomputations_on(job, 1, node));
   }
   return total;
 }
@@ -89,6 +84,12 @@ void check_fits(const Job& job, const std::vector<Capacity>& nodes) {
   }
 }
 
+double recomputations(const Job& job, std::vector<Capacity> nodes) {
+  if (nodes.empty()) return 1;
+  std::ranges::sort(nodes, {}, &Capacity::memory);
+  return recomputations_on(job, nodes.size(), nodes[nodes.size() / 2]);
+}
+
 double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes) {
   double cores = 0;
   for (const Capacity& node : nodes) cores += node.threads * node.speed;
@@ -96,11 +97,8 @@ double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes
   const auto blocks = static_cast<double>(teams * job.problem.blocks.size());
   const double seconds = ample_core_seconds(job) / std::min(cores, blocks);
   if (nodes.empty()) return seconds;
-  std::vector<Capacity> by_memory = nodes;
-  std::ranges::sort(by_memory, {}, &Capacity::memory);
-  const Capacity& median = by_memory[nodes.size() / 2];
   const auto used = std::min(nodes.size(), teams * job.problem.blocks.size());
-  return seconds * cost::of_spreading(used) * slowdown_on(job, nodes.size(), median);
+  return seconds * cost::of_spreading(used) * time_factor(recomputations(job, nodes));
 }
 
 }  // namespace adhex::client

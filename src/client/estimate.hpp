@@ -26,8 +26,12 @@ Estimate estimate(const Job& job);
 /// whether enough nodes of the job's memory_per_node would do.
 void check_fits(const Job& job, const std::vector<Capacity>& nodes);
 
+/// How often each step would be computed again after the forward pass, if the job had these nodes
+/// to itself, and all were like the median one.
+double recomputations(const Job& job, std::vector<Capacity> nodes);
+
 /// Of one evaluation on these nodes, if each thread has a block of some beat to work on. It counts
-/// what their memory makes the job recompute.
+/// what their memory and disks make the job recompute.
 double estimated_wall_seconds(const Job& job, const std::vector<Capacity>& nodes);
 
 }  // namespace adhex::client

@@ -5,24 +5,14 @@
 #include <vector>
 
 #include "protocol/awake.hpp"
-#include "protocol/footprint.hpp"
+#include "protocol/checkpoint_planner.hpp"
 #include "protocol/lasting_bytes.hpp"
 #include "protocol/piece.hpp"
 #include "schedule/choose_shape.hpp"
 
 namespace adhex::control {
 
-struct Weight : MemoryNeeds {
-  double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
-  std::uint64_t cells = 0;
-  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, between_folds)
-
-  void operator+=(const Weight& other) {
-    MemoryNeeds::operator+=(other);
-    seconds += other.seconds;
-    cells += other.cells;
-  }
-};
+using adhex::Weight;
 
 struct Demand {
   std::vector<Weight> blocks;
@@ -38,17 +28,25 @@ struct Demand {
   double ghost_seconds = 0;
   int ghost_depth = 0;
   schedule::Segments segments;  ///< With ample memory.
-  int save_every = 0;           ///< In rounds.
+  int unused_number = 0;        ///< This and `unused_savings` hold their places in stored records.
   LastingBytes lasting;
-  schedule::Savings savings;  ///< Of the mean block.
-  double tape_of_all = 1;     ///< Savings::tape of all blocks together.
+  schedule::Savings unused_savings;
+  double tape_of_all = 1;  ///< Savings::tape of all blocks together.
   /// One copy of what its saves take on the disks: each checkpoint, and all the rest.
   std::uint64_t disk_per_checkpoint = 0;
   std::uint64_t disk_of_saves = 0;
+  PlanTerms terms;
+  std::optional<Awake> replaced_guess;  ///< If `awake` was measured.
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
-               message_seconds, ghost_seconds, ghost_depth, segments, save_every, lasting, savings,
-               tape_of_all, disk_per_checkpoint, disk_of_saves)
+               message_seconds, ghost_seconds, ghost_depth, segments, unused_number, lasting,
+               unused_savings, tape_of_all, disk_per_checkpoint, disk_of_saves, terms,
+               replaced_guess)
 
+  /// A driver plans its checkpoints by this, whatever has been measured.
+  const Awake& guess() const { return replaced_guess ? *replaced_guess : awake; }
+  CheckpointPlanner planner(const Circumstances& circumstances = {}) const {
+    return {terms, blocks, guess(), circumstances};
+  }
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }
 };

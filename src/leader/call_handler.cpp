@@ -233,7 +233,9 @@ void CallHandler::check_fits(const Job& job) const {
   if (members.nodes().size() < context_.settings.expected_nodes || members.is_growing()) return;
   const placement::Occupancy idle(members, context_.host.name());
   if (idle.candidates(job, placement::Occupancy::Scope::empty).empty()) return;
-  if (const auto never = never_fits(job, placement::demand_of(job, {}), idle))
+  // To guess when its tiles are awake takes time, and can only help it.
+  if (!never_fits(job, placement::demand_of(job, {}), idle)) return;
+  if (const auto never = never_fits(job, placement::demand_of(job), idle))
     bad_input("the job can't run, since {}", *never);
 }
 

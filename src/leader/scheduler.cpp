@@ -588,10 +588,7 @@ bool Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy
 /// seconds until all nodes are free, if it ends sooner by starting then, and otherwise 0.
 double Scheduler::wait_for_other_nodes(const LiveJob& live, const Plan& plan,
                                        const Occupancy& occupancy) const {
-  const auto slowdown_of = [&](const Plan& on, const Occupancy& others) {
-    return placement::slowdown(live.demand, on.weights, others.shares(live, on, {}));
-  };
-  const double slower = slowdown_of(plan, occupancy);
+  const double slower = occupancy.slowdown(live, plan);
   if (slower < cost::worth_waiting_for_a_node) return 0;
   const Occupancy idle(members_, host_.name());
   const std::optional<Plan> later = placer_.plan(live, idle, Scope::up);
@@ -599,7 +596,7 @@ double Scheduler::wait_for_other_nodes(const LiveJob& live, const Plan& plan,
   double wait = 0;
   for (const auto& [id, other] : occupancy.jobs())
     wait = std::max({wait, other->seconds_left(), 1e-3});
-  const double end = wait + expected_seconds(live, *later, idle) * slowdown_of(*later, idle);
+  const double end = wait + expected_seconds(live, *later, idle) * idle.slowdown(live, *later);
   return end * cost::worth_waiting < expected_seconds(live, plan, occupancy) * slower ? wait : 0;
 }
 
@@ -673,11 +670,8 @@ void Scheduler::give_memory_back(Pass& pass) {
     others.subtract(live);
     const std::optional<Plan> plan = placer_.at(live.run.placement, live, others);
     if (!plan) continue;
-    const double with_more =
-        placement::slowdown(live.demand, plan->weights, others.shares(live, *plan, wanted_));
-    const double as_it_is = placement::slowdown(
-        live.demand, placement::weights_of(live.demand, live.run.placement), live.run.shares);
-    if (as_it_is < cost::worth_waiting_for_a_node * with_more) continue;
+    const double with_more = others.slowdown(live, *plan, wanted_);
+    if (others.slowdown(live) < cost::worth_waiting_for_a_node * with_more) continue;
     if (taker == job_table_.live().end()) live.waiting.gave_memory_to = 0;
     live.waiting.gets_memory_until = host_.now() + time_to_take_memory;
     epochs_.yield(live, "it gets more memory", plan->placement);

@@ -31,9 +31,9 @@ void AwakeHistory::remember(const std::string& user, const Job& job, Awake awake
   if (entries_.size() > most_entries) entries_.pop_back();
 }
 
-Awake AwakeHistory::expect(const std::string& user, const Job& job) const {
+std::optional<Awake> AwakeHistory::expect(const std::string& user, const Job& job) const {
   const auto entry = std::ranges::find(entries_, likeness_of(user, job), &Entry::likeness);
-  return entry == entries_.end() ? guess_awake(job) : entry->awake;
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->awake);
 }
 
 }  // namespace adhex::placement

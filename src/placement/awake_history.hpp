@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "protocol/awake.hpp"
@@ -12,8 +13,8 @@ namespace adhex::placement {
 class AwakeHistory {
  public:
   void remember(const std::string& user, const Job& job, Awake awake);
-  /// That of the user's last such job, or else a guess.
-  Awake expect(const std::string& user, const Job& job) const;
+  /// That of the user's last such job.
+  std::optional<Awake> expect(const std::string& user, const Job& job) const;
 
  private:
   struct Entry {

@@ -1,14 +1,11 @@
 #include "placement/job_demand.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "fit/trust.hpp"
 #include "model/equation.hpp"
 #include "protocol/cost_model.hpp"
-#include "protocol/recomputation.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::placement {
@@ -60,30 +57,6 @@ Awake awake_in_teams(const Demand& demand, int teams) {
   return all;
 }
 
-schedule::Savings mean_savings(const Job& job, const Awake& awake,
-                               const std::vector<Footprint>& prints) {
-  schedule::Savings sum{0, 0};
-  double weights = 0;
-  for (std::size_t block = 0; block < prints.size(); ++block) {
-    const schedule::Savings own = savings_of(job, awake, prints, {&block, 1});
-    const auto weight = static_cast<double>(job.problem.blocks[block].cells);
-    sum = {sum.tape + weight * own.tape, sum.checkpoint + weight * own.checkpoint,
-           sum.lent + own.lent};
-    weights += weight;
-  }
-  return {sum.tape / weights, sum.checkpoint / weights, sum.lent / prints.size()};
-}
-
-/// A node's blocks are chosen to be busiest at different times. So the more it has, the nearer its
-/// peak comes to that of all blocks together.
-schedule::Savings savings_of_node(const Demand& demand, const Weight& weight, double blocks) {
-  schedule::Savings savings = demand.savings;
-  if (savings.lent > 0) savings.lent = weight.between_folds;
-  const double of_all = std::min(demand.tape_of_all, savings.tape);
-  savings.tape = of_all + (savings.tape - of_all) / std::sqrt(std::max(blocks, 1.0));
-  return savings;
-}
-
 }  // namespace
 
 double evaluations(const Job& job) {
@@ -94,24 +67,26 @@ double evaluations(const Job& job) {
   return job.kind == JobKind::verify ? 4 : 1;
 }
 
-Demand demand_of(const Job& job, Awake awake) {
+Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured) {
   const model::Problem& problem = job.problem;
   Demand demand{.block_shape = problem.partition().box(0).shape(),
-                .awake = std::move(awake),
+                .awake = std::move(guess),
                 .segments = preferred_segments(job),
-                .save_every = save_every_rounds(job)};
+                .terms = plan_terms(job)};
+  if (measured) demand.replaced_guess = std::exchange(demand.awake, std::move(*measured));
   count_work(problem.blocks.size() * std::chrono::microseconds(5));
   for (const model::Beat& beat : problem.beats) {
     count_work(std::chrono::nanoseconds(1000 * beat.stimuli.size() + 50 * beat.receivers.size()));
   }
   demand.lasting = lasting_bytes(job);
   const std::vector<Footprint> prints = footprints(job);
+  demand.blocks = block_weights(job, prints);
   Weight total;
   for (const model::BlockInfo& block : problem.blocks) {
-    const double share = demand.awake.mean(demand.blocks.size(), problem.blocks.size());
-    demand.core_seconds += estimated_seconds(job, block) * share * evaluations(job);
-    total += demand.blocks.emplace_back(
-        Weight{prints[demand.blocks.size()], estimated_seconds(job, block), block.cells});
+    const std::size_t place = demand.corners.size();
+    const double share = demand.awake.mean(place, problem.blocks.size());
+    demand.core_seconds += demand.blocks[place].seconds * share * evaluations(job);
+    total += demand.blocks[place];
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (job.resources.save_every != 0) {
@@ -124,13 +99,10 @@ Demand demand_of(const Job& job, Awake awake) {
     for (Weight& block : demand.blocks) block.seconds = mean;
   }
   price_exchanges(job, demand);
-  demand.savings = mean_savings(job, demand.awake, prints);
   // Only the first team writes frames, and a fit does so only in its last evaluation.
   const bool films = job.kind != JobKind::fit && problem.frame_count() > 0;
   if (job.kind != JobKind::verify && !films) demand.beats = static_cast<int>(problem.beats.size());
-  std::vector<std::size_t> all(prints.size());
-  std::iota(all.begin(), all.end(), 0);
-  demand.tape_of_all = savings_of(job, demand.awake, prints, all).tape;
+  demand.tape_of_all = demand.planner().peak_of_tape();
   return demand;
 }
 
@@ -175,26 +147,6 @@ std::uint64_t room_for_ghosts(const Demand& demand, const Weight& blocks) {
   const double wanted = bytes_per_ghost_and_round * (padded - 1) * blocks.cells * rounds;
   const double left = left_of_slots * blocks.per_slot * demand.segments.count(0, rounds);
   return static_cast<std::uint64_t>(std::max(wanted - left, 0.0));
-}
-
-double slowdown(const Demand& demand, const std::vector<Weight>& weights,
-                const std::vector<Share>& shares) {
-  const auto is_ample = [](const Weight& weight, const Share& share) {
-    return share.memory >= weight.ample;
-  };
-  if (std::ranges::equal(weights, shares, is_ample)) return 1;
-  const double blocks_each = 1.0 * demand.blocks.size() / weights.size();
-  std::vector<schedule::Budget> given;
-  std::vector<schedule::Budget> ample;
-  for (std::size_t node = 0; node < weights.size(); ++node) {
-    const Weight& weight = weights[node];
-    const schedule::Savings savings = savings_of_node(demand, weight, blocks_each);
-    given.push_back(
-        {shares[node].memory - weight.fixed, weight.per_slot, weight.per_taped_round, savings});
-    ample.push_back({weight.ample - weight.fixed, weight.per_slot, weight.per_taped_round});
-  }
-  return adhex::slowdown(demand.segments, demand.save_every, std::move(given)) /
-         adhex::slowdown(demand.segments, demand.save_every, std::move(ample));
 }
 
 }  // namespace adhex::placement

@@ -8,7 +8,8 @@ namespace adhex::placement {
 
 /// About how many the whole job takes.
 double evaluations(const Job& job);
-control::Demand demand_of(const Job& job, Awake awake);
+/// `measured` is what a run of this job, or of one like it, has found.
+control::Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured = {});
 inline control::Demand demand_of(const Job& job) { return demand_of(job, guess_awake(job)); }
 
 /// That of `teams` copies of the blocks, which share the beats.
@@ -16,10 +17,6 @@ control::Demand with_teams(const control::Demand& demand, int teams);
 inline control::Demand as_placed(const control::Demand& demand, const Placement& placement) {
   return with_teams(demand, placement.teams(demand.blocks.size()));
 }
-
-/// An evaluation's time with these shares, over its time with ample memory.
-double slowdown(const control::Demand& demand, const std::vector<control::Weight>& weights,
-                const std::vector<Share>& shares);
 
 /// The bytes beyond `ample` with which these blocks could keep all their ghosts for the
 /// recomputation, if all came from other nodes. See sweep/ghost_cache.hpp.

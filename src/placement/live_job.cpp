@@ -83,7 +83,7 @@ double LiveJob::seconds_left() const {
   double threads = 0;
   for (const Share& share : run.shares) threads += share.threads;
   const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
-  const double slower = slowdown(demand, weights_of(demand, run.placement), run.shares);
+  const double slower = demand.planner().slowdown(run.placement.node_of_block, run.shares);
   return slower * demand.core_seconds / std::clamp<double>(threads, 1, blocks);
 }
 

@@ -6,12 +6,11 @@
 #include "protocol/cost_model.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/work_meter.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::placement {
 namespace {
 
-/// Large jobs leave this part of a node's memory, unless they need it, for small ones to start in.
-constexpr std::uint64_t headroom_divisor = 10;
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.
 constexpr double speed_noise = 1.3;
 /// Jobs that wait for something other than each other would leave time unused, however many came.
@@ -77,7 +76,7 @@ double Occupancy::Use::slack() const {
 }
 
 Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
-    : leader_(std::move(leader)) {
+    : leader_(std::move(leader)), single_machine_(members.single_machine()) {
   for (const auto& [name, node] : members.nodes()) {
     const double pace = members.pace(node);
     const double lasting = members.lasting_pace(node);
@@ -251,8 +250,9 @@ std::vector<Share> Occupancy::shares_of_all_spare(
     const Use& use = uses_.at(name);
     const Capacity& capacity = use.capacity();
     const control::Weight& weight = plan.weights[node];
-    std::uint64_t spare = minus(capacity.memory, use.reserved + weight.least());
-    if (!is_small(live)) spare = minus(spare, use.headroom());
+    const std::uint64_t free = minus(capacity.memory, use.reserved);
+    std::uint64_t spare =
+        weight.most_of(free, is_small(live) ? 0 : use.headroom()) - weight.least();
     if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
     const std::uint64_t most = within_limit(live.job, weight.least() + spare);
     shares.push_back({std::min(weight.ample, most), disk_for(weight, use), capacity.threads, most});
@@ -289,7 +289,8 @@ std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
     share.is_paired = has_partner(nodes[node]) || share.memory < weight.ample;
     if (share.memory < weight.least()) return std::nullopt;
   }
-  if (slowdown(live.demand, plan.weights, shares) > 1) return std::nullopt;
+  for (Share& share : shares) share.most_memory = 0;
+  if (slowdown_with(live, plan.placement, shares) > 1) return std::nullopt;
   return shares;
 }
 
@@ -314,10 +315,26 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     if (crowd::is_large(shares.size())) more += room_for_ghosts(live.demand, weight);
     shares[node].memory = std::min(weight.ample + more, shares[node].most_memory);
   }
-  if (of_a_pair || std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
+  if (std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
     for (Share& share : shares) share.most_memory = 0;
   }
   return shares;
+}
+
+double Occupancy::slowdown_with(const LiveJob& live, const Placement& placement,
+                                const std::vector<Share>& shares) const {
+  count_work(placement.node_of_block.size() * 50ns);
+  return live.demand.planner(saves::circumstances_of(live.progress, single_machine_))
+      .slowdown(placement.node_of_block, shares);
+}
+
+double Occupancy::slowdown(const LiveJob& live, const Plan& plan,
+                           const std::map<NodeName, std::uint64_t>& wanted) const {
+  return slowdown_with(live, plan.placement, shares(live, plan, wanted));
+}
+
+double Occupancy::slowdown(const LiveJob& live) const {
+  return slowdown_with(live, live.run.placement, live.run.shares);
 }
 
 double Occupancy::threads() const {

@@ -45,6 +45,13 @@ class Occupancy {
   std::vector<Share> shares(const LiveJob& live, const Plan& plan,
                             const std::map<NodeName, std::uint64_t>& wanted) const;
 
+  /// An evaluation's time by the checkpoints that its driver would plan with those shares, over its
+  /// time with ample memory and disks.
+  double slowdown(const LiveJob& live, const Plan& plan,
+                  const std::map<NodeName, std::uint64_t>& wanted = {}) const;
+  /// The same with the nodes and shares that it has, or last had.
+  double slowdown(const LiveJob& live) const;
+
   /// Whether another large job whose tiles sleep waits, for memory or for its turn.
   bool has_queue_beside(const LiveJob& live) const;
   /// Those that it counts.
@@ -97,12 +104,15 @@ class Occupancy {
  private:
   void count(const LiveJob& live, int sign);
   void level_speeds();
+  double slowdown_with(const LiveJob& live, const Placement& placement,
+                       const std::vector<Share>& shares) const;
   std::vector<Share> shares_of_all_spare(const LiveJob& live, const Plan& plan,
                                          const std::map<NodeName, std::uint64_t>& wanted) const;
   std::optional<std::vector<Share>> shares_of_a_pair(
       const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const;
 
   NodeName leader_;
+  bool single_machine_;
   std::map<NodeName, Use> uses_;
   std::map<JobId, const LiveJob*> jobs_;
   std::vector<JobId> waiting_;  ///< Two such jobs, if there are so many.

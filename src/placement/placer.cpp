@@ -1,6 +1,7 @@
 #include "placement/placer.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/sizes.hpp"
 #include "placement/cuts.hpp"
@@ -15,7 +16,7 @@ namespace {
 
 /// An evaluation's time with the memory that the plan would get.
 double price_of(const Plan& plan, const LiveJob& live, const Occupancy& others) {
-  return plan.seconds * slowdown(live.demand, plan.weights, others.shares(live, plan, {}));
+  return plan.seconds * others.slowdown(live, plan);
 }
 
 /// `favourite`, unless `other` is quicker by more than `factor`.
@@ -24,6 +25,36 @@ std::optional<Plan> quicker_of(std::optional<Plan> favourite, std::optional<Plan
   const bool keeps = favourite && (!other || price_of(*favourite, live, others) <=
                                                  factor * price_of(*other, live, others));
   return keeps ? std::move(favourite) : std::move(other);
+}
+
+/// The recomputations of a plan that even all of its nodes' memory leaves so few checkpoints that
+/// it would waste hours. A job that is soon over may recompute as often as it likes.
+std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) {
+  constexpr double most_recomputations = 50;
+  constexpr double long_evaluation = 1800;
+  if (plan.seconds * time_factor(demand.segments.rounds) < long_evaluation) return std::nullopt;
+  std::vector<Share> shares;
+  for (const Candidate& node : plan.nodes)
+    shares.push_back({node.memory, any_disk, static_cast<int>(std::ceil(node.threads))});
+  const auto planned = demand.planner().plan(plan.placement.node_of_block, shares);
+  const double times = planned ? planned->recomputations : 0;
+  if (times <= most_recomputations || plan.seconds * time_factor(times) < long_evaluation)
+    return std::nullopt;
+  return times;
+}
+
+/// What it would need instead, if machines like the largest would do.
+std::string advice_against_waste(const control::Demand& demand, const Plan& plan) {
+  const Candidate& largest = *std::ranges::max_element(plan.nodes, {}, &Candidate::memory);
+  std::uint64_t enough = 0;
+  for (const control::Weight& weight : weights_of(demand, plan.placement))
+    enough = std::max(enough, weight.least() + 2 * fewest_checkpoints * weight.per_slot);
+  const auto machines = demand.planner().fewest_machines(
+      {largest.memory, any_disk, static_cast<int>(largest.threads)}, 0);
+  return fmt::format(
+      "Give it {} on each node{}{}", format_bytes(enough),
+      demand.terms.memory_per_node ? ", also in memory_per_node" : "",
+      machines ? fmt::format(", or more machines: on {} it recomputes once", *machines) : "");
 }
 
 /// The job's own nodes that are up, and `others`.
@@ -39,9 +70,7 @@ std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& 
 }  // namespace
 
 double cramping(const Plan& plan, const LiveJob& live, const Occupancy& others) {
-  const control::Demand& demand = live.demand;
-  const double before = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares);
-  return slowdown(demand, plan.weights, others.shares(live, plan, {})) / before;
+  return others.slowdown(live, plan) / others.slowdown(live);
 }
 
 std::optional<Plan> Placer::plan(const LiveJob& live, const Occupancy& occupancy,
@@ -73,6 +102,8 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
         return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
+  // One that has started goes on from its saved checkpoints, which bound what it recomputes.
+  if (plan && live.run.epoch == 0 && waste_of(*plan, demand)) return std::nullopt;
   if (plan) plan->weights = weights_of(demand, plan->placement);
   return plan;
 }
@@ -87,13 +118,10 @@ std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy
   } else {
     best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
   }
-  const auto recomputes = [&](const Plan& on) {
-    return slowdown(live.demand, on.weights, occupancy.shares(live, on, {}));
-  };
-  if (best && recomputes(*best) < cost::worth_waiting) return best;
+  if (best && occupancy.slowdown(live, *best) < cost::worth_waiting) return best;
   // Part of every node may be the same share of the threads, with far more memory.
   std::optional<Plan> wide = on_all(live, occupancy);
-  return !best || (wide && recomputes(*wide) <= 1) ? wide : best;
+  return !best || (wide && occupancy.slowdown(live, *wide) < cost::worth_waiting) ? wide : best;
 }
 
 /// If one job of a pair took more of a node that is empty just now, the next would overload it.
@@ -228,8 +256,15 @@ std::optional<std::string> never_fits(const Job& job, const control::Demand& dem
   control::Weight total;
   for (const control::Weight& block : demand.blocks) total += block;
   const std::uint64_t largest = std::ranges::max(nodes, {}, &Candidate::memory).memory;
-  if (total.least() <= largest || make_plan(demand, nodes, {}, Spread::all))
-    return outgrows_disks(demand, occupancy);
+  if (total.ample <= largest) return outgrows_disks(demand, occupancy);
+  const std::optional<Plan> plan = make_plan(demand, nodes, {}, Spread::all);
+  if (const auto times = plan ? waste_of(*plan, demand) : std::nullopt) {
+    return fmt::format(
+        "it would compute each step {:.0f} times, as the memory of the {} nodes holds too few "
+        "checkpoints. {}",
+        *times + 1, nodes.size(), advice_against_waste(demand, *plan));
+  }
+  if (plan || total.least() <= largest) return outgrows_disks(demand, occupancy);
   std::uint64_t memory = 0;
   for (const Candidate& node : nodes) memory += node.memory;
   return fmt::format(

@@ -24,8 +24,9 @@ namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 
-/// About what slowdown() would give, at far less cost. Half of what is spare goes to the tape. With
-/// s slots, n segments are each computed about (s! n)^(1/s) - (s + 1) / 2 times.
+/// About what CheckpointPlanner::slowdown() would give a dense job, at far less cost. Half of what
+/// is spare goes to the tape. With s slots, n segments are each computed about (s! n)^(1/s) - (s +
+/// 1) / 2 times.
 double handicap(const Demand& demand, const Weight& weight, std::uint64_t memory) {
   if (weight.ample <= memory) return 1;
   if (weight.per_slot == 0 || weight.per_taped_round == 0) return cost::short_of_memory;

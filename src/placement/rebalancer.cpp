@@ -135,9 +135,7 @@ int Rebalancer::look_around() {
 /// is first for the jobs that wait for some, but for what a fault took from this one.
 double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
                                   const Occupancy& occupancy) const {
-  const control::Demand& demand = live.demand;
-  const double factor = slowdown(demand, weights_of(demand, live.run.placement), live.run.shares) /
-                        slowdown(demand, plan.weights, occupancy.shares(live, plan, {}));
+  const double factor = occupancy.slowdown(live) / occupancy.slowdown(live, plan);
   return memory_is_wanted_ && !live.waiting.cramped ? std::min(factor, 1.0) : factor;
 }
 

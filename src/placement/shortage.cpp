@@ -79,15 +79,14 @@ std::optional<double> seconds_until_unshared(const Plan& plan, const Occupancy& 
 Shortage shortage_of(const LiveJob& live, const Plan& plan, const Occupancy& occupancy,
                      const std::map<NodeName, std::uint64_t>& wanted) {
   const double ample = expected_seconds(live, plan, occupancy);
-  const double now =
-      ample * slowdown(live.demand, plan.weights, occupancy.shares(live, plan, wanted));
+  const double now = ample * occupancy.slowdown(live, plan, wanted);
   Shortage shortage{.alone = now};
   if (now < cost::worth_waiting * ample) return shortage;
   Occupancy later = occupancy;
   double soonest = now / cost::worth_waiting;
   for (const auto& [end, other] : ends_on(plan, occupancy)) {
     later.subtract(*other);
-    shortage.alone = ample * slowdown(live.demand, plan.weights, later.shares(live, plan, {}));
+    shortage.alone = ample * later.slowdown(live, plan);
     if (end + shortage.alone >= soonest) continue;
     soonest = end + shortage.alone;
     shortage.wait = std::max(end, 1e-3);
@@ -103,11 +102,10 @@ bool gains_by_half(const LiveJob& live, const Plan& plan, const Occupancy& occup
   for (const auto& [end, other] : ends_on(plan, occupancy)) {
     later.subtract(*other);
     if (!has_room(plan, later)) continue;
-    const double slower = slowdown(live.demand, plan.weights, later.shares(live, plan, {}));
+    const double slower = later.slowdown(live, plan);
     by_waiting = std::min(by_waiting, end + ample * slower);
   }
-  const std::vector<Share> half = occupancy.squeezed().shares(live, plan, halves_for(plan));
-  return ample * slowdown(live.demand, plan.weights, half) < by_waiting;
+  return ample * occupancy.squeezed().slowdown(live, plan, halves_for(plan)) < by_waiting;
 }
 
 std::map<NodeName, std::uint64_t> halves_for(const Plan& plan,

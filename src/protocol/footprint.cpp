@@ -213,7 +213,8 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     if (problem.sleeps) {
       // The saver codes the gradient against a copy of it.
       print.fixed += padded * wanted;
-      print.between_folds += at_folds;  // Rounded values are coded to under half their size.
+      print.spared_by_coding = at_folds;  // Rounded values are coded to under half their size.
+      print.between_folds += print.spared_by_coding;
       // Paths are followed before the reverse pass, in the room of its arrays and of one save.
       const std::uint64_t unused = 2 * padded * wanted + samples + at_folds;
       print.fixed += std::max(memory_of_paths(block), unused) - unused;
@@ -245,6 +246,7 @@ void Footprint::operator+=(const Footprint& block) {
   disk_of_inputs += block.disk_of_inputs;
   disk_of_steps += block.disk_of_steps;
   disk_of_saves += block.disk_of_saves;
+  spared_by_coding += block.spared_by_coding;
   save = std::max(save, block.save);
 }
 

@@ -52,6 +52,8 @@ struct Footprint : MemoryNeeds {
   std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
   /// The part for two saved steps and the finished beats' outputs. It includes `disk_of_steps`.
   std::uint64_t disk_of_saves = 0;
+  /// The part of `between_folds` that only a save of a dense run needs.
+  std::uint64_t spared_by_coding = 0;
 
   /// Makes it that of several blocks on one node, whose `save` is the largest.
   void operator+=(const Footprint& block);
@@ -61,7 +63,7 @@ struct Footprint : MemoryNeeds {
 std::vector<Footprint> footprints(const Job& job);
 
 /// What a block's coded checkpoints are expected to take at most, on average over a beat, as a
-/// share of `per_slot`. It is 1 unless each tile sleeps through much of the run. savings_of() has a
+/// share of `per_slot`. It is 1 unless each tile sleeps through much of the run. The planner has a
 /// closer figure, where it can be guessed when the blocks are awake.
 double checkpoint_share(const Job& job);
 

@@ -8,7 +8,6 @@
 #include "fit/curvature.hpp"
 #include "placement/disk_room.hpp"
 #include "protocol/work_meter.hpp"
-#include "saves/room.hpp"
 
 namespace adhex::queues {
 namespace {
@@ -179,7 +178,7 @@ bool goes_on_saving(const LiveJob& live) {
 }
 
 /// It has planned no more checkpoints than its memory holds, and two copies of them fit in four
-/// fifths of its shares of the disks: see saves/room.cpp.
+/// fifths of its shares of the disks: see CheckpointPlanner.
 std::uint64_t bytes_of_saves(const LiveJob& live) {
   const control::Demand& demand = live.demand;
   const int teams = teams_of(live);
@@ -193,7 +192,7 @@ std::uint64_t bytes_of_saves(const LiveJob& live) {
   const std::uint64_t all =
       demand.disk_per_checkpoint * demand.segments.count(0, demand.segments.rounds);
   const std::uint64_t rest = bytes_of_steps(live);
-  const std::uint64_t fewest = teams * saves::fewest_checkpoints * demand.disk_per_checkpoint;
+  const std::uint64_t fewest = teams * fewest_checkpoints * demand.disk_per_checkpoint;
   return rest + std::min({teams * all, memory, std::max(disk - std::min(disk, rest), fewest)});
 }
 

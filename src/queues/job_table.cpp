@@ -214,7 +214,7 @@ bool JobTable::knows_tokens_after(JobId id) const {
 }
 
 SpecRecord JobTable::spec_of(const std::string& user, const Job& job) {
-  return {job, placement::demand_of(job, awake_history_.expect(user, job))};
+  return {job, placement::demand_of(job, guess_awake(job), awake_history_.expect(user, job))};
 }
 
 std::shared_ptr<const control::Ahead> JobTable::write_ahead(const std::string& user, const Job& job,
@@ -377,7 +377,7 @@ void JobTable::note_crash(LiveJob& live, const NodeName& node) {
 
 void JobTable::learn(LiveJob& live, const Awake& awake) {
   if (awake.shares.empty() || awake == live.demand.awake) return;
-  live.demand = placement::demand_of(live.job, awake);
+  live.demand = placement::demand_of(live.job, live.demand.guess(), awake);
   awake_history_.remember(live.user, live.job, awake);
 }
 

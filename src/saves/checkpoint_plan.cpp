@@ -2,42 +2,15 @@
 
 #include <algorithm>
 
-#include "protocol/recomputation.hpp"
 #include "saves/job_state.hpp"
-#include "saves/room.hpp"
 #include "sweep/saves.hpp"
 
 namespace adhex::saves {
 namespace {
 
-/// A beat computes up to this many times the fewest rounds, so that a loss need not add any.
-constexpr double price_of_slack = 1.25;
-
-using Schedule = CheckpointPlan::Schedule;
-
-std::optional<Schedule> plan(const schedule::Limits& limits,
-                             const schedule::Resumption& from = {}) {
-  const auto shape = schedule::choose_shape(limits, from);
-  return shape ? std::optional(Schedule{*shape, schedule::work_of(*shape, from), from})
-               : std::nullopt;
-}
-
-bool samples_the_beat(const schedule::Shape& shape) {
-  return shape.slots >= least_slots_for_a_segment * shape.segments.count(1, shape.segments.rounds);
-}
-
-/// Without slack, a loss leaves fewer slots for each stretch between two saved checkpoints. So
-/// none should be long.
-Schedule plan_with_slack(const Room& room, bool by_the_band) {
-  const Schedule tight = plan(room.limits).value();
-  const auto safe = plan(room.after_a_loss);
-  const bool takes_it = safe && (!by_the_band || samples_the_beat(safe->shape)) &&
-                        static_cast<double>(safe->work.rounds) <=
-                            price_of_slack * static_cast<double>(tight.work.rounds);
-  if (takes_it) return *safe;
-  schedule::Limits limits = room.limits;
-  limits.spread = true;
-  return plan(limits).value();
+CheckpointPlan::Schedule schedule_of(const schedule::Shape& shape,
+                                     const schedule::Resumption& from = {}) {
+  return {shape, schedule::work_of(shape, from), from};
 }
 
 /// Those of the save itself, and those that it has left over.
@@ -75,16 +48,51 @@ std::vector<int> checkpoints_in(const Manifest& manifest) {
 
 }  // namespace
 
+Circumstances circumstances_of(const std::optional<Progress>& progress, bool single_machine) {
+  Circumstances circumstances{.single_machine = single_machine};
+  if (!progress) return circumstances;
+  circumstances.has_outgrown_band = decode_state(progress->state).has_large_checkpoints;
+  for (const ItemId& id : progress->manifest.items) {
+    const auto item = sweep::Item::named(id.name);
+    circumstances.saved_checkpoints += item.kind == sweep::Item::Kind::state ? 1 : 0;
+    circumstances.saved_registers += item.is_of_sweep() ? 0 : 1;
+  }
+  return circumstances;
+}
+
 CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     : problem_(assignment.job.problem),
       teams_(assignment.placement.teams(problem_.blocks.size())),
       can_save_(assignment.job.resources.save_every != 0),
       saves_(can_save_ && !assignment.single_machine) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
-  Room room = room_of(assignment, saves_);
-  budgets_ = room.budgets;
-  largest_state_ = room.largest_state;
-  whole_ = {{room.limits.preferred}};
+  const Job& job = assignment.job;
+  const Placement& placement = assignment.placement;
+  const std::vector<Weight> blocks = block_weights(job, footprints(job));
+  std::vector<Weight> nodes(placement.nodes.size());
+  for (std::size_t place = 0; place < placement.node_of_block.size(); ++place)
+    nodes[placement.node_of_block[place]] += blocks[place % blocks.size()];
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    const std::uint64_t memory = assignment.shares[node].memory;
+    if (memory < nodes[node].least()) {
+      refuse("the blocks on {} need at least {} MiB of memory, and may use {} MiB",
+             placement.nodes[node], (nodes[node].least() >> 20) + 1, memory >> 20);
+    }
+    largest_state_ = std::max(largest_state_, nodes[node].per_slot);
+  }
+  Circumstances circumstances = circumstances_of(assignment.progress, assignment.single_machine);
+  circumstances.has_archive = assignment.archive_period.has_value();
+  const auto plan_by = [&](const Awake& guess) {
+    return CheckpointPlanner(plan_terms(job), blocks, guess, circumstances)
+        .plan(placement.node_of_block, assignment.shares)
+        .value();
+  };
+  // The guess takes time, and a job with ample room has no use for it.
+  CheckpointPlanner::Plan plan = plan_by({});
+  if (plan.recomputations > 1 || plan.budgets.front().savings.any())
+    plan = plan_by(guess_awake(job));
+  budgets_ = plan.budgets;
+  whole_ = {plan.shape};
   const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
   if (assignment.progress) {
     for (SavedBeats& beats : saved_beats_of(*assignment.progress, saved)) {
@@ -93,25 +101,16 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     }
   }
   if (assignment.job.kind == JobKind::forward) return;
-  whole_ = plan_with_slack(room, false);
-  if (whole_.work.advances_again && problem_.sleeps && !saved.has_large_checkpoints) {
-    Room banded = room_of(assignment, saves_, true);
-    const Schedule hopeful = plan_with_slack(banded, true);
-    if (samples_the_beat(hopeful.shape) && hopeful.work.rounds < whole_.work.rounds) {
-      whole_ = hopeful;
-      room = std::move(banded);
-      budgets_ = room.budgets;
-    }
-  }
+  whole_ = schedule_of(plan.shape);
   for (auto& [beats, rest] : rests_) {
-    schedule::Limits limits = room.limits;
+    schedule::Limits limits = plan.limits;
     if (beats.segments && suits(*beats.segments, limits.save_every))
       limits.preferred = *beats.segments;
     limits.spread = whole_.shape.spread;
     // The saved checkpoints lie where that depth wanted them. With less they would use it all up,
     // and leave the rest of the beat one slot.
     limits.most_checkpoints = std::max(limits.most_checkpoints, beats.depth);
-    rest = plan(limits, rest.from).value();
+    rest = schedule_of(schedule::choose_shape(limits, rest.from).value(), rest.from);
   }
 }
 

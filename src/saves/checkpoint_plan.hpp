@@ -1,19 +1,18 @@
-// How an epoch's nodes will get through a beat within their memory and disks. Nothing here changes
-// a bit of the result.
-//
-// Where a dense tape and dense checkpoints would not all fit, it counts on tiles sleeping. A node
-// that then runs out of room ends the epoch, and the job plans for dense ones from there on.
+// How an epoch's nodes will get through a beat, and through what is left of saved ones: the
+// CheckpointPlanner's choice, as the driver needs it. Nothing here changes a bit of the result.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "protocol/assignment.hpp"
+#include "protocol/checkpoint_planner.hpp"
 #include "protocol/cost_model.hpp"
-#include "protocol/footprint.hpp"
-#include "schedule/choose_shape.hpp"
 
 namespace adhex::saves {
+
+/// Of a job that goes on from `progress`, and has no archive.
+Circumstances circumstances_of(const std::optional<Progress>& progress, bool single_machine);
 
 class CheckpointPlan {
  public:

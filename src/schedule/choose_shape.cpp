@@ -49,6 +49,7 @@ std::optional<Shape> search(const Limits& limits, const Resumption& from) {
   };
   const int rounds = limits.preferred.rounds;
   std::optional<Shape> best = fit(limits, limits.preferred);
+  if (best && cost(*best).first == 0) return best;
   for (int most = 1; most <= rounds; most += 1 + most / fold_rounds) {
     const auto shape = fit(limits, Segments::cut(rounds, limits.save_every, most));
     if (!shape) break;
@@ -75,6 +76,10 @@ std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) 
   const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints, limits.spread};
   return std::ranges::min({*fresh, search(limits, from).value_or(*fresh), deeper}, {},
                           [&](const Shape& shape) { return work_of(shape, from).rounds; });
+}
+
+double recomputations(const Shape& shape) {
+  return 1 + repeated_rounds(shape, {}) / shape.segments.rounds;
 }
 
 }  // namespace adhex::schedule

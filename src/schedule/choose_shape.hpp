@@ -50,4 +50,8 @@ struct Limits {
 /// of tape fit.
 std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from = {});
 
+/// About how often a new beat computes its mean round again after the forward pass. It is exactly 1
+/// if every segment starts at a checkpoint.
+double recomputations(const Shape& shape);
+
 }  // namespace adhex::schedule

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "saves/checkpoint_plan.hpp"
 #include "saves/job_state.hpp"
-#include "saves/room.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -59,6 +59,19 @@ std::uint64_t rounds_left(const schedule::Limits& limits, schedule::Resumption f
 std::string name_of(const ComputedRound& round) {
   return fmt::format("epoch {} of job {}, in beat {} of evaluation {}", round.epoch, round.job,
                      round.beat.beat, round.evaluation);
+}
+
+/// Those of a plan that saves its checkpoints, and does not count on sleeping tiles.
+schedule::Limits dense_limits(const Assignment& epoch) {
+  PlanTerms terms = plan_terms(epoch.job);
+  terms.can_save = true;
+  Circumstances circumstances = saves::circumstances_of(epoch.progress, false);
+  circumstances.has_outgrown_band = true;
+  return CheckpointPlanner(terms, block_weights(epoch.job, footprints(epoch.job)), {},
+                           circumstances)
+      .plan(epoch.placement.node_of_block, epoch.shares)
+      .value()
+      .limits;
 }
 
 }  // namespace
@@ -133,7 +146,7 @@ void WorkAudit::begin_part(Tally& tally, const Assignment& epoch, const sweep::F
   const Part& last = tally.parts.back();
   Part part{beat.from.tick, beat.shape, last.most_rounds};
   if (beat.from.tick > beat.shape.segments.rounds) part.most_rounds += last.shape.segments.length;
-  const schedule::Limits limits = saves::room_of(epoch, true).limits;
+  const schedule::Limits limits = dense_limits(epoch);
   if (beat.reversed && !has_memory(limits, last.shape)) {
     ++counts_.short_of_room;
     part.most_rounds =

@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 
-#include "model/larchmont.hpp"
 #include "saves/checkpoint_plan.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
 namespace {
 
+using placement::larchmont_gradient;
 using ::testing::HasSubstr;
 
 const Job small_job = job_taking(0.5, {1, 1, 1});
@@ -437,25 +437,6 @@ TEST(Sharing, AFitWithBarelyItsLeastMemoryTakesMoreThoughANodeSeemsSlow) {
   }
 }
 
-/// Four machines' share of the Larchmont run.
-Job larchmont_gradient(Index shape = {512, 256, 128}, Index counts = {4, 2, 2}) {
-  Job job{.kind = JobKind::gradient,
-          .problem = model::larchmont_problem(shape, model::larchmont_steps, 1),
-          .larchmont_seed = 1};
-  job.problem.block_counts = counts;
-  job.problem.round_steps = 4;
-  job.problem.sleeps = true;
-  std::vector<model::BlockInfo> blocks;
-  for (BlockId id = 0; id < job.problem.partition().blocks().size(); ++id) {
-    const Box owned = job.problem.partition().box(id);
-    const Box padded = job.problem.grid.pad(owned, job.problem.round_steps);
-    const std::uint64_t in_whole_lines = padded.size() / padded.extent(2) * (padded.extent(2) + 4);
-    blocks.push_back({id, owned.size(), padded.size(), in_whole_lines});
-  }
-  job.problem.blocks = blocks;
-  return job;
-}
-
 TEST(AWideJob, GetsMemoryForTheGhostsOfItsSmallBlocksWhereNodesHaveSome) {
   constexpr std::uint64_t memory = std::uint64_t{3200} << 20;
   FakeCluster cluster({.nodes = 130, .memory = memory});
@@ -495,6 +476,51 @@ TEST(Sharing, TwoBandedGradientsRecomputeOnceWhereOneDenseTapeFits) {
     const saves::CheckpointPlan plan(given);
     EXPECT_FALSE(plan.whole().work.advances_again);
   }
+}
+
+double recomputations_of(const Assignment& assignment) {
+  const saves::CheckpointPlan plan(assignment);
+  return 1.0 * plan.whole().work.rounds / assignment.job.problem.rounds() - 1;
+}
+
+TEST(LittleMemory, ABandedGradientThatBarelyFitsRecomputesAFewTimes) {
+  FakeCluster cluster({.nodes = 4, .threads = 4, .memory = std::uint64_t{12800} << 20});
+  const JobId id = cluster.submit(alice, larchmont_gradient({512, 512, 256}, {4, 4, 4}));
+  EXPECT_LT(recomputations_of(cluster.start_of(id).assignment), 3);
+}
+
+TEST(LittleMemory, ADenseGradientTakesHeadroomForItsFewestCheckpoints) {
+  const Job job = job_of({1, 1, 1}, {128, 128, 128}, 4000);
+  FakeCluster cluster({.nodes = 3, .memory = room_for(1.11, job)});
+  EXPECT_LT(recomputations_of(cluster.start_of(cluster.submit(alice, job)).assignment), 10);
+}
+
+TEST(LittleMemory, AJobThatWouldRecomputeForHoursIsToldWhatItNeeds) {
+  const Job job = job_of({4, 1, 1}, {128, 128, 128}, 4000);
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.001, job)});
+  EXPECT_THAT([&] { cluster.submit(alice, job); },
+              ::testing::ThrowsMessage<Failure>(HasSubstr("too few checkpoints. Give it")));
+}
+
+TEST(LittleMemory, AJobThatIsSoonOverMayRecomputeAnyNumberOfTimes) {
+  const Job job = job_of({1, 1, 1}, {32, 32, 32}, 1000);
+  FakeCluster cluster({.nodes = 3, .memory = room_for(1.001, job)});
+  EXPECT_GT(recomputations_of(cluster.start_of(cluster.submit(alice, job)).assignment), 100);
+}
+
+TEST(LittleMemory, AJobWaitsForANodeWithoutWhichItWouldRecomputeForHours) {
+  const Job job = job_of({1, 1, 1}, {128, 128, 128}, 4000);
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.001, job)});
+  cluster.memories["n3"] = room_for(3, job);
+  cluster.restart("n3");
+  cluster.world.run_for(10s);
+  cluster.kill("n3");
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, job);
+  cluster.world.run_for(20s);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("nodes"));
+  cluster.restart("n3");
+  EXPECT_LT(recomputations_of(cluster.start_of(id).assignment), 3);
 }
 
 /// Sixteen machines and a spare. One gradient's dense tape would fill them.

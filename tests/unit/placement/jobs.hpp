@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/equation.hpp"
+#include "model/larchmont.hpp"
 #include "placement/loads.hpp"
 #include "protocol/footprint.hpp"
 
@@ -54,6 +55,25 @@ inline Job as_fit(Job job, int iterations) {
     if (parameter.differentiate) parameter.uniform.reset();
   }
   job.inputs[fit::guess_name("sigma_l")].resize(job.problem.blocks.size());
+  return job;
+}
+
+/// Four machines' share of the Larchmont run.
+inline Job larchmont_gradient(Index shape = {512, 256, 128}, Index counts = {4, 2, 2}) {
+  Job job{.kind = JobKind::gradient,
+          .problem = model::larchmont_problem(shape, model::larchmont_steps, 1),
+          .larchmont_seed = 1};
+  job.problem.block_counts = counts;
+  job.problem.round_steps = 4;
+  job.problem.sleeps = true;
+  std::vector<model::BlockInfo> blocks;
+  for (BlockId id = 0; id < job.problem.partition().blocks().size(); ++id) {
+    const Box owned = job.problem.partition().box(id);
+    const Box padded = job.problem.grid.pad(owned, job.problem.round_steps);
+    const std::uint64_t in_whole_lines = padded.size() / padded.extent(2) * (padded.extent(2) + 4);
+    blocks.push_back({id, owned.size(), padded.size(), in_whole_lines});
+  }
+  job.problem.blocks = blocks;
   return job;
 }
 

@@ -1,0 +1,132 @@
+// Chooses a beat's segments and checkpoints, within the nodes' memory and disks. A driver follows
+// its plan, and the leader and `check` ask it what a driver would do. It needs no model, and
+// nothing here changes a bit of the result.
+//
+// It counts on sleeping tiles only as far as that saves recomputation: see Reliance.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/assignment.hpp"
+#include "protocol/awake.hpp"
+#include "protocol/footprint.hpp"
+#include "schedule/choose_shape.hpp"
+
+namespace adhex {
+
+/// Fewer checkpoints than this would cost more than any crash, so they are planned even if the
+/// disks can't take them. Nothing is saved then.
+inline constexpr std::uint64_t fewest_checkpoints = 4;
+/// Large jobs leave one part in so many of a node's memory for small ones.
+inline constexpr std::uint64_t headroom_divisor = 10;
+/// A Share::disk that sets no limit.
+inline constexpr std::uint64_t any_disk = std::uint64_t{1} << 50;
+
+/// What a block takes, or several on one node.
+struct Weight : MemoryNeeds {
+  double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
+  std::uint64_t cells = 0;
+  std::uint64_t save = 0;  ///< These three are as in its Footprint.
+  std::uint64_t spared_by_coding = 0;
+  std::uint64_t disk_of_steps = 0;
+  std::uint64_t disk_of_rest = 0;  ///< Without that, and without its inputs.
+  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, between_folds, save,
+               spared_by_coding, disk_of_steps, disk_of_rest)
+
+  void operator+=(const Weight& other);
+  /// The most that it takes of `free` bytes, which hold its least. It leaves the `headroom`, but
+  /// for what the fewest checkpoints need.
+  std::uint64_t most_of(std::uint64_t free, std::uint64_t headroom) const;
+};
+
+/// For each block. `prints` are the job's footprints().
+std::vector<Weight> block_weights(const Job& job, std::span<const Footprint> prints);
+
+/// What a plan depends on of the job, beside its blocks.
+struct PlanTerms {
+  JobKind kind = JobKind::forward;
+  schedule::Segments segments;  ///< With ample memory.
+  int save_every = 0;           ///< In rounds.
+  bool can_save = false;
+  bool sleeps = false;
+  double checkpoint_share = 1;
+  std::optional<std::uint64_t> memory_per_node;
+  ADHEX_FIELDS(kind, segments, save_every, can_save, sleeps, checkpoint_share, memory_per_node)
+};
+PlanTerms plan_terms(const Job& job);
+
+/// What it depends on of the cluster, and of the job's past.
+struct Circumstances {
+  bool single_machine = false;
+  bool has_archive = false;
+  bool has_outgrown_band = false;       ///< A plan that counted on sleeping tiles ran out of room.
+  std::uint64_t saved_checkpoints = 0;  ///< The disks have these items of its last save already.
+  std::uint64_t saved_registers = 0;
+};
+
+class CheckpointPlanner {
+ public:
+  struct Plan {
+    schedule::Shape shape;
+    schedule::Limits limits;                ///< Within which it was chosen.
+    std::vector<schedule::Budget> budgets;  ///< Each node's, before its savings.
+    /// How often the mean round is computed again after the forward pass.
+    double recomputations = 0;
+  };
+
+  /// It refers to its arguments. `guess` is the job's guess_awake().
+  CheckpointPlanner(const PlanTerms& terms, std::span<const Weight> blocks, const Awake& guess,
+                    Circumstances circumstances = {})
+      : terms_(terms), blocks_(blocks), guess_(guess), circumstances_(circumstances) {}
+
+  /// With all teams' blocks on these nodes. Nothing if a share lacks its blocks' least memory.
+  std::optional<Plan> plan(std::span<const std::uint32_t> node_of_block,
+                           std::span<const Share> shares) const;
+  /// An evaluation's time by that plan, over its time with ample memory and disks. It is 1 if
+  /// there is no plan.
+  double slowdown(std::span<const std::uint32_t> node_of_block,
+                  std::span<const Share> shares) const;
+
+  /// With the blocks dealt in turn to so many idle machines, each of which offers `machine`.
+  std::optional<Plan> plan_on(std::size_t machines, const Share& machine) const;
+  /// The fewest such machines on which it recomputes once, and on which it still has a plan once
+  /// `losses` of them are gone. Nothing if not even a machine for each block will do.
+  std::optional<std::size_t> fewest_machines(const Share& machine, std::size_t losses) const;
+
+  /// The share of its dense size that the tape of all blocks together takes at most.
+  double peak_of_tape() const;
+
+ private:
+  /// How far a plan counts on sleeping tiles. If it counts on them in vain, its epoch ends.
+  enum class Reliance : std::uint8_t {
+    none,
+    /// The tape and each checkpoint are as large as at the node's busiest moment.
+    peak,
+    /// The checkpoints have their mean size, so there must be enough of them to sample the beat.
+    /// They may also have the room of a save between folds.
+    mean,
+  };
+  struct Load;
+
+  std::vector<Load> loads_of(std::span<const std::uint32_t> node_of_block, std::size_t nodes) const;
+  schedule::Budget budget_of(const Load& load, std::uint64_t memory, int threads,
+                             Reliance reliance) const;
+  schedule::Limits limits_of(std::span<const Load> loads, std::span<const Share> shares,
+                             Reliance reliance) const;
+  std::optional<Plan> plan_with(Reliance reliance, std::span<const Load> loads,
+                                std::span<const Share> shares) const;
+  bool has_band() const { return terms_.sleeps && terms_.kind != JobKind::verify; }
+  bool saves() const { return terms_.can_save && !circumstances_.single_machine; }
+
+  const PlanTerms& terms_;
+  std::span<const Weight> blocks_;
+  const Awake& guess_;
+  Circumstances circumstances_;
+};
+
+/// An evaluation's time with so many recomputations, over its time with one.
+double time_factor(double recomputations);
+
+}  // namespace adhex

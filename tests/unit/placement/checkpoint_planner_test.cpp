@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include "base/codec.hpp"
+#include "placement/planner.hpp"
+#include "saves/checkpoint_plan.hpp"
+#include "sim/sim_clock.hpp"
+#include "unit/placement/jobs.hpp"
+
+namespace adhex::placement {
+namespace {
+
+/// A job of any size on a few nodes, with anything from its least memory to ample, and any disks.
+Assignment random_assignment(sim::Random& random, Job job, const control::Demand& demand) {
+  Assignment given{.job = std::move(job), .single_machine = random.below(4) == 0};
+  given.placement =
+      make_plan(demand, equal_nodes(random.between(1, 6)), {}, Spread::all).value().placement;
+  const std::uint64_t part = 1 + random.below(64);
+  for (const Weight& weight : weights_of(demand, given.placement)) {
+    const std::uint64_t memory = weight.least() + (weight.ample - weight.least()) / part;
+    given.shares.push_back({memory, weight.per_slot * random.below(400), random.between(1, 4),
+                            random.below(2) * (memory + random.below(memory))});
+  }
+  return given;
+}
+
+TEST(CheckpointPlanner, TheLeaderAndTheDriverAgreeOnTheRecomputation) {
+  int recomputing_more = 0;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    sim::Random random(seed);
+    const Index counts{random.between(1, 4), random.between(1, 3), random.between(1, 2)};
+    const int side = 16 * random.between(2, 8);
+    Job job = random.below(3) == 0
+                  ? job_of(counts, {side, side, 32}, random.between(40, 8000))
+                  : larchmont_gradient({side * counts[0], side * counts[1], 64}, counts);
+    if (random.below(3) == 0) job.resources.save_every = 64 * random.between(0, 4);
+    // The leader has the demand from its records, and perhaps a measure in place of its guess.
+    Awake measured = guess_awake(job);
+    std::ranges::fill(measured.shares, 1);
+    const auto demand = decode<control::Demand>(encode(demand_of(job, guess_awake(job), measured)));
+    const Assignment given = random_assignment(random, job, demand);
+
+    const auto expected = demand.planner(saves::circumstances_of({}, given.single_machine))
+                              .plan(given.placement.node_of_block, given.shares)
+                              .value();
+    const saves::CheckpointPlan driven(given);
+    ASSERT_EQ(driven.whole().shape, expected.shape) << seed;
+    const double walked = 1.0 * driven.whole().work.rounds / job.problem.rounds() - 1;
+    // The estimate takes the segments to be equal, and the last to be recomputed too.
+    const double segment = 1.0 * expected.shape.segments.length / job.problem.rounds();
+    EXPECT_NEAR(walked, expected.recomputations, 0.05 * walked + 2 * segment) << seed;
+    EXPECT_EQ(driven.whole().work.advances_again, expected.recomputations > 1) << seed;
+    recomputing_more += expected.recomputations > 1 ? 1 : 0;
+  }
+  EXPECT_GT(recomputing_more, 100);
+}
+
+constexpr Share small_machine{std::uint64_t{12800} << 20, std::uint64_t{7} << 30, 4};
+
+TEST(CheckpointPlanner, ABandedGradientHasNoCliffAboveItsLeastMemory) {
+  const control::Demand demand = demand_of(larchmont_gradient({256, 256, 64}, {2, 2, 1}));
+  Weight all;
+  for (const Weight& block : demand.blocks) all += block;
+  const std::vector<std::uint32_t> on_one_node(demand.blocks.size());
+  for (std::uint64_t memory = all.least(); memory < all.ample; memory += memory / 50) {
+    const Share share{memory, small_machine.disk};
+    EXPECT_LT(demand.planner().plan(on_one_node, {&share, 1}).value().recomputations, 4) << memory;
+  }
+}
+
+TEST(CheckpointPlanner, TheFewestMachinesRecomputeOnceAndSmallDisksMakeThemMore) {
+  const control::Demand demand = demand_of(larchmont_gradient({512, 512, 256}, {4, 4, 4}));
+  const CheckpointPlanner planner = demand.planner();
+  const std::size_t unit = planner.fewest_machines(small_machine, 1).value();
+  EXPECT_EQ(planner.plan_on(unit, small_machine).value().recomputations, 1);
+  EXPECT_GT(planner.plan_on(unit - 1, small_machine).value().recomputations, 1);
+  EXPECT_GT(planner.fewest_machines(small_machine, unit), unit);
+  Share machine = small_machine;
+  machine.disk /= 3;
+  EXPECT_GT(planner.fewest_machines(machine, 1), unit);
+  machine.memory = demand.blocks[0].least() / 2;
+  EXPECT_FALSE(planner.fewest_machines(machine, 1));
+}
+
+}  // namespace
+}  // namespace adhex::placement
