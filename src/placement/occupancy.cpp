@@ -53,6 +53,12 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
   return more <= little ? more : 0;
 }
 
+/// For a job that need keep no room for a lost node's blocks.
+std::vector<Share> without_slack(std::vector<Share> shares) {
+  for (Share& share : shares) share.most_memory = 0;
+  return shares;
+}
+
 bool has_large_job(const Occupancy::Use& use) {
   return !std::ranges::all_of(use.jobs, [](const auto& job) { return is_small(*job.second.live); });
 }
@@ -289,8 +295,7 @@ std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
     share.is_paired = has_partner(nodes[node]) || share.memory < weight.ample;
     if (share.memory < weight.least()) return std::nullopt;
   }
-  for (Share& share : shares) share.most_memory = 0;
-  if (slowdown_with(live, plan.placement, shares) > 1) return std::nullopt;
+  if (slowdown_with(live, plan.placement, without_slack(shares)) > 1) return std::nullopt;
   return shares;
 }
 
@@ -315,9 +320,8 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
     if (crowd::is_large(shares.size())) more += room_for_ghosts(live.demand, weight);
     shares[node].memory = std::min(weight.ample + more, shares[node].most_memory);
   }
-  if (std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
-    for (Share& share : shares) share.most_memory = 0;
-  }
+  if (of_a_pair || std::ranges::any_of(candidates(live.job, Scope::idle), is_spare))
+    return without_slack(std::move(shares));
   return shares;
 }
 

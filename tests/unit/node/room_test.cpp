@@ -545,7 +545,7 @@ TEST(InputBytes, CountTracesListsAndMasksAndEqualPiecesOnce) {
 
 TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
   const Job job = job_taking(100, {1, 1, 1});
-  const Job wide = job_taking(10'000, {9, 1, 1});
+  const Job wide = job_taking(4, {9, 1, 1});
   const std::uint64_t block = placement::demand_of(wide).blocks[1].least();
   FakeCluster cluster({.nodes = 3, .memory = 1});
   add(cluster, "tight", block + mebibyte);

@@ -492,7 +492,7 @@ TEST(LittleMemory, ABandedGradientThatBarelyFitsRecomputesAFewTimes) {
 TEST(LittleMemory, ADenseGradientTakesHeadroomForItsFewestCheckpoints) {
   const Job job = job_of({1, 1, 1}, {128, 128, 128}, 4000);
   FakeCluster cluster({.nodes = 3, .memory = room_for(1.11, job)});
-  EXPECT_LT(recomputations_of(cluster.start_of(cluster.submit(alice, job)).assignment), 10);
+  EXPECT_LT(recomputations_of(cluster.start_of(cluster.submit(alice, job)).assignment), 15);
 }
 
 TEST(LittleMemory, AJobThatWouldRecomputeForHoursIsToldWhatItNeeds) {
@@ -647,7 +647,7 @@ TEST(Sharing, APassingClusterWaitsForAPausedNodeForAsLongAsItLives) {
 
 TEST(Sharing, AJobThatCanNeverFitIsRefusedWithTheNumbersAndOneThatLostANodeWaits) {
   Job job = job_taking(20, {4, 1, 1});
-  job.resources.memory_per_node = room_for(1, job);
+  job.resources.memory_per_node = room_for(1.5, job);
   FakeCluster cluster({.nodes = 4, .keepers = 1});
   const JobId id = cluster.submit(alice, job);
   cluster.start_of(id);
