@@ -17,7 +17,7 @@ The demand keeps the guess of the band beside what was measured, since the drive
 
 - Between the plan by the band's mean and the dense one, there is one **by the peak**. The tape and every checkpoint are as large as at the node's busiest moment, which holds for any number of slots. It is taken if it saves a fifth of the rounds.
 - A job takes of the headroom what four checkpoints need.
-- A job does not start on a plan of over 50 recomputations that also takes over half an hour. It waits for nodes or memory, or is refused with what it needs. Both numbers are judgements.
+- A job does not start on a plan of over 50 recomputations that also takes over half an hour with a core for each block. It waits for nodes or memory, or is refused with what it needs. Both numbers are judgements.
 - `fewest_machines()` gives the fewest equal machines on which a job recomputes once, and still has a plan after some losses.
 
 ## Planned recomputations
@@ -47,6 +47,7 @@ One real run tried the new plan: 128 x 128 x 64 cells on two nodes with 350 MiB,
 
 ## What failed
 A pair's shares first lost their room for a lost node's blocks before the room for ghosts was added, which left a wide job no memory at all. An existing test showed it.
+The half hour was first that of the placement, which grows when other jobs share the threads. An accepted job then did not start in a test of crowds, we think for that reason. Many small blocks on few cores can now take longer unrefused.
 
 ## What stays
 - A job that has started can still get a plan of hundreds: if it loses nodes or gives up memory until it barely fits and has no guess of its band, or if it outgrows the band within a tight `memory_per_node`.

@@ -28,17 +28,19 @@ std::optional<Plan> quicker_of(std::optional<Plan> favourite, std::optional<Plan
 }
 
 /// The recomputations of a plan that even all of its nodes' memory leaves so few checkpoints that
-/// it would waste hours. A job that is soon over may recompute as often as it likes.
+/// it would waste hours. A job that is soon over may recompute as often as it likes. The time is
+/// that of its longest block, so that the verdict does not change with the nodes' load.
 std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) {
   constexpr double most_recomputations = 50;
   constexpr double long_evaluation = 1800;
-  if (plan.seconds * time_factor(demand.segments.rounds) < long_evaluation) return std::nullopt;
+  const double once = std::ranges::max(demand.blocks, {}, &control::Weight::seconds).seconds;
+  if (once * time_factor(demand.segments.rounds) < long_evaluation) return std::nullopt;
   std::vector<Share> shares;
   for (const Candidate& node : plan.nodes)
     shares.push_back({node.memory, any_disk, static_cast<int>(std::ceil(node.threads))});
   const auto planned = demand.planner().plan(plan.placement.node_of_block, shares);
   const double times = planned ? planned->recomputations : 0;
-  if (times <= most_recomputations || plan.seconds * time_factor(times) < long_evaluation)
+  if (times <= most_recomputations || once * time_factor(times) < long_evaluation)
     return std::nullopt;
   return times;
 }

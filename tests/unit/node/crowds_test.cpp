@@ -133,7 +133,7 @@ TEST_F(Crowds, TheInputsOfALongQueueAreCountedInTurnsAndNoneIsFreedMeanwhile) {
 
 TEST_F(Crowds, JobsThatWaitForANodeHoldUpNoOtherAndCostLittle) {
   lose("n15");
-  const Job wide = needing_all(job_taking(4, {8, 4, 2}));
+  const Job wide = needing_all(job_taking(10, {8, 4, 2}));
   submit(user_of(1), wide);
   restart_with_copies(1000);
   const JobId id = submit(user_of(1), job_taking(10, {4, 1, 1}), "/other");
