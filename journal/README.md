@@ -27,6 +27,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The acoustic gradient against Devito](acoustic-speed.md)
 - [The acoustic gradient, tuned again](acoustic-retuning.md)
 - [A plain adjoint first, and a wide one only where the terms cancel](plain-adjoint.md)
+- [The program's heap is tcmalloc](heap.md)
 
 ## Models and numerics
 
@@ -46,6 +47,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Models as plug-ins](plug-ins.md)
 - [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)
 - [CellML files become plug-ins through a graph of terms](cellml.md)
+- [Gradients that ran twice for no reason](needless-reruns.md)
 
 ## Ghosts, checkpoints and saves
 
@@ -69,6 +71,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Beats side by side](beats-side-by-side.md)
 - [A saved step is never given up for room](saved-step-and-room.md)
 - [Each save checks all that it rests on](saves-check-their-ground.md)
+- [One planner of checkpoints](one-checkpoint-planner.md)
 
 ## Recovery
 

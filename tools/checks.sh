@@ -83,7 +83,7 @@ check_address() {
   configure build-address -DADHEX_TESTS=ON -DADHEX_SANITIZE=address,undefined
   compile build-address
   # The search for a planted bug passes over any seed that ends its process, so it would hide a report.
-  run_ctest build-address -E Planted
+  run_ctest build-address -E Simulation/Planted
   run_small_job build-address
 }
 
