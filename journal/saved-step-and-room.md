@@ -23,9 +23,10 @@ A job that waits for room still deletes its checkpoints, since its step can be r
 - At first every running job claimed room for its steps. A job of 64 MiB on disks of 96 then held up a sweep that should run beside it, though it saved no step itself (`FillingDisks.ASweepLeavesARunningJobItsRoom`). A job that withholds its steps now claims none.
 - A margin of an eighth of the room left a movie of about 480 MB unsaved on disks that held about 540, where 0.5.0 saved it. Frames' sizes are exact, and their claim has room for steps already. So a movie now needs only its maps once more.
 - After a pause whose maps had waited for room, a short reverse pass went unsaved. The order for regular saves came back only at the driver's next tick. The new epoch after a given-up step had hidden that. Each stage now gets the present order.
+- The first form freed nothing unrecorded while a beat was open. A tester's simulated gradient, with movies of four beats on six tight disks, then waited for ever: the failed reverse saves of an earlier beat had its frames' room. The record that drops checkpoints now frees those too (`Outputs.FramesTakeTheRoomOfAnEarlierBeatsFailedSaves`).
 
 **Cost.** The step is counted as dense, so a job with sleeping tiles may run unsaved on disks that would just have held its steps. That takes less free disk than about the job's own memory.
 
-**Left.** Other files that fill the disks after a job has saved make it wait until some go. In an open beat, what its failed saves have written is not freed meanwhile.
+**Left.** Other files that fill the disks after a job has saved make it wait until some go. What the open beat's own failed saves have written is not freed meanwhile.
 
 **Tests.** `FullDisks.*` and `UnsavedStretches.AJobsOwnSavesLeaveRoomForItsResult` in `tests/promises`; `TightDisks.*` and `AnyRoom.*` in `tests/sim`.

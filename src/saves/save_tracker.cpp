@@ -401,13 +401,16 @@ bool SaveTracker::frees_any(const Progress& next) const {
 }
 
 /// An open beat's later saves may use what its unrecorded ones have written, so that stays. So do
-/// its inherited checkpoints, which no block has in memory.
+/// its inherited checkpoints, which no block has in memory. Earlier beats' failed saves go.
 std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
   const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
   if (!waiting) return std::nullopt;
   const Progress last = last_.value_or(Progress());
+  const std::uint32_t first_to_stay =
+      beat_ ? std::min(beat_->first_save, first_waiting(false).value_or(beat_->first_save))
+            : *waiting;
   Progress next =
-      renumbered(without_checkpoints(last, inherited_), beat_ ? last_number() : *waiting - 1);
+      renumbered(without_checkpoints(last, inherited_), std::max(last_number(), first_to_stay - 1));
   if (!frees_any(next)) return std::nullopt;
   for (const ItemId& id : last.manifest.items) {
     if (beat_ && next.manifest.find(id.name) == nullptr) beat_->dropped.insert(id);

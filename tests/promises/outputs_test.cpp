@@ -143,6 +143,23 @@ TEST(Outputs, AResultThatWaitsForRoomKeepsTheFramesThatFollowTheLastSave) {
   }
 }
 
+TEST(Outputs, FramesTakeTheRoomOfAnEarlierBeatsFailedSaves) {
+  Rig rig(job_with_outputs(JobKind::gradient, 3, 14), 3);
+  std::uint32_t failed = 0;
+  bool has_waited = false;
+  rig.turns_away = [&](const PieceId& id) {
+    if (has_waited && rig.progress->save >= failed) return false;
+    if (id.item.name == model::frame_name(2, 3)) return has_waited = true;
+    if (id.item.name == "adjoint" && !has_waited) failed = id.item.save;
+    return failed > 0 && id.block == 1 && !id.item.name.starts_with("voltage_");
+  };
+  rig.run([&] { return rig.world.now() > std::chrono::minutes(10); });
+  ASSERT_TRUE(rig.outcome);
+  EXPECT_TRUE(has_waited);
+  EXPECT_EQ(digest_with_frames(rig), calm_digest_with_frames(JobKind::gradient, 3));
+  EXPECT_TRUE(rig.troubles.empty());
+}
+
 TEST(Outputs, AFlipInAFrameIsFound) {
   const Digest calm = calm_digest_with_frames(JobKind::forward, 1);
   const PlantBug plant("flip-in-a-frame", 30);
