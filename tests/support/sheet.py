@@ -1,5 +1,6 @@
 """A sound job on a sheet of heart tissue, in the current folder, which a test changes in places."""
 
+import itertools
 import json
 import tempfile
 from pathlib import Path
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 SHAPE = (48, 40, 1)
 SPACING = 0.25
+_SAVED = itertools.count()
 Keys = dict[str, Any]
 Array = NDArray[np.float64]
 
@@ -31,9 +33,11 @@ def sheet(**tables: Any) -> Keys:
 
 
 def save(array: NDArray[Any]) -> str:
-    with tempfile.NamedTemporaryFile(dir=".", suffix=".npy", delete=False) as file:
-        np.save(file, array)
-    return file.name
+    """Under a name that says nothing. A random one may state a unit or a level by chance."""
+    letters = f"{next(_SAVED):b}".replace("0", "j").replace("1", "q")
+    file = Path(f"array{letters}.npy").absolute()
+    np.save(file, array)
+    return str(file)
 
 
 def scored(recorded: Array, beat: Keys | None = None, **tables: Any) -> Keys:
