@@ -206,7 +206,10 @@ class Hearing {
  private:
   static constexpr std::size_t most_quoted = 8;
 
-  bool is_in_memory() const { return spec_.array()->starts_with('<'); }
+  /// Python puts such a name in angle brackets. Any other lacks the extension that every file has.
+  bool is_in_memory() const {
+    return spec_.array()->starts_with('<') || spec_.array()->find('.') == std::string::npos;
+  }
   std::string source() const { return without_declaration(*spec_.array()); }
   std::string declared(const char* key) const {
     return array_.declared.contains(key) ? array_.declared.at(key) : "";
