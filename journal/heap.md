@@ -59,3 +59,13 @@ The kernel's bytes come first now, and then threads that poll for each other.
 - A node is about 8 MB larger.
 - tcmalloc gives back memory, but never addresses, where the C library gave back the free top of its heap. Under `ulimit -v` or `-d`, a heap that has once been large leaves less room for `Pages` until the node restarts.
 - `base/recycling` probably gains nothing now. It was not timed, and stays.
+
+## Against 0.5.0, on a quiet host
+The 1.09 above was measured while the host took the guest's cores away. We timed 5d3235f6 and 6840cc7f again in turns, on one node of 32 threads of an EPYC guest. Its cores waited 14 s for the host in the first run, and about a second in each other one.
+
+| job | 0.5.0, s | with the new heap, s | gain of the medians |
+|---|---|---|---|
+| `ventricles` | 36.97, 34.50, 32.94 | 24.46, 23.75, 23.36 | 1.45 |
+| `ventricles-near-a-fit` | 132.46, 124.89, 117.71 | 102.79, 97.01, 96.63 | 1.29 |
+
+The digests and the cell-steps are equal: 22.08 and 132.96 billion. The later build also has the mended horizon and more checks for flipped bits, but neither saves these jobs any work. The targets are 3 and 9. Near a fit, five sixths of the work is still the dense rerun.

@@ -22,3 +22,5 @@ Sweeps whose seeds choose a kind, such as `flip_registers` and `Relaying`, stay 
 
 ## Not done
 Compiling the tests by folder would save about 30 processor-minutes. But their files share many private names, which would all have to change.
+
+The halving is not shown. The one run since then shared its machine with other work, at a load of about 100. The longest tests under the address sanitizer are now stories of archives that are no sweeps: `ARivalsLateRemovalsLoseNothing` took 578 s there, and `NothingThatIsDamagedIsUsed` 500. clang-tidy needed about 20 minutes with a cold cache.
