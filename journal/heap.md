@@ -69,3 +69,6 @@ The 1.09 above was measured while the host took the guest's cores away. We timed
 | `ventricles-near-a-fit` | 132.46, 124.89, 117.71 | 102.79, 97.01, 96.63 | 1.29 |
 
 The digests and the cell-steps are equal: 22.08 and 132.96 billion. The later build also has the mended horizon and more checks for flipped bits, but neither saves these jobs any work. The targets are 3 and 9. Near a fit, five sixths of the work is still the dense rerun.
+
+## An open failure
+In one run of the checks on a loaded machine, `test_200_iterations_take_no_more_than_40` failed: a node grew by 4.6 MiB between iterations 40 and 200, where the test allows 4. Six further runs, made to see the spread, grew by 0.5 to 2.6 MiB. Four with the threads' caches limited to 1 MiB grew by 0.2 to 3.3, so those caches are not the whole cause. We did not measure the spread with glibc's heap, or over more iterations. The test is unchanged.
