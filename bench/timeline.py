@@ -9,6 +9,7 @@ python bench/timeline.py trace.json --between 40 50  # from the buckets, in thes
 import argparse
 import json
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,10 +27,9 @@ def total(track: dict[str, Any], phase: str | None, kind: str = "parts") -> Part
     return sums
 
 
-def sums_between(events: list[dict[str, Any]], start: float, end: float) -> dict[str, Parts]:
-    """Each node's parts in the buckets whose middles lie between these seconds."""
+def buckets(events: list[dict[str, Any]]) -> Iterator[tuple[str, float, float, Parts]]:
+    """Each bucket's node, start, end and parts."""
     names = {e["pid"]: e["args"]["name"] for e in events if e["name"] == "process_name"}
-    sums: dict[str, Parts] = {}
     parts: Parts = Counter()
     for event in events:
         if event["ph"] != "X" or names[event["pid"]] == "job":
@@ -38,10 +38,17 @@ def sums_between(events: list[dict[str, Any]], start: float, end: float) -> dict
             parts.update({event["name"]: event["dur"] / 1e6})
             continue
         # A bucket's details follow its parts.
-        if start <= (event["ts"] + event["dur"] / 2) / 1e6 <= end:
-            parts.update({"unreported": max(event["dur"] / 1e6 - parts.total(), 0)})
-            sums.setdefault(names[event["pid"]], Counter()).update(parts)
+        parts.update({"unreported": max(event["dur"] / 1e6 - parts.total(), 0)})
+        yield names[event["pid"]], event["ts"] / 1e6, (event["ts"] + event["dur"]) / 1e6, parts
         parts = Counter()
+
+
+def sums_between(events: list[dict[str, Any]], start: float, end: float) -> dict[str, Parts]:
+    """Each node's parts in the buckets whose middles lie between these seconds."""
+    sums: dict[str, Parts] = {}
+    for node, begins, ends, parts in buckets(events):
+        if start <= (begins + ends) / 2 <= end:
+            sums.setdefault(node, Counter()).update(parts)
     return sums
 
 
