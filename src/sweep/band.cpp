@@ -31,9 +31,9 @@ void Band::set_parameters(const Fields& padded) {
 void Band::start(int beat, bool dense, const model::BandWidth& width) {
   mask_ = nullptr;
   noted_ = 0;
+  if (rule_) stepper_.scale_grain(dense ? 1 : width.grain);
   if (rule_ && !dense) {
     rule_->start(beat, width);
-    stepper_.scale_grain(width.grain);
     stepper_.watch_for_grazes(rule_->near_threshold());
     mask_ = &rule_->mask();
   }

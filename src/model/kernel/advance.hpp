@@ -41,13 +41,16 @@ ADHEX_INLINE void record_voltage(double* taped, const double* plane, const Line 
   });
 }
 
-/// See model/grain.hpp.
+/// As VoltageGrain::rounded().
 template <class N>
-ADHEX_INLINE void round_to_grain(N& voltage, double shift) {
+ADHEX_INLINE void round_to_grain(N& voltage, const VoltageGrain& grain) {
   if constexpr (is_dual<N>) {
-    round_to_grain(voltage.value, shift);
+    round_to_grain(voltage.value, grain);
   } else {
+    const Lanes shift = blend(below(voltage, widen<Lanes>(grain.plateau)),
+                              widen<Lanes>(grain.shift), widen<Lanes>(grain.plateau_shift));
     voltage = (voltage + shift) - shift;
+    voltage = blend(below(larger(voltage, -voltage), widen<Lanes>(grain.cut)), Lanes{}, voltage);
   }
 }
 
@@ -143,7 +146,7 @@ class AdvancedCells {
     auto next =
         Model::step(now, parameters_.template at<N>(slice_.start + at), arrays_.dt, settled...);
     std::get<0>(next) = std::get<0>(next) + inflow;
-    if (slice_.rounds_voltage) round_to_grain(std::get<0>(next), arrays_.voltage_shift);
+    if (slice_.grain != nullptr) round_to_grain(std::get<0>(next), *slice_.grain);
     unroll<states>([&](auto i) {
       changes_.replace_where(live, state_[i] + at, value_of(std::get<i>(now)),
                              widen<Lanes>(value_of(std::get<i>(next))));

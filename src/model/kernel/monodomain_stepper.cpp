@@ -66,7 +66,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .states = states(),
               .dt = problem.dt,
               .threshold = problem.parameters[threshold_parameter].uniform.value(),
-              .voltage_shift = voltage_shift(problem),
+              .grain = voltage_grain(problem),
               .mean_square = mean_square(problem.quadrature),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
@@ -136,6 +136,7 @@ void MonodomainStepper::set_lead_fields(std::span<const std::span<const double>>
 }
 
 void MonodomainStepper::choose_beat(int beat) {
+  beat_ = &problem_.beats[beat];
   stimuli_.start(beat);
   if (potentials_) potentials_->start(beat);
 }
@@ -146,7 +147,6 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
   }
   state_.parity(Vector::state) = 0;  // Each field has an even number of equal values.
   choose_beat(beat);
-  beat_ = &problem_.beats[beat];
   probes_.start(*beat_);
   crossings_.start(rows_.cells().owned(), beat_->repolarisation.has_value(), sampled);
 }
@@ -203,7 +203,9 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
     const int step = round.first_step + slice.step;
     if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
     stimuli_.force(slice, step, pass == Pass::tangent);
-    slice.rounds_voltage = mask_ != nullptr && rounds_voltage_after(step);
+    const bool rounds = arrays_.grain.shift != 0 && rounds_voltage_after(step);
+    const VoltageGrain grain = rounds ? grain_at(arrays_.grain, *beat_, step) : VoltageGrain();
+    slice.grain = rounds ? &grain : nullptr;
     slice.parities = &parities[slice.strip];
     if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
     Crossing* const first = StripCrossings::room(slice);
@@ -400,7 +402,7 @@ Guarded MonodomainStepper::guarded_coefficient_changes() const {
 }
 
 void MonodomainStepper::scale_grain(double factor) {
-  change_constants([&] { arrays_.voltage_shift = voltage_shift(problem_, factor); });
+  change_constants([&] { arrays_.grain = voltage_grain(problem_, factor); });
 }
 
 void MonodomainStepper::watch_for_grazes(NearThreshold near) {

@@ -8,6 +8,7 @@
 #include "model/band/grazes.hpp"
 #include "model/kernel/line.hpp"
 #include "model/kernel/parities.hpp"
+#include "model/voltage_grain.hpp"
 
 namespace adhex::model {
 
@@ -74,8 +75,8 @@ struct Arrays {
   double dt = 0;
   double threshold = 0;
   NearThreshold near{threshold, threshold};
-  double voltage_shift = 0;  ///< See model/grain.hpp.
-  double mean_square = 0;    ///< The q of diffusion.hpp.
+  VoltageGrain grain{};
+  double mean_square = 0;  ///< The q of diffusion.hpp.
   double* state = nullptr;
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
@@ -148,8 +149,8 @@ struct Slice {
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   TapePlace tape;
-  Parities* parities = nullptr;  ///< Its strip's.
-  bool rounds_voltage = false;   ///< By Arrays::voltage_shift.
+  Parities* parities = nullptr;         ///< Its strip's.
+  const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 
   [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {
     return {lines + range.begin, lines + range.end};

@@ -131,6 +131,7 @@ std::vector<Components> Simulation::diffusivities() const {
 }
 
 State Simulation::start(const Beat& beat, const BandRule* rule) {
+  beat_ = &beat;
   rule_ = rule;
   period_.reset();
   sources_ = sources_of(beat, cells_, inputs_);
@@ -167,14 +168,15 @@ void Simulation::advance(State& state, int step) {
   enter(band::period_of(step));
   const Values& kv = mesh_.multiply(voltages(state));
   const Values amplitude = amplitudes(sources_, rates_.size(), step, problem_.dt);
-  const bool rounds = rule_ != nullptr && rounds_voltage_after(step);
-  const double shift = rounds ? voltage_shift(problem_, rule_->width().grain) : 0;
+  const VoltageGrain grain =
+      grain_at(voltage_grain(problem_, rule_ != nullptr ? rule_->width().grain : 1), *beat_, step);
+  const bool rounds = grain.shift != 0 && rounds_voltage_after(step);
   for (std::size_t i = 0; i < rates_.size(); ++i) {
     if (!awake_[i]) continue;
     double* cell = &state[voltage(i)];
     cell_model_.step(cell, parameters(i) + first_cell_parameter, problem_.dt);
     cell[0] += inflow(problem_.dt * amplitude[i], rates_[i], kv[i]);
-    if (rounds) cell[0] = (cell[0] + shift) - shift;
+    if (rounds) cell[0] = grain.rounded(cell[0]);
   }
   if (rule_ != nullptr && (step + 1) % band::period_steps == 0)
     wake(state, band::period_of(step + 1));

@@ -89,6 +89,7 @@ class Simulation {
   Mesh mesh_;
   std::vector<Source> sources_;
   std::vector<ExactSum> by_numbers_;
+  const Beat* beat_ = nullptr;
   const BandRule* rule_ = nullptr;
   std::optional<int> period_;  ///< The one that `awake_` is for.
   std::vector<bool> awake_;

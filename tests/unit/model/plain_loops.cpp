@@ -28,7 +28,8 @@ class PlainLoops {
       const double before = v;
       given_.equation->scalar_cell()->step(&v, &parameters(cell)[first_cell_parameter], dt);
       v += inflow(dt * amplitude(cell, step), diffusion_rate(dt, cells_.corners(cell)), kv[i]);
-      if (given_.mask && rounds_voltage_after(step)) v = (v + shift_) - shift_;
+      if (grain_.shift != 0 && rounds_voltage_after(step))
+        v = grain_at(grain_, given_.problem.beats[0], step).rounded(v);
       if (before < threshold && threshold <= v) samples.try_emplace(i, Sample{i, step, before, v});
     });
   }
@@ -107,7 +108,7 @@ class PlainLoops {
   }
 
   const TissueCase& given_;
-  double shift_ = voltage_shift(given_.problem);
+  VoltageGrain grain_ = voltage_grain(given_.problem);
   const Grid& grid_ = given_.problem.grid;
   Index axes_ = kernel_axes(grid_);
   Cells cells_{grid_, grid_.box(), 1, Cells::pack_mask(grid_, grid_.box(), 1, given_.tissue)};
