@@ -46,11 +46,28 @@ def test_the_grain_follows_the_terms_that_have_a_derivative(recording, tmp_path)
         assert error(run.arrays[name], values) <= 1e-12, name
 
 
-def test_an_awake_cell_costs_far_fewer_bytes_than_a_dense_runs(tmp_path):
+def unrounded(folder, job):
+    """A cell's parameter that is a field keeps the job from sleeping, and so from rounding."""
+    np.save(folder / "tau_open.npy", np.full(job["grid"]["shape"], 120.0))
+    return job | {"model": {"tau_open": "tau_open.npy"}}
+
+
+@pytest.mark.parametrize("dt", [0.025, 0.006])
+def test_rounding_moves_a_dense_run_as_little_as_another_order_of_additions(dt, tmp_path):
+    job = strip(time={"dt": dt, "steps": int(40 / dt)}, tissue={"fibres": [3, 1, 0]})
+    rounded, plain = Run(tmp_path, dense(job)), Run(tmp_path, unrounded(tmp_path, job))
+    assert 0 < error(rounded.times, plain.times) < 1e-15
+    assert abs(np.nanmean(rounded.times - plain.times)) < 2e-15
+    for name in "grad_sigma_l", "grad_sigma_t":
+        assert error(rounded.arrays[name], plain.arrays[name]) < 3e-14, name
+
+
+def test_an_awake_cell_costs_far_fewer_bytes_than_an_unrounded_runs(tmp_path):
     job = strip(grid={"shape": [320, 32, 8], "blocks": [1, 2, 1]}, time={"round_steps": 4})
     np.save(tmp_path / "map.npy", 1.1 * Run(tmp_path, job | {"kind": "forward"}).times)
     job["beat"] = [{"stimulus": job["beat"][0]["stimulus"], "observed": "map.npy"}]
-    run, full = (Run(tmp_path, one, "--nodes", 2, "--threads", 1) for one in (job, dense(job)))
+    jobs = job, unrounded(tmp_path, job)
+    run, full = (Run(tmp_path, one, "--nodes", 2, "--threads", 1) for one in jobs)
     assert run.share < 1
     sent = [one.info["effort"]["ghost_bytes"] / one.share for one in (run, full)]
     assert sent[0] < 0.8 * sent[1]
