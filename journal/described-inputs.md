@@ -65,5 +65,22 @@ A model that had written none of this tried about 150 files. These gave a wrong 
 The printed line was a trap too. It quoted only the first unknown line, and proposed `gain = 1` for a file that said `gain = 200`.
 It now quotes eight, and has `"?"` for a key of which an unknown line speaks. Proposing 200 was no option, since WFDB divides by its gain and NWB multiplies.
 
-Any unknown word in a file's name can't be refused, since names hold patients and dates. So `ecg_counts.npy` is still read as mV.
-A line pasted unread is also still wrong where only free text, such as "Alle Werte in uV", says otherwise.
+## The three wrong answers that were left
+| it passed | why | now |
+|---|---|---|
+| a printed line, pasted unread under "Alle Werte in uV" | The line proposed a value unless a regular expression saw that key in the unknown text. That was the old guessing again | Every missing key is `"?"`, and the expressions are gone. The defaults stand in a sentence before the line |
+| `ecg_counts.npy`, or any name over microvolts | A free word can't be refused, since names hold patients and dates | The numbers are heard: whole numbers above 10 mV, or any above 200 mV. A fitted or given `signal_gain` makes up for the size, so those jobs need no key |
+| an ECG in volts | A small sheet's ECG is as small in mV | A doubt after the run, if the residual is over 100 times the recording |
+| `ecg_2ms.npy`, `lat_500Hz.npy`, `lat_frames.npy` | Only rates were heard in names, and only for waveforms | A name's hints are statements like any other. A time of over 10 ms is a length, as in `ecg_400ms` |
+| a column `fs` among points | Only columns of units and frames were statements | So is any column under a statement's key, and any with one figure throughout |
+| `# patient: uV` | The form was harmless whatever its value | A value that is a unit or a rate makes it unknown |
+| a row of gains of the traces' size | Two rules looked for large whole numbers, and for one figure | One rule: the step from the row dwarfs the next eight, in over three quarters of the traces |
+| a calibration of 12 x 6 numbers | The limit was 4 for each trace | It is 256, as for lists, and in any number of axes |
+
+Not built:
+- A map of whole numbers under a free name could count frames. But CARTO and 1 kHz cameras give whole ms, so that would refuse the commonest sound map.
+- A residual near 1 shows a recording that is 1,000 times too large. But a poor guess passes through 1 too, and an optimiser in Python would be stopped at random. So microvolts under 200 with decimals, under a free name, are not noticed.
+
+The word lists of `flags`, `point_rows`, `name_matches`, `spellings` and `lead_signs` were read again, to be deleted. They are of two kinds.
+One kind only refuses, as for a column `status` or a lead `-aVR`; without it those files would be misread. The other accepts a form that the manual of 0.5.0 allows, such as names from two columns; without it sound jobs would be refused.
+No list was found whose gap gives a wrong answer and whose removal would close it, so they stay, and the readers did not shrink.

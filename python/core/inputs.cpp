@@ -26,6 +26,7 @@
 #include "formats/parallel.hpp"
 #include "model/equation.hpp"
 #include "setup/cutters/electrodes.hpp"
+#include "setup/cutters/recorded_leads.hpp"
 
 namespace adhex::python {
 namespace {
@@ -290,6 +291,10 @@ void bind_inputs(py::module_& module) {
     return formats::is_table_of_points(columns_of(std::move(given)));
   });
   module.def("read_points", read_points);
+  module.def("read_leads", [](const std::filesystem::path& path) {
+    setup::LeadTable table = setup::read_lead_table(path);
+    return py::make_tuple(table.headings, table.values, table.interval, table.notes);
+  });
   module.def("read_keys", read_keys);
   module.def("parameter_units", parameter_units);
   module.def("state_unit", state_unit);

@@ -298,7 +298,7 @@ def test_a_flag_is_used_or_refused(
     points = pd.DataFrame(SPOTS, columns=list("xyz")).assign(lat=np.where(good, 5, 9))
     right, flags = local.run(sheet(observed=points[good])).loss, np.where(good, yes, no)
     table = points.assign(
-        **{heading: flags, "P-P": 1.5, "P-P valid": ~good, "quality": range(COUNT)}
+        **{heading: flags, "P-P": 1.5 + good, "P-P valid": ~good, "quality": range(COUNT)}
     )
     side = {heading: ("n", flags)}
     listed = xr.DataArray(points.lat, {a: ("n", points[a], MM) for a in "xyz"} | side, ["n"])

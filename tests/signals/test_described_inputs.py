@@ -207,7 +207,8 @@ def test_a_row_of_counts_or_settings_is_no_sample(run, ecg):
     assert run(sheet(observed_signals=as_text(biopac, title))).loss < 1e-20
     for table, above, rows in (biopac, title, [15]), (ecg, "", [1000, 200]):
         under = "".join(",".join([str(cell)] * 12) + "\n" for cell in rows)
-        assert run(as_printed(sheet(observed_signals=as_text(table, above, under)))).loss < 1e-20
+        job = sheet(observed_signals=as_text(table, above, under))
+        assert run(as_printed(job, skip=len(rows))).loss < 1e-20
 
 
 def test_points_in_lps_need_their_frame(run, ecg):
@@ -216,7 +217,7 @@ def test_points_in_lps_need_their_frame(run, ecg):
         title = f"# Markups fiducial file version = 4.11\n# CoordinateSystem = {system}"
         return sheet(signals={"positions": as_text(table, title)}, observed_signals=ecg)
 
-    for described in job("RAS", 1), as_printed(job("LPS", -1)):
+    for described in job("RAS", 1), as_printed(job("LPS", -1), frame="LPS"):
         assert run(described).loss < 1e-20
     assert run(as_printed(job("LPS", 1), frame="grid")).loss < 1e-20
 
@@ -225,7 +226,7 @@ def test_a_files_name_must_not_speak_against_it(run, ecg):
     np.save("ecg_uV.npy", 1000 * ecg)
     np.save("ecg_1000Hz.npy", ecg)
     np.save("ecg_40Hz.npy", ecg)
-    assert run(as_printed(sheet(observed_signals="ecg_uV.npy"))).loss < 1e-20
+    assert run(as_printed(sheet(observed_signals="ecg_uV.npy"), unit="uV")).loss < 1e-20
     assert run(sheet(observed_signals="ecg_1000Hz.npy")).loss == 0
     assert run(as_printed(sheet(observed_signals="ecg_40Hz.npy"), rate=1000)).loss == 0
 
@@ -270,7 +271,7 @@ def is_left_open(recording, key):
     with pytest.raises(adhex.BadInputError, match=f'{key}"?( =|:) "\\?"'):
         job.check()
     with pytest.raises(adhex.BadInputError):
-        as_printed(job).check()
+        sheet(observed_signals={"data": recording} | SOUND | {key: "?"}).check()
     return True
 
 
@@ -296,6 +297,9 @@ def test_no_value_is_proposed_against_the_file(ecg):
         ("baseline: 1024", "offset"),
         ("units: mikrovolt", "unit"),
         ("Sampling rate: 500 Hz, filtered", "rate"),
+        ("Alle Werte in uV", "unit"),
+        ("alle zwei Millisekunden", "rate"),
+        ("mal tausend", "gain"),
     ]:
         assert is_left_open(as_text(ecg, "# a line\n" * 3 + f"# {title}"), key)
         with pytest.raises(adhex.BadInputError, match=title[:10]):
@@ -309,10 +313,12 @@ def test_no_value_is_proposed_against_the_file(ecg):
 
 def test_a_matrix_may_be_a_calibration_or_a_clock(run, ecg):
     values = ecg.to_numpy()
-    for said in {"cal": np.full((12, 2), 5.0)}, {"t": 2.0 * np.indices(values.shape)[0]}:
+    tables = [{"cal": np.full(shape, 5.0)} for shape in [(12, 2), (6, 12), (12, 256), (12, 3, 2)]]
+    for said in *tables, {"t": 2.0 * np.indices(values.shape)[0]}:
         for recording in in_each_file(values, said):
             assert is_left_open(recording, "gain"), recording
     others = {"second": values, "electrodes": np.ones((12, 3)), "mask": np.ones((24, 20))}
+    others["raw"] = np.ones((5000, 12))
     for recording in in_each_file(values, others):
         assert run(sheet(observed_signals=recording)).loss == 0
 
@@ -334,13 +340,23 @@ def test_a_name_counts_in_any_spelling_and_within_the_file(run, ecg):
         with h5py.File(file, "w") as written:
             written[member] = microvolts
     for name in "ecg_microvolts.npy", "only.npz", "only.mat", "only.h5", "ecg_uV.h5:a/b":
-        assert run(as_printed(sheet(observed_signals=name))).loss < 1e-20, name
-    named = sheet(observed_signals=xr.DataArray(microvolts, name="ecg_uV"))
+        assert run(as_printed(sheet(observed_signals=name), unit="uV")).loss < 1e-20, name
+    named = sheet(observed_signals=xr.DataArray(microvolts / 10, name="ecg_uV"))
     assert "says uV" in str(named.check()["notes"])
-    for name in "ecg_fs500", "ecg_500_Hz", "ecg500Hz", "ecg_0.5kHz":
+    for name in (
+        "ecg_fs500",
+        "ecg_500_Hz",
+        "ecg500Hz",
+        "ecg_0.5kHz",
+        "ecg_2ms",
+        "ecg-dt500us",
+        "II_2_msec",
+    ):
         np.save(f"{name}.npy", ecg)
-        with pytest.raises(adhex.BadInputError, match="rate = 500,"):
-            sheet(observed_signals=f"{name}.npy").check()
+        assert is_left_open(f"{name}.npy", "rate")
+    for name in "ecg_1ms", "ecg_400ms", "ecg_10s", "rabbit3_day2", "ecg_12msp":
+        np.save(f"{name}.npy", ecg)
+        assert run(sheet(observed_signals=f"{name}.npy")).loss == 0
 
 
 def test_a_last_v_in_a_title_may_be_the_unit(run, ecg):
@@ -369,3 +385,93 @@ def test_a_lone_traces_name_is_heard_too(ecg):
     sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"]).check()
     with pytest.raises(adhex.BadInputError, match='"V1_counts", which adhex does not understand'):
         sheet(signals={"leads": ["V1"]}, observed_signals=ecg["V1"].rename("V1_counts")).check()
+
+
+def test_signals_that_cannot_be_millivolts_need_their_unit(run, ecg, request):
+    size = 1.5 / ecg.abs().max(axis=None)  # As large as a real ECG.
+
+    def job(values, kind="gradient", **keys):
+        np.save(name := new("npy"), values)
+        return sheet(kind, {"voltage_scale": 100 * size}, observed_signals=name, **keys)
+
+    counts = np.round(100 * size * ecg)
+    assert run(as_printed(job(counts), gain=0.01)).loss < 1e-3
+    assert run(as_printed(job(1000 * size * ecg), unit="uV")).loss < 1e-20
+    for gain in "fit", 100:
+        assert run(job(counts, signal_gain=gain)).loss < 1e-3
+    request.getfixturevalue("doubting")
+    with pytest.raises(adhex.BadInputError, match="look like volts"):
+        run(job(size * ecg / 1000))
+
+
+@pytest.mark.parametrize("name", ["lat_frames", "lat_500Hz", "lat_2ms"])
+def test_a_maps_name_may_say_that_it_counts_frames(run, name):
+    times = np.linspace(1, 14, 480).reshape(24, 20)
+    np.save(f"{name}.npy", times / 2)
+    described = as_printed(sheet(observed=f"{name}.npy"), gain=2)
+    assert run(described).loss == run(sheet(observed=times)).loss
+
+
+def test_a_column_of_points_may_be_a_setting(run):
+    loss = run(sheet(observed=POINTS)).loss
+    for column in {"fs": 500}, {"Takt": 2.0}, {"gain": [1, 2, 1, 2]}, {"note": "at 500Hz"}:
+        for table in POINTS.assign(**column), as_text(POINTS.assign(**column)):
+            assert is_right_only_as_printed(run, sheet(observed=table), loss, *column)
+    plain = POINTS.assign(
+        beat=7, region=3, catheter="grid", bipolar=[0.4, 1.2, 2.5, 0.8], valid=1, tag=0
+    )
+    assert run(sheet(observed=as_text(plain))).loss == loss
+
+
+def test_a_harmless_form_hides_no_statement(run, ecg):
+    for title in "patient: uV", "subject: V", "version: 500Hz", "author 2ms", "study_uV.acq":
+        assert is_left_open(as_text(ecg, f"# {title}"), "unit")
+    for title in "patient: 7", "subject: rabbit_3", "date: 2020-02-24", "author: Ana":
+        assert run(sheet(observed_signals=as_text(ecg, f"# {title}"))).loss == 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_row_of_the_traces_size_is_no_sample(ecg, seed):
+    random = np.random.default_rng(seed)
+    time = np.arange(60)[:, None]
+    waves = random.uniform(-1, 1, 12) * np.exp(-(((time - 30) / 6) ** 2))
+    recorded = pd.DataFrame(waves + random.normal(0, 0.005, waves.shape), columns=TWELVE)
+    for table in recorded, ecg:
+        sheet(observed_signals=as_text(table)).check()
+        for rows in 1, 2:
+            settings = random.uniform(0.3, 1, (rows, 12)) * table.abs().max(axis=None)
+            under = pd.DataFrame(settings).to_csv(header=False, index=False)
+            assert is_left_open(as_text(table, under=under), "skip")
+
+
+def test_an_ecg_may_have_eight_or_fifteen_leads(run, ecg):
+    eight = ecg[["V6", "II", "I", *TWELVE[6:11]]]
+    fifteen = ecg.rename(columns=str.lower).assign(vx=0.1, vy=0.2, vz=ecg["I"])
+    for table, note in (eight, "not recorded: III, aVR, aVL, aVF"), (fifteen, "not used: vx, vy"):
+        for recording in table, table.T, as_text(table.reset_index(names="time")):
+            job = sheet(observed_signals=recording)
+            assert run(job).loss == 0 and note in str(job.check()["notes"])
+    unnamed = sheet(observed_signals=np.ones((9, 15)))
+    unnamed.keys["signals"] = {"positions": POSITIONS}
+    unnamed.check()
+    assert run(sheet(observed_signals=eight.assign(V6=2 * eight.V6))).loss > 0
+    for table in ecg.assign(Zeit=2.0 * ecg.index), eight.rename(columns={"I": "-I"}):
+        with pytest.raises(adhex.BadInputError):
+            sheet(observed_signals=table).check()
+
+
+@pytest.mark.parametrize(
+    ("heading", "units", "clock"),
+    [
+        ("", "", "0 days 00:00:00.{:03d}000"),
+        ("'sample #'", "", "{}"),
+        ("'Elapsed time'", "'hh:mm:ss.mmm'" + ",'mV'" * 12 + "\n", "'0:00.{:03d}'"),
+        ("Sample Index", "", "{}.0"),
+    ],
+)
+def test_an_exported_clock_is_read_and_checked(run, ecg, heading, units, clock):
+    table = ecg.rename(columns="'{}'".format) if "'" in heading else ecg.copy()
+    table.insert(0, heading, [clock.format(ms) for ms in ecg.index])
+    assert run(sheet(observed_signals=as_text(table, under=units))).loss == 0
+    with pytest.raises(adhex.BadInputError, match="apart"):
+        sheet(observed_signals=as_text(table[::2], under=units)).check()

@@ -164,12 +164,12 @@ def test_a_mark_far_from_all_values_is_no_sample(run, ecg, saved, mark, caplog):
 def test_a_mark_among_values_of_its_size_is_doubted_only_if_it_is_common(run, caplog, request):
     counts = np.random.default_rng(1).integers(-12000, 12000, (12, 15)).astype(np.int16)
     counts[0, 3] = -9999
-    run(sheet(observed_signals=counts))
+    run(sheet(observed_signals=counts, signal_gain=200))
     assert "-9999" not in caplog.text
     counts[0, 3:9] = -9999
     request.getfixturevalue("doubting")
     with pytest.raises(adhex.BadInputError, match="6 of its values are exactly -9999"):
-        sheet(observed_signals=counts).check()
+        sheet(observed_signals=counts, signal_gain=200).check()
 
 
 def test_a_bare_v_is_refused_where_it_may_be_the_unit(run, ecg):

@@ -59,7 +59,7 @@ def test_a_stated_sampling_must_be_the_jobs(ecg, titled, form, leads):
 def test_a_figure_that_may_be_the_sampling_must_agree(run, ecg, titled, form):
     assert run(titled(form.format(ms=1), ecg)).loss == 0
     with pytest.raises(adhex.BadInputError, match="are 2 ms apart"):
-        as_printed(titled(form.format(ms=2), ecg)).check()
+        as_printed(titled(form.format(ms=2), ecg), rate=500).check()
     assert run(as_printed(titled(form.format(ms=2) + "\n# fs = 1 kHz", ecg))).loss == 0
 
 
@@ -348,7 +348,7 @@ def test_so_do_maps_that_are_called_so(tmp_path, name, is_other):
 
 @pytest.mark.parametrize("heading", ["ARI_uni", "MAPD90", "mean APD80", "uniARI"])
 def test_a_duration_is_no_apd_beside_one(heading):
-    table = POINTS.assign(Duration=11.5, VARIANCE=2.5, **{"APD valid": 1})
+    table = POINTS.assign(Duration=11.5, VARIANCE=2.5 + POINTS.x, **{"APD valid": 1})
     sheet(observed_apd=table).check()
     with pytest.raises(adhex.BadInputError, match=f'columns "Duration" and "{heading}"'):
         sheet(observed_apd=table.assign(**{heading: 12.5})).check()

@@ -104,7 +104,8 @@ std::optional<Axis> understood_axis(const std::string& name) {
   }
   const std::string unit = unit_of(name, words);
   // These two also begin other names, such as "sample id".
-  const bool lone = words.size() == 1 || (words.size() == 2 && !unit.empty());
+  const bool counts = is_among(words.back(), {"#", "index", "number"});
+  const bool lone = words.size() == 1 || (words.size() == 2 && (counts || !unit.empty()));
   if (known.empty() && lone && is_time_axis(words.front())) known = {words.front()};
   if (known.empty() && words.size() == 1 && is_unit_of(unit, "ms") && unit.size() > 1)
     known = {"time"};

@@ -1,6 +1,8 @@
 // Tables from text and from memory, which are read alike from their cells on.
 #include <algorithm>
 #include <cmath>
+#include <regex>
+#include <utility>
 
 #include "formats/arrays/readers.hpp"
 #include "formats/arrays/table_kinds.hpp"
@@ -38,6 +40,36 @@ std::string sign_of_a_cut(const Table& table) {
                      last.line, excerpt(number));
 }
 
+/// In microseconds, if it is a time such as "0:00.001" or "0 days 00:00:00.001".
+std::optional<std::int64_t> elapsed_time(std::string_view cell) {
+  static const std::regex form(R"('?(?:0 days )?(?:(\d\d?):)?(\d\d?):(\d\d(?:\.\d+)?)'?)");
+  const std::string text = excerpt(cell);
+  std::smatch parts;
+  if (!std::regex_match(text, parts, form)) return std::nullopt;
+  const auto part = [&](int i) { return parse_number(parts.str(i)).value_or(0); };
+  return std::llround(1e6 * (3600 * part(1) + 60 * part(2) + part(3)));
+}
+
+/// With a first column of such times as numbers, under the heading of a clock.
+std::optional<Table> with_clock_as_numbers(const Table& table) {
+  const Row last = table[table.size() - 1];
+  if (!elapsed_time(last[0]) || table.spaced()) return std::nullopt;
+  Table plain;
+  bool is_headed = false;
+  for (const Row row : table.rows()) {
+    std::string first(row[0]);
+    if (const auto time = elapsed_time(first)) {
+      first = std::to_string(*time);
+    } else if (row.size() == last.size() && !row.is_remark() && !cell_value(row[row.size() - 1])) {
+      first = std::exchange(is_headed, true) ? "us" : "time (us)";
+    }
+    plain.add_cell(first);
+    for (const std::string_view cell : row.part(1).cells()) plain.add_cell(cell);
+    plain.end_row(row.line);
+  }
+  return is_headed ? std::optional(std::move(plain)) : std::nullopt;
+}
+
 std::size_t size_of(const TableColumn& column) {
   return std::visit([](const auto& cells) { return cells.size(); }, column.cells);
 }
@@ -69,7 +101,8 @@ Array parse_csv(std::string_view text) {
   }
   const Table table = Table::split(text);
   auto points = points_in(table);
-  Array array = points ? *std::move(points) : matrix_in(table);
+  const auto timed = points ? std::nullopt : with_clock_as_numbers(table);
+  Array array = points ? *std::move(points) : matrix_in(timed ? *timed : table);
   if (text.find_last_of("0123456789.") != text.size() - 1) return array;
   array = in_each_reading(std::move(array), [sign = sign_of_a_cut(table)](Array reading) {
     reading.gaps.cut_off = sign;

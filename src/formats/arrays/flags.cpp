@@ -164,8 +164,16 @@ bool may_be_flags(const std::string& heading, const std::set<std::string>& cells
          (std::ranges::any_of(words, is_vague) && words.back() != "quality");
 }
 
-/// Whether it says where a point is, what was found there, or which one it is. A word that is
-/// missing here costs a doubt, and no answer.
+[[noreturn]] void refuse_unclear_flags(const std::string& heading) {
+  bad_input(
+      R"(its "{}" may mark points that are to be left out; call it "valid" if 1 keeps a point, or )"
+      R"("exclude" if 1 leaves it out, and otherwise remove it)",
+      excerpt(heading));
+}
+
+}  // namespace
+
+// A word that is missing here costs a doubt, and no answer.
 bool describes_points(const std::string& word) {
   static const Vocabulary words{
       "scar",        "scarred", "fibrosis",   "fibrotic",   "infarct",  "lesion",  "ablated",
@@ -182,15 +190,6 @@ bool describes_points(const std::string& word) {
       "z",           "depth",   "polarity",   "cluster",    "session",  "trial"};
   return words.contains(word);
 }
-
-[[noreturn]] void refuse_unclear_flags(const std::string& heading) {
-  bad_input(
-      R"(its "{}" may mark points that are to be left out; call it "valid" if 1 keeps a point, or )"
-      R"("exclude" if 1 leaves it out, and otherwise remove it)",
-      excerpt(heading));
-}
-
-}  // namespace
 
 bool FlagCells::add(std::string_view cell) {
   constexpr std::size_t enough = 20;

@@ -38,6 +38,9 @@ std::optional<FlagSense> sense_of_flags(const std::string& heading, const FlagCe
 bool may_be_unknown_flags(const std::string& heading, const FlagCells& cells,
                           const Words& headings = {});
 
+/// Whether a word says where a point is, what was found there, or which one it is.
+bool describes_points(const std::string& word);
+
 /// Whether there are some, and each is 0, 1 or NaN.
 bool are_marks(const std::vector<double>& values);
 

@@ -202,9 +202,10 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
   }
 }
 
-/// The rows above its header, the remarks among its points, and any column of units or frames.
+/// The rows above its header, the remarks among its points, and each column that may be a setting:
+/// one under a statement's key, or with one figure or one unit for all points.
 std::string title_of(const Table& table, const Header& header, const Columns& columns,
-                     const std::vector<Row>& rows) {
+                     const SideColumns& side, const std::vector<Row>& rows) {
   std::string title;
   for (std::size_t i = 0; i < table.size(); ++i) {
     const bool is_remark =
@@ -219,12 +220,19 @@ std::string title_of(const Table& table, const Header& header, const Columns& co
     const auto is_same = [&](const Row& row) { return cell_in(row, i) == cell; };
     const bool is_same_in_all = std::ranges::all_of(rows, is_same);
     const std::string line = header.headings[i] + " = " + (is_same_in_all ? cell : "...");
+    const std::string& heading = header.headings[i];
+    if (role_of_heading(heading) || side.flags.contains(i) || i == side.name || i == side.beat)
+      continue;
+    const bool is_described = std::ranges::all_of(words_of_name(heading), describes_points);
+    const double figure = cell_value(cell).value_or(0);
     const auto states = [](const std::string& text) {
       return read_statement(text).kind >= Statement::units;
     };
-    if (states(header.headings[i] + " = mm") || states(header.headings[i] + " = LPS") ||
-        (is_same_in_all && cell.size() > 1 && (states("unit " + cell) || states("frame " + cell))))
-      title += line + '\n';
+    const bool is_setting =
+        (!is_described && rows.size() > 2 && std::abs(figure) > 0 && figure != 1) ||
+        (cell.size() > 1 && (states("unit " + cell) || states("frame " + cell))) ||
+        !hints_in(cell).empty();
+    if (is_key_of_statement(heading) || (is_same_in_all && is_setting)) title += line + '\n';
   }
   return title;
 }
@@ -256,7 +264,7 @@ Array read_points(const Table& table, const Header& header) {
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   array.gaps.unknown_flags = side.unknown_flags;
-  array.title = title_of(table, header, columns, rows);
+  array.title = title_of(table, header, columns, side, rows);
   for (const auto& [role, column] : columns) {
     array.unit_changes.push_back(column.to_mm_or_ms);
     array.column_units.push_back(column.unit);

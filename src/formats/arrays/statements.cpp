@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 #include <regex>
 
 #include "formats/arrays/labels.hpp"
@@ -17,13 +16,6 @@ namespace {
 
 constexpr std::size_t longest_line = 4096;  // std::regex recurses for each letter.
 
-constexpr std::string_view not_read = "(not read)";
-
-// The keys of the statements that give a value of the input's description.
-constexpr const char* rate_keys =
-    "fs|sr|sfreq|srate|sampl(?:e|ing)_(?:rate|freq|frequency)|samples_per_second";
-constexpr const char* period_keys = "sampl(?:e|ing)_(?:interval|period)";
-constexpr const char* unit_keys = "(?:amplitude_|voltage_)?units?|unit_name";
 constexpr const char* gain_keys = "gain|scale|scale_factor|conversion";
 constexpr const char* offset_keys = "offset|add_offset|baseline";
 
@@ -56,8 +48,10 @@ Statement as_sampling(const std::string& text) {
   static const std::string figure =
       R"((?:[_(\[]?([km]?hz|[mu]?s)[)\]]?[ :=]+)?([\d.,]+(?:e[-+]?\d+)?) ?([^\d ]*))";
   static const std::array<Form, 5> forms{
-      {{keyed(rate_keys, figure), Statement::sampling, true},
-       {keyed(period_keys, figure), Statement::sampling, false},
+      {{keyed("fs|sr|sfreq|srate|sampl(?:e|ing)_(?:rate|freq|frequency)|samples_per_second",
+              figure),
+        Statement::sampling, true},
+       {keyed("sampl(?:e|ing)_(?:interval|period)", figure), Statement::sampling, false},
        {form(R"(()([\d.]+) ?(ms|msec)/sample)"), Statement::sampling, false},
        {keyed("rate|frame_rate", figure), Statement::interval, true},
        {keyed("dt|delta_t|interval", figure), Statement::interval, false}}};
@@ -95,15 +89,23 @@ Statement as_caption(const std::string& text) {
   return has_unit ? as_units(found[2]) : Statement{Statement::harmless};
 }
 
-/// The rates in a name, as "500Hz" from "ecg_500_Hz" or "ecg-fs500".
+/// As "rate = 500Hz" from "ecg_500_Hz" or "ecg-fs500", and "dt = 2ms" from "ecg_2ms". A time of
+/// over 10 ms is a length or a date, and no interval.
 Words rates_in(const std::string& name) {
-  static const std::regex rate(
-      R"((\d+(?:\.\d+)?)[ _-]?([km]?hz)|(?:^|[^a-z])fs[_=]?(\d+)(?![\d.]*[ _-]?[km]?hz))",
-      std::regex::icase);
+  static const std::regex rate(R"((\d+(?:\.\d+)?)[ _-]?(?:([km]?hz)|([mu]s(?:ec)?)(?![a-z]))|)"
+                               R"((?:^|[^a-z])fs[_=]?(\d+)(?![\d.]*[ _-]?[km]?hz))",
+                               std::regex::icase);
+  constexpr double longest_interval = 10;
   const std::string text = excerpt(name, 400);
   Words rates;
-  for (std::sregex_iterator at(text.begin(), text.end(), rate), end; at != end; ++at)
-    rates.push_back((*at)[3].matched ? at->str(3) + "Hz" : at->str(1) + at->str(2));
+  for (std::sregex_iterator at(text.begin(), text.end(), rate), end; at != end; ++at) {
+    const bool is_time = (*at)[3].matched;
+    const std::string line = at->format(is_time            ? "dt = $1$3"
+                                        : (*at)[4].matched ? "rate = $4Hz"
+                                                           : "rate = $1$2");
+    const std::vector<double> intervals = as_sampling(line).intervals;
+    if (!intervals.empty() && (!is_time || intervals[0] <= longest_interval)) rates.push_back(line);
+  }
   return rates;
 }
 
@@ -128,8 +130,7 @@ std::string line_of(const Remark& remark) {
   if (is_clock && numbers.size() > 2 && numbers[0] == 0 && !first_uneven(numbers))
     return fmt::format("dt = {:.6g}", numbers.back() / static_cast<double>(numbers.size() - 1));
   const std::string value = remark.texts.empty() ? spelled(numbers) : spelled(remark.texts);
-  return remark.name + " = " +
-         (value.empty() && remark.texts.empty() ? std::string(not_read) : value);
+  return remark.name + " = " + (value.empty() && remark.texts.empty() ? "(not read)" : value);
 }
 
 }  // namespace
@@ -142,9 +143,12 @@ Words tokens_of(const std::string& name) {
 
 Words hints_in(const std::string& name) {
   Words hints = rates_in(name);
-  for (const std::string& word : tokens_of(name)) {
-    if (word == "LPS") hints.push_back(word);
-    if (is_surely_unit(word)) std::ranges::move(as_units(word).words, std::back_inserter(hints));
+  for (std::string word : tokens_of(name)) {
+    const std::string bare =
+        word.substr(std::min(word.find_first_not_of("0123456789"), word.size()));
+    if (!as_voltage_unit(bare).empty()) word = bare;  // As in "5uV".
+    if (word == "LPS") hints.emplace_back("frame = LPS");
+    if (is_surely_unit(word) && !as_units(word).words.empty()) hints.push_back("unit = " + word);
   }
   return hints;
 }
@@ -179,15 +183,19 @@ Statement read_statement(const std::string& line) {
       keyed(offset_keys, R"(0(?:\.0*)?)"),
       keyed("resolution", "-1"),
       form(R"(\S+\.acq|\d+ channels)")};
-  static const std::regex units = keyed(unit_keys, R"((?:1(?:\.0*)? )?(.*))");
+  static const std::regex units =
+      keyed("(?:amplitude_|voltage_)?units?|unit_name", R"((?:1(?:\.0*)? )?(.*))");
   static const std::regex frame = keyed("coordinate_system|frame", "(ras|lps)");
   static const std::regex caption =
       keyed("name|title|long_name|standard_name|description|comments?", "(?:no )?(.*)");
   static const std::regex marks(R"([#"'{}\s]+)");
   if (line.size() > longest_line) return {};
   const std::string text(trimmed(std::regex_replace(line, marks, " ")));
-  if (std::ranges::any_of(harmless, [&](auto& one) { return std::regex_match(text, one); }))
-    return {Statement::harmless};
+  if (std::ranges::any_of(harmless, [&](auto& one) { return std::regex_match(text, one); })) {
+    const bool may_state =
+        !hints_in(text).empty() || !as_units(tokens_of(text).back()).words.empty();
+    return {may_state ? Statement::unknown : Statement::harmless};
+  }
   std::smatch found;
   if (std::regex_match(text, found, units)) return as_units(found[1]);
   if (std::regex_match(text, found, frame))
@@ -197,19 +205,12 @@ Statement read_statement(const std::string& line) {
   return as_caption(text);
 }
 
-bool leaves_open(const std::string& line, const std::string& key) {
-  const auto speaks = [](const std::string& keys) {
-    return form(R"([#"'{\s]*(?:[^=:]*/)?(?:[a-z]+_)?(?:)" + replaced(keys, "_", "[ _-]?") +
-                R"()["']?\s*(?:[:=]|[-\d]).*)");
+bool is_key_of_statement(const std::string& name) {
+  const auto takes = [&](const char* value) {
+    return read_statement(name + value).kind != Statement::unknown;
   };
-  static const std::map<std::string, std::regex> of_key{
-      {"rate", speaks(fmt::format(R"({}|{}|\w+/rate)", rate_keys, period_keys))},
-      {"unit", speaks(unit_keys)},
-      {"time_unit", speaks(unit_keys)},
-      {"gain", speaks(gain_keys)},
-      {"offset", speaks(offset_keys)}};
-  if (line.ends_with(not_read)) return key != "offset" && key != "skip";
-  return of_key.contains(key) && std::regex_match(excerpt(line, 200), of_key.at(key));
+  return !takes(" = any") &&
+         std::ranges::any_of(std::array{" = 1", " = 0", ": mV", " = LPS"}, takes);
 }
 
 bool is_read_elsewhere(const std::string& attribute, bool of_array) {
@@ -228,31 +229,32 @@ bool is_read_elsewhere(const std::string& attribute, bool of_array) {
 
 namespace {
 
-/// Whether a matrix may be the clock or the calibration of `own`, by its name or by its few values
-/// for each row or column.
-bool may_qualify(const std::string& name, Shape shape, Shape own) {
-  constexpr std::int64_t most_settings = 4;
-  if (is_time_axis(name) || leaves_open(name + " = ", "gain") ||
-      leaves_open(name + " = ", "offset"))
-    return true;
+/// An array with more numbers than this, in all or for each row of another, is data of its own.
+constexpr double longest_setting = 256;
+
+/// Whether an array of `count` numbers may be the clock or the calibration of `own`: by its name,
+/// or by having some numbers for each row or column, though not for each value.
+bool may_qualify(const std::string& name, Shape shape, double count, Shape own) {
+  static const std::regex of_scale =
+      keyed(fmt::format("(?:.*/)?(?:[a-z]+_)?(?:{}|{})", gain_keys, offset_keys), "");
+  if (is_time_axis(name) || std::regex_match(excerpt(name, 200), of_scale)) return true;
   for (Shape* one : {&shape, &own}) {
     std::erase(*one, 1);
     std::ranges::sort(*one);
   }
-  if (shape.size() != 2 || own.size() != 2 || shape == own) return false;
+  if (shape.size() < 2 || own.size() != 2 || std::ranges::includes(shape, own)) return false;
   if (std::ranges::all_of(words_of_name(lowercase(name)), is_plain_word)) return false;
-  const auto follows = [&](std::size_t axis) {
-    return std::ranges::count(own, shape[axis]) > 0 && shape[1 - axis] <= most_settings;
-  };
-  // Two lists of points share only their width.
-  return follows(1) || (follows(0) && own[0] > most_settings);
+  constexpr std::int64_t widest_points = 5;  // Two lists of points share only their width.
+  return std::ranges::any_of(own, [&](std::int64_t extent) {
+    const double most = extent > widest_points ? longest_setting : widest_points + 3;
+    return std::ranges::count(shape, extent) > 0 && count <= most * static_cast<double>(extent);
+  });
 }
 
 }  // namespace
 
 std::optional<std::int64_t> values_to_read(const std::string& name, const Shape& shape,
                                            bool is_text, const Shape& own) {
-  constexpr double longest_setting = 256;
   constexpr double most_read = 1 << 20;
   double count = 1;
   for (const std::int64_t extent : shape) count *= static_cast<double>(extent);
@@ -260,7 +262,7 @@ std::optional<std::int64_t> values_to_read(const std::string& name, const Shape&
   const bool is_array = std::ranges::count_if(shape, [](auto extent) { return extent > 1; }) > 1 ||
                         (count > longest_setting && std::ranges::none_of(own, is_its_length));
   if (is_array && !is_text)
-    return may_qualify(name, shape, own) ? std::optional<std::int64_t>(0) : std::nullopt;
+    return may_qualify(name, shape, count, own) ? std::optional<std::int64_t>(0) : std::nullopt;
   return count <= most_read ? static_cast<std::int64_t>(count) : 0;
 }
 

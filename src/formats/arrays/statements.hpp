@@ -26,14 +26,14 @@ struct Statement {
 
 Statement read_statement(const std::string& line);
 
-/// Whether a line that is not understood speaks of this key of the input's description, as
-/// "gain = 200" does. No value may then be proposed for it.
-bool leaves_open(const std::string& line, const std::string& key);
+/// Whether a value under this name would be a rate, a unit, a frame, a gain or an offset.
+bool is_key_of_statement(const std::string& name);
 
 /// The parts of a name between its marks.
 Words tokens_of(const std::string& name);
 
-/// The units, the rates and the frame that the name of a file or an array may give.
+/// The units, rates, intervals and frames that the name of a file or an array may give, each as a
+/// line that read_statement() understands.
 Words hints_in(const std::string& name);
 
 /// "uV" from "UV", "µV" or "microvolts". Empty unless it is a known unit of voltage.

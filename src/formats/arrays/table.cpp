@@ -187,7 +187,10 @@ std::string Row::joined() const {
 std::vector<std::string> Row::headings() const {
   if (size() > most_headings) return {};
   std::vector<std::string> words;
-  for (const std::string_view cell : cells()) words.emplace_back(cell);
+  for (const std::string_view cell : cells()) {
+    const bool is_quoted = cell.size() > 2 && cell.starts_with('\'') && cell.ends_with('\'');
+    words.emplace_back(is_quoted ? cell.substr(1, cell.size() - 2) : cell);
+  }
   if (is_remark()) words[0] = std::string(trimmed(words[0].substr(1)));
   return words;
 }

@@ -45,7 +45,8 @@ class Hearing {
       line.starts_with(own_name_key) ? void(name += line.substr(own_name_key.size())) : hear(line);
     // A file's name is no statement, but it must not speak against what is assumed.
     if (!is_in_memory()) name += ':' + array_file_of(source()).filename().string();
-    hints_ = hints_in(name);
+    for (const std::string& hint : hints_in(name)) hints_.emplace(hint, read_statement(hint));
+    name_ = tokens_of(lowercase(name));
   }
 
   void hear(const std::string& line) {
@@ -56,13 +57,6 @@ class Hearing {
     const std::string quoted = '"' + excerpt(trimmed(text), 80) + '"';
     if (unknown_.size() <= most_quoted && std::ranges::count(unknown_, quoted) == 0)
       unknown_.push_back(unknown_.size() < most_quoted ? quoted : "more");
-    // What the last part of "header/gain = 1" says is what would be proposed.
-    if (read_statement(text.substr(text.rfind('/', text.find(" = ")) + 1)).kind ==
-        Statement::harmless)
-      return;
-    for (const char* key : {"rate", "unit", "time_unit", "frame", "gain", "offset"}) {
-      if (leaves_open(std::string(trimmed(text)), key)) open_.insert(key);
-    }
   }
   /// Of the lines that mean something only for other inputs, those that might for this one too.
   void add_unknown_if(const std::function<bool(const Statement&)>& is_unclear) {
@@ -70,6 +64,19 @@ class Hearing {
       if (is_unclear(statement)) add_unknown(line);
     }
   }
+  /// Times that have no unit may count a camera's frames.
+  void doubt_frames() {
+    const auto has_frames = [](const Statement& statement) {
+      return !statement.intervals.empty() && statement.intervals.front() != 1;
+    };
+    add_unknown_if(has_frames);
+    for (const auto& [line, hint] : hints_) {
+      if (has_frames(hint)) add_unknown(line);
+    }
+    if (std::ranges::count(name_, "frames") > 0) add_unknown("frames");
+  }
+  /// What its numbers show is weighed as a line that is not understood.
+  void add_finding(const std::string& finding) { unknown_.insert(unknown_.begin(), finding); }
 
   /// The unit of `wanted`'s quantity. Empty if nothing gives one. `own` is the values' own.
   std::string unit(const char* key, const std::string& wanted, const std::string& own) {
@@ -80,12 +87,7 @@ class Hearing {
     if (given.empty() && suits(array_.given_unit)) return array_.given_unit;
     if (!given.empty()) unit_change(given, wanted);
     Words units(suits(own) ? 1 : 0, own);
-    if (units.empty() && !own.empty()) {
-      unknown_.insert(unknown_.begin(), "the unit \"" + excerpt(own) + '"');
-      open_.insert(key);
-    } else if (!units.empty()) {
-      open_.erase(key);
-    }
+    if (units.empty() && !own.empty()) add_finding("the unit \"" + excerpt(own) + '"');
     for (const auto& [line, statement] : said_) {
       const std::size_t first = units.size();
       std::ranges::copy_if(statement.words, std::back_inserter(units), suits);
@@ -98,11 +100,11 @@ class Hearing {
     const auto is_given = [&](const std::string& one) { return is_same_unit(one, given); };
     if (!given.empty() && !units.empty() && std::ranges::none_of(units, is_given))
       bad_input("it has the unit {}, and the job says {}; correct one", units.front(), given);
-    std::string likely = units.empty() ? wanted : units.front();
-    for (const std::string& hint : units.empty() ? hints_ : Words()) {
-      if (suits(hint) && !is_same_unit(hint, wanted)) add_unknown(likely = hint);
+    for (const auto& [line, hint] : hints_) {
+      const auto differs = [&](auto& one) { return suits(one) && !is_same_unit(one, wanted); };
+      if (units.empty() && std::ranges::any_of(hint.words, differs)) add_unknown(line);
     }
-    need(key, '"' + likely + '"');
+    need(key, '"' + (units.empty() ? wanted : units.front()) + '"');
     return !given.empty() ? given : units.empty() ? "" : units.front();
   }
 
@@ -118,7 +120,7 @@ class Hearing {
     if (const double rate = number("rate", 0); rate > 0 && !agrees(1000 / rate))
       refuse(1000 / rate, "rate = " + declared("rate"));
     auto all = said_;
-    for (const std::string& hint : hints_) all.emplace(hint, read_statement("rate = " + hint));
+    all.insert(hints_.begin(), hints_.end());
     std::erase_if(all, [](const auto& one) { return one.second.intervals.empty(); });
     const auto is_sure = [](const auto& one) { return one.second.kind == Statement::sampling; };
     const auto sure = std::ranges::count_if(all, is_sure);
@@ -126,28 +128,26 @@ class Hearing {
       return !interval || has_clock || std::ranges::any_of(one.second.intervals, agrees);
     });
     const bool is_confirmed = std::ranges::count_if(all, is_sure) < sure;
-    std::optional<double> likely = interval;
     for (const auto& one : all) {
       if (is_sure(one) && !is_confirmed) refuse(one.second.intervals.front(), one.first);
-      if (!is_confirmed) likely = one.second.intervals.front();
       add_unknown(one.first);
     }
-    need("rate", likely ? fmt::format("{:.6g}", 1000 / *likely) : "...");
+    need("rate", interval ? fmt::format("{:.6g}", 1000 / *interval) : "...");
   }
 
   /// Whether x and y are to be negated. Only the job knows whether the grid lies in LPS too.
   bool is_turned() {
     const std::string given = declared("frame");
-    std::string likely = std::ranges::count(hints_, "LPS") > 0 ? "LPS" : "grid";
+    bool is_lps = hints_.contains("frame = LPS");
     for (const auto& [line, statement] : said_) {
       if (statement.kind != Statement::frame) continue;
       const std::string& own = statement.words.front();
-      if (own == "LPS") likely = own;
+      is_lps |= own == "LPS";
       if (!given.empty() && given != "grid" && given != own)
         bad_input("it has the frame {}, and the job says {}; correct one", own, given);
     }
-    need("frame", '"' + likely + '"');
-    if (likely == "LPS" && given.empty()) {
+    need("frame", R"("grid")");
+    if (is_lps && given.empty()) {
       refuse(R"(its positions are in LPS. The frame "LPS" turns them to RAS, the world of NIfTI )"
              R"(images, and "grid" takes them as they are)");
     }
@@ -164,12 +164,12 @@ class Hearing {
     return [=](double value) { return gain * value + offset; };
   }
 
-  void need(const char* key, const std::string& likely) {
-    if (declared(key).empty()) missing_[key] = likely;
+  void need(const char* key, const std::string& by_default) {
+    if (declared(key).empty()) missing_[key] = by_default;
   }
 
   /// `others` are the keys that it may have beside those.
-  void close(const Words& others) const {
+  void close(const Words& others) {
     for (const auto& [key, value] : array_.declared) {
       if (std::ranges::count(others, key) == 0) bad_input("the key {} has no meaning for it", key);
     }
@@ -180,13 +180,14 @@ class Hearing {
                     fmt::join(unknown_, " and ")));
   }
 
-  [[noreturn]] void refuse(const std::string& finding) const {
-    Options keys = missing_;
-    const char* advice = "Check these values against the file";
-    for (const std::string& key : open_) {
-      if (!missing_.contains(key == "offset" ? "gain" : key)) continue;
+  /// What is not understood may bear on any key, so the line proposes no value.
+  [[noreturn]] void refuse(const std::string& finding) {
+    if (missing_.contains("gain")) need("offset", "0");
+    Options keys;
+    Words defaults;
+    for (const auto& [key, value] : missing_) {
       keys[key] = R"("?")";
-      advice = R"(Replace each "?" and check the other values, by what the file says)";
+      defaults.push_back(fmt::format("{} = {}", key, value));
     }
     for (const auto& [key, value] : array_.declared)
       keys[key] = parse_number(value) ? value : '"' + value + '"';
@@ -199,8 +200,10 @@ class Hearing {
     }
     line += is_in_memory() ? "}" : " }";
     for (auto& [key, value] : keys) std::erase(value, '"');
-    bad_input("{}. {}, and describe it so: {}", finding, advice,
-              name.empty() ? source() + spelled_as_options(keys) : line);
+    bad_input(
+        R"({}. The defaults are {}. Replace each "?" by what the file says, and describe it so: {})",
+        finding, fmt::join(defaults, ", "),
+        name.empty() ? source() + spelled_as_options(keys) : line);
   }
 
  private:
@@ -220,11 +223,11 @@ class Hearing {
 
   const Array& array_;
   const FieldSpec& spec_;
-  std::map<std::string, Statement> said_;  ///< By line, what is understood.
-  Words hints_;                            ///< Of its file's name, and of its own.
-  Words unknown_;                          ///< The first things that are not understood.
-  std::set<std::string> open_;             ///< The keys of which such things speak.
-  Options missing_;                        ///< The keys that the job lacks, with likely values.
+  std::map<std::string, Statement> said_;   ///< By line, what is understood.
+  std::map<std::string, Statement> hints_;  ///< Of its file's name, and of its own.
+  Words name_;                              ///< The parts of those two.
+  Words unknown_;                           ///< The first things that are not understood.
+  Options missing_;                         ///< The keys that the job lacks, with their defaults.
 };
 
 /// Its own, or the one that all its names have, as in "V1_uV".
@@ -240,39 +243,61 @@ std::string own_unit(const Array& array) {
   return {};
 }
 
-/// How many rows under a table's header stand apart from its samples, as BIOPAC's counts do.
-std::int64_t rows_apart(const Array& array) {
+/// Whether a row just under a table's header stands apart from the samples, as one of counts, gains
+/// or baselines does: in most traces the step from it dwarfs those that follow, or the traces are
+/// at rest only after it. A stored number that `scale` takes to 0 is their rest.
+bool starts_with_settings(const Array& array, const std::function<double(double)>& scale) {
   constexpr std::int64_t most_rows = 4;
-  if (array.headings.empty() && array.lists.empty()) return 0;
-  const std::vector<double> values = all_values(array.trimmed ? *array.trimmed : array);
-  const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
-  for (std::int64_t rows = 1; rows <= most_rows && 2 * rows < shape[0]; ++rows) {
-    const std::span head = std::span(values).first(rows * shape[1]);
-    double most = 0;
-    for (const double value : std::span(values).subspan(head.size()))
-      most = std::fmax(most, std::abs(value));
-    const auto is_apart = [&](double value) {
-      return value == std::floor(value) && ((most > 0 && std::abs(value) > 10 * most) ||
-                                            value == static_cast<double>(shape[0] - rows));
-    };
-    if (std::ranges::all_of(head, is_apart)) return rows;
+  constexpr std::int64_t steps_compared = 8;
+  const Array& table = array.trimmed ? *array.trimmed : array;
+  if ((array.headings.empty() && array.lists.empty()) || table.view.shape.size() != 2) return false;
+  const std::int64_t rows = table.view.shape[0];
+  const std::int64_t width = table.view.shape[1];
+  const std::vector<double> values = all_values(table);
+  const auto cells_of = [&](std::int64_t row) {
+    return std::span(values).subspan(row * width, width);
+  };
+  const auto is_rest = [&](double value) {
+    return value == 0 || (scale && std::abs(scale(value)) <= 1e-6 * std::abs(scale(0)));
+  };
+  const auto is_whole = [](double value) { return value == std::floor(value); };
+  for (std::int64_t row = 0; row < most_rows && 2 * row + 3 < rows; ++row) {
+    const auto cells = cells_of(row);
+    if (std::ranges::all_of(cells, is_rest))
+      return row > 0 && width > 2 && std::ranges::none_of(cells_of(row - 1), is_rest);
+    // One figure throughout needs less of a step, and none if it counts the rows below.
+    const bool is_one_figure = std::ranges::count(cells, cells[0]) == width;
+    if (is_one_figure && cells[0] == static_cast<double>(rows - row - 1)) return true;
+    std::int64_t apart = 0;
+    for (std::int64_t i = 0; i < width; ++i) {
+      const auto step = [&](std::int64_t from) {
+        return std::abs(cells_of(from + 1)[i] - cells_of(from)[i]);
+      };
+      double usual = 0;
+      for (std::int64_t from = row + 1; from <= row + steps_compared && from + 1 < rows; ++from)
+        usual = std::fmax(usual, step(from));
+      apart += step(row) > (is_one_figure && width > 2 ? std::abs(cells[0]) / 2 : 5 * usual);
+    }
+    if (4 * apart > 3 * width) return true;
+    if (width <= 2 && !std::ranges::all_of(cells, is_whole)) break;  // It may be an upstroke.
   }
-  return 0;
+  return false;
 }
 
-/// Whether its first row has one figure for all traces, such as a gain or a rate, from which none
-/// of them goes on. A stored number that `scale` takes to 0 is the traces' rest.
-bool starts_with_setting(const Array& array, const std::function<double(double)>& scale) {
-  const Array& table = array.trimmed ? *array.trimmed : array;
-  const Shape& shape = table.view.shape;
-  if (array.headings.empty() || shape.size() != 2 || shape[0] < 3 || shape[1] < 3) return false;
-  const std::vector<double> values = all_values(table);
-  const double first = values[0];
-  for (std::int64_t i = 0; i < shape[1]; ++i) {
-    if (values[i] != first || !(std::abs(values[shape[1] + i] - first) > std::abs(first) / 2))
-      return false;
+/// No signal in mV is all whole numbers, as a converter's counts are, or exceeds a membrane's
+/// swing.
+void hear_size(Hearing& hearing, const Array& array) {
+  constexpr double fewest_counts = 10;
+  constexpr double most_millivolts = 200;
+  double most = 0;
+  bool are_whole = true;
+  for (const double value : all_values(array)) {
+    most = std::fmax(most, std::abs(value));
+    are_whole &= !(value > std::floor(value));
   }
-  return first != 0 && (!scale || std::abs(scale(first)) > 1e-6 * std::abs(scale(0)));
+  if (most > (are_whole ? fewest_counts : most_millivolts) && std::isfinite(most))
+    hearing.add_finding(fmt::format("{} up to {:.4g}, unlike any in mV",
+                                    are_whole ? "whole numbers" : "values", most));
 }
 
 /// One that all traces share is a statement, and so is one under a statement's name. A lone text
@@ -280,13 +305,9 @@ bool starts_with_setting(const Array& array, const std::function<double(double)>
 void hear_coordinate(Hearing& hearing, const Axis& side) {
   if (!axis_meaning(side.name).empty() || may_head_flags(side.name) || may_head_weights(side.name))
     return;
-  const auto is_key_of = [&](const char* value) {
-    return read_statement(side.name + value).kind != Statement::unknown &&
-           read_statement(side.name + " = any").kind == Statement::unknown;
-  };
   const NameList all{"", side.labels.empty() ? as_names(side.coordinates) : side.labels};
   if (all.names.empty() || side.name.empty()) return;
-  if (is_key_of(" = 1") || is_key_of(" = 0") || is_key_of(": mV") ||
+  if (is_key_of_statement(side.name) ||
       (is_constant(all) && side.labels.size() != 1 && all.names.front() != "0"))
     hearing.hear(side.name + " = " + (is_constant(all) ? all.names.front() : "..."));
 }
@@ -322,32 +343,24 @@ Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
                             std::optional<double> interval) {
   Hearing hearing(array, spec);
   const std::string unit = hear_waveforms(hearing, array, use, interval);
-  if (const auto rows = array.declared.contains("skip") ? 0 : rows_apart(array); rows > 0) {
-    hearing.need("skip", std::to_string(rows));
-    hearing.refuse("its first row stands apart from the others, and may hold counts or settings");
-  }
-  if (!array.declared.contains("skip") && starts_with_setting(array, hearing.scale())) {
-    hearing.need("skip", R"("?")");
+  if (!array.declared.contains("skip") && starts_with_settings(array, hearing.scale())) {
+    hearing.need("skip", "0");
     hearing.refuse(
-        "its first row has one figure throughout; skip 1 if that is a setting, or else 0");
+        "its first rows stand apart from the others; skip them if they hold counts or settings");
   }
+  if (use.is_absolute && (unit.empty() || unit == "mV") && array.given_unit.empty() &&
+      !array.declared.contains("unit") && !array.declared.contains("gain"))
+    hear_size(hearing, array);
   hearing.close(keys_of_waveforms());
   if (const auto scale = hearing.scale()) array = converted(std::move(array), scale);
   array.description.unit = unit;
   return array;
 }
 
-/// A map of times may count a camera's frames.
-void doubt_frames(Hearing& hearing) {
-  hearing.add_unknown_if([](const Statement& statement) {
-    return !statement.intervals.empty() && statement.intervals.front() != 1;
-  });
-}
-
 Array map_as_declared(Array array, const FieldSpec& spec) {
   Hearing hearing(array, spec);
   const std::string unit = hearing.unit("time_unit", "ms", array.description.unit);
-  if (unit.empty()) doubt_frames(hearing);
+  if (unit.empty()) hearing.doubt_frames();
   hearing.need("gain", "1");
   hearing.close({"time_unit", "gain", "offset", "level", "unit", "frame"});
   if (const auto scale = hearing.scale()) {
@@ -374,7 +387,7 @@ Array points_as_declared(Array array, const FieldSpec& spec, bool has_times) {
     return unit;
   };
   hear("unit", "mm", 0, 3);
-  if (has_times && hear("time_unit", "ms", 3, 4).empty()) doubt_frames(hearing);
+  if (has_times && hear("time_unit", "ms", 3, 4).empty()) hearing.doubt_frames();
   const double sign = hearing.is_turned() ? -1 : 1;
   hearing.close({"unit", "time_unit", "frame", "gain", "offset", "level", "skip"});
   const auto scale = hearing.scale();

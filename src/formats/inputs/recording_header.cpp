@@ -28,7 +28,7 @@ Words headings_with_units(const Array& array) {
       const std::string& cell = row.names.at(i);
       const std::string unit = is_unit(cell) ? cell : unit_in_brackets(cell);
       if (unit.empty()) return {};
-      headings[i] += " (" + unit + ')';
+      if (in_brackets(headings[i]) != unit) headings[i] += " (" + unit + ')';
     }
   }
   return headings;

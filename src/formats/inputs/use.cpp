@@ -226,7 +226,8 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
     if (beat.signals && beat.signals->key == spec.key) {
       return {.kind = beat.has_recorded_signals() ? Use::recording : Use::trace_factors,
               .unit = "mV",
-              .interval = file.time.trace_interval};
+              .interval = file.time.trace_interval,
+              .is_absolute = beat.signal_term.gain == 1 && !beat.signal_term.fit_gain};
     }
     for (const StimulusSpec& stimulus : beat.stimuli) {
       if (!stimulus.wavelet || stimulus.wavelet->key != spec.key) continue;

@@ -28,6 +28,7 @@ struct Use {
   bool positive = false;            ///< Whether it is a parameter that can't be 0.
   std::optional<double> interval;   ///< Between the values of a wavelet or a recording, if given.
   bool weighted = false;            ///< Whether recorded times have weights under a key.
+  bool is_absolute = false;         ///< Whether it is signals whose size no gain makes up for.
   std::optional<LaterTimes> later;  ///< Set for times that are not those of activation.
   std::string other_level;          ///< For those, other_level_in() their file's name.
 

@@ -1,12 +1,16 @@
 #include "setup/cutters/recorded_signals.hpp"
 
 #include "formats/blame.hpp"
+#include "setup/cutters/recorded_leads.hpp"
 
 namespace adhex::setup {
 
 SignalCutter::SignalCutter(const FieldSpec& spec, ArrayShelf& shelf, const model::Beat& beat,
                            const LeadCutter& leads)
-    : beat_(beat), rows_(Waveforms::read(spec, shelf, leads.listed(), Waveforms::of_leads)) {
+    : beat_(beat),
+      rows_(use_of(spec, shelf.file()).is_recorded()
+                ? read_recorded_leads(spec, shelf, leads.listed())
+                : Waveforms::read(spec, shelf, leads.listed(), Waveforms::of_leads)) {
   if (!is_recording()) return;
   const Reporter reporter = shelf.reporter_for(spec);
   rows_.blank(blaming("signals.positions", [&] { return leads.flagged(reporter); }));

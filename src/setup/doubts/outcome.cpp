@@ -102,6 +102,17 @@ std::optional<Doubt> doubt_silence(const BeatOutcome& outcome, std::size_t numbe
                "that it has NaN where nothing was recorded"};
 }
 
+/// A residual this large is no tissue's fault: the simulation is a hundred times the recording.
+std::optional<Doubt> doubt_signals_size(const BeatOutcome& outcome, std::size_t number) {
+  constexpr double wild_residual = 100;
+  if (!(outcome.signal_rms.value_or(0) > wild_residual)) return std::nullopt;
+  return Doubt{"units",
+               fmt::format("in beat {} the simulated signals are {:.3g} times the recorded ones, "
+                           "which look like volts",
+                           number, *outcome.signal_rms),
+               R"(Give the recording's unit, or signal_gain = "fit")"};
+}
+
 /// A fit can learn nothing from those. Any other job's loss is defined for them, so it gets a note.
 std::optional<Doubt> doubt_repolarisation(const BeatOutcome& outcome, std::size_t number,
                                           double most) {
@@ -123,6 +134,7 @@ std::optional<Doubt> doubt_beat(const Job& job, const BeatOutcome& outcome, std:
   if (job.kind == JobKind::fit) {
     if (auto doubt = doubt_repolarisation(outcome, number, most_unreached_in_fit)) return doubt;
   }
+  if (auto doubt = doubt_signals_size(outcome, number)) return doubt;
   return doubt_silence(outcome, number);
 }
 

@@ -53,8 +53,12 @@ class Run:
 
 
 def printed(refusal):
-    """The key and the description that the refusal of an input's file asks for."""
-    return tomllib.loads(str(refusal).split("describe it so: ")[1])
+    """The key and the description that the refusal of an input's file asks for, with the
+    defaults that it names."""
+    defaults = str(refusal).split("The defaults are ")[1].split(". Replace each")[0]
+    values = tomllib.loads(defaults.replace(", ", "\n"))
+    line = tomllib.loads(str(refusal).split("describe it so: ")[1])
+    return {key: table | values for key, table in line.items()}
 
 
 def as_printed(job, **changes):
