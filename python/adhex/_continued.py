@@ -90,8 +90,9 @@ class FittedBeats:
             for key, default in ("offset", 0), ("gain", 1), ("signal_gain", 1):
                 if not self._is_fit and self._recordings[number][key] != default:
                     beat.setdefault(key, self._recordings[number][key])
-            if self._recordings[number]["signal_offset"] != 0:
-                beat.setdefault("signal_offset", self._recordings[number]["signal_offset"])
+            for key, absent in ("signal_offset", 0), ("signal_filter", "none"):
+                if self._recordings[number][key] != absent:
+                    beat.setdefault(key, self._recordings[number][key])
         return job.replace(beat=beats)
 
 

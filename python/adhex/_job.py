@@ -54,6 +54,7 @@ _UNITS = {
         "snapshot_interval",
     ),
     "1/ms": ("frequency",),
+    "Hz": ("low_pass", "high_pass"),
     "m/s": ("speed",),
     "S/m": ("sigma_bath",),
     "mV": ("voltage_scale",),

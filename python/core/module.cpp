@@ -13,6 +13,7 @@
 #include "core/large_arrays.hpp"
 #include "formats/job/accepted.hpp"
 #include "formats/memo.hpp"
+#include "formats/result/filter.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
 #include "formats/timeline_file.hpp"
@@ -54,6 +55,9 @@ std::string continuation(const Submission& submission) {
     recordings.back()["signal_offset"] = beat.signals ? beat.signals->offset : 0;
     if (beat.signals && beat.signals->offset_rule == model::Term::Offset::fitted)
       recordings.back()["signal_offset"] = "fit";
+    const model::Term term = beat.signals.value_or(model::Term());
+    recordings.back()["signal_filter"] =
+        term.open_filter.in_doubt ? "none" : formats::filter_json(term.filter, term.open_filter);
   }
   return nlohmann::ordered_json{{"recordings", recordings},
                                 {"sources", formats::sources_json({.job = prepared.job})},

@@ -77,11 +77,20 @@ inline double final_pull(const model::Beat& beat, const BeatSums& sums) {
 struct Leeway {
   double least_smoothing = 0;  ///< As in an Alignment.
   bool frees_offsets = false;  ///< Whether those that are in doubt are fitted.
-  ADHEX_FIELDS(least_smoothing, frees_offsets)
+  bool frees_filters = false;  ///< Likewise.
+  ADHEX_FIELDS(least_smoothing, frees_offsets, frees_filters)
 };
 
+inline bool fits_signal_filter(const model::Beat& beat, const Leeway& leeway) {
+  const model::OpenFilter open = beat.signals ? beat.signals->open_filter : model::OpenFilter();
+  return open.any() && (!open.in_doubt || leeway.frees_filters);
+}
+
+/// Smoothed signals show little of a filter but its delay. With the offset held, a search would
+/// take a causal filter for the sake of that, and keep it.
 inline bool fits_signal_offset(const model::Beat& beat, const Leeway& leeway) {
   using Offset = model::Term::Offset;
+  if (leeway.least_smoothing > 0 && fits_signal_filter(beat, leeway)) return true;
   const Offset rule = beat.signals ? beat.signals->offset_rule : Offset::given;
   return rule == Offset::fitted || (rule == Offset::doubted && leeway.frees_offsets);
 }
@@ -91,6 +100,8 @@ inline model::Alignment given_alignment(const model::Beat& beat, const Leeway& l
   model::Alignment given{.offset = given_offset(beat), .least_smoothing = leeway.least_smoothing};
   if (beat.signals) given.signal_offset = beat.signals->offset;
   if (fits_signal_offset(beat, leeway)) given.signal_offset.reset();
+  if (beat.signals) given.signal_filter = beat.signals->filter;
+  if (fits_signal_filter(beat, leeway)) given.signal_filter.reset();
   for (const model::Observable& output : observables_of(beat))
     given.gains[output.kind()] = output.term(beat).gain;
   return given;
@@ -102,6 +113,7 @@ inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums&
   model::Alignment best{.offset = final_offset(beat, sums),
                         .least_smoothing = leeway.least_smoothing,
                         .signal_offset = sums.signals.offset.value()};
+  if (beat.signals) best.signal_filter = sums.signals.filter_like(beat.signals->filter);
   for (const model::Observable& output : observables_of(beat))
     best.gains[output.kind()] = gain_of(output.term(beat), sums[output.kind()]);
   return best;

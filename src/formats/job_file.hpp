@@ -150,6 +150,7 @@ struct BeatSpec {
   model::Term signal_term;
   bool signal_gain_given = false;
   bool signal_offset_given = false;
+  bool signal_filter_given = false;
   double offset = 0;
   bool fit_offset = false;
   bool offset_given = false;

@@ -9,6 +9,7 @@
 #include "band/tiles.hpp"
 #include "base/shared_list.hpp"
 #include "model/leads.hpp"
+#include "model/observables/filter.hpp"
 
 namespace adhex::model {
 
@@ -128,9 +129,13 @@ struct Term {
   Offset offset_rule = Offset::given;
   /// The rows that are held out, in order, unless they are those that is_row_held_out() draws.
   std::optional<std::vector<int>> held_out;
-  ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing, offset, offset_rule, held_out)
+  Filter filter;  ///< Of signals: the recorder's.
+  OpenFilter open_filter;
+  ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing, offset, offset_rule, held_out,
+               filter, open_filter)
   std::uint32_t unwritten_fields() const {  ///< As for a Beat.
-    return held_out || offset != 0 || offset_rule != Offset::given ? 0 : 3;
+    if (filter != Filter() || open_filter.any()) return 0;
+    return held_out || offset != 0 || offset_rule != Offset::given ? 2 : 5;
   }
 };
 

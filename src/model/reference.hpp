@@ -35,6 +35,7 @@ struct ReferenceBeat {
   std::optional<double> held_out_signal_rms;
   double signal_gain = 1;
   double signal_offset = 0;
+  Filter signal_filter;
   std::optional<std::uint64_t> unrepolarised;  ///< Set if the beat has a Repolarisation.
   std::optional<double> repolarisation_rms;
   std::optional<double> held_out_repolarisation_rms;

@@ -165,9 +165,10 @@ struct BeatOutcome {
   double signal_gain = 1;
   std::optional<RepolarisationOutcome> repolarisation;
   double signal_offset = 0;  ///< As model::Term::offset.
+  model::Filter signal_filter;
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
                gain, unreached, findings, computed_share, ran_densely, at_guess, signal_rms,
-               held_out_signal_rms, signal_gain, repolarisation, signal_offset)
+               held_out_signal_rms, signal_gain, repolarisation, signal_offset, signal_filter)
 };
 
 /// One of `verify`'s tests.

@@ -171,6 +171,20 @@ void validate_leads(const model::Problem& problem, const model::Signals& signals
   }
 }
 
+void validate_filter(const model::Filter& filter, double interval, int beat) {
+  within("the order of the signals' filter", filter.order, 1, model::Filter::highest_order);
+  if (filter.low_pass != 0) positive("the signals' low-pass", filter.low_pass);
+  if (filter.high_pass == 0) return;
+  positive("the signals' high-pass", filter.high_pass);
+  const double highest = model::highest_frequency(interval);
+  if (filter.high_pass < (filter.low_pass > 0 ? std::min(filter.low_pass, highest) : highest))
+    return;
+  bad_input(
+      "beat[{}].signal_filter.high_pass is {} Hz, but must be under its low_pass, and under half "
+      "the rate of the samples, which is {:.6g} Hz",
+      beat, filter.high_pass, highest);
+}
+
 void validate_signals(const Job& job) {
   const model::Problem& problem = job.problem;
   for (int number = 0; number < std::ssize(problem.beats); ++number) {
@@ -187,6 +201,7 @@ void validate_signals(const Job& job) {
       bad_input("beat[{}].signal_offset is {} ms, but the run lasts only {:.6g} ms", number,
                 term->offset, problem.dt * problem.steps);
     }
+    validate_filter(term->filter, problem.dt * problem.signals.value().stride, number);
     require_input(job, model::observed_signals_name(number));
   }
   if (!problem.signals) return;

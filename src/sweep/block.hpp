@@ -66,6 +66,8 @@ class Block {
   Routine run(const Weigh& op);
   Routine run(const CountReceivers& op);
   Routine run(const MeasureShared& op);
+  Routine run(const MeasureSignals& op);
+  Routine run(const ShiftTimes& op);
   Routine rerecord_times(const Rerecord& op, model::Output kind);
   void rerecord_waveforms(const Rerecord& op, const model::Observable& of);
   void restore_inputs();

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "fit/starts.hpp"
-#include "model/observables/delay.hpp"
+#include "model/observables/recorder.hpp"
 #include "model/observables/names.hpp"
 #include "sweep/block.hpp"
 
@@ -68,8 +68,10 @@ void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) 
   Values fitted = get(fitted_name(name));
   if (of.kind() == model::Output::signals) {
     const model::Table table = of.table(*problem_, problem_->beats[op.beat]).value();
-    const double delay = op.alignment.signal_offset.value() / (problem_->dt * table.stride);
-    for (Values* rows : {&values, &fitted}) model::delay_rows(*rows, table.columns, delay);
+    const model::Recorder recorder{op.alignment.signal_offset.value(),
+                                   op.alignment.signal_filter.value()};
+    for (Values* rows : {&values, &fitted})
+      recorder.record(*rows, table.columns, problem_->dt * table.stride);
   }
   const double gain = op.alignment.gains[of.kind()];
   const std::uint64_t seed = 0 - op.seed - static_cast<std::uint64_t>(of.kind());
@@ -168,6 +170,22 @@ Routine Block::run(const MeasureShared& op) {
   std::ranges::sort(unshared);
   loss.set_aside(std::move(unshared));
   add_sums(model::BeatSums{{.times = loss.sums(times, {op.offset})}}.list());
+}
+
+Routine Block::run(const MeasureSignals& op) {
+  const auto loss =
+      model::signals_observable().loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat));
+  add_sums(model::BeatSums{{.signals = loss->sums(get(op.signals), op.alignment)}}.list());
+  co_return;
+}
+
+Routine Block::run(const ShiftTimes& op) {
+  const model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat));
+  ghosts_->set_beat(op.beat);
+  Values shifts;
+  co_await outputs_->read_for(loss, op.by, shifts);
+  registers_[op.into] =
+      loss.rerecorded(shifts, [](const Recorded& at) { return at.observed - at.simulated; });
 }
 
 Routine Block::run(const Weigh& op) {

@@ -362,6 +362,22 @@ struct MeasureShared {
   ADHEX_FIELDS(beat, times, inside, offset, set_aside)
 };
 
+/// Adds the model::BeatSums of the signals in a register, as if they were a beat's.
+struct MeasureSignals {
+  int beat = 0;
+  std::string signals;
+  model::Alignment alignment;
+  ADHEX_FIELDS(beat, signals, alignment)
+};
+
+/// Writes a beat's recorded times, each less the value that the register `by` has at its place.
+struct ShiftTimes {
+  int beat = 0;
+  std::string by;
+  std::string into;
+  ADHEX_FIELDS(beat, by, into)
+};
+
 /// Sums, from the place `first_sum` on: the model::Arrivals of the last Forward.
 struct SortArrivals {
   double offset = 0;
@@ -407,7 +423,7 @@ using Op =
                  TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
                  Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
                  fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
-                 MeasureShared, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths,
+                 MeasureShared, MeasureSignals, ShiftTimes, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths,
                  SealFrames, MarkSite, Sharpen, UseRepolarisation>;
 using Ops = std::vector<Op>;
 

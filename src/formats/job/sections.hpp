@@ -10,6 +10,8 @@ void read_model(const Section& root, JobFile& job);
 /// It needs the model and the time.
 void read_signals(const Section& root, JobFile& job);
 void read_beats(const Section& root, JobFile& job);
+/// A beat's `signal_filter`, in a job or in a result.
+void read_filter(const Entry& entry, model::Term& term);
 void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat);
 /// A beat's keys for its repolarisation, its snapshots, and its initial and final states.
 Names keys_of_further_outputs();

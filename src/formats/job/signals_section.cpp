@@ -95,12 +95,31 @@ void read_signals(const Section& root, JobFile& job) {
   }
 }
 
+void read_filter(const Entry& entry, model::Term& term) {
+  if (entry.is_text() && entry.text() == "none") return;
+  if (entry.is_text() && entry.text() == "fit") {
+    term.open_filter = {true, true, true};
+    return;
+  }
+  if (!entry.is_table()) entry.reject(R"("none", "fit", or a table such as { low_pass = 40 })");
+  const Section table = entry.section({"low_pass", "high_pass", "order", "causal"});
+  const Entry low_pass = table["low_pass"];
+  if (!low_pass && !table["high_pass"]) bad_input("{} needs low_pass or high_pass", entry.key());
+  if (low_pass.is_text() && low_pass.text() != "fit") low_pass.reject("a number, or \"fit\"");
+  term.open_filter = {low_pass.is_text(), !table["order"], !table["causal"]};
+  model::Filter& filter = term.filter;
+  if (low_pass && !low_pass.is_text()) filter.low_pass = low_pass.between(1, 1e9);
+  if (table["high_pass"]) filter.high_pass = table["high_pass"].between(1e-3, 1e9);
+  if (table["order"]) filter.order = table["order"].whole(1, model::Filter::highest_order);
+  if (table["causal"]) filter.is_causal = table["causal"].boolean();
+}
+
 void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat) {
   const Entry observed = table["observed_signals"];
   const Entry cotangent = table["signal_cotangent"];
   if (observed && cotangent)
     bad_input("give only one of {} and {}", observed.key(), cotangent.key());
-  for (const char* key : {"signal_gain", "signal_offset", "signal_weight", "signal_smoothing"}) {
+  for (const char* key : {"signal_gain", "signal_offset", "signal_weight", "signal_smoothing", "signal_filter"}) {
     if (table[key] && !observed) bad_input("{} needs {}", table[key].key(), observed.key());
   }
   if (!observed && !cotangent) return;
@@ -113,6 +132,8 @@ void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat)
   term.smoothing = table["signal_smoothing"] ? table["signal_smoothing"].between(0, 1e9) : 0;
   beat.signal_gain_given = static_cast<bool>(table["signal_gain"]);
   std::tie(term.gain, term.fit_gain) = read_gain(table["signal_gain"], job.kind);
+  beat.signal_filter_given = static_cast<bool>(table["signal_filter"]);
+  if (beat.signal_filter_given) read_filter(table["signal_filter"], term);
   const Entry offset = table["signal_offset"];
   if (!offset) return;
   beat.signal_offset_given = true;

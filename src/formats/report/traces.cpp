@@ -5,7 +5,7 @@
 
 #include "formats/report/html.hpp"
 #include "formats/text.hpp"
-#include "model/observables/delay.hpp"
+#include "model/observables/recorder.hpp"
 #include "model/readout.hpp"
 
 namespace adhex::formats {
@@ -77,8 +77,8 @@ std::string trace_figure(const Result& result, int beat, const model::Observable
     Values trace(table.columns);
     for (int column = 0; column < table.columns; ++column)
       trace[column] = (of_leads ? found.signal_gain : found.gain) * simulated[{number, column, 0}];
-    if (of_leads)
-      model::delay_rows(trace, trace.size(), found.signal_offset / (problem.dt * table.stride));
+    const model::Recorder recorder{found.signal_offset, found.signal_filter};
+    if (of_leads) recorder.record(trace, trace.size(), problem.dt * table.stride);
     const std::string name =
         of_leads ? excerpt(problem.signals.value().leads[number].name) : std::to_string(number + 1);
     svg +=

@@ -3,6 +3,7 @@
 
 #include "archive/entry.hpp"
 #include "formats/job/record.hpp"
+#include "formats/result/filter.hpp"
 #include "formats/result/movies.hpp"
 #include "formats/result/sources.hpp"
 #include "formats/result/trace.hpp"
@@ -75,6 +76,7 @@ Json json_of(const BeatOutcome& beat) {
   if (beat.trace_rms) json["gain"] = beat.gain;
   if (beat.signal_rms) json["signal_gain"] = beat.signal_gain;
   if (beat.signal_rms) json["signal_offset"] = beat.signal_offset;
+  if (beat.signal_rms) json["signal_filter"] = filter_json(beat.signal_filter);
   if (!beat.repolarisation) return json;
   json["unrepolarised"] = beat.repolarisation->unrepolarised;
   if (const std::optional<double>& rms = beat.repolarisation->rms)

@@ -40,9 +40,7 @@ class Match {
     square_ += simulated * simulated;
   }
   double misfit(const Beat& beat) const {
-    const Term& term = beat.signals.value();
-    const bool can_fit = (product_ > 0 || !has_direction_in_doubt(beat)) && std::isnormal(square_);
-    const double gain = !term.fit_gain ? term.gain : (can_fit ? product_ / square_ : 0);
+    const double gain = gain_for(beat, product_, square_);
     return gain * (gain * square_ - 2 * product_);
   }
 
@@ -136,19 +134,25 @@ bool has_direction_in_doubt(const Beat& beat) {
          std::ranges::any_of(beat.stimuli, moves);
 }
 
+Values Waves::compared(Values rows) const {
+  rows = smoothed(only_where_recorded(std::move(rows), *this), columns, width);
+  return only_where_recorded(std::move(rows), *this);
+}
+
+double gain_for(const Beat& beat, double product, double square) {
+  const Term& term = beat.signals.value();
+  const bool can_fit = (product > 0 || !has_direction_in_doubt(beat)) && std::isnormal(square);
+  return !term.fit_gain ? term.gain : (can_fit ? product / square : 0);
+}
+
 double best_delay(const Waves& waves, const Beat& beat) {
-  const auto compared = [&](Values rows) {
-    return smoothed(only_where_recorded(std::move(rows), waves), waves.columns, waves.width);
-  };
-  const Values recorded = compared(waves.recorded);
+  const Values recorded = waves.compared(waves.recorded);
   const auto misfit_at = [&](double delay) {
     Values simulated = waves.simulated;
     delay_rows(simulated, waves.columns, delay);
-    simulated = compared(std::move(simulated));
+    simulated = waves.compared(std::move(simulated));
     Match match;
-    for (std::size_t i = 0; i < recorded.size(); ++i) {
-      if (!std::isnan(waves.recorded[i])) match.add(simulated[i], recorded[i]);
-    }
+    for (std::size_t i = 0; i < recorded.size(); ++i) match.add(simulated[i], recorded[i]);
     return match.misfit(beat);
   };
   const auto columns = static_cast<double>(waves.columns);

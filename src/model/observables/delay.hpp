@@ -23,15 +23,21 @@ struct Waves {
   double width = 0;     ///< Of the smoothing, in columns.
   Values simulated;
   Values recorded;  ///< NaN where there is none.
+
+  /// Those rows as the loss takes them: smoothed, and 0 where nothing was recorded.
+  Values compared(Values rows) const;
 };
 
 /// Whether its signals alone must tell which way a front runs, and by their sign. Times, traces or
 /// a pinned stimulus would tell that too.
 bool has_direction_in_doubt(const Beat& beat);
 
+/// The gain of the beat's signals, from the sums of the simulation times the recording and itself.
+/// If the direction is in doubt, a fitted one counts only if it is positive.
+double gain_for(const Beat& beat, double product, double square);
+
 /// The delay of the beat's simulated signals, in columns, that leaves the least misfit. Every delay
-/// is scanned, so no first guess is needed. If the direction is in doubt, a fitted gain counts only
-/// if it is positive.
+/// is scanned, so no first guess is needed.
 double best_delay(const Waves& waves, const Beat& beat);
 
 }  // namespace adhex::model

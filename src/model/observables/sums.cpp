@@ -4,6 +4,16 @@
 
 namespace adhex::model {
 
+void LossSums::note(const Filter& filter) {
+  low_pass.add(filter.low_pass);
+  filter_order.add(filter.is_causal ? filter.order : -filter.order);
+}
+
+Filter LossSums::filter_like(Filter given) const {
+  const auto order = static_cast<int>(filter_order.value());
+  return order == 0 ? given : Filter{low_pass.value(), given.high_pass, std::abs(order), order > 0};
+}
+
 std::vector<ExactSum> BeatSums::list() const {
   std::vector<ExactSum> all;
   all.reserve(count);

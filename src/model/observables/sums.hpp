@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "model/observables/filter.hpp"
 
 namespace adhex::model {
 
@@ -54,10 +55,17 @@ struct LossSums {
   /// w r and w r^2 of a fit's times that no front has reached.
   ExactSum unreached_residual;
   ExactSum unreached_square;
-  ExactSum offset;  ///< ms. That with which signals were compared, from the block that holds them.
+  /// These three are those with which signals were compared, from the block that holds them.
+  ExactSum offset;        ///< ms
+  ExactSum low_pass;      ///< Hz
+  ExactSum filter_order;  ///< It is negative if the filter is not causal.
   ADHEX_FIELDS(weight, residual, square, held_out_weight, held_out_square, unreached_weight,
                product, simulated_square, pull_weight, pull_residual, pull_square, never, late,
-               unreached_residual, unreached_square, offset)
+               unreached_residual, unreached_square, offset, low_pass, filter_order)
+
+  void note(const Filter& filter);
+  /// The one that was noted, whose high-pass is that of `given`.
+  Filter filter_like(Filter given) const;
 };
 
 struct BeatSums : ByOutput<LossSums> {
@@ -70,14 +78,15 @@ struct BeatSums : ByOutput<LossSums> {
 };
 
 /// How simulated values are brought onto a recording: times by an offset, which counts from
-/// Beat::clock, and waveforms by a gain. Signals have an offset of their own.
+/// Beat::clock, and waveforms by a gain. Signals have an offset of their own, and a filter.
 struct Alignment {
   double offset = 0;
   ByOutput<double> gains{1, 1, 1, 1, 1};
   double least_smoothing = 0;  ///< ms. A fit begins with more than its beats' own Term::smoothing.
   std::optional<double> signal_offset =
       0;  ///< As Term::offset. Without one, the loss finds the best.
-  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset)
+  std::optional<Filter> signal_filter = Filter();  ///< Likewise.
+  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter)
 };
 
 }  // namespace adhex::model

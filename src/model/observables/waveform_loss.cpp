@@ -1,6 +1,5 @@
 #include "model/observables/waveform_loss.hpp"
 
-#include "model/observables/delay.hpp"
 #include "model/observables/smoothing.hpp"
 
 namespace adhex::model {
@@ -45,11 +44,13 @@ double WaveformLoss::smoothing_width(const Alignment& alignment) const {
   return std::max(*term.smoothing, alignment.least_smoothing) / interval();
 }
 
-double WaveformLoss::delay(const Alignment& alignment) const {
-  return of_.kind() == Output::signals ? alignment.signal_offset.value() / interval() : 0;
+Recorder WaveformLoss::recorder(const Alignment& alignment) const {
+  if (of_.kind() != Output::signals) return {};
+  return {alignment.signal_offset.value(), alignment.signal_filter.value()};
 }
 
-double WaveformLoss::best_offset(const Values& values, const Alignment& alignment) const {
+Alignment WaveformLoss::completed(const Values& values, Alignment alignment) const {
+  if (alignment.signal_offset && alignment.signal_filter) return alignment;
   const std::size_t columns = of_.table(problem_, beat_).value().columns;
   Waves waves{columns, interval(), smoothing_width(alignment)};
   for_each_row(values, {}, [&](const Row& row) {
@@ -57,7 +58,11 @@ double WaveformLoss::best_offset(const Values& values, const Alignment& alignmen
     std::ranges::copy(row.delayed, std::back_inserter(waves.simulated));
     std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
   });
-  return waves.recorded.empty() ? 0 : best_delay(waves, beat_) * interval();
+  const Recorder best =
+      best_recorder(waves, beat_, alignment.signal_offset, alignment.signal_filter);
+  alignment.signal_offset = best.offset;
+  alignment.signal_filter = best.filter;
+  return alignment;
 }
 
 void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment,
@@ -71,7 +76,7 @@ void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment
   for (const int number : of_.rows_in(problem_, beat_, cells_.owned())) {
     row.held_out = is_row_held_out(beat_, number, table.rows, term);
     row.delayed.assign(&values[row.first], &values[row.first] + columns);
-    delay_rows(row.delayed, columns, delay(alignment));
+    recorder(alignment).record(row.delayed, columns, interval());
     row.counted.clear();
     row.simulated.assign(columns, 0);
     row.recorded.assign(columns, 0);
@@ -94,8 +99,9 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   LossSums sums;
   Alignment settled = alignment;
   if (of_.kind() == Output::signals && !values.empty()) {
-    if (!settled.signal_offset) settled.signal_offset = best_offset(values, alignment);
-    sums.offset.add(*settled.signal_offset);
+    settled = completed(values, alignment);
+    sums.offset.add(settled.signal_offset.value());
+    sums.note(settled.signal_filter.value());
   }
   for_each_row(values, settled, [&](const Row& row) {
     for (const std::size_t i : row.counted) {
@@ -116,7 +122,7 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   return sums;
 }
 
-// A fitted gain or offset is at its minimum, so its own change adds nothing to the derivative.
+// A fitted gain, offset or filter is at its minimum, so its own change adds nothing to the derivative.
 Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
                           double total_weight) const {
   const Term term = of_.term(beat_);
@@ -134,8 +140,8 @@ Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
     }
     smooth_row(own, smoothing_width(alignment));
     for (const std::size_t i : row.counted) pull[row.first + i] = own[i];
-    gather_delayed_rows(std::span(pull).subspan(row.first, own.size()), own.size(),
-                        delay(alignment));
+    recorder(alignment).gather(std::span(pull).subspan(row.first, own.size()), own.size(),
+                               interval());
   });
   return pull;
 }
@@ -146,7 +152,7 @@ void WaveformLoss::for_each_value(const Values& values, const Alignment& alignme
   const double gain = alignment.gains[of_.kind()];
   const int stride = of_.table(problem_, beat_).value().stride;
   const std::vector<int> since = steps_since_stimulus(beat_, problem_.steps);
-  const std::ptrdiff_t steps_late = std::lround(delay(alignment) * stride);
+  const std::ptrdiff_t steps_late = std::lround(recorder(alignment).offset / interval() * stride);
   for_each_row(values, alignment, [&](const Row& row) {
     const Values& simulated = row.delayed;
     Values stretches(row.simulated.size());

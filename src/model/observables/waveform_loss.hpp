@@ -3,10 +3,11 @@
 // Waveforms have no natural unit, so their misfit is relative: in the sums of the weights, each
 // recorded value counts with its square. The residual is gain times the value, less the recording.
 // Both are first smoothed in time, if the term asks for that, with 0 where nothing was recorded.
-// Before that, simulated signals are delayed by their offset.
+// Before that, simulated signals pass through their Recorder.
 #pragma once
 
 #include "model/observables/observable.hpp"
+#include "model/observables/recorder.hpp"
 
 namespace adhex::model {
 
@@ -24,10 +25,10 @@ class WaveformLoss final : public Loss {
  private:
   struct Row;
   double interval() const;  ///< ms between two columns.
-  /// These two are in columns.
-  double smoothing_width(const Alignment& alignment) const;
-  double delay(const Alignment& alignment) const;
-  double best_offset(const Values& values, const Alignment& alignment) const;
+  double smoothing_width(const Alignment& alignment) const;  ///< In columns.
+  Recorder recorder(const Alignment& alignment) const;
+  /// With the best offset and filter, if it has none.
+  Alignment completed(const Values& values, Alignment alignment) const;
   void for_each_row(const Values& values, const Alignment& alignment,
                     const std::function<void(const Row&)>& visit) const;
 

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/exact_sum.hpp"
-#include "model/observables/delay.hpp"
+#include "model/observables/recorder.hpp"
 #include "model/observables/names.hpp"
 #include "model/observables/smoothing.hpp"
 #include "model/reference/simulation.hpp"
@@ -319,14 +319,15 @@ Values triangle_sums(Values values, const Values& recorded, std::size_t columns,
 }
 
 /// `waves` has all leads.
-double signal_offset(const Beat& beat, Waves waves) {
+model::Recorder recorder_of(const Beat& beat, Waves waves) {
   const Term& term = beat.signals.value();
-  if (term.offset_rule != Term::Offset::fitted) return term.offset;
   const std::size_t leads = waves.recorded.size() / waves.columns;
   for (std::size_t i = 0; i < waves.recorded.size(); ++i) {
     if (is_row_held_out(beat, i / waves.columns, leads, term)) waves.recorded[i] = NAN;
   }
-  return best_delay(waves, beat) * waves.interval;
+  const bool fits_offset = term.offset_rule == Term::Offset::fitted;
+  return best_recorder(waves, beat, fits_offset ? std::nullopt : std::optional(term.offset),
+                       term.open_filter.any() ? std::nullopt : std::optional(term.filter));
 }
 
 }  // namespace
@@ -365,16 +366,17 @@ void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs
     const auto columns = signals.size() / problem.signals.value().leads.size();
     const double interval = problem.dt * problem.signals.value().stride;
     const double width = term.smoothing.value_or(0) / interval;
-    const double offset =
-        signal_offset(problem.beats[beat], {columns, interval, width, signals, given});
+    const model::Recorder recorder =
+        recorder_of(problem.beats[beat], {columns, interval, width, signals, given});
     Values delayed = signals;
-    delay_rows(delayed, columns, offset / interval);
+    recorder.record(delayed, columns, interval);
     part = relative(problem.beats[beat], term, columns,
                     triangle_sums(given, given, columns, width, NAN),
                     triangle_sums(delayed, given, columns, width, 0));
     part.slopes = triangle_sums(part.slopes, given, columns, width, 0);
-    gather_delayed_rows(part.slopes, columns, offset / interval);
-    misfit.summary.signal_offset = offset;
+    recorder.gather(part.slopes, columns, interval);
+    misfit.summary.signal_offset = recorder.offset;
+    misfit.summary.signal_filter = recorder.filter;
     misfit.summary.signal_rms = part.summary.rms;
     misfit.summary.held_out_signal_rms = part.summary.held_out_rms;
     misfit.summary.signal_gain = part.summary.gain;

@@ -40,6 +40,7 @@ Hash hash_of_findings(const EarlierResult& earlier,
     for (const char* key : {"offset", "gain", "signal_gain"})
       found.push_back(beat.contains(key) ? beat[key] : Json());
     if (beat.contains("signal_offset")) found.push_back(beat["signal_offset"]);
+    if (beat.contains("signal_filter")) found.push_back(beat["signal_filter"]);
   }
   return checksum(found.dump());
 }

@@ -109,7 +109,7 @@ class BeatTaker {
         take_sites(*own, beat, matches[beat].same_recording);
         if (!job_.fits() && matches[beat].same_recording)
           take_clock_and_gain(*own, beat, matches[beat].other_recordings);
-        if (job_.fits() && matches[beat].same_recording) keep_fitting_signal_offset(*own, beat);
+        if (job_.fits() && matches[beat].same_recording) keep_fitting_recorder(*own, beat);
       } else {
         take_known_stimuli(beat);
         if (job_.kind != JobKind::fit && job_.beats[beat].finds_sites) take_only_found_sites(beat);
@@ -249,11 +249,14 @@ class BeatTaker {
     }
   }
 
-  void keep_fitting_signal_offset(std::size_t own, std::size_t beat) {
+  void keep_fitting_recorder(std::size_t own, std::size_t beat) {
     BeatSpec& spec = job_.beats[beat];
     const Json& found = earlier_.at(fmt::format("/beats/{}/signal_offset", own));
     if (spec.has_recorded_signals() && !spec.signal_offset_given && found.is_number() && found != 0)
       spec.signal_term.offset_rule = model::Term::Offset::fitted;
+    const Json& filter = earlier_.at(fmt::format("/beats/{}/signal_filter", own));
+    if (spec.has_recorded_signals() && !spec.signal_filter_given && filter.is_object())
+      spec.signal_term.open_filter = {true, true, true};
   }
 
   /// A preview states neither. The best ones for its fields are those that its fit had.
@@ -285,6 +288,11 @@ class BeatTaker {
     }
     if (spec.has_recorded_signals() && !spec.signal_offset_given)
       spec.signal_term.offset = number_of("signal_offset", {"observed_signals"}).value_or(0);
+    const std::string filter = fmt::format("/beats/{}/signal_filter", own);
+    if (spec.has_recorded_signals() && !spec.signal_filter_given && !earlier_.at(filter).is_null() &&
+        std::ranges::count(others, "observed_signals") == 0) {
+      formats::read_filter({&earlier_.at(filter), earlier_.key() + filter}, spec.signal_term);
+    }
     if (spec.observed_traces && !now_[beat].gives_gain) {
       const auto gain = number_of("gain", {"observed_traces"});
       spec.gain = gain.value_or(1);
