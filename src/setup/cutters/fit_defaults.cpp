@@ -64,6 +64,9 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
         !file.beats[number].signal_offset_given &&
         own.signals.value().offset_rule == model::Term::Offset::given)
       own.signals.value().offset_rule = model::Term::Offset::doubted;
+    if (own.has_recorded_signals() && !file.beats[number].signal_filter_given &&
+        !own.signals.value().open_filter.any())
+      own.signals.value().open_filter = {true, true, true, true};
     ++number;
   }
 }
