@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "fit/starts.hpp"
-#include "model/observables/recorder.hpp"
 #include "model/observables/names.hpp"
+#include "model/observables/recorder.hpp"
 #include "sweep/block.hpp"
 
 namespace adhex::sweep {

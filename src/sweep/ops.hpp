@@ -423,8 +423,8 @@ using Op =
                  TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
                  Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
                  fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
-                 MeasureShared, MeasureSignals, ShiftTimes, SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths,
-                 SealFrames, MarkSite, Sharpen, UseRepolarisation>;
+                 MeasureShared, MeasureSignals, ShiftTimes, SortArrivals, TakeTotals, FindPaths,
+                 CarryWeights, GaugePaths, SealFrames, MarkSite, Sharpen, UseRepolarisation>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

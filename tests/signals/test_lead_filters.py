@@ -23,7 +23,11 @@ def ecg(run):
 def filtered(rows, low_pass=None, high_pass=None, order=2, causal=True):
     cutoffs = {"lowpass": low_pass, "highpass": high_pass}
     stages = np.vstack(
-        [signal.butter(order, hz, kind, fs=1000, output="sos") for kind, hz in cutoffs.items() if hz]
+        [
+            signal.butter(order, hz, kind, fs=1000, output="sos")
+            for kind, hz in cutoffs.items()
+            if hz
+        ]
     )
     if not causal:
         return signal.sosfiltfilt(stages, rows, padlen=0)

@@ -173,11 +173,10 @@ void require_recording(const Section& table, JobKind kind, const BeatSpec& beat)
 BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced) {
   Names keys{"observed", "cotangent", "receivers", "gain", "stimulus"};
   if (!traced) {
-    keys.insert(keys.end(),
-                {"electrodes", "weights", "offset", "electrode_reach", "observed_traces",
-                 "trace_cotangent", "trace_weight", "sites", "observed_signals", "signal_cotangent",
-                 "signal_gain", "signal_offset", "signal_weight", "signal_smoothing",
-                 "signal_filter"});
+    keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
+                             "observed_traces", "trace_cotangent", "trace_weight", "sites",
+                             "observed_signals", "signal_cotangent", "signal_gain", "signal_offset",
+                             "signal_weight", "signal_smoothing", "signal_filter"});
     std::ranges::move(keys_of_further_outputs(), std::back_inserter(keys));
   }
   const Section table = entry.section(keys);

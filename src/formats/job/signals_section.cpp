@@ -119,7 +119,8 @@ void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat)
   const Entry cotangent = table["signal_cotangent"];
   if (observed && cotangent)
     bad_input("give only one of {} and {}", observed.key(), cotangent.key());
-  for (const char* key : {"signal_gain", "signal_offset", "signal_weight", "signal_smoothing", "signal_filter"}) {
+  for (const char* key :
+       {"signal_gain", "signal_offset", "signal_weight", "signal_smoothing", "signal_filter"}) {
     if (table[key] && !observed) bad_input("{} needs {}", table[key].key(), observed.key());
   }
   if (!observed && !cotangent) return;

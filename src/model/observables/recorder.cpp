@@ -116,8 +116,8 @@ class RecorderSearch {
     const double of_cutoff = inner(by_cutoff, by_cutoff) - of_both * ratio(of_both, of_delay);
     const double on_delay = inner(by_delay, from.residuals);
     const double on_cutoff = inner(by_cutoff, from.residuals) - of_both * ratio(on_delay, of_delay);
-    const double change = std::clamp(-ratio(on_cutoff, of_cutoff), lowest_ - from.place[1],
-                                     highest_ - from.place[1]);
+    const double change =
+        std::clamp(-ratio(on_cutoff, of_cutoff), lowest_ - from.place[1], highest_ - from.place[1]);
     return {{-ratio(on_delay + of_both * change, of_delay), change},
             on_delay * ratio(on_delay, of_delay) - change * (2 * on_cutoff + of_cutoff * change)};
   }

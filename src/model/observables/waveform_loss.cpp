@@ -122,7 +122,8 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   return sums;
 }
 
-// A fitted gain, offset or filter is at its minimum, so its own change adds nothing to the derivative.
+// A fitted gain, offset or filter is at its minimum, so its own change adds nothing to the
+// derivative.
 Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
                           double total_weight) const {
   const Term term = of_.term(beat_);

@@ -24,7 +24,7 @@ class WaveformLoss final : public Loss {
 
  private:
   struct Row;
-  double interval() const;  ///< ms between two columns.
+  double interval() const;                                   ///< ms between two columns.
   double smoothing_width(const Alignment& alignment) const;  ///< In columns.
   Recorder recorder(const Alignment& alignment) const;
   /// With the best offset and filter, if it has none.

@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "base/exact_sum.hpp"
-#include "model/observables/recorder.hpp"
 #include "model/observables/names.hpp"
+#include "model/observables/recorder.hpp"
 #include "model/observables/smoothing.hpp"
 #include "model/reference/simulation.hpp"
 

@@ -289,8 +289,8 @@ class BeatTaker {
     if (spec.has_recorded_signals() && !spec.signal_offset_given)
       spec.signal_term.offset = number_of("signal_offset", {"observed_signals"}).value_or(0);
     const std::string filter = fmt::format("/beats/{}/signal_filter", own);
-    if (spec.has_recorded_signals() && !spec.signal_filter_given && !earlier_.at(filter).is_null() &&
-        std::ranges::count(others, "observed_signals") == 0) {
+    if (spec.has_recorded_signals() && !spec.signal_filter_given &&
+        !earlier_.at(filter).is_null() && std::ranges::count(others, "observed_signals") == 0) {
       formats::read_filter({&earlier_.at(filter), earlier_.key() + filter}, spec.signal_term);
     }
     if (spec.observed_traces && !now_[beat].gives_gain) {
