@@ -31,6 +31,7 @@ std::string describe_running(const JobStatus& status) {
   const Standing& standing = status.standing;
   const Position& at = standing.position;
   std::string text;
+  if (!standing.fit_phase.empty()) text += standing.fit_phase + ", ";
   if (status.summary.kind == JobKind::fit) text += fmt::format("evaluation {}, ", at.evaluation);
   if (standing.beats_at_once > 1) {
     text += fmt::format("beats {} to {}, ", at.beat, at.beat + standing.beats_at_once - 1);

@@ -48,7 +48,7 @@ Rank rank_of(const State& state, const Job& job) {
   const auto count = [](int number) { return static_cast<std::uint32_t>(number); };
   return {Rank::Stage::progress,
           count(at.evaluation),
-          count(saved.coarse_evaluations + (saved.ending ? saved.ending->probes : 0)),
+          count(saved.fit.coarse_evaluations + saved.fit.steps_of_trust),
           count(at.beat),
           saved.evaluation.dense_reruns,
           count(at.phase == Phase::reverse ? 2 * job.problem.steps - at.step : at.step)};
@@ -62,8 +62,10 @@ std::string describe(const State& state, const Job& job) {
   if (!progress->history.empty())
     parts.push_back(fmt::format("iteration {}", progress->history.back().number));
   // The history stands still while a fit tries other starts, and finds its trust and error bars.
-  const saves::JobState saved = saves::decode_state(progress->state);
-  if (saved.contest || saved.ending) parts.push_back(fmt::format("evaluation {}", at.evaluation));
+  const saves::FitState fit = saves::decode_state(progress->state).fit;
+  const auto* searching = std::get_if<saves::Searching>(&fit.phase);
+  if (searching != nullptr ? searching->best.has_value() : !fit.is_in<saves::Starting>())
+    parts.push_back(fmt::format("evaluation {}", at.evaluation));
   if (job.problem.beats.size() > 1 && rank_of(state, job).is_step())
     parts.push_back(fmt::format("beat {}", at.beat));
   if (at.phase == Phase::forward) parts.push_back(fmt::format("forward step {}", at.step));

@@ -60,6 +60,12 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   template <class T>
   struct convert<T, std::enable_if_t<adhex::HasFields<T>>> {
     const msgpack::object& operator()(const msgpack::object& in, T& value) const {
+      if constexpr (requires { T::from_stored_text(""); }) {
+        if (in.type == type::STR) {
+          value = T::from_stored_text(in.as<std::string>());
+          return in;
+        }
+      }
       if (in.type != type::ARRAY) throw type_error();
       value.with_fields([&](auto&... fields) {
         [[maybe_unused]] std::uint32_t next = 0;

@@ -85,6 +85,7 @@ Json standing_json(const Standing& standing, JobKind kind) {
   const std::optional<Position>& saved = standing.saved;
   return {{"phase", pass_of(standing.position, kind)},
           {"stage", name_of(standing.position.phase)},
+          {"fit_phase", standing.fit_phase.empty() ? Json() : Json(standing.fit_phase)},
           {"step", standing.position.step},
           {"beat", standing.position.beat},
           {"beats_at_once", standing.beats_at_once},

@@ -590,6 +590,7 @@ Standing Driver::standing() const {
   const Program& program = work_->program;
   Standing standing{.position = position(), .note = report_.note, .effort = report_.effort};
   standing.beats_at_once = program.beats_at_once();
+  standing.fit_phase = program.fit_phase();
   standing.lack = lack_;
   standing.stuck = report_.stuck;
   if (withholds_steps_ && standing.note.empty())

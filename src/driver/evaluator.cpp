@@ -74,7 +74,7 @@ Batch Evaluator::batch() const {
 
 bool Evaluator::films() const {
   const JobKind kind = assignment_.job.kind;
-  if (kind == JobKind::fit) return state_.ending && !state_.ending->outputs.empty();
+  if (kind == JobKind::fit) return state_.fit.is_in<saves::Filming>();
   return kind != JobKind::verify && problem_.frame_count() > 0;
 }
 
@@ -220,10 +220,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   if (pauses) co_await add_paths(now, measured, tick, passages);
   std::vector<Screened> screened(now.beats);
   if (screens) {
-    state_.set_aside.resize(problem_.beats.size());
-    state_.offset_gaps.resize(problem_.beats.size());
-    const Screener screener{problem_,         stages_,           now, turning_tick, leeway_,
-                            state_.set_aside, state_.offset_gaps};
+    state_.left_out.set_aside.resize(problem_.beats.size());
+    state_.left_out.offset_gaps.resize(problem_.beats.size());
+    const Screener screener{problem_, stages_, now, turning_tick, leeway_, state_.left_out};
     co_await screener.run(measured, screened);
   }
 

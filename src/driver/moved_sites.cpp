@@ -92,19 +92,20 @@ std::string moved_sites(const model::Problem& problem, std::span<const double> s
                      count > 1 ? fmt::format("; likewise {} more", count - 1) : "", cure);
 }
 
-std::string dropped_sites(const model::Problem& problem, std::span<const double> sources) {
-  std::string text;
+std::vector<std::string> dropped_sites(const model::Problem& problem,
+                                       std::span<const double> sources) {
+  std::vector<std::string> remarks;
   for (std::size_t beat = 0; beat < problem.beats.size() && !sources.empty(); ++beat) {
     const std::vector<model::Stimulus>& stimuli = problem.beats[beat].stimuli;
     for (std::size_t number = 0; number < stimuli.size(); ++number) {
       if (!stimuli[number].smooth) continue;
       if (sources[model::source_start] == model::never)
-        text +=
-            fmt::format(" Stimulus {} of beat {} was not needed, and never starts.", number, beat);
+        remarks.push_back(
+            fmt::format("Stimulus {} of beat {} was not needed, and never starts.", number, beat));
       sources = sources.subspan(model::source_numbers);
     }
   }
-  return text;
+  return remarks;
 }
 
 }  // namespace adhex::driver

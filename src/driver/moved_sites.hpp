@@ -12,7 +12,8 @@ namespace adhex::driver {
 /// Sentences for the verdict, or nothing. `sources` are the fitted numbers.
 std::string moved_sites(const model::Problem& problem, std::span<const double> sources);
 
-/// A remark on each that the fit has dropped, after a space.
-std::string dropped_sites(const model::Problem& problem, std::span<const double> sources);
+/// A remark on each that the fit has dropped.
+std::vector<std::string> dropped_sites(const model::Problem& problem,
+                                       std::span<const double> sources);
 
 }  // namespace adhex::driver

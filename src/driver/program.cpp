@@ -1,6 +1,6 @@
 #include "driver/program.hpp"
 
-#include <cmath>
+#include <numeric>
 
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
@@ -12,33 +12,20 @@
 namespace adhex::driver {
 
 Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves)
-    : assignment_(assignment),
-      problem_(assignment.job.problem),
-      plan_(plan),
-      saves_(saves),
-      state_(saves::decode_state(assignment.progress ? assignment.progress->state : Bytes())),
-      stages_(
-          plan.teams(), {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
-          [this] { check_copies(); },
-          [this] {
-            const Fingerprint seal =
-                fingerprint(state_, verified_before_, beats_, outcome_, evaluator_.seal(),
-                            optimiser_ ? optimiser_->state() : Bytes());
-            for (BeatState& beat : state_.evaluation.beats)
-              plant_flip("flip-in-a-finished-beat", {&beat.outcome.misfit, 1});
-            return seal;
-          }),
-      evaluator_(assignment, plan, saves, state_, stages_, [this] { return point(); }) {
+    : runner_(
+          assignment, plan, saves, [this] { check_copies(); }, [this] { return seal(); },
+          [this] { return point(); }) {
   const JobKind kind = assignment.job.kind;
-  evaluator_.plan_ahead(kind == JobKind::fit ? starts_with_gradient() : kind != JobKind::forward);
+  if (kind == JobKind::fit) fit_.emplace(runner_);
+  evaluator_.plan_ahead(fit_ ? fit_->reverses() : kind != JobKind::forward);
   stages_.port.start(run());
 }
 
 Routine Program::run() {
   co_await load();
   const JobKind kind = assignment_.job.kind;
-  if (kind == JobKind::fit) {
-    co_await fit();
+  if (fit_) {
+    co_await fit_->run();
   } else if (kind == JobKind::verify) {
     co_await verify();
   } else {
@@ -52,7 +39,7 @@ Routine Program::run() {
     }
     for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
       std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(outputs));
-    co_await finish(std::move(outputs));
+    co_await runner_.finish(std::move(outputs));
   }
   outcome_.misfit = misfit();
   for (const BeatState& beat : beats_) outcome_.beats.push_back(beat.outcome);
@@ -62,28 +49,19 @@ Routine Program::run() {
 }
 
 void Program::check_copies() const {
-  if ((optimiser_ && !optimiser_->has_its_settings()) || (coarse_ && !coarse_->has_its_problem()))
-    throw halo::Corrupted(changed_job_message, true);
+  if (fit_ && !fit_->has_its_job()) throw halo::Corrupted(changed_job_message, true);
+}
+
+Fingerprint Program::seal() {
+  const Fingerprint seal = fingerprint(state_, verified_before_, beats_, outcome_,
+                                       evaluator_.seal(), fit_ ? fit_->seal() : 0);
+  for (BeatState& beat : state_.evaluation.beats)
+    plant_flip("flip-in-a-finished-beat", {&beat.outcome.misfit, 1});
+  return seal;
 }
 
 Routine Program::evaluate(Ops ops, bool reverse) {
-  Evaluator::Request request{std::move(ops), reverse};
-  if (assignment_.job.kind == JobKind::fit)
-    request.trial_tolerance = assignment_.job.fit.trial_tolerance(problem_.tolerance);
-  return evaluate(std::move(request));
-}
-
-Routine Program::evaluate(Evaluator::Request request) {
-  request.screens = assignment_.job.kind == JobKind::fit
-                        ? optimiser_ != nullptr
-                        : std::ranges::any_of(problem_.beats, fit::sets_aside);
-  request.leeway = {optimiser_ ? optimiser_->ask().least_smoothing : 0,
-                    signal_reading().frees_offsets};
-  return evaluator_.run(std::move(request), beats_);
-}
-
-Routine Program::await_kept() {
-  if (!saves_.kept()) co_await stages_.port.ask(AwaitKept());
+  return evaluate(Evaluator::Request{std::move(ops), reverse});
 }
 
 Routine Program::load() {
@@ -104,65 +82,31 @@ Position Program::last_running_beat() const {
   return {state_.evaluations, finished + beats_at_once() - 1};
 }
 
-Routine Program::sum_source_gradient(Values& gradient) {
-  if (!has_sources(problem_)) co_return;
-  Ops ops{fit::SumEntries{model::gradient_name(model::sources_name)}};
-  sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals);
-  for (const ExactSum& sum : totals.sums) gradient.push_back(sum.value());
+double Program::fraction_done(std::uint64_t cell_steps) const {
+  if (assignment_.job.kind == JobKind::verify) return fraction_of_verify(cell_steps);
+  const std::uint64_t planned = planned_cell_steps();
+  const auto left = static_cast<double>(planned - std::min(planned, cell_steps));
+  const double run = 1 - left / static_cast<double>(evaluation_cell_steps());
+  return fit_ ? fit_->fraction(run) : run;
 }
 
-Progress Program::point() const {
-  Progress point{.position = {state_.evaluations, static_cast<int>(state_.evaluation.beats.size())},
-                 .state = saves::encode_state(state_)};
-  if (!optimiser_ && !state_.ending) return point;
-  // A search under way has other points than the best finished one, so their losses say nothing.
-  const bool lagging = !state_.ending && state_.contest;
-  point.history = state_.ending ? ending().history
-                  : lagging     ? state_.contest.value().best.history
-                                : search_history();
-  const auto register_of = [&](const std::string& name) {
-    if (!lagging) return state_.ending ? sweep::fitted_name(name) : optimiser_->accepted(name);
-    return name_in_best(name);
+/// The dense run and the job's own, the tangent run, its transpose, and the Taylor test's two
+/// forward runs for each variable.
+double Program::fraction_of_verify(std::uint64_t cell_steps) const {
+  const auto of_all_beats = [this](bool reverse) {
+    return static_cast<double>(plan_.cell_steps(plan_.whole(), reverse) * problem_.beats.size());
   };
-  for (const std::string& name : differentiated(problem_)) {
-    if (!point.history.empty()) point.preview.push_back({name, register_of(name)});
-  }
-  return point;
-}
-
-double Program::misfit() const {
-  double sum = 0;
-  for (const BeatState& beat : beats_) sum += beat.outcome.misfit;
-  return sum;
-}
-
-Routine Program::finish(sweep::Names outputs) {
-  co_await await_kept();
-  stages_.position.phase = Phase::finishing;
-  // What a fit has put by is on the disks already, and they may have no room for it twice.
-  const Manifest kept = saves_.manifest();
-  sweep::Names items;
-  for (const std::string& name : outputs) {
-    const std::string fitted = sweep::fitted_name(name);
-    items.push_back(kept.find(fitted) != nullptr ? fitted : name);
-    outcome_.outputs.push_back({name, items.back()});
-  }
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-    for (std::size_t frame = 0; frame < problem_.beats[beat].frames.size(); ++frame)
-      outcome_.outputs.push_back({model::frame_name(beat, frame), model::frame_name(beat, frame)});
-  }
-  Ops ops{saves_.keep(items, std::nullopt), sweep::Seal{outputs}};
-  // Reading them back also finds any that have been lost, which are then made again.
-  if (problem_.frame_count() > 0) ops.emplace_back(sweep::SealFrames{saves_.inherited_frames()});
-  sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals);
-  evaluator_.add_digests_of_frames(totals);
-  outcome_.digest = sealed_digest(totals, outcome_);
-  if (assignment_.job.kind != JobKind::fit) outcome_.digests = totals.digests;
-  co_await await_kept();
-  outcome_.manifest = saves_.result_manifest();
-  outcome_.saved = !assignment_.single_machine;
+  const double forward = of_all_beats(false);
+  const double gradient = of_all_beats(true);
+  const std::array runs{problem_.sleeps ? gradient : 0, gradient, forward, gradient};
+  const auto before = [&](std::size_t next, std::size_t shifted) {
+    return std::accumulate(runs.begin(), runs.begin() + static_cast<int>(next),
+                           static_cast<double>(shifted) * forward);
+  };
+  const double saved = before(static_cast<std::size_t>(verified_before_.next),
+                              verified_before_.shifted_misfits.size());
+  return (saved + static_cast<double>(cell_steps)) /
+         before(runs.size(), 2 * variables_and_states(problem_).size());
 }
 
 }  // namespace adhex::driver

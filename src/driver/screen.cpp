@@ -68,8 +68,8 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     const model::Beat& beat = problem.beats[beat_of(team)];
     const model::Alignment best = final_alignment(beat, sums_of(measured, team), leeway);
     alignments.push_back(best);
-    ops.push_back(
-        {sweep::SetAside{set_aside[beat_of(team)]}, sweep::Measure{best}, sweep::Screen{best}});
+    ops.push_back({sweep::SetAside{left_out.set_aside[beat_of(team)]}, sweep::Measure{best},
+                   sweep::Screen{best}});
   }
   sweep::Totals before;
   co_await stages.run(std::move(ops), before, tick);
@@ -102,10 +102,10 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
           before.repolarisation_screenings[team].findings(beat.shifts_repolarisation() ? shift : 0);
     }
     const BeatSums as_before = sums_of(before, team);
-    const fit::OffsetGap& accepted = offset_gaps[beat_of(team)];
+    const fit::OffsetGap& accepted = left_out.offset_gaps[beat_of(team)];
     const double wider =
         saves::offset_gap(beat, as_before, accepted.offset).misfit - accepted.misfit;
-    if (lists[team] == set_aside[beat_of(team)] && wider == 0) continue;
+    if (lists[team] == left_out.set_aside[beat_of(team)] && wider == 0) continue;
     screened[team].misfit_as_before = least_misfit(beat, as_before) + wider;
   }
 }

@@ -8,7 +8,7 @@
 #include "driver/batch.hpp"
 #include "driver/measures.hpp"
 #include "driver/stages.hpp"
-#include "fit/unreached.hpp"
+#include "saves/job_state.hpp"
 
 namespace adhex::driver {
 
@@ -27,8 +27,7 @@ struct Screener {
   Batch batch;
   int tick;
   Leeway leeway;
-  const std::vector<std::vector<std::uint64_t>>& set_aside;  ///< As in a JobState.
-  const std::vector<fit::OffsetGap>& offset_gaps;            ///< Likewise.
+  const saves::LeftOut& left_out;
 
   /// Sets the wrong annotations aside, and measures the beats again without them.
   Routine run(sweep::Totals& measured, std::vector<Screened>& screened) const;

@@ -60,6 +60,8 @@ class Stages {
   Routine run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, int later_tick);
   TeamOps for_first_team(Ops ops) const;
   int teams() const { return teams_; }
+  /// How many have begun.
+  std::uint32_t count() const { return count_; }
 
   SealedPort port;
   Position position;  ///< Each stage carries it.

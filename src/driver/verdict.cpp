@@ -7,7 +7,6 @@
 #include <functional>
 
 #include "fit/objective.hpp"
-#include "fit/search.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -221,8 +220,7 @@ std::vector<Fault> faults(const Evidence& evidence) {
 }
 
 /// Names the first beat with each fault, and counts the others.
-std::string unlike_noise(const Evidence& evidence) {
-  std::string text;
+void judge_residuals(const Evidence& evidence, saves::Verdict& verdict) {
   std::vector<bool> named(evidence.beats.size());
   for (const Fault& fault : faults(evidence)) {
     std::string first;
@@ -234,14 +232,13 @@ std::string unlike_noise(const Evidence& evidence) {
       if (named[number] || clause.empty()) continue;
       named[number] = true;
       if (count++ > 0) continue;
-      first = fmt::format(" In beat {}, {}", number, clause);
+      first = fmt::format("In beat {}, {}", number, clause);
       if (clause.starts_with(in_repolarisation) && !fault.cure_in_repolarisation.empty())
         cure = fault.cure_in_repolarisation;
     }
     if (count > 1) first += fmt::format("; likewise in {} more", count - 1);
-    if (count > 0) text += fmt::format("{}. {}", first, cure);
+    if (count > 0) verdict.fail(saves::Concern::residuals, fmt::format("{}. {}", first, cure));
   }
-  return text;
 }
 
 bool predicts_worse(const BeatOutcome& beat) {
@@ -272,7 +269,7 @@ std::string set_aside(std::span<const BeatOutcome> beats) {
     if (beat.repolarisation) count(beat.repolarisation->findings);
   }
   if (listed == 0) return {};
-  return fmt::format(" Set aside as wrongly annotated: {}{} point{}.", listed,
+  return fmt::format("Set aside as wrongly annotated: {}{} point{}.", listed,
                      suspects > listed ? fmt::format(" of {} suspect", suspects) : "",
                      suspects == 1 ? "" : "s");
 }
@@ -289,18 +286,6 @@ std::string cure_of_prediction(Stiffness stiffness) {
   return "Unless wrong annotations cause that, since held-out points are not screened, the fitted "
          "ones are too sparse to show all detail: leave fit.held_out out, with any held_out_patch, "
          "or record more.";
-}
-
-std::string remarks(const Evidence& evidence) {
-  std::string text = set_aside(evidence.beats);
-  if (evidence.on_bound > most_on_bound) {
-    text += fmt::format(" {:.3g}% of the fitted cells lie on a bound.", 100 * evidence.on_bound);
-  }
-  if (std::ranges::any_of(evidence.beats, predicts_worse)) {
-    text += fmt::format(" The held-out residual is well above the fitted one. {}",
-                        cure_of_prediction(evidence.stiffness));
-  }
-  return text;
 }
 
 }  // namespace
@@ -334,17 +319,23 @@ std::string cure_of_rim(Stiffness stiffness) {
          "by 5 mm, and give the map a margin of NaN there.";
 }
 
-std::string verdict(const Evidence& evidence) {
-  const std::string found = unlike_noise(evidence);
-  const std::string reason =
-      evidence.at_minimum && !found.empty()
-          ? "Stopped: the loss has stopped falling, but the residuals do not look like noise."
-          : evidence.reason;
-  std::string text = reason + found + remarks(evidence);
-  if (!evidence.weak_site || !evidence.weak_site->fires) return text;
+saves::Verdict verdict(const Evidence& evidence) {
+  using saves::Concern;
+  saves::Verdict verdict{evidence.reason};
+  judge_residuals(evidence, verdict);
+  verdict.remark(Concern::search, set_aside(evidence.beats));
+  if (evidence.on_bound > most_on_bound) {
+    verdict.remark(Concern::search, fmt::format("{:.3g}% of the fitted cells lie on a bound.",
+                                                100 * evidence.on_bound));
+  }
+  if (std::ranges::any_of(evidence.beats, predicts_worse)) {
+    verdict.remark(Concern::search, "The held-out residual is well above the fitted one. " +
+                                        cure_of_prediction(evidence.stiffness));
+  }
   // A false slow patch around such a site may well explain the recording.
-  const std::string cure = cure_of_site(*evidence.weak_site);
-  return found.find(cure) == std::string::npos ? with_fault(std::move(text), cure) : text;
+  if (evidence.weak_site && evidence.weak_site->fires)
+    verdict.fail(Concern::weak_site, cure_of_site(*evidence.weak_site));
+  return verdict;
 }
 
 std::string cure_of_site(const WeakSite& site) {
@@ -362,16 +353,6 @@ bool misses_the_recordings(const Evidence& evidence) {
              on_points(missed, evidence)(beat, found) + patterned_traces(beat, found))
                 .empty();
   });
-}
-
-std::string with_fault(std::string verdict, const std::string& sentences) {
-  if (sentences.empty()) return verdict;
-  const std::string_view converged = fit::stopped_falling;
-  if (verdict.starts_with(converged)) {
-    verdict.replace(0, converged.size(),
-                    "Stopped: the loss has stopped falling, but the fields are in doubt.");
-  }
-  return verdict + " " + sentences;
 }
 
 }  // namespace adhex::driver

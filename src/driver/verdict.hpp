@@ -8,6 +8,7 @@
 #include <string>
 
 #include "protocol/outcome.hpp"
+#include "saves/verdict.hpp"
 
 namespace adhex::driver {
 
@@ -41,8 +42,7 @@ struct WeakSite {
 std::string cure_of_site(const WeakSite& site);
 
 struct Evidence {
-  std::string reason;  ///< Why the search ended.
-  bool at_minimum = false;
+  fit::Reason reason;
   std::span<const BeatOutcome> beats;
   std::optional<double> noise;  ///< In ms, if the user has given it.
   double on_bound = 0;          ///< The share of the fitted cells.
@@ -53,12 +53,9 @@ struct Evidence {
   double repolarisation_noise = 1;
 };
 
-std::string verdict(const Evidence& evidence);
+saves::Verdict verdict(const Evidence& evidence);
 
 /// Whether a beat's residuals are too large, or have a shape, or no front reached them.
 bool misses_the_recordings(const Evidence& evidence);
-
-/// The `verdict` of a fit that fails one more check, of which `sentences` tell. They may be empty.
-std::string with_fault(std::string verdict, const std::string& sentences);
 
 }  // namespace adhex::driver

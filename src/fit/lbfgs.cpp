@@ -134,7 +134,7 @@ class Lbfgs final : public Descent {
     state_.stage = Stage::finish;
   }
   const std::vector<Iteration>& history() const override { return state_.search.history(); }
-  std::string verdict() const override { return state_.search.reason(); }
+  Reason reason() const override { return state_.search.reason(); }
   bool converged() const override { return state_.search.converged(); }
   bool was_held_back() const override { return state_.search.was_held_back(); }
   bool has_its_settings() const override { return fingerprint(settings_) == settings_fingerprint_; }

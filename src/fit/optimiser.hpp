@@ -12,6 +12,7 @@
 #include "base/bytes.hpp"
 #include "fit/field_op.hpp"
 #include "fit/front.hpp"
+#include "fit/reason.hpp"
 #include "fit/settings.hpp"
 #include "fit/unreached.hpp"
 
@@ -177,8 +178,7 @@ class Optimiser {
   virtual const std::vector<Iteration>& history() const = 0;
   /// So far, with those of an iteration that is still under way.
   virtual int coarse_evaluations() const { return 0; }
-  /// Why it finished, in a sentence for the user.
-  virtual std::string verdict() const = 0;
+  virtual Reason reason() const = 0;
   /// Whether it finished at a minimum.
   virtual bool converged() const = 0;
   /// Whether it has had to reject several steps because they lost a front.

@@ -36,7 +36,7 @@ enum class Task : std::uint8_t {
 
 /// How the descents have ended that the verdict speaks of: the first that found no minimum, if any.
 struct Ended {
-  std::string reason = stopped_falling;
+  Reason reason{Reason::Kind::minimum};
   std::optional<Subject> unconverged;
   bool early = false;      ///< Whether any of them was still gaining.
   bool held_back = false;  ///< Whether any of them was.
@@ -176,8 +176,8 @@ class RecoverySearches final : public Optimiser {
   }
 
   const std::vector<Iteration>& history() const override { return history_; }
-  std::string verdict() const override {
-    return state_.is_stopped ? stopped_on_request : state_.ended.reason;
+  Reason reason() const override {
+    return state_.is_stopped ? Reason{Reason::Kind::request} : state_.ended.reason;
   }
   bool converged() const override { return !state_.is_stopped && !state_.ended.unconverged; }
   bool was_held_back() const override { return state_.ended.held_back; }
@@ -327,7 +327,7 @@ class RecoverySearches final : public Optimiser {
     ended.early |= ended_early(descent.history(), descent.converged(), settings_.iterations);
     if (ended.unconverged || descent.converged()) return;
     ended.unconverged = state_.subject;
-    ended.reason = descent.verdict();
+    ended.reason = descent.reason();
   }
 
   void end_descent() {

@@ -1,7 +1,5 @@
 #include "fit/search.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <numbers>
@@ -13,6 +11,8 @@
 
 namespace adhex::fit {
 namespace {
+
+using Why = Reason::Kind;
 
 /// A step must gain this share of what its slope promises (Armijo's condition).
 constexpr double least_gain = 1e-4;
@@ -41,12 +41,6 @@ constexpr double many_crossed = 0.05;
 constexpr int losses_before_widening = 2;
 constexpr double widening = 1.5;
 
-const char* const no_step_lowers = "Stopped: no step lowers the loss.";
-const char* const steps_lose_fronts =
-    "Stopped: no step lowers the loss, and longer ones lose a front. A stimulus may be too weak "
-    "for "
-    "the tissue that the recording asks for: make the stimuli stronger or wider.";
-
 /// The change in the loss that the slope at a step's start promised.
 double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
 
@@ -74,10 +68,6 @@ std::optional<double> narrowest_radius(const std::vector<SourceRange>& sources,
 
 }  // namespace
 
-std::string reached_limit(int iterations) {
-  return fmt::format("Reached the limit of {} iterations.", iterations);
-}
-
 Search::Search(const Settings& settings)
     : iterations_(settings.iterations),
       liftable_(std::ranges::any_of(settings.unknowns, &Unknown::lift)),
@@ -101,7 +91,7 @@ Search::Next Search::narrow() {
   stage_began_ = static_cast<int>(history_.size());
   renewing_ = true;
   converged_ = false;
-  reason_.clear();
+  reason_ = {};
   if (whole_) whole_.emplace();
   return Next::evaluate;
 }
@@ -126,7 +116,7 @@ Search::Next Search::judge_in_stage(const Trial& trial, const Settings& settings
   if (history_.empty() || (finite && is_better(trial, trial.loss_as_before()))) {
     return accept(trial, iteration, settings);
   }
-  if (renewing_) return finish(finite ? no_step_lowers : "Stopped: the loss is not finite.");
+  if (renewing_) return finish({finite ? Why::no_step_lowers : Why::not_finite});
   if (loses_front(trial) && ++fronts_lost_ >= losses_before_widening) {
     const std::optional<double> radius =
         narrowest_radius(settings.sources, history_.back().sources);
@@ -175,7 +165,7 @@ Search::Next Search::accept(const Trial& trial, Iteration iteration, const Setti
   forget_earlier_sources(history_);
   clear_move();
   if (settings.automatic && has_settled(settings)) return converge();
-  if (iteration.number >= iterations_) return finish(reached_limit(iterations_));
+  if (iteration.number >= iterations_) return finish({Why::limit, iterations_});
   if (may_lift && found.unreached > lift_above) {
     direction_.lift = std::numbers::ln2;
     before_lift_ = trial;
@@ -223,7 +213,7 @@ Search::Next Search::shorten(const Trial& trial, double loss, const Settings& se
       slight_gain_at(history_.back().movable_loss(), settings) / settling_iterations;
   if (settings.automatic && !gains_.empty() && gains_.back() < slight) return converge();
   if (curvature_.evaluations().size() == 1)
-    return finish(was_held_back() ? steps_lose_fronts : no_step_lowers);
+    return finish({was_held_back() ? Why::steps_lose_fronts : Why::no_step_lowers});
   curvature_.forget();
   clear_move();
   return Next::aim;
@@ -271,7 +261,7 @@ Search::Next Search::descend() {
   clear_move();
   whole_.reset();
   if (history_.back().gradient_norm > 0) return Next::aim;
-  return finish("Stopped: the gradient is zero wherever the bounds allow a change.");
+  return finish({Why::no_gradient});
 }
 
 void Search::clear_move() {
@@ -317,23 +307,23 @@ void Search::renew(int iterations) {
   iterations_ = static_cast<int>(history_.size()) + iterations;
   renewing_ = true;
   converged_ = false;
-  reason_.clear();
+  reason_ = {};
   gains_.clear();
   whole_.reset();
 }
 
 void Search::stop() {
-  if (reason_.empty()) finish(stopped_on_request);
+  if (reason_.kind == Why::none) finish({Why::request});
 }
 
 Search::Next Search::converge() {
   converged_ = true;
-  return finish(stopped_falling);
+  return finish({Why::minimum});
 }
 
-Search::Next Search::finish(std::string reason) {
+Search::Next Search::finish(Reason reason) {
   clear_move();
-  reason_ = std::move(reason);
+  reason_ = reason;
   return Next::finish;
 }
 

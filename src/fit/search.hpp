@@ -18,7 +18,6 @@
 #pragma once
 
 #include <span>
-#include <string>
 #include <vector>
 
 #include "fit/curvature.hpp"
@@ -27,10 +26,6 @@
 #include "fit/trial.hpp"
 
 namespace adhex::fit {
-
-inline const char* const stopped_falling = "Converged: the loss has stopped falling.";
-inline const char* const stopped_on_request = "Stopped on request.";
-std::string reached_limit(int iterations);
 
 class Search {
  public:
@@ -56,7 +51,7 @@ class Search {
   double smoothing() const { return smoothings_.empty() ? 0 : smoothings_.front(); }
   const Curvature& curvature() const { return curvature_; }
   const std::vector<Iteration>& history() const { return history_; }
-  const std::string& reason() const { return reason_; }
+  Reason reason() const { return reason_; }
   bool converged() const { return converged_; }
   bool was_held_back() const;
 
@@ -86,7 +81,7 @@ class Search {
   Next turn();
   Next descend();
   Next converge();
-  Next finish(std::string reason);
+  Next finish(Reason reason);
   void clear_move();
 
   int iterations_ = 0;
@@ -96,7 +91,7 @@ class Search {
   Direction direction_;
   double length_ = 0;
   std::vector<Iteration> history_;
-  std::string reason_;
+  Reason reason_;
   bool liftable_ = true;              ///< Whether a lift moves any unknown.
   std::optional<WholeSearch> whole_;  ///< Until descent begins.
   std::optional<Trial> before_lift_;  ///< The accepted one, while a lift from it is tried.

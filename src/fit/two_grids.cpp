@@ -41,7 +41,7 @@ struct GridState {
   std::optional<double> unseen;
   Bytes coarse;
   Bytes exact;
-  std::string reason;
+  Reason reason;
   bool converged = false;
   bool levelled_off = false;  ///< As the last Ruling said.
   ADHEX_FIELDS(stage, cells, extent, passes, runs, coarse_evaluations, evaluated, unseen, coarse,
@@ -140,14 +140,14 @@ class TwoGrids final : public Optimiser {
   void stop() override {
     if (has_exact_iteration()) return exact_->stop();
     exact_.reset();
-    end(GridStage::finish, stopped_on_request);
+    end(GridStage::finish, {Reason::Kind::request});
   }
   const std::vector<Iteration>& history() const override { return history_; }
   int coarse_evaluations() const override { return state_.coarse_evaluations; }
-  std::string verdict() const override {
+  Reason reason() const override {
     if (!exact_) return state_.reason;
     const bool at_limit = !exact_->converged() && history_.back().number >= settings_.iterations;
-    return at_limit ? reached_limit(settings_.iterations) : exact_->verdict();
+    return at_limit ? Reason{Reason::Kind::limit, settings_.iterations} : exact_->reason();
   }
   bool converged() const override { return exact_ ? exact_->converged() : state_.converged; }
   bool was_held_back() const override {
@@ -238,18 +238,18 @@ class TwoGrids final : public Optimiser {
     history_ = state_.passes;
     state_.levelled_off = ruling.levelled_off;
     state_.converged = ruling.next == Ruling::Next::converged;
-    if (state_.converged) return end(ending, stopped_falling);
+    if (state_.converged) return end(ending, {Reason::Kind::minimum});
     if (last_pass() >= settings_.iterations)
-      return end(ending, reached_limit(settings_.iterations));
+      return end(ending, Reason{Reason::Kind::limit, settings_.iterations});
     state_.stage = ruling.next == Ruling::Next::pass ? GridStage::descend : GridStage::hand_over;
     state_.unseen.reset();
     if (state_.stage == GridStage::descend && last_pass() > 0)
       coarse_->renew(later_iterations(settings_.coarse.value()));
   }
 
-  void end(GridStage stage, std::string reason) {
+  void end(GridStage stage, Reason reason) {
     state_.stage = stage;
-    state_.reason = std::move(reason);
+    state_.reason = reason;
   }
 
   /// The coarse descent sees the misfit that the job's grid is expected to have.

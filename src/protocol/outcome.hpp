@@ -69,8 +69,9 @@ struct Standing {
   int beats_at_once = 1;     ///< From position.beat on.
   Lack lack = Lack::none;
   std::optional<NodeName> stuck;  ///< A node that has long tried in vain to write or read a piece.
+  std::string fit_phase;          ///< The name of what a fit is doing, for the user.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy, unused, beats_at_once, lack, stuck)
+               busy, unused, beats_at_once, lack, stuck, fit_phase)
 };
 
 struct Recovery {

@@ -6,17 +6,15 @@ namespace adhex::saves {
 
 Progress before_trust(Progress progress) {
   JobState state = decode_state(progress.state);
-  if (!state.ending) return progress;
-  Ending& ending = *state.ending;
-  // No earlier release tried a fit's sites, and what that has found is not kept beside the trust.
-  if (ending.site_trial || ending.has_rival) return progress;
-  ending.probes = ending.members = 0;
-  ending.has_trust = false;
-  ending.textures.clear();
-  ending.outputs.clear();
-  state.optimiser = {};
-  state.set_aside.clear();
-  for (const BeatState& beat : ending.beats) state.set_aside.push_back(points_set_aside(beat));
+  FitState& fit = state.fit;
+  // What a trial of the sites has found is not kept beside the trust, so that can't be found again.
+  if (!fit.ending || fit.is_in<HalvingSites, DoublingSites>() || fit.ending->has_rival)
+    return progress;
+  if (!fit.is_in<SuspectingSites>()) fit.phase = Probing{};
+  fit.steps_of_trust = 0;
+  std::erase_if(fit.ending->verdict.notes,
+                [](const Verdict::Note& note) { return note.concern >= Concern::moved_site; });
+  state.left_out = {};
   progress.state = encode_state(state);
   std::vector<std::string> names{sweep::Plant::recorded_name};
   for (const ItemId& item : progress.manifest.items) {

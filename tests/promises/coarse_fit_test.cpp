@@ -220,8 +220,9 @@ TEST_P(ErrorBars, AnUpgradeKeepsNothingOfThemOrOfTheTrust) {
   calm.run();
   Rig rig(fit, 1);
   rig.run([&] {
-    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
-    return ending && ending->members == 1;
+    const saves::FitState saved = rig.saved_fit();
+    const auto* planting = std::get_if<saves::PlantingMember>(&saved.phase);
+    return planting != nullptr && planting->ensemble.members == 1;
   });
   ASSERT_FALSE(rig.outcome);
   rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
@@ -242,10 +243,7 @@ TEST_P(ErrorBars, AnUpgradeAmidTheFramesFindsThemAgain) {
   Rig calm(fit, 1);
   calm.run();
   Rig rig(fit, 1);
-  rig.run([&] {
-    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
-    return ending && !ending->outputs.empty();
-  });
+  rig.run([&] { return rig.saved_fit().is_in<saves::Filming>(); });
   ASSERT_FALSE(rig.outcome);
   rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
   rig.restart(0);
@@ -299,8 +297,9 @@ TEST(CoarseFit, ItsTrustGoesOnFromEachProbe) {
     rig.restart(epoch % 3);
     rig.assign();
     rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
-    const saves::JobState state = saves::decode_state(rig.progress->state);
-    if (state.ending) saved_probes.insert(state.ending->probes);
+    const saves::FitState saved = rig.saved_fit();
+    if (const auto* probing = std::get_if<saves::Probing>(&saved.phase))
+      saved_probes.insert(probing->probes);
   }
   EXPECT_EQ(std::ssize(saved_probes), probes.count);
   EXPECT_EQ(rig.outcome.value().digest, calm.outcome->digest);
@@ -309,10 +308,7 @@ TEST(CoarseFit, ItsTrustGoesOnFromEachProbe) {
 
 TEST(CoarseFit, AFaultInItsTrustRedoesNoExactRun) {
   Rig rig(with_coarse_probes(), 2);
-  rig.run([&] {
-    const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
-    return ending && !ending->site_trial;
-  });
+  rig.run([&] { return rig.saved_fit().is_in<saves::Probing>(); });
   ASSERT_EQ(rig.standing().position.phase, Phase::coarse);
   rig.assign();
   rig.run();

@@ -53,7 +53,7 @@ std::set<std::string> flip_registers(const CutJob& job, int runs, int teams) {
     Rig rig(job, 3);
     rig.teams = teams;
     rig.run([&] { return flipped; });
-    if (seed % 2 == 1) {
+    if (seed / std::ssize(moments) % 2 == 1) {  // Every other flip of each kind.
       // A new epoch reads the next save back, which shows whether the flip was saved.
       const auto saves = [&] { return rig.progress ? rig.progress->save : 0; };
       rig.run([&, before = saves()] { return saves() != before; });

@@ -5,6 +5,7 @@
 #include "driver/drivers.hpp"
 #include "promises/jobs.hpp"
 #include "protocol/footprint.hpp"
+#include "saves/job_state.hpp"
 #include "sim/sim_host.hpp"
 #include "worker/worker.hpp"
 
@@ -26,6 +27,10 @@ class Rig : driver::Leadership, store::Pieces {
   /// That of the block that needs most.
   Footprint largest_footprint() const;
   Standing standing() const;
+  /// As the last record has it.
+  saves::FitState saved_fit() const {
+    return saves::decode_state(progress ? progress->state : Bytes()).fit;
+  }
   void stop_fit() { drivers_->stop_fit(drivers_->running().at(0).job); }
   void yield(const std::string& cause) { drivers_->yield(drivers_->running().at(0).job, cause); }
   void start_saving() { drivers_->start_saving(drivers_->running().at(0).job); }

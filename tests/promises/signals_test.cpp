@@ -131,7 +131,11 @@ CutJob noisy_fit_with_two_starts() {
 
 TEST(Signals, ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat) {
   Rig rig(noisy_fit_with_two_starts(), 1);
-  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).contest; });
+  rig.run([&] {
+    const saves::FitState saved = rig.saved_fit();
+    const auto* searching = std::get_if<saves::Searching>(&saved.phase);
+    return searching != nullptr && searching->best;
+  });
   const int second_began = rig.progress.value().position.evaluation;
   rig.run([&] { return rig.progress->position.evaluation > second_began; });
   rig.stop_fit();
@@ -169,14 +173,15 @@ CutJob fit_on_another_clock(double gain, int samples_late) {
 }
 
 TEST(Signals, TheirRivalSearchesKeepTheirBitsThroughALostNodeAfterEverySave) {
-  using Stage = saves::SignalTrial::Stage;
+  using Doubt = saves::TryingSignals::Doubt;
   for (const auto& [gain, late, last] :
-       {std::tuple(1.0, 6, Stage::offsets), std::tuple(-1.0, 0, Stage::direction)}) {
+       {std::tuple(1.0, 6, Doubt::offsets), std::tuple(-1.0, 0, Doubt::direction)}) {
     SCOPED_TRACE(gain);
     Rig calm(fit_on_another_clock(gain, late), 1);
     const Digest digest = final_digest(calm);
     Rig rig(fit_on_another_clock(gain, late), 3);
-    std::set<Stage> seen;
+    std::set<Doubt> seen;
+    bool has_ended = false;
     for (int losses = 0; losses < 500; ++losses) {
       const auto epoch = [&] { return rig.progress ? rig.progress->epoch : 0; };
       const auto evaluation = [&] { return rig.progress ? rig.progress->position.evaluation : -1; };
@@ -184,12 +189,14 @@ TEST(Signals, TheirRivalSearchesKeepTheirBitsThroughALostNodeAfterEverySave) {
         return epoch() != before && evaluation() > done;
       });
       if (rig.outcome || rig.refusal) break;
-      if (const auto trial = saves::decode_state(rig.progress->state).signal_trial)
-        seen.insert(trial->stage);
+      const saves::FitState saved = rig.saved_fit();
+      if (const auto* trial = std::get_if<saves::TryingSignals>(&saved.phase))
+        seen.insert(trial->doubt);
+      has_ended |= saved.ending.has_value();
       rig.restart(losses % 3);
       rig.assign();
     }
-    EXPECT_THAT(seen, ::testing::IsSupersetOf({last, Stage::ended}));
+    EXPECT_TRUE(seen.contains(last) && has_ended);
     EXPECT_EQ(final_digest(rig), digest);
     EXPECT_EQ(rig.outcome.value().verdict, calm.outcome.value().verdict);
     EXPECT_NEAR(rig.outcome->beats[0].signal_offset, late * 3 * rig.job.problem.dt, 1e-3);
@@ -201,7 +208,7 @@ TEST(Signals, AFitThatIsStoppedWhileItTriesAnotherClockSaysSo) {
   CutJob made = fit_on_another_clock(1, 0);
   made.job.fit.sources[0].first = made.job.problem.beats[0].stimuli[0].center[0] = 1;
   Rig rig(made, 1);
-  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).signal_trial; });
+  rig.run([&] { return rig.saved_fit().is_in<saves::TryingSignals>(); });
   rig.stop_fit();
   rig.run();
   EXPECT_THAT(rig.outcome.value().verdict, ::testing::HasSubstr("give signal_offset"));

@@ -122,8 +122,7 @@ TEST(Sources, ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave) {
   calm.run();
   int in_trial = 0;
   const Outcome crashed = disturbed(job, [&](const Progress& saved) {
-    const auto ending = saves::decode_state(saved.state).ending;
-    if (ending && ending->site_trial && ending->site_trial->gain > 1) ++in_trial;
+    if (saves::decode_state(saved.state).fit.is_in<saves::DoublingSites>()) ++in_trial;
   });
   EXPECT_GT(in_trial, 1);
   EXPECT_EQ(crashed.digest, calm.outcome.value().digest);
@@ -137,16 +136,18 @@ TEST(Sources, AFitThatIsTakenBackBeforeItsTrustEndsAlike) {
   job.job.problem.beats[0].frames = {40, 80};
   Rig calm(job, 1);
   calm.run();
-  const std::map<std::string, std::function<bool(const saves::Ending&)>> moments{
-      {"in the trial", [](const saves::Ending& at) { return at.site_trial.has_value(); }},
-      {"after it", [](const saves::Ending& at) { return at.has_rival && !at.site_trial; }},
-      {"with trust", [](const saves::Ending& at) { return at.has_rival && at.has_trust; }}};
+  const std::map<std::string, std::function<bool(const saves::FitState&)>> moments{
+      {"in the trial", [](const saves::FitState& at) { return at.is_in<saves::HalvingSites>(); }},
+      {"after it",
+       [](const saves::FitState& at) {
+         return at.is_in<saves::Probing>() && at.ending->has_rival;
+       }},
+      {"with trust", [](const saves::FitState& at) {
+         return at.is_in<saves::PlantingMember>() && at.ending->has_rival;
+       }}};
   for (const auto& [name, has_come] : moments) {
     Rig rig(job, 1);
-    rig.run([&, &has_come = has_come] {
-      const auto ending = saves::decode_state(rig.progress ? rig.progress->state : Bytes()).ending;
-      return ending && has_come(*ending);
-    });
+    rig.run([&, &has_come = has_come] { return has_come(rig.saved_fit()); });
     ASSERT_FALSE(rig.outcome) << name;
     rig.progress = saves::before_trust(saves::before_evaluation(rig.progress.value()));
     rig.restart(0);
@@ -162,13 +163,11 @@ TEST(Sources, AnUpgradeTriesTheSitesOfAFitWhoseSearchHasEnded) {
   Rig calm(job, 1);
   calm.run();
   Rig rig(job, 1);
-  rig.run([&] { return rig.progress && saves::decode_state(rig.progress->state).ending; });
+  rig.run([&] { return rig.saved_fit().ending.has_value(); });
   Progress earlier = saves::before_evaluation(rig.progress.value());
   saves::JobState state = saves::decode_state(earlier.state);
-  saves::Ending& ending = state.ending.value();
-  ASSERT_LT(ending.site_trial.value().gain, 1);
-  ending.site_trial.reset();  // Release 0.4.0 wrote neither.
-  ending.has_examined_sites = false;
+  ASSERT_TRUE(state.fit.is_in<saves::HalvingSites>());
+  state.fit.phase = saves::SuspectingSites{};  // As a save of release 0.4.0 is migrated.
   earlier.state = saves::encode_state(state);
   rig.progress = saves::before_trust(earlier);
   rig.restart(0);

@@ -37,7 +37,7 @@ bool is_same(const Position& a, const Position& b) { return !is_before(a, b) && 
 /// evaluations. The end of the first search counts as one more.
 int coarse_evaluations(const Job& job, const Progress& save) {
   if (!job.fit.coarse) return 0;
-  const saves::JobState state = saves::decode_state(save.state);
+  const saves::FitState state = saves::decode_state(save.state).fit;
   return state.coarse_evaluations + (state.ending ? 1 : 0);
 }
 

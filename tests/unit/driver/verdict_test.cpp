@@ -15,12 +15,13 @@ using ::testing::Not;
 using ::testing::StartsWith;
 
 const std::string converged = "Converged: the loss has stopped falling.";
+const fit::Reason at_minimum{fit::Reason::Kind::minimum};
 const fit::Findings noise{.points = 400, .rms = 0.5, .spread = 20, .correlation = 0.02};
 
 /// Of a fit whose first beat is sound.
 std::string with_second(const BeatOutcome& beat, std::optional<double> given = std::nullopt) {
   const std::array beats{BeatOutcome{.rms = 0.5, .findings = noise}, beat};
-  return verdict({converged, true, beats, given});
+  return verdict({at_minimum, beats, given}).text();
 }
 
 BeatOutcome changed(const auto& change) {
@@ -84,9 +85,9 @@ TEST(Verdict, DurationsMayBeUniformAndHaveANoiseOfTheirOwn) {
   EXPECT_EQ(with_second(with_durations(uniform), 0.5), converged);
   uniform.rms = uniform.spread = 12;
   const std::array alone{with_durations(uniform)};
-  EXPECT_TRUE(misses_the_recordings({converged, true, alone}));
-  EXPECT_EQ(verdict({converged, true, alone, 12}), converged);
-  EXPECT_THAT(verdict({converged, true, alone, 2}), HasSubstr("fit.noise only 2 ms"));
+  EXPECT_TRUE(misses_the_recordings({at_minimum, alone}));
+  EXPECT_EQ(verdict({at_minimum, alone, 12}).text(), converged);
+  EXPECT_THAT(verdict({at_minimum, alone, 2}).text(), HasSubstr("fit.noise only 2 ms"));
 }
 
 TEST(Verdict, AnUnreachedBeatHasNot) {
@@ -132,14 +133,15 @@ TEST(Verdict, TracesHaveConvergedIfTheirResidualIsWhite) {
 }
 
 TEST(Verdict, NamesBoundsAndOverfitting) {
-  EXPECT_THAT(verdict({converged, true, {}, {}, 0.25}),
+  EXPECT_THAT(verdict({at_minimum, {}, {}, 0.25}).text(),
               HasSubstr("25% of the fitted cells lie on a"));
   EXPECT_EQ(with_second({.rms = 1, .held_out_rms = 1.2}), converged);
   EXPECT_THAT(with_second({.rms = 1, .held_out_rms = 2}), HasSubstr("leave fit.held_out out"));
 }
 
 std::string advice(const BeatOutcome& beat, Stiffness stiffness, bool still_gaining = false) {
-  return verdict({.beats = {&beat, 1}, .still_gaining = still_gaining, .stiffness = stiffness});
+  return verdict({.beats = {&beat, 1}, .still_gaining = still_gaining, .stiffness = stiffness})
+      .text();
 }
 
 TEST(Verdict, BlamesTheWeightOnlyIfItWasGivenAndIsWrong) {

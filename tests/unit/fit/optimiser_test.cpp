@@ -90,7 +90,7 @@ TEST(Optimiser, FindsTheMinimumWithinTheBoundsAndNeverLeavesThem) {
   const Values expected = field([&](std::size_t i) { return std::clamp(lowest[i], 0.3, 2.0); });
   EXPECT_THAT(rig.gather("a"), Pointwise(DoubleNear(0.03), expected));
   EXPECT_THAT(rig.gather("b"), Pointwise(DoubleNear(0.03), expected));
-  EXPECT_THAT(done->verdict(), HasSubstr("Converged"));
+  EXPECT_THAT(done->reason().sentence(), HasSubstr("Converged"));
   EXPECT_TRUE(done->converged());
   EXPECT_LT(done->history().back().evaluations, 80);
 }
@@ -254,7 +254,7 @@ TEST(Optimiser, OneWhoseEveryStepLosesAFrontBlamesTheStimuli) {
     found.fronts = {Front{captures ? 1.0 : 0.0}};
     return found;
   });
-  EXPECT_THAT(done->verdict(), HasSubstr("make the stimuli stronger"));
+  EXPECT_THAT(done->reason().sentence(), HasSubstr("make the stimuli stronger"));
 }
 
 TEST(Passes, OneThatLosesAFrontIsRejectedAndOneThatSlowsItIsNot) {

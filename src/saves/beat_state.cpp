@@ -1,8 +1,7 @@
-#include "saves/job_state.hpp"
+#include "saves/beat_state.hpp"
 
 #include <cmath>
 
-#include "base/codec.hpp"
 #include "fit/set_aside.hpp"
 #include "model/observables/observable.hpp"
 
@@ -97,14 +96,6 @@ fit::PointList points_set_aside(const BeatState& beat) {
   const RepolarisationOutcome later = beat.outcome.repolarisation.value_or(RepolarisationOutcome());
   return fit::joined_points(beat.outcome.findings.value_or(fit::Findings()).set_aside,
                             later.findings.value_or(fit::Findings()).set_aside);
-}
-
-Bytes encode_state(const JobState& state) { return encode(state); }
-
-JobState decode_state(const Bytes& bytes) {
-  JobState state = bytes.empty() ? JobState{} : decode<JobState>(bytes);
-  if (state.ending) fit::forget_earlier_sources(state.ending->history);  // 0.2.0 saved them.
-  return state;
 }
 
 }  // namespace adhex::saves

@@ -4,9 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "driver/freedom.hpp"
-#include "driver/program.hpp"
-#include "driver/verdict.hpp"
+#include "driver/phases/checks.hpp"
 #include "fit/bearings.hpp"
 #include "fit/low_pass.hpp"
 #include "fit/signatures.hpp"
@@ -30,29 +28,29 @@ sweep::Names fields_of_fibres(const model::Problem& problem) {
   return std::ranges::all_of(names, is_field) ? names : sweep::Names();
 }
 
-}  // namespace
-
-/// Fitted fibres have had their chance to explain the bearings. See fit/bearings.hpp.
-Routine Program::try_anisotropy(std::string& fault) {
-  const std::vector<fit::Unknown> unknowns = trust().unknowns_of(fit::Phase::front);
+/// This and the next write the verdict's sentences, if their rival explains more than the fields
+/// do. Fitted fibres have had their chance to explain the bearings. See fit/bearings.hpp.
+Routine try_anisotropy(const Fitted& fitted, std::string& fault) {
+  const std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);
   if (std::ranges::any_of(unknowns, &fit::Unknown::is_fibre)) co_return;
   for (const fit::Unknown& unknown : unknowns) {
     if (!sets_speed(unknown)) continue;
     fit::SumBearings op{.field = unknown.targets.front(),
-                        .fibres = fields_of_fibres(problem_),
-                        .bin = fit::bearing_bin(problem_.grid, ending().radius)};
+                        .fibres = fields_of_fibres(fitted.problem),
+                        .bin = fit::bearing_bin(fitted.problem.grid, fitted.ending.radius)};
     Values total;
-    for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-      if (!problem_.beats[beat].timed()) continue;
+    for (int beat = 0; beat < std::ssize(fitted.problem.beats); ++beat) {
+      if (!fitted.problem.beats[beat].timed()) continue;
       op.times = model::activation_name(beat);
       Ops ops{op};
       Values sums;
-      co_await add_up(std::move(ops), sums);
+      co_await fitted.fit.add_up(std::move(ops), sums);
       total.resize(sums.size());
       std::ranges::transform(total, sums, total.begin(), std::plus());
     }
     if (total.empty()) co_return;
-    const fit::RivalTensor rival = fit::rival_tensor(total, problem_.grid, ending().radius);
+    const fit::RivalTensor rival =
+        fit::rival_tensor(total, fitted.problem.grid, fitted.ending.radius);
     if (!rival.explains_the_field()) continue;
     fault = fmt::format(
         "The fitted {} follows the direction of the fronts, by {:.0f}% RMS. Flatter tissue with "
@@ -65,17 +63,16 @@ Routine Program::try_anisotropy(std::string& fault) {
 }
 
 /// See fit/low_pass.hpp.
-Routine Program::try_filter(int beat, std::string& fault) {
-  co_await substitute(Ops(), {});  // The probes have left their own recordings.
-  const model::Signals& signals = problem_.signals.value();
-  const model::Beat& given = problem_.beats[beat];
-  const BeatOutcome& fitted = ending().beats[beat].outcome;
-  const double interval = signals.stride * problem_.dt;
+Routine try_filter(const Fitted& fitted, int beat, std::string& fault) {
+  const model::Signals& signals = fitted.problem.signals.value();
+  const model::Beat& given = fitted.problem.beats[beat];
+  const BeatOutcome& outcome = fitted.ending.beats[beat].outcome;
+  const double interval = signals.stride * fitted.problem.dt;
   fit::TryFilters op{.simulated = sweep::fitted_name(model::signals_name(beat)),
                      .recorded = model::observed_signals_name(beat),
-                     .gain = fitted.signal_gain,
-                     .columns = signals.samples_before(problem_.steps),
-                     .delay = fitted.signal_offset / interval,
+                     .gain = outcome.signal_gain,
+                     .columns = signals.samples_before(fitted.problem.steps),
+                     .delay = outcome.signal_offset / interval,
                      .smoothing = given.signals.value().smoothing.value_or(0) / interval,
                      .widths = fit::filter_widths(interval)};
   for (int lead = 0; lead < std::ssize(signals.leads); ++lead) {
@@ -84,14 +81,13 @@ Routine Program::try_filter(int beat, std::string& fault) {
   }
   Ops ops{op};
   Values sums;
-  co_await add_up(std::move(ops), sums);
+  co_await fitted.fit.add_up(std::move(ops), sums);
   const std::optional<fit::LowPass> filter = fit::low_pass_of(op, sums, interval);
   if (!filter) co_return;
   // Signals that weigh less than one of the other recorded points have moved no field.
-  const double rms = fitted.signal_rms.value_or(0);
+  const double rms = outcome.signal_rms.value_or(0);
   const double saved = filter->saved * given.signals.value().weight * rms * rms / 2;
-  if (saved * freedom_of(problem_, started_settings(), ending().beats).points < misfit() / 2)
-    co_return;
+  if (saved * fitted.freedom().points < fitted.misfit() / 2) co_return;
   fault = fmt::format(
       "The signals of beat {} seem to be filtered: they lack what the simulation has above {:.0f} "
       "Hz. The fit makes up for that with false tissue, so the speed has no trust. Export the "
@@ -99,23 +95,20 @@ Routine Program::try_filter(int beat, std::string& fault) {
       beat, filter->cutoff);
 }
 
-Routine Program::try_rivals() {
-  const fit::Settings& settings = assignment_.job.fit;
-  std::vector<fit::Unknown> unknowns = trust().unknowns_of(fit::Phase::front);
+}  // namespace
+
+Routine try_rivals(const Fitted& fitted) {
+  std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);
   std::erase_if(unknowns, std::not_fn(sets_speed));
-  if (!is_heart() || unknowns.empty() || ending().has_weak_site) co_return;
+  if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site) co_return;
   std::string fault;
-  for (int beat = 0; beat < std::ssize(problem_.beats) && fault.empty(); ++beat) {
-    if (problem_.beats[beat].has_recorded_signals()) co_await try_filter(beat, fault);
+  for (int beat = 0; beat < std::ssize(fitted.problem.beats) && fault.empty(); ++beat) {
+    if (fitted.problem.beats[beat].has_recorded_signals()) co_await try_filter(fitted, beat, fault);
   }
-  if (fault.empty()) co_await try_anisotropy(fault);
+  if (fault.empty()) co_await try_anisotropy(fitted, fault);
   if (fault.empty()) co_return;
-  Ops ops{fit::Combine{fit::trust_name}};
-  for (const fit::Unknown& unknown : unknowns)
-    ops.emplace_back(fit::Combine{fit::trust_name_of(settings, unknown)});
-  Values none;
-  co_await add_up(std::move(ops), none);
-  ending().verdict = with_fault(ending().verdict, fault);
+  co_await fitted.fit.settle(fitted.distrusting(unknowns));
+  fitted.ending.verdict.fail(Concern::rival, fault);
 }
 
 }  // namespace adhex::driver

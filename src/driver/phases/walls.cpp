@@ -7,7 +7,8 @@
 #include <array>
 #include <cmath>
 
-#include "driver/program.hpp"
+#include "driver/phases/checks.hpp"
+#include "fit/objective.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
 #include "model/parameter_names.hpp"
@@ -99,19 +100,17 @@ struct Regression {
   }
 };
 
-}  // namespace
-
 /// The share of the leads that slow tissue before the walls makes up for. It also writes where.
-Routine Program::measure_slowing(double& share) {
+Routine measure_slowing(const Fitted& fitted, double& share) {
   Ops ops{fit::Combine{slowed_name}};
-  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+  for (const fit::Unknown& unknown : fitted.settings.unknowns) {
     const double sign = model::is_conductivity(unknown.name) ? 1 : unknown.lift();
     if (sign == 0) continue;
     for (const Slowing& slowing : slowings) {
       ops.insert(ops.end(),
                  {fit::Copy{unknown.targets.front(), sharp_name},
                   fit::Map{fit::Map::log_size, sharp_name}, fit::Copy{sharp_name, lead_name}});
-      add_all(blurring(lead_name, slowing.width, problem_.grid), ops);
+      add_all(blurring(lead_name, slowing.width, fitted.problem.grid), ops);
       ops.insert(ops.end(),
                  {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
                   fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
@@ -119,36 +118,37 @@ Routine Program::measure_slowing(double& share) {
                   fit::Map{fit::Map::root, sharp_name}, fit::Map{fit::Map::square, sharp_name},
                   fit::Combine{slowed_name, {{1, slowed_name}, {1, sharp_name}}}});
       Values sums;
-      co_await add_up(std::exchange(ops, {}), sums);
+      co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
       if (sums[0] > 0) share = std::max(share, slowing.share * sums[2] / sums[0]);
     }
   }
 }
 
 /// Leaves that share of the trust near the cells in which `walls` is large.
-Routine Program::lower_trust_near(std::string walls, double left) {
+Routine lower_trust_near(const Fitted& fitted, std::string walls, double left) {
   Ops ops{fit::Copy{walls, lead_name}};
-  add_all(blurring(lead_name, doubted_width, problem_.grid), ops);
+  add_all(blurring(lead_name, doubted_width, fitted.problem.grid), ops);
   ops.insert(ops.end(), {fit::SumRegions{walls}, fit::SumRegions{walls, 0, lead_name}});
   Values sums;
-  co_await add_up(std::exchange(ops, {}), sums);
+  co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
   ops.emplace_back(fit::Combine{lead_name, {{-1, lead_name}}, doubted_share * sums[2] / sums[0]});
-  if (assignment_.job.fit.regions > 0) co_await sum_over_regions(lead_name, ops);
+  if (fitted.settings.regions > 0) co_await fitted.sum_over_regions(lead_name, ops);
   ops.insert(ops.end(), {fit::Map{fit::Map::positive, lead_name},
                          fit::Combine{lead_name, {{1 - left, lead_name}}, left}});
-  add_trust_only_in(lead_name, ops);
-  co_await add_up(std::move(ops), sums);
+  fitted.add_trust_only_in(lead_name, ops);
+  co_await fitted.fit.add_up(std::move(ops), sums);
 }
 
-Routine Program::doubt_walls(bool has_edges, bool& found) {
-  co_await substitute(Ops(), {});  // The probes have left their own recordings.
-  const Grid& grid = problem_.grid;
+}  // namespace
+
+Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found) {
+  const Grid& grid = fitted.problem.grid;
   Ops ops{fit::Combine{leads_name}};
   const auto blur = [&](const std::string& name, double width) {
     add_all(blurring(name, width, grid), ops);
   };
   Regression regression;
-  for (const Recording& of : all_recordings()) {
+  for (const Recording& of : fitted.recordings()) {
     if (of.kind != model::Output::times) continue;
     // The lead grows with the slowness towards the wall. On a staircase of cells that lies along
     // the front's way, the steps cancel.
@@ -172,7 +172,7 @@ Routine Program::doubt_walls(bool has_edges, bool& found) {
                 fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
                 fit::Copy{lead_name, sharp_name}});
     blur(sharp_name, approach_width);
-    sweep::Weigh weigh = weighing(of, weighed_name);
+    sweep::Weigh weigh = fitted.weighing(of, weighed_name);
     ops.insert(ops.end(),
                {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
                 fit::SumRegions{weighed_name}, fit::SumRegions{weighed_name, 0, sharp_name},
@@ -182,12 +182,12 @@ Routine Program::doubt_walls(bool has_edges, bool& found) {
     ops.insert(ops.end(), {weigh, fit::SumRegions{weighed_name},
                            fit::SumRegions{weighed_name, 0, sharp_name}});
     Values sums;
-    co_await add_up(std::exchange(ops, {}), sums);
-    regression.add(sums, of.points, noise_of_sums(ending().beats[of.beat].outcome));
+    co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
+    regression.add(sums, of.points, noise_of_sums(fitted.ending.beats[of.beat].outcome));
   }
   if (regression.shows_the_lead() || (has_edges && regression.is_blind())) {
     double slowing = 0;
-    co_await measure_slowing(slowing);
+    co_await measure_slowing(fitted, slowing);
     const double missing = regression.share() + slowing;
     // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves
     // them.
@@ -200,17 +200,17 @@ Routine Program::doubt_walls(bool has_edges, bool& found) {
         has_edges && regression.is_blind() &&
         ((is_possible && slowing > usual_slowing) || (is_likely && slowing > harmless_slowing));
     if (found) {
-      co_await lower_trust_near(leads_name, 0);
-    } else if (may_be_false && !ending().has_weak_site) {
-      co_await lower_trust_near(slowed_name, 0.5);
-      ending().verdict +=
-          " Too few points lie at the tissue's edge to tell whether its slow rim is true, so that "
-          "has half the trust.";
+      co_await lower_trust_near(fitted, leads_name, 0);
+    } else if (may_be_false && !fitted.ending.has_weak_site) {
+      co_await lower_trust_near(fitted, slowed_name, 0.5);
+      fitted.ending.verdict.remark(
+          Concern::rim,
+          "Too few points lie at the tissue's edge to tell whether its slow rim is true, so that "
+          "has half the trust.");
     }
   }
   ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name, slowed_name}});
-  Values none;
-  co_await add_up(std::move(ops), none);
+  co_await fitted.fit.settle(std::move(ops));
 }
 
 }  // namespace adhex::driver

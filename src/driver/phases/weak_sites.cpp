@@ -11,10 +11,9 @@
 // without bending anything. The same trial shows that.
 #include <algorithm>
 
-#include "driver/freedom.hpp"
-#include "driver/program.hpp"
+#include "driver/phases/probes.hpp"
+#include "driver/phases/search.hpp"
 #include "driver/verdict.hpp"
-#include "fit/search.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -102,13 +101,10 @@ double suspects_in(std::span<const saves::BeatState> beats) {
   return static_cast<double>(suspects);
 }
 
-}  // namespace
-
 /// Those that the user gave, where the search has left them. It makes the others wider.
-std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
-  model::Problem placed = problem_;
-  if (!ending().history.back().sources.empty())
-    place_sources(ending().history.back().sources, placed);
+std::map<saves::SiteNumber, sweep::MarkSite> given_sites(const Fitted& fitted) {
+  model::Problem placed = fitted.problem;
+  if (!fitted.sources().empty()) place_sources(fitted.sources(), placed);
   std::map<saves::SiteNumber, sweep::MarkSite> sites;
   for (int number = 0; number < std::ssize(placed.beats); ++number) {
     const model::Beat& beat = placed.beats[number];
@@ -121,142 +117,196 @@ std::map<saves::SiteNumber, sweep::MarkSite> Program::given_sites() const {
   return sites;
 }
 
+class SuspectingSites : public FitPhase {
+ public:
+  using FitPhase::FitPhase;
+
+  Routine run() override {
+    std::vector<saves::SiteNumber> suspects;
+    if (!fitted_.ending.has_weak_site) co_await find(suspects);
+    if (suspects.empty()) co_return fit_.become(saves::Probing{});
+    fit_.become(saves::HalvingSites{std::move(suspects)});
+  }
+  Part part() const override { return Part::sites; }
+  Saving saving() const override { return Saving::never; }
+
+ private:
+  Routine find(std::vector<saves::SiteNumber>& suspects);
+
+  Fitted fitted_{fit_};
+};
+
 /// A beat needs no trial if the search was free, and has done no more at its sites than to the
 /// whole field.
-Routine Program::suspect_sites() {
-  const sweep::Names fields = fitted_conductivities(assignment_.job.fit);
-  if (!is_heart() || fields.empty() || ending().history.empty()) co_return;
-  const auto sites = given_sites();
+Routine SuspectingSites::find(std::vector<saves::SiteNumber>& suspects) {
+  const sweep::Names fields = fitted_conductivities(fit_.settings);
+  if (!fitted_.is_heart() || fields.empty() || fitted_.ending.history.empty()) co_return;
+  const auto sites = given_sites(fitted_);
   if (sites.empty()) co_return;
   Ops ops{Combine{marks_name}};
   Values sums;
   for (const std::string& field : fields) {
     const std::string guess = fit::guess_name(field);
     ops.insert(ops.end(), {fit::SumRegions{sweep::fitted_name(field)}, fit::SumRegions{guess}});
-    co_await add_up(std::exchange(ops, {}), sums);
+    co_await fit_.add_up(std::exchange(ops, {}), sums);
     add_differing(field, {sums[2] > 0 ? sums[0] / sums[2] : 0, guess}, agreeing_ratio, ops);
   }
-  saves::SiteTrial trial{.gain = 1 / safe_factor};
   for (const auto& [number, site] : sites) {
-    trial.sites.push_back(number);
+    suspects.push_back(number);
     add_count(site, ops);
   }
   ops.emplace_back(drop_scratch());
-  co_await add_up(std::move(ops), sums);
-  const std::vector<saves::SiteNumber> bent = marked(trial.sites, sums);
-  if (!ending().was_held_back)
-    std::erase_if(trial.sites, [&](const auto& site) { return !has_beat(bent, site.first); });
-  if (!trial.sites.empty()) ending().site_trial = std::move(trial);
+  co_await fit_.add_up(std::move(ops), sums);
+  const std::vector<saves::SiteNumber> bent = marked(suspects, sums);
+  if (!fitted_.ending.was_held_back)
+    std::erase_if(suspects, [&](const auto& site) { return !has_beat(bent, site.first); });
 }
 
-/// Leaves the trial with the sites that fail, doubled; or ends it.
-Routine Program::halve_stimuli(bool restored) {
-  saves::SiteTrial& trial = ending().site_trial.value();
-  const auto sites = given_sites();
-  Ops ops;
-  if (!restored) co_await commit(ops);
-  add_fitted(ops);
-  co_await substitute(std::exchange(ops, {}), {});
-  co_await evaluate(Ops(), false);
-  for (const saves::SiteNumber& number : trial.sites) {
-    const model::Stimulus& site = sites.at(number).site;
-    add_late(number.first, (site.end_step - site.first_step) * problem_.dt + most_delay, ops);
-    add_count(sites.at(number), ops);
+class HalvingSites : public FitPhase {
+ public:
+  HalvingSites(Fit& fit, const saves::HalvingSites& saved) : FitPhase(fit), saved_(saved) {}
+
+  Routine run() override {
+    const auto sites = given_sites(fitted_);
+    fitted_.bring_back();
+    co_await fit_.runner.evaluate(fit_.trial(false));
+    Ops ops;
+    for (const saves::SiteNumber& number : saved_.sites) {
+      const model::Stimulus& site = sites.at(number).site;
+      add_late(number.first, (site.end_step - site.first_step) * fit_.problem.dt + most_delay, ops);
+      add_count(sites.at(number), ops);
+    }
+    ops.emplace_back(drop_scratch());
+    Values sums;
+    co_await fit_.add_up(std::move(ops), sums);
+    std::vector<saves::SiteNumber> weak = marked(saved_.sites, sums);
+    if (weak.empty()) co_return fit_.become(saves::Probing{});
+    fit_.become(saves::DoublingSites{std::move(weak)});
   }
-  ops.emplace_back(drop_scratch());
-  Values sums;
-  co_await add_up(std::move(ops), sums);
-  if (auto weak = marked(trial.sites, sums); weak.empty()) {
-    ending().site_trial.reset();
-  } else {
-    trial = {std::move(weak), safe_factor, std::exchange(state_.set_aside, {}),
-             std::exchange(state_.offset_gaps, {})};
+  Part part() const override { return Part::sites; }
+  double fraction(double run) const override { return fit_.if_evaluating(run) / 2; }
+  StandIns stand_ins() const override {
+    return {fitted_.start().inside, {}, saved_.sites, 1 / safe_factor};
   }
+
+ private:
+  const saves::HalvingSites& saved_;
+  Fitted fitted_{fit_};
+};
+
+class DoublingSites : public FitPhase {
+ public:
+  DoublingSites(Fit& fit, saves::DoublingSites& saved) : FitPhase(fit), saved_(saved) {}
+
+  Routine run() override;
+  Part part() const override { return Part::sites; }
+  double fraction(double run) const override { return (1 + search_.fraction(run)) / 2; }
+  const Search* search() const override { return &search_; }
+  StandIns stand_ins() const override {
+    return {fitted_.start().inside, {}, saved_.sites, safe_factor};
+  }
+
+ private:
+  /// How much the recordings prefer its fit to the job's own, as for `decisive`.
+  double preference() const;
+  /// With its own fields in place.
+  Routine compare_searches(double preference);
+
+  saves::DoublingSites& saved_;
+  Fitted fitted_{fit_};
+  Search search_{fit_, fitted_.start(), saved_.optimiser};
+};
+
+Routine DoublingSites::run() {
+  std::string undecided;
+  try {
+    co_await search_.step();
+    if (!search_.has_ended()) co_return;
+    const fit::Optimiser& optimiser = search_.optimiser();
+    if (optimiser.reason().kind == fit::Reason::Kind::request)
+      undecided = "the fit was stopped before it had tried a stronger one";
+    else if (optimiser.was_held_back() && !optimiser.converged())
+      undecided = "even a doubled one holds the search back";
+  } catch (const Failure& failure) {
+    // The job's own stimuli are sound. But nothing can follow a beat that is half run.
+    if (failure.kind() != FailureKind::refused || fit_.runner.saves.first_save()) throw;
+    fit_.ops.clear();
+    undecided = "a trial with a stronger one blew up";
+  }
+  if (!undecided.empty()) {
+    const auto [beat, stimulus] = saved_.sites.front();
+    fitted_.ending.verdict.fail(
+        Concern::weak_site,
+        fmt::format("Stimulus {} of beat {} fails if halved, and {}. It may have bent the fields, "
+                    "so nothing has any trust: make it wider.",
+                    stimulus, beat, undecided));
+    fitted_.ending.has_weak_site = true;
+  }
+  search_.drop_registers();
+  co_await fit_.settle(Ops());
+  if (undecided.empty()) co_await compare_searches(preference());
+  fit_.become(saves::Probing{});
 }
 
-/// `preference` is how much the recordings prefer its fit to the job's own, as for `decisive`.
-Routine Program::search_with_doubled_stimuli(bool restored, double& preference) {
-  optimiser_ = fit::make_optimiser(started_settings(), state_.optimiser);
-  co_await substitute(Ops(), {});
-  co_await iterate(restored);
-  const double own = ending().history.back().loss;
-  const double other = optimiser_->history().empty() ? own : optimiser_->history().back().loss;
+double DoublingSites::preference() const {
+  const std::vector<fit::Iteration>& history = search_.optimiser().history();
+  const double own = fitted_.ending.history.back().loss;
+  const double other = history.empty() ? own : history.back().loss;
   // Each loss is about half of the noise's variance.
   const double saved = own + other > 0 ? 2 * (own - other) / (own + other) : 0;
-  preference = saved * freedom_of(problem_, started_settings(), ending().beats).points +
-               cost_of_suspect * (suspects_in(ending().beats) - suspects_in(beats_));
+  return saved * fitted_.freedom().points +
+         cost_of_suspect * (suspects_in(fitted_.ending.beats) - suspects_in(fit_.runner.beats));
 }
 
-/// With the second search's fields in place, after `ops`.
-Routine Program::compare_searches(std::vector<saves::SiteNumber> weak, double preference, Ops ops) {
+Routine DoublingSites::compare_searches(double preference) {
+  Ops ops;
   const auto mark = [&](double ratio) {
     ops.emplace_back(Combine{marks_name});
-    for (const std::string& field : fitted_conductivities(assignment_.job.fit))
+    for (const std::string& field : fitted_conductivities(fit_.settings))
       add_differing(field, {1, field}, ratio, ops);
   };
   std::vector<saves::SiteNumber> compared;
   if (preference > -decisive) {
     mark(agreeing_ratio);
     ops.emplace_back(Combine{agreed_name, {{-1, marks_name}}, 1});
-    ending().has_rival = true;
+    fitted_.ending.has_rival = true;
     mark(contrary_ratio);
-    for (const auto& [number, site] : given_sites()) {
+    for (const auto& [number, site] : given_sites(fitted_)) {
       compared.push_back(number);
       add_count(site, ops);
     }
   }
   ops.emplace_back(drop_scratch());
   Values sums;
-  co_await add_up(std::move(ops), sums);
+  co_await fit_.add_up(std::move(ops), sums);
   const std::vector<saves::SiteNumber> disputed = marked(compared, sums);
-  if (!ending().was_held_back || preference <= decisive)
+  std::vector<saves::SiteNumber> weak = saved_.sites;
+  if (!fitted_.ending.was_held_back || preference <= decisive)
     std::erase_if(weak, [&](const auto& site) { return !has_beat(disputed, site.first); });
   if (weak.empty()) co_return;
   const auto [beat, stimulus] = weak.front();
-  ending().has_weak_site = preference > decisive;
+  fitted_.ending.has_weak_site = preference > decisive;
   std::string fault = fmt::format(
       "Stimulus {} of beat {} barely suffices. A stronger one explains the recordings as well with "
       "other tissue around the sites, so that has no trust: check its amplitude and size.",
       stimulus, beat);
-  if (ending().has_weak_site) fault = cure_of_site({beat, stimulus, true});
+  if (fitted_.ending.has_weak_site) fault = cure_of_site({beat, stimulus, true});
   if (weak.size() > 1) fault += fmt::format(" The same may go for {} more.", weak.size() - 1);
-  ending().verdict = with_fault(ending().verdict, fault);
+  fitted_.ending.verdict.fail(Concern::weak_site, fault);
 }
 
-Routine Program::try_sites(bool restored) {
-  if (ending().site_trial.value().gain < 1) co_await halve_stimuli(std::exchange(restored, false));
-  if (ending().site_trial) {
-    double preference = 0;
-    std::string undecided;
-    try {
-      co_await search_with_doubled_stimuli(restored, preference);
-      if (optimiser_->verdict().starts_with(fit::stopped_on_request))
-        undecided = "the fit was stopped before it had tried a stronger one";
-      else if (optimiser_->was_held_back() && !optimiser_->converged())
-        undecided = "even a doubled one holds the search back";
-    } catch (const Failure& failure) {
-      // The job's own stimuli are sound. But nothing can follow a beat that is half run.
-      if (failure.kind() != FailureKind::refused || saves_.first_save()) throw;
-      undecided = "a trial with a stronger one blew up";
-    }
-    if (!undecided.empty()) {
-      preference = -decisive;
-      const auto [beat, stimulus] = ending().site_trial.value().sites.front();
-      const std::string fault = fmt::format(
-          "Stimulus {} of beat {} fails if halved, and {}. It may have bent the fields, so nothing "
-          "has any trust: make it wider.",
-          stimulus, beat, undecided);
-      ending().verdict = with_fault(ending().verdict, fault);
-      ending().has_weak_site = true;
-    }
-    Ops ops;
-    end_search(ops);
-    saves::SiteTrial trial = std::exchange(ending().site_trial, std::nullopt).value();
-    state_.set_aside = std::move(trial.set_aside);
-    state_.offset_gaps = std::move(trial.offset_gaps);
-    co_await compare_searches(std::move(trial.sites), preference, std::move(ops));
-  }
-  co_await substitute(Ops(), {});
+}  // namespace
+
+PhasePointer make_phase(Fit& fit, saves::SuspectingSites& /*saved*/) {
+  return std::make_unique<SuspectingSites>(fit);
+}
+
+PhasePointer make_phase(Fit& fit, saves::HalvingSites& saved) {
+  return std::make_unique<HalvingSites>(fit, saved);
+}
+
+PhasePointer make_phase(Fit& fit, saves::DoublingSites& saved) {
+  return std::make_unique<DoublingSites>(fit, saved);
 }
 
 }  // namespace adhex::driver

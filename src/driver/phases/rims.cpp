@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "driver/program.hpp"
+#include "driver/phases/checks.hpp"
 #include "driver/verdict.hpp"
 #include "model/parameter_names.hpp"
 
@@ -148,44 +148,43 @@ std::vector<Edge> edges_of(const Grid& grid, const Values& walls) {
 
 }  // namespace
 
-Routine Program::check_rims() {
-  const fit::Settings& settings = assignment_.job.fit;
-  if (!is_heart()) co_return;
+Routine check_rims(const Fitted& fitted) {
+  const fit::Settings& settings = fitted.settings;
+  if (!fitted.is_heart()) co_return;
   Values walls;
-  co_await add_up(counting_of_walls(problem_.grid), walls);
+  co_await fitted.fit.add_up(counting_of_walls(fitted.problem.grid), walls);
   Ops withdrawal;
   std::vector<std::string> slow;
   int slowness = 0;
-  const std::vector<Edge> edges = edges_of(problem_.grid, walls);
+  const std::vector<Edge> edges = edges_of(fitted.problem.grid, walls);
   for (const Edge& edge : edges) {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {
       if (quickening(unknown) == 0 || settings.regions > 0) continue;  // Regions may differ.
       Values sums;
-      co_await add_up(comparison(edge, settings, unknown), sums);
+      co_await fitted.fit.add_up(comparison(edge, settings, unknown), sums);
       own = std::max(own, slowness_of(edge, sums));
     }
     if (own == 0) continue;
     slowness += own;
     slow.push_back(fmt::format("{} {}", edge.side < 0 ? "low" : "high", "xyz"[edge.axis]));
     edge.add_beyond(edge.cells_in(rim_width) + edge.cells_in(further_in), mark_name, withdrawal);
-    add_trust_only_in(mark_name, withdrawal);
+    fitted.add_trust_only_in(mark_name, withdrawal);
   }
   if (slowness < 2) {
     bool goes_on = false;
-    co_await doubt_walls(!edges.empty(), goes_on);
+    co_await doubt_walls(fitted, !edges.empty(), goes_on);
     if (!goes_on) co_return;
-    ending().verdict = with_fault(ending().verdict,
-                                  "The recorded fronts don't speed up before the tissue's edge as "
-                                  "the simulated ones do, so the rim has no trust. " +
-                                      cure_of_rim(Stiffness::as_default));
+    fitted.ending.verdict.fail(Concern::rim,
+                               "The recorded fronts don't speed up before the tissue's edge as "
+                               "the simulated ones do, so the rim has no trust. " +
+                                   cure_of_rim(Stiffness::as_default));
     co_return;
   }
-  Values none;
-  co_await add_up(std::move(withdrawal), none);
-  const Stiffness stiffness = stiffness_of(settings, ending().history, ending().radius);
-  ending().verdict = with_fault(
-      ending().verdict,
+  co_await fitted.fit.settle(std::move(withdrawal));
+  const Stiffness stiffness = stiffness_of(settings, fitted.ending.history, fitted.ending.radius);
+  fitted.ending.verdict.fail(
+      Concern::rim,
       fmt::format("The tissue is slow along its edge at {}, so that rim has no trust. {}",
                   fmt::join(slow, " and "), cure_of_rim(stiffness)));
 }

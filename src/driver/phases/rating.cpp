@@ -1,9 +1,12 @@
-// Where each of a fit's recordings sees, and which fields it tells apart there. See fit/trust.hpp.
+// Turns the sums of a fit's probes into its trust. That also depends on where each recording sees,
+// and on which fields it tells apart there. See fit/trust.hpp.
 #include <algorithm>
 
-#include "driver/program.hpp"
+#include "driver/moved_sites.hpp"
+#include "driver/phases/probes.hpp"
+#include "driver/phases/signals.hpp"
 #include "fit/coarse_grid.hpp"
-#include "fit/set_aside.hpp"
+#include "fit/registers.hpp"
 #include "fit/signatures.hpp"
 
 namespace adhex::driver {
@@ -13,6 +16,7 @@ namespace {
 constexpr double least_points_in_region = 0.5;
 
 const std::string density_name = "trust.density";
+const std::string kept_name = "trust.kept";
 const std::string shares_name = "trust.shares";
 
 /// Sets the `products` to 0. The op that adds to them still lacks its beat's times.
@@ -71,55 +75,108 @@ double length_of(const Values& spans, double end) {
   return length;
 }
 
-}  // namespace
+bool has_traces(const model::Beat& beat) { return beat.of_traces() != model::Observation::none; }
 
-/// For each electrode, the times in which a fitted lead of it has values, as in a fit::KeepWithin.
-/// Each time belongs to the sample that is nearest.
-Routine Program::find_recorded_spans(int beat, std::map<int, Values>& spans) {
-  const model::Signals& signals = problem_.signals.value();
-  const fit::ListKnown listing{model::observed_signals_name(beat),
-                               static_cast<int>(signals.leads.size()),
-                               signals.samples_before(problem_.steps)};
-  Ops ops{listing};
-  Values words;
-  co_await add_up(std::move(ops), words);
-  const model::Beat& given = problem_.beats[beat];
-  const double offset = ending().beats[beat].outcome.signal_offset;
-  std::map<int, std::vector<int>> leads_of;
-  for (int lead = 0; lead < listing.rows; ++lead) {
-    if (is_row_held_out(given, lead, listing.rows, given.signals.value())) continue;
-    for (const model::Lead::Part& part : signals.leads[lead].parts)
-      leads_of[part.electrode].push_back(lead);
+class Rating : public TrustPhase {
+ public:
+  using TrustPhase::TrustPhase;
+
+  Routine run() override;
+  sweep::Names kept_registers() const override;
+  Part part() const override { return Part::rating; }
+  Saving saving() const override { return Saving::if_idle; }
+
+ private:
+  Routine count_electrodes(int beat, std::string into, Ops& ops);
+  Routine add_density(Recording of, double worth, bool coarse, Ops& ops);
+  Routine add_signatures(fit::AddSignatures op, Ops& ops);
+  /// The fields that only conduct, if the probes would wrongly tell them apart by one front.
+  std::vector<fit::Unknown> rivals() const;
+  /// Writes the products of each two unknowns' slopes, as a fit::Marginalise needs them.
+  Routine finish_products(Ops& ops);
+  Routine add_nearness(fit::Phase phase, Ops& ops);
+  Routine turn_density_to_nearness(Ops& ops);
+  Routine require_crossing_fronts(Ops& ops);
+  Routine limit_trust_of_regions(fit::Phase phase, Ops& ops);
+  void add_trust_only_if_activated(Ops& ops) const;
+  /// Adds to the verdict, and returns whether anything may have trust.
+  bool judge_sites_and_points() const;
+};
+
+Routine Rating::run() {
+  Ops& ops = fit_.ops;
+  fitted_.bring_back();
+  if (probes_.coarse) ops.emplace_back(sweep::OnGrid{true});
+  for (const fit::Phase phase : fit::all_phases) co_await add_nearness(phase, ops);
+  co_await require_crossing_fronts(ops);
+  co_await finish_products(ops);
+  fit::AnyOps rating;
+  trust().add_rating(probes_.count, rivals(), rating);
+  add_all(rating, ops);
+  if (probes_.coarse) {
+    ops.emplace_back(sweep::OnGrid{false});
+    for (const std::string& name : fit::trust_names(fit_.settings))
+      ops.insert(ops.end(), {sweep::Prolong{name}, fit::Map{fit::Map::share, name}});
   }
-  for (const auto& [electrode, leads] : leads_of) {
-    bool was_known = false;
-    for (int sample = 0; sample < listing.columns; ++sample) {
-      const bool is_known = std::ranges::any_of(
-          leads, [&](int lead) { return listing.is_known(words, lead, sample); });
-      if (std::exchange(was_known, is_known) != is_known)
-        spans[electrode].push_back((sample - 0.5) * signals.stride * problem_.dt - offset);
-    }
+  for (const fit::Phase phase : fit::all_phases) co_await limit_trust_of_regions(phase, ops);
+  add_trust_only_if_activated(ops);
+  if (fitted_.ending.has_rival) fitted_.add_trust_only_in(agreed_name, ops);
+  if (!judge_sites_and_points()) {
+    ops.emplace_back(fit::Combine{kept_name});
+    fitted_.add_trust_only_in(kept_name, ops);
   }
+  co_await fit_.settle(Ops());
+  begin_checks(fit_);
+}
+
+/// On the coarse grid it also reads the last probe's times and recordings.
+sweep::Names Rating::kept_registers() const {
+  sweep::Names names = kept_after(probes_.count);
+  for (int beat = 0; probes_.coarse && beat < std::ssize(fit_.problem.beats); ++beat) {
+    for (const std::string& name :
+         {model::activation_name(beat), model::observed_name(beat), model::weights_name(beat)})
+      names.push_back(fit::coarse_prefix + name);
+  }
+  return names;
+}
+
+bool Rating::judge_sites_and_points() const {
+  saves::Ending& ending = fitted_.ending;
+  const Values sources = ending.history.empty() ? Values() : ending.history.back().sources;
+  const std::string moved = moved_sites(fit_.problem, sources);
+  const std::string backwards = doubt_of_direction(fit_.problem, ending);
+  ending.verdict.fail(Concern::moved_site, moved);
+  ending.verdict.fail(Concern::direction, backwards);
+  for (std::string& remark : dropped_sites(fit_.problem, sources))
+    ending.verdict.remark(Concern::dropped_site, std::move(remark));
+  if (fitted_.has_too_few_points()) {
+    ending.verdict.fail(
+        Concern::few_points,
+        fmt::format("There are too few points: {:.0f}, for {:.0f} values of regions, clocks and "
+                    "sites. Record more, join regions, or give offsets and pin the sites.",
+                    fitted_.freedom().placed, fitted_.freedom().unknowns));
+  }
+  return moved.empty() && backwards.empty() && !ending.has_weak_site;
 }
 
 /// An electrode hears each cell by the slope of its lead field there. It counts as one point if
 /// most of that lies in one small patch or region, and for less the more it is spread, as in an
 /// ECG, or the more of it is blanked. It hears nothing of a cell that the front passes then.
-Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
-  const model::Signals& signals = problem_.signals.value();
+Routine Rating::count_electrodes(int beat, std::string into, Ops& ops) {
+  const model::Signals& signals = fit_.problem.signals.value();
   for (int electrode = 0; electrode < signals.electrodes(); ++electrode) {
     ops.insert(ops.end(), {slopes_of_electrode(signals, electrode), fit::SumRegions{shares_name},
                            fit::SumRegions{shares_name, 0, shares_name}});
   }
   Values sums;
-  co_await add_up(std::exchange(ops, {}), sums);
+  co_await fit_.add_up(std::exchange(ops, {}), sums);
   std::map<int, Values> recorded;
-  co_await find_recorded_spans(beat, recorded);
-  const int regions = assignment_.job.fit.regions;
+  co_await fitted_.find_recorded_spans(beat, recorded);
+  const int regions = fit_.settings.regions;
   const fit::Trust rating = trust();
   const double region = regions > 0 ? sums[1] / regions : 0;
   std::map<int, double> cells_heard;
-  const double end = problem_.steps * problem_.dt;
+  const double end = fit_.problem.steps * fit_.problem.dt;
   double longest = 0;
   for (const auto& [electrode, spans] : recorded) {
     longest = std::max(longest, length_of(spans, end));
@@ -149,15 +206,8 @@ Routine Program::count_electrodes(int beat, std::string into, Ops& ops) {
   add_all(spreading, ops);
 }
 
-sweep::Weigh Program::weighing(const Recording& of, const std::string& into) const {
-  const double offset = ending().beats[of.beat].outcome.offset - problem_.beats[of.beat].clock;
-  return {{of.beat, offset, of.weight, fit::points_of_kind(state_.set_aside[of.beat], of.kind)},
-          into,
-          of.kind};
-}
-
 /// Adds a multiple of its fitted points in each cell to the density.
-Routine Program::add_density(Recording of, double worth, bool coarse, Ops& ops) {
+Routine Rating::add_density(Recording of, double worth, bool coarse, Ops& ops) {
   const std::string own = density_name + ".own";
   ops.emplace_back(fit::Combine{own});
   if (of.kind == model::Output::traces) {
@@ -166,52 +216,51 @@ Routine Program::add_density(Recording of, double worth, bool coarse, Ops& ops) 
     co_await count_electrodes(of.beat, own, ops);
   } else {
     const sweep::Anchor on_coarse{of.beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
-    ops.emplace_back(coarse ? sweep::Weigh{on_coarse, own} : weighing(of, own));
+    ops.emplace_back(coarse ? sweep::Weigh{on_coarse, own} : fitted_.weighing(of, own));
     worth *= of.points;
   }
   ops.insert(ops.end(), {add_multiple(density_name, worth, own), fit::Drop{{own}}});
 }
 
 /// A beat counts in a cell by its points nearby, over the square of their noise.
-Routine Program::add_signatures(fit::AddSignatures op, Ops& ops) {
-  const std::vector<Recording> recorded = all_recordings();
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
+Routine Rating::add_signatures(fit::AddSignatures op, Ops& ops) {
+  const std::vector<Recording> recorded = fitted_.recordings();
+  for (int beat = 0; beat < std::ssize(fit_.problem.beats); ++beat) {
     op.times = model::activation_name(beat);
-    op.has_traces = problem_.beats[beat].of_traces() == model::Observation::traces;
+    op.has_traces = fit_.problem.beats[beat].of_traces() == model::Observation::traces;
     double total = 0;
     ops.emplace_back(fit::Combine{density_name});
     for (const Recording& of : recorded) {
       if (of.beat != beat) continue;
       const double worth = 1 / (of.noise * of.noise);
-      co_await add_density(of, worth, probes().coarse, ops);
+      co_await add_density(of, worth, probes_.coarse, ops);
       total += worth * of.points;
     }
     fit::AnyOps adding;
     trust().add_beat(op, total / static_cast<double>(probed().grid.box().size()), adding);
     add_all(adding, ops);
   }
-  if (assignment_.job.fit.regions == 0) co_return;
-  for (const std::string& name : op.products) co_await sum_over_regions(name, ops);
+  if (fit_.settings.regions == 0) co_return;
+  for (const std::string& name : op.products) co_await fitted_.sum_over_regions(name, ops);
 }
 
-std::vector<fit::Unknown> Program::rivals() const {
+std::vector<fit::Unknown> Rating::rivals() const {
   std::vector<fit::Unknown> conducting;
-  std::ranges::copy_if(assignment_.job.fit.unknowns, std::back_inserter(conducting),
-                       fit::only_conducts);
-  if (!is_heart() || !probes_products() || conducting.size() < 2) conducting.clear();
+  std::ranges::copy_if(fit_.settings.unknowns, std::back_inserter(conducting), fit::only_conducts);
+  if (!fitted_.is_heart() || !probes_products() || conducting.size() < 2) conducting.clear();
   return conducting;
 }
 
-Routine Program::finish_products(Ops& ops) {
-  const fit::Settings& settings = assignment_.job.fit;
-  sweep::Names products = fit::Trust::product_names(settings, probes().count);
+Routine Rating::finish_products(Ops& ops) {
+  const fit::Settings& settings = fit_.settings;
+  sweep::Names products = fit::Trust::product_names(settings, probes_.count);
   std::vector<fit::Unknown> signed_ones = settings.unknowns;
   if (probes_products()) {
     fit::AnyOps smoothing;
-    if (settings.regions == 0) trust().add_smooth_products(probes().count, smoothing);
+    if (settings.regions == 0) trust().add_smooth_products(probes_.count, smoothing);
     add_all(smoothing, ops);
     for (const std::string& name : products) {
-      if (settings.regions > 0) co_await sum_over_regions(name, ops);
+      if (settings.regions > 0) co_await fitted_.sum_over_regions(name, ops);
     }
     signed_ones = rivals();
     products = fit::Trust::own_product_names(signed_ones);
@@ -222,15 +271,15 @@ Routine Program::finish_products(Ops& ops) {
 }
 
 /// Waves show all tissue that they cross, and a lone region leaves no doubt where a change lies.
-Routine Program::add_nearness(fit::Phase phase, Ops& ops) {
+Routine Rating::add_nearness(fit::Phase phase, Ops& ops) {
   const std::vector<fit::Unknown> shown = trust().unknowns_of(phase);
   if (shown.empty()) co_return;
-  const int regions = assignment_.job.fit.regions;
-  const bool is_all_near = !is_heart() || (regions == 1 && !has_too_few_points());
+  const int regions = fit_.settings.regions;
+  const bool is_all_near = !fitted_.is_heart() || (regions == 1 && !fitted_.has_too_few_points());
   ops.emplace_back(fit::Combine{density_name, {}, is_all_near ? 1.0 : 0.0});
-  if (!is_all_near && !has_too_few_points()) {
-    for (const Recording& of : all_recordings()) {
-      if (of.shows(phase)) co_await add_density(of, 1, probes().coarse, ops);
+  if (!is_all_near && !fitted_.has_too_few_points()) {
+    for (const Recording& of : fitted_.recordings()) {
+      if (of.shows(phase)) co_await add_density(of, 1, probes_.coarse, ops);
     }
     co_await turn_density_to_nearness(ops);
   }
@@ -239,8 +288,8 @@ Routine Program::add_nearness(fit::Phase phase, Ops& ops) {
   ops.emplace_back(fit::Drop{{density_name}});
 }
 
-Routine Program::turn_density_to_nearness(Ops& ops) {
-  const int regions = assignment_.job.fit.regions;
+Routine Rating::turn_density_to_nearness(Ops& ops) {
+  const int regions = fit_.settings.regions;
   if (regions == 0) {
     fit::AnyOps spreading;
     trust().add_nearness(density_name, spreading);
@@ -249,7 +298,7 @@ Routine Program::turn_density_to_nearness(Ops& ops) {
   }
   ops.emplace_back(fit::SumRegions{density_name, regions});
   Values sums;
-  co_await add_up(std::exchange(ops, {}), sums);
+  co_await fit_.add_up(std::exchange(ops, {}), sums);
   fit::FillRegions fill{density_name};
   for (std::size_t i = 0; i < sums.size(); i += 2)
     fill.values.push_back(sums[i] >= least_points_in_region ? 1 : 0);
@@ -257,9 +306,9 @@ Routine Program::turn_density_to_nearness(Ops& ops) {
 }
 
 /// A fibre in a wall has two angles, and a front shows only that between itself and the fibre.
-Routine Program::require_crossing_fronts(Ops& ops) {
-  if (!is_heart() || std::ranges::min(problem_.grid.shape) == 1) co_return;
-  for (const fit::Unknown& unknown : assignment_.job.fit.unknowns) {
+Routine Rating::require_crossing_fronts(Ops& ops) {
+  if (!fitted_.is_heart() || std::ranges::min(fit_.problem.grid.shape) == 1) co_return;
+  for (const fit::Unknown& unknown : fit_.settings.unknowns) {
     if (!unknown.is_fibre()) continue;
     fit::AddSignatures op =
         begin_signatures(probed(), {unknown}, fit::Trust::own_product_names({unknown}), ops);
@@ -273,18 +322,18 @@ Routine Program::require_crossing_fronts(Ops& ops) {
 
 /// A probe rates a region with all others held. But no regulariser holds them, and they could
 /// explain all that is recorded beyond it. Only its own points show what happens within it.
-Routine Program::limit_trust_of_regions(fit::Phase phase, Ops& ops) {
-  const int regions = assignment_.job.fit.regions;
+Routine Rating::limit_trust_of_regions(fit::Phase phase, Ops& ops) {
+  const int regions = fit_.settings.regions;
   const std::vector<fit::Unknown> shown = trust().unknowns_of(phase);
-  if (!is_heart() || regions < 2 || shown.empty()) co_return;
+  if (!fitted_.is_heart() || regions < 2 || shown.empty()) co_return;
   const std::string effect = density_name + ".effect";
   fit::AddSignatures op =
-      begin_signatures(problem_, shown, fit::Trust::own_product_names(shown), ops);
-  for (const Recording& of : all_recordings()) {
+      begin_signatures(fit_.problem, shown, fit::Trust::own_product_names(shown), ops);
+  for (const Recording& of : fitted_.recordings()) {
     if (!of.shows(phase)) continue;
     std::ranges::move(summing_of_times(of.beat, regions), std::back_inserter(ops));
     Values sums;
-    co_await add_up(std::exchange(ops, {}), sums);
+    co_await fit_.add_up(std::exchange(ops, {}), sums);
     Values effects = variances_of(sums);
     for (double& value : effects) value = fit::squared_effect(phase, value);
     ops.insert(ops.end(), {fit::FillRegions{effect, effects}, fit::Combine{density_name}});
@@ -294,10 +343,34 @@ Routine Program::limit_trust_of_regions(fit::Phase phase, Ops& ops) {
     ops.insert(ops.end(), {fit::Pair{density_name, fit::Pair::product, density_name, effect}, op,
                            fit::Drop{{density_name, effect}}});
   }
-  for (const std::string& name : op.products) co_await sum_over_regions(name, ops);
+  for (const std::string& name : op.products) co_await fitted_.sum_over_regions(name, ops);
   fit::AnyOps limiting;
   trust().add_limit(shown, limiting);
   add_all(limiting, ops);
+}
+
+/// Blurs and the coarse grid carry trust on into other tissue. But a region has one value, and a
+/// trace shows tissue that stays below the threshold.
+void Rating::add_trust_only_if_activated(Ops& ops) const {
+  if (!fitted_.is_heart() || fit_.settings.regions > 0 ||
+      std::ranges::any_of(fit_.problem.beats, has_traces)) {
+    return;
+  }
+  const std::string once = kept_name + ".beat";
+  ops.emplace_back(fit::Combine{kept_name});
+  for (int beat = 0; beat < std::ssize(fit_.problem.beats); ++beat) {
+    ops.insert(ops.end(),
+               {sweep::Copy{model::activation_name(beat), once}, fit::Map{fit::Map::known, once},
+                fit::Combine{kept_name, {{1, kept_name}, {1, once}}}});
+  }
+  ops.insert(ops.end(), {fit::Drop{{once}}, fit::Map{fit::Map::positive, kept_name}});
+  fitted_.add_trust_only_in(kept_name, ops);
+}
+
+}  // namespace
+
+PhasePointer make_phase(Fit& fit, saves::Rating& /*saved*/) {
+  return std::make_unique<Rating>(fit);
 }
 
 }  // namespace adhex::driver

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <set>
 
-#include "driver/program.hpp"
-#include "driver/verdict.hpp"
+#include "driver/phases/checks.hpp"
+#include "fit/objective.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
 #include "model/observables/names.hpp"
@@ -64,8 +64,7 @@ Ops recoveries(const model::Problem& problem, int beat, int loose) {
 void add_blurred(const std::string& name, double width, const Grid& grid, Ops& ops) {
   fit::AnyOps sweeps{fit::Copy{name, fit::solution_name}};
   fit::add_blur(width, grid, sweeps);
-  for (const fit::AnyOp& op : sweeps)
-    std::visit([&](const auto& known) { ops.emplace_back(known); }, op);
+  add_all(sweeps, ops);
 }
 
 /// Writes 0 where a beat's durations are longer than around, and else 1. Long patches hold out
@@ -110,56 +109,16 @@ void add_narrow_patches(const fit::Unknown& unknown, const std::set<std::string>
              {fit::Drop{{own_name, shown_name, sums_name, chance_name}}, fit::drop_smoother()});
 }
 
-}  // namespace
-
-sweep::Names Program::sharpened_registers(const fit::Request& request) const {
-  sweep::Names names;
-  if (request.repolarisation != fit::RepolarisationUse::sharpened) return names;
-  for (int beat = 0; beat < std::ssize(problem_.beats); ++beat) {
-    if (problem_.beats[beat].has_recorded_repolarisation())
-      names.push_back(sweep::sharpened_name(beat));
-  }
-  return names;
-}
-
-/// It settles no ledger before the evaluation does, since a recovery repeats it.
-Routine Program::amend_repolarisation(const fit::Request& request, Ops& ops) {
-  if (request.repolarisation == fit::RepolarisationUse::as_recorded) co_return;
-  TeamOps all = stages_.for_first_team(std::exchange(ops, {}));
-  for (Ops& own : all) {
-    for (const std::string& name : sharpened_registers(request))
-      own.emplace_back(sweep::HandOut{name});
-    own.emplace_back(sweep::UseRepolarisation{request.repolarisation});
-  }
-  sweep::Totals totals;
-  co_await stages_.run(std::move(all), totals, saves_.first_tick());
-}
-
-Routine Program::restore_repolarisation(const fit::Request& request) {
-  if (request.repolarisation == fit::RepolarisationUse::as_recorded) co_return;
-  TeamOps all(stages_.teams(), Ops{sweep::UseRepolarisation{}});
-  for (int number = 0; number < std::ssize(problem_.beats); ++number) {
-    const model::Beat& beat = problem_.beats[number];
-    if (request.repolarisation == fit::RepolarisationUse::to_be_sharpened &&
-        beat.has_recorded_repolarisation())
-      all.front().emplace_back(sweep::Sharpen{number, beats_[number].outcome.offset - beat.clock});
-  }
-  all.front().emplace_back(sweep::Settle{});
-  sweep::Totals totals;
-  co_await stages_.run(std::move(all), totals);
-  state_.receipt.add(totals.receipt);
-}
-
 /// Counts the cells that repolarise while the beat's waveform has fitted values.
-Routine Program::count_recorded_recoveries(Recording of, int loose, double& count) {
-  Ops ops = recoveries(problem_, of.beat, loose);
+Routine count_recorded_recoveries(const Fitted& fitted, Recording of, int loose, double& count) {
+  Ops ops = recoveries(fitted.problem, of.beat, loose);
   const fit::SumRegions summing{own_name, 0, shown_name};
   if (of.kind == model::Output::traces) {
     ops.insert(ops.end(),
                {Combine{own_name}, sweep::CountReceivers{of.beat, own_name, late_name}, summing});
   } else {
     std::map<int, Values> recorded;
-    co_await find_recorded_spans(of.beat, recorded);
+    co_await fitted.find_recorded_spans(of.beat, recorded);
     for (const auto& [electrode, spans] : recorded) {
       ops.insert(ops.end(),
                  {Combine{own_name, {}, 1}, fit::KeepWithin{own_name, late_name, spans}, summing});
@@ -167,51 +126,22 @@ Routine Program::count_recorded_recoveries(Recording of, int loose, double& coun
   }
   ops.emplace_back(fit::Drop{{late_name, shown_name, own_name}});
   Values sums;
-  co_await add_up(std::move(ops), sums);
+  co_await fitted.fit.add_up(std::move(ops), sums);
   for (std::size_t i = 0; i < sums.size(); i += 2) count += sums[i];
-}
-
-// A job that has nothing but loose clocks is refused. Only the fitted tissue tells whether a
-// waveform beside them lasts until it repolarises.
-Routine Program::check_level_of_durations() {
-  const std::vector<fit::Unknown> unknowns = trust().unknowns_of(fit::Phase::recovery);
-  const auto& beats = problem_.beats;
-  const auto loose = std::ranges::find_if(beats, &model::Beat::has_loose_clock);
-  if (unknowns.empty() || loose == beats.end() ||
-      std::ranges::any_of(beats, &model::Beat::fixes_durations)) {
-    co_return;
-  }
-  const auto number = static_cast<int>(loose - beats.begin());
-  for (const Recording& of : all_recordings()) {
-    double count = 0;
-    if (of.is_waveform()) co_await count_recorded_recoveries(of, number, count);
-    if (count > 0 && (of.kind == model::Output::traces || ending().shows_level)) co_return;
-  }
-  Ops ops{Combine{fit::trust_name}};
-  for (const fit::Unknown& unknown : unknowns)
-    ops.emplace_back(Combine{fit::trust_name_of(assignment_.job.fit, unknown)});
-  Values none;
-  co_await add_up(std::move(ops), none);
-  ending().verdict = with_fault(
-      ending().verdict,
-      fmt::format("No trace or signal shows the fitted tissue repolarising, and the fitted offset "
-                  "of beat {} makes up for any level of {}, which so has no trust. Give that "
-                  "offset as a number, or add activation times or durations.",
-                  number, unknowns.front().name));
 }
 
 /// Sums over the beats: the points in each cell, and their residuals, both over the variance of
 /// their noise. `usual` becomes the shortest of the beats' durations.
-void Program::add_late_residuals(double& usual, Ops& ops) const {
+void add_late_residuals(const Fitted& fitted, double& usual, Ops& ops) {
   ops.insert(ops.end(), {Combine{weights_name}, Combine{sums_name}});
-  for (const Recording& of : all_recordings()) {
+  for (const Recording& of : fitted.recordings()) {
     if (of.kind != model::Output::repolarisation) continue;
-    const auto& late = ending().beats[of.beat].outcome.repolarisation.value();
+    const auto& late = fitted.ending.beats[of.beat].outcome.repolarisation.value();
     const double noise = std::max(late.rms.value_or(0), fit::least_repolarisation_noise);
     const double worth = of.points / (noise * noise);
     usual = std::min(usual, late.usual);
-    sweep::Weigh weigh = weighing(of, bound_name);
-    if (!problem_.beats[of.beat].shifts_repolarisation()) weigh.of.offset = 0;
+    sweep::Weigh weigh = fitted.weighing(of, bound_name);
+    if (!fitted.problem.beats[of.beat].shifts_repolarisation()) weigh.of.offset = 0;
     ops.insert(ops.end(), {weigh, Combine{weights_name, {{1, weights_name}, {worth, bound_name}}},
                            Combine{bound_name, {{largest_residual * noise, bound_name}}}});
     weigh.into = own_name;
@@ -225,25 +155,51 @@ void Program::add_late_residuals(double& usual, Ops& ops) const {
   }
 }
 
+}  // namespace
+
+// A job that has nothing but loose clocks is refused. Only the fitted tissue tells whether a
+// waveform beside them lasts until it repolarises.
+Routine check_level_of_durations(const Fitted& fitted) {
+  const std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::recovery);
+  const auto& beats = fitted.problem.beats;
+  const auto loose = std::ranges::find_if(beats, &model::Beat::has_loose_clock);
+  if (unknowns.empty() || loose == beats.end() ||
+      std::ranges::any_of(beats, &model::Beat::fixes_durations)) {
+    co_return;
+  }
+  const auto number = static_cast<int>(loose - beats.begin());
+  for (const Recording& of : fitted.recordings()) {
+    double count = 0;
+    if (of.is_waveform()) co_await count_recorded_recoveries(fitted, of, number, count);
+    if (count > 0 && (of.kind == model::Output::traces || fitted.ending.shows_level)) co_return;
+  }
+  co_await fitted.fit.settle(fitted.distrusting(unknowns));
+  fitted.ending.verdict.fail(
+      Concern::level_of_durations,
+      fmt::format("No trace or signal shows the fitted tissue repolarising, and the fitted offset "
+                  "of beat {} makes up for any level of {}, which so has no trust. Give that "
+                  "offset as a number, or add activation times or durations.",
+                  number, unknowns.front().name));
+}
+
 // Neighbours repolarise together, so a narrow, deep patch gives nearly the recording of a wider,
 // shallow one, which the regulariser prefers. The residuals may show what is left of the
 // difference, though too little for the verdict's checks. But even if they don't, such a patch's
 // depth is open.
-Routine Program::doubt_flattened_patches() {
-  const std::vector<Recording> recordings = all_recordings();
+Routine doubt_flattened_patches(const Fitted& fitted) {
+  const std::vector<Recording> recordings = fitted.recordings();
   const auto is_late = [](const Recording& of) { return of.kind == model::Output::repolarisation; };
-  if (assignment_.job.fit.regions > 0 || trust().unknowns_of(fit::Phase::recovery).empty() ||
+  if (fitted.settings.regions > 0 || fitted.trust().unknowns_of(fit::Phase::recovery).empty() ||
       std::ranges::none_of(recordings, is_late)) {
     co_return;
   }
-  co_await substitute(Ops(), {});  // The probes have left their own recordings.
   const std::string blurred = fit::solution_name;
   Ops ops;
   const auto blur = [&](const std::string& name, double width) {
-    add_blurred(name, width, problem_.grid, ops);
+    add_blurred(name, width, fitted.problem.grid, ops);
   };
   double usual = INFINITY;
-  add_late_residuals(usual, ops);
+  add_late_residuals(fitted, usual, ops);
   ops.insert(ops.end(), {Combine{chance_name}, fit::Copy{weights_name, bound_name},
                          Map{Map::root, bound_name}});
   Values sums;
@@ -253,7 +209,7 @@ Routine Program::doubt_flattened_patches() {
     blur(own_name, patch_width);
     ops.insert(ops.end(), {Map{Map::square, blurred},
                            Combine{chance_name, {{1, chance_name}, {1.0 / draws, blurred}}}});
-    co_await add_up(std::exchange(ops, {}), sums);
+    co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
   }
   blur(chance_name, patch_width);
   ops.emplace_back(Combine{chance_name, {{patch_deviations * patch_deviations, blurred}}});
@@ -269,21 +225,22 @@ Routine Program::doubt_flattened_patches() {
              {Combine{own_name, {{1, own_name}, {1, blurred}}, -halving_share},
               Map{Map::positive, own_name}, Combine{own_name, {{-0.5, own_name}}, 1},
               fit::Drop{{weights_name, sums_name, bound_name, chance_name}}, fit::drop_smoother()});
-  add_trust_only_in(own_name, ops);
-  co_await add_up(std::move(ops), sums);
+  fitted.add_trust_only_in(own_name, ops);
+  co_await fitted.fit.add_up(std::move(ops), sums);
   double doubted = sums[0];
-  for (const fit::Unknown& unknown : trust().unknowns_of(fit::Phase::recovery)) {
+  for (const fit::Unknown& unknown : fitted.trust().unknowns_of(fit::Phase::recovery)) {
     Ops halving;
-    add_short_cells(problem_, std::ranges::find_if(recordings, is_late)->beat, halving);
-    add_narrow_patches(unknown, {fit::trust_name, fit::trust_name_of(assignment_.job.fit, unknown)},
-                       problem_.grid, halving);
-    co_await add_up(std::move(halving), sums);
+    add_short_cells(fitted.problem, std::ranges::find_if(recordings, is_late)->beat, halving);
+    add_narrow_patches(unknown, {fit::trust_name, fit::trust_name_of(fitted.settings, unknown)},
+                       fitted.problem.grid, halving);
+    co_await fitted.fit.add_up(std::move(halving), sums);
     doubted += sums[0];
   }
   if (doubted > 0) {
-    ending().verdict +=
-        " The durations have a narrow patch, which neighbours may have flattened, so the tissue "
-        "there has half the trust.";
+    fitted.ending.verdict.remark(
+        Concern::flattened_patch,
+        "The durations have a narrow patch, which neighbours may have flattened, so the tissue "
+        "there has half the trust.");
   }
 }
 

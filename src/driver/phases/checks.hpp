@@ -1,0 +1,26 @@
+// The checks of a fit's result, for causes that no residual of the verdict shows. Each may lower
+// the trust, and then adds to the verdict.
+//
+// As one begins, the blocks have the fitted registers, the trust and the recordings of the fit's
+// start. It may leave nothing else for the next, since a new epoch may run that.
+#pragma once
+
+#include "driver/phases/fitted.hpp"
+
+namespace adhex::driver {
+
+Routine check_rims(const Fitted& fitted);
+/// Causes other than the tissue: a filter, or another anisotropy.
+Routine try_rivals(const Fitted& fitted);
+/// Halves the trust where a patch of recorded repolarisation is left unexplained.
+Routine doubt_flattened_patches(const Fitted& fitted);
+/// Takes all trust from fields whose level a fitted offset hides.
+Routine check_level_of_durations(const Fitted& fitted);
+Routine doubt_overhangs(const Fitted& fitted);
+
+/// Part of check_rims(). If the recorded fronts go on where the simulated ones meet a wall, it
+/// takes the trust near those walls away, and sets `found`. `has_edges` is whether the tissue is a
+/// sheet or a slab.
+Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found);
+
+}  // namespace adhex::driver

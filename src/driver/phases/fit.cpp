@@ -1,0 +1,85 @@
+#include "driver/phases/fit.hpp"
+
+#include <algorithm>
+
+#include "driver/phases/signals.hpp"
+#include "model/observables/observable.hpp"
+
+namespace adhex::driver {
+
+std::map<std::string, std::string> StandIns::made_up(const model::Problem& problem) const {
+  std::map<std::string, std::string> by;
+  for (const sweep::Rerecord& op : recordings) {
+    const model::Beat& beat = problem.beats[op.beat];
+    for (const model::Observable& output : observables_of(beat)) {
+      const std::string& name = op.into[output.kind()];
+      if (!name.empty()) by[output.input_names(beat, op.beat).front()] = name;
+    }
+  }
+  return by;
+}
+
+Fit::Fit(Runner& of)
+    : runner(of),
+      problem(of.problem),
+      settings(of.assignment.job.fit),
+      saved(of.state.fit),
+      coarse(of) {}
+
+Evaluator::Request Fit::trial(bool reverse) {
+  Evaluator::Request request{std::exchange(ops, {}), reverse};
+  request.leeway.frees_offsets = saved.ending && saved.ending->reading.frees_offsets;
+  request.trial_tolerance = settings.trial_tolerance(problem.tolerance);
+  return request;
+}
+
+Routine Fit::add_up(Ops more, Values& sums) {
+  std::ranges::move(more, std::back_inserter(ops));
+  return runner.add_up(std::exchange(ops, {}), sums);
+}
+
+Routine Fit::settle(Ops more) {
+  Values none;
+  co_await add_up(std::move(more), none);
+}
+
+Routine Fit::substitute(StandIns stand_ins) {
+  const std::map<std::string, std::string> made_up = stand_ins.made_up(problem);
+  sweep::Substitute op{made_up, std::move(stand_ins.sites), stand_ins.gain};
+  for (const int beat : stand_ins.inside) {
+    for (const std::string& input : fit::inputs_of_start(beat)) {
+      if (runner.assignment.job.inputs.contains(input))
+        op.by.try_emplace(input, fit::inside_name(input));
+    }
+  }
+  TeamOps all = runner.stages.for_first_team(std::exchange(ops, {}));
+  for (Ops& own : all) {
+    for (const auto& [input, name] : made_up) own.emplace_back(sweep::HandOut{name});
+    own.emplace_back(op);
+  }
+  sweep::Totals totals;
+  co_await runner.stages.run(std::move(all), totals, runner.saves.first_tick());
+}
+
+fit::Settings Fit::started_settings(const Start& start) const {
+  fit::Settings started = fit::started_from(settings, start.inside);
+  mirror_sites(problem, start.reading.mirrored, started);
+  return started;
+}
+
+sweep::Names Fit::fitted_registers() const {
+  sweep::Names names = outputs_of_beats(problem);
+  std::ranges::copy(differentiated(problem), std::back_inserter(names));
+  return names;
+}
+
+double Fit::if_evaluating(double run) const {
+  return runner.stages.position.evaluation == runner.state.evaluations ? run : 0;
+}
+
+void add_all(const fit::AnyOps& more, Ops& ops) {
+  for (const fit::AnyOp& op : more)
+    std::visit([&](const auto& known) { ops.emplace_back(known); }, op);
+}
+
+}  // namespace adhex::driver

@@ -1,0 +1,61 @@
+// What all phases of a fit share.
+#pragma once
+
+#include "driver/phases/coarse_blocks.hpp"
+#include "driver/runner.hpp"
+
+namespace adhex::driver {
+
+/// Where a search begins, and how it takes the recordings.
+struct Start {
+  fit::InsideBeats inside;
+  saves::SignalReading reading;
+};
+
+/// What the blocks take in place of the job's own recordings and amplitudes.
+struct StandIns {
+  fit::InsideBeats inside;                  ///< These beats have their inside start's recordings.
+  std::vector<sweep::Rerecord> recordings;  ///< These have been made up, and come before those.
+  std::vector<saves::SiteNumber> sites;     ///< These stimuli have `gain` times their amplitude.
+  double gain = 1;
+
+  /// Each input that a made-up recording stands in for, with the register that has it.
+  std::map<std::string, std::string> made_up(const model::Problem& problem) const;
+};
+
+struct Fit {
+  explicit Fit(Runner& of);
+
+  /// Ends the present phase. The next one begins once its run() has returned.
+  void become(saves::FitPhase phase) { next = std::move(phase); }
+
+  // Each of these first runs `ops`.
+
+  /// The request of a trial step, whose band may be looser than the result's.
+  Evaluator::Request trial(bool reverse);
+  /// As in the Runner.
+  Routine add_up(Ops more, Values& sums);
+  Routine settle(Ops more);
+  /// Has every team take these.
+  Routine substitute(StandIns stand_ins);
+
+  fit::Settings started_settings(const Start& start) const;
+  /// Those that a search hands on: the beats' outputs and the fields.
+  sweep::Names fitted_registers() const;
+  /// `run`, if the evaluation that it is the finished share of is still under way, and else 0.
+  double if_evaluating(double run) const;
+
+  Runner& runner;
+  const model::Problem& problem;
+  const fit::Settings& settings;
+  saves::FitState& saved;
+  CoarseBlocks coarse;
+  /// For the first team. They wait for the next stage, which saves a round trip to the blocks.
+  Ops ops;
+  std::optional<saves::FitPhase> next;
+  bool is_stopping = false;  ///< The user has asked for the result as it is.
+};
+
+void add_all(const fit::AnyOps& more, Ops& ops);
+
+}  // namespace adhex::driver

@@ -1,0 +1,57 @@
+// A fit's result, once its searches have ended, as the later phases see it.
+#pragma once
+
+#include "driver/freedom.hpp"
+#include "driver/phases/fit.hpp"
+#include "driver/recordings.hpp"
+
+namespace adhex::driver {
+
+using saves::Concern;
+
+struct Fitted {
+  /// The fit has an Ending.
+  explicit Fitted(Fit& of)
+      : fit(of), problem(of.problem), settings(of.settings), ending(of.saved.ending.value()) {}
+
+  Start start() const;
+  /// The last iteration's: see model/sources.hpp.
+  Values sources() const;
+  std::vector<Recording> recordings() const {
+    return recordings_of(problem, settings, ending.beats);
+  }
+  Freedom freedom() const {
+    return freedom_of(problem, fit.started_settings(start()), ending.beats);
+  }
+  double misfit() const { return Runner::misfit_of(ending.beats); }
+  bool is_heart() const;
+  /// Whether its regions and all else that it fits are more than its points.
+  bool has_too_few_points() const;
+  /// On the job's own grid, unless another is given.
+  fit::Trust trust() const { return trust(problem.grid); }
+  fit::Trust trust(const Grid& grid) const;
+
+  /// Has the fit's ops bring the fitted registers and sources back from where they were put by.
+  void bring_back() const;
+  void add_sources(Ops& ops) const;
+  /// `draw` names the random signs.
+  sweep::Rerecord rerecording(int beat, const std::string& draw) const;
+  sweep::Weigh weighing(const Recording& of, const std::string& into) const;
+  /// Multiplies every trust by a register, and drops that.
+  void add_trust_only_in(const std::string& name, Ops& ops) const;
+  /// Sets the trust of these unknowns to 0, and so that of all together.
+  Ops distrusting(const std::vector<fit::Unknown>& unknowns) const;
+
+  /// Has each cell of a register take the sum over its region. It first runs `ops`.
+  Routine sum_over_regions(std::string name, Ops& ops) const;
+  /// For each electrode, the times in which a fitted lead of it has values, as in a
+  /// fit::KeepWithin.
+  Routine find_recorded_spans(int beat, std::map<int, Values>& spans) const;
+
+  Fit& fit;
+  const model::Problem& problem;
+  const fit::Settings& settings;
+  saves::Ending& ending;
+};
+
+}  // namespace adhex::driver

@@ -1,0 +1,167 @@
+// A fit is a list of phases, and each has a struct here with what it needs to go on from a save.
+// Their code is in driver/phases.
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "fit/error_bars.hpp"
+#include "fit/starts.hpp"
+#include "saves/beat_state.hpp"
+#include "saves/verdict.hpp"
+
+namespace adhex::saves {
+
+/// How a search takes the signals. The first has the defaults.
+struct SignalReading {
+  bool frees_offsets = false;  ///< Whether it fits those that are in doubt.
+  std::set<int> mirrored;      ///< The beats whose sites begin on the grid's other side.
+  ADHEX_FIELDS(frees_offsets, mirrored)
+};
+
+/// What a search has found.
+struct Ending {
+  std::vector<fit::Iteration> history;
+  Verdict verdict;
+  std::vector<BeatState> beats;
+  std::vector<std::vector<std::uint64_t>> set_aside;  ///< Each beat's points.
+  SignalReading reading;
+  double radius = 0;           ///< As in a fit::Extent.
+  std::optional<double> loss;  ///< Of the fitted fields, if it is not the last iteration's.
+  bool ended_early = false;    ///< See fit::ended_early().
+  bool shows_level = false;    ///< As in a fit::Course.
+  bool was_held_back = false;  ///< As its fit::Optimiser said.
+  bool has_weak_site = false;  ///< If so, nothing has any trust.
+  bool has_rival = false;      ///< Whether stronger stimuli fit about as well, or better.
+  ADHEX_FIELDS(history, verdict, beats, set_aside, reading, radius, loss, ended_early, shows_level,
+               was_held_back, has_weak_site, has_rival)
+};
+
+/// One of a beat's several stimuli, which failed or nearly so in an evaluation.
+struct LostSite {
+  int beat = 0;
+  int stimulus = 0;
+  int iterations = 0;  ///< Those that had been accepted by then.
+  ADHEX_FIELDS(beat, stimulus, iterations)
+};
+
+/// A search whose fields may become the fit's result.
+struct OwnSearch {
+  Bytes optimiser;
+  std::vector<Capture> at_guess;      ///< Of each beat.
+  std::optional<LostSite> lost_site;  ///< The last one.
+  ADHEX_FIELDS(optimiser, at_guess, lost_site)
+};
+
+using SiteNumber = std::pair<int, int>;  ///< A beat, and one of its stimuli.
+
+struct Ensemble {
+  std::vector<fit::Texture> textures;  ///< For each unknown.
+  int members = 0;                     ///< Finished ones.
+  ADHEX_FIELDS(textures, members)
+};
+
+// The phases, in their order.
+
+struct Starting {
+  ADHEX_FIELDS()
+};
+
+/// From one of the fit's starts: see fit/starts.hpp.
+struct Searching {
+  OwnSearch search;
+  std::vector<fit::Tried> tried;
+  std::optional<Ending> best;  ///< Of those.
+  ADHEX_FIELDS(search, tried, best)
+};
+
+/// Searches again with another reading of the signals.
+struct TryingSignals {
+  enum class Doubt : std::uint8_t { offsets, direction };
+  OwnSearch search;
+  Doubt doubt = Doubt::offsets;  ///< What this search puts to the test.
+  SignalReading reading;
+  Ending best;
+  int replaced = 0;  ///< How often a search has beaten the best. It names that one's registers.
+  ADHEX_FIELDS(search, doubt, reading, best, replaced)
+};
+
+/// Decides which stimuli need a trial.
+struct SuspectingSites {
+  ADHEX_FIELDS()
+};
+
+/// Runs the fitted tissue with these stimuli halved.
+struct HalvingSites {
+  std::vector<SiteNumber> sites;
+  ADHEX_FIELDS(sites)
+};
+
+/// Searches again with these stimuli doubled.
+struct DoublingSites {
+  std::vector<SiteNumber> sites;
+  Bytes optimiser;
+  ADHEX_FIELDS(sites, optimiser)
+};
+
+/// Runs the gradients from which the trust is found.
+struct Probing {
+  int probes = 0;  ///< Finished ones.
+  ADHEX_FIELDS(probes)
+};
+
+/// Turns the probes' sums into the trust.
+struct Rating {
+  ADHEX_FIELDS()
+};
+
+/// Lowers the trust where the result may have another cause than the tissue.
+struct Checking {
+  int checks = 0;  ///< Finished ones.
+  ADHEX_FIELDS(checks)
+};
+
+/// Makes up a truth and its recordings, for the error bars.
+struct PlantingMember {
+  Ensemble ensemble;
+  ADHEX_FIELDS(ensemble)
+};
+
+/// Searches for that truth.
+struct FittingMember {
+  Ensemble ensemble;
+  Bytes optimiser;
+  ADHEX_FIELDS(ensemble, optimiser)
+};
+
+/// Runs the fitted tissue once more, and writes its frames.
+struct Filming {
+  bool has_error_bars = false;
+  ADHEX_FIELDS(has_error_bars)
+};
+
+struct Finishing {
+  bool has_error_bars = false;
+  ADHEX_FIELDS(has_error_bars)
+};
+
+using FitPhase =
+    std::variant<Starting, Searching, TryingSignals, SuspectingSites, HalvingSites, DoublingSites,
+                 Probing, Rating, Checking, PlantingMember, FittingMember, Filming, Finishing>;
+
+struct FitState {
+  FitPhase phase;
+  /// The result's. A save has it in the phases from SuspectingSites on, and in no others.
+  std::optional<Ending> ending;
+  /// These two count the finished steps that are no evaluations, so that saves can be ordered.
+  int coarse_evaluations = 0;
+  int steps_of_trust = 0;
+  ADHEX_FIELDS(phase, ending, coarse_evaluations, steps_of_trust)
+
+  template <class... Phases>
+  bool is_in() const {
+    return (std::holds_alternative<Phases>(phase) || ...);
+  }
+};
+
+}  // namespace adhex::saves
