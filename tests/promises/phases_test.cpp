@@ -1,0 +1,156 @@
+// A fit goes on from every save of every phase, and shows which phase it is in.
+#include <gmock/gmock.h>
+
+#include "base/codec.hpp"
+#include "fit/coarse_grid.hpp"
+#include "fit/starts.hpp"
+#include "fit/trust.hpp"
+#include "promises/rig.hpp"
+
+namespace adhex::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+void replace_input(CutJob& made, Hash& content, Values values) {
+  const Bytes piece = Bytes::adopt(std::move(values));
+  made.pieces[content = content_hash(piece)] = piece;
+}
+
+/// Its stimulus barely suffices, and it has error bars and frames.
+CutJob small_fit(int iterations) {
+  CutJob made = cut({.grid = {{16, 12, 4}, {0.25, 0.27, 0.23}},
+                     .blocks = {2, 1, 1},
+                     .steps = 131,
+                     .kind = JobKind::fit});
+  made.job.fit.iterations = iterations;
+  made.job.fit.members = 2;
+  made.job.problem.beats[0].frames = {40};
+  return made;
+}
+
+/// It has a second start, whose times are much worse, and signals on a clock that is in doubt.
+CutJob fit_with_rival_searches() {
+  CutJob made = small_fit(12);
+  Job& job = made.job;
+  job.fit.inside = {{0}};
+  for (const std::string& name : fit::inputs_of_start(0)) {
+    if (job.inputs.contains(name)) job.inputs[fit::inside_name(name)] = job.inputs[name];
+  }
+  for (Hash& content : job.inputs.at(model::observed_name(0))) {
+    Values times = made.pieces.at(content).to_vector<double>();
+    for (std::size_t i = 0; i < times.size(); i += 2) times[i] += 30;
+    replace_input(made, content, std::move(times));
+  }
+  job.problem.signals = {.positions = {{1, 1, 3}}, .leads = {{"a", {{0, 1}}}}, .stride = 3};
+  job.problem.beats[0].signals = {model::Observation::traces,  1e-3, 1, true, 0, 0,
+                                  model::Term::Offset::doubted};
+  Values recorded(job.problem.signals->samples_before(job.problem.steps));
+  for (std::size_t i = 0; i < recorded.size(); ++i) recorded[i] = seeded_uniform(1, i);
+  std::vector<Hash>& signals = job.inputs[model::observed_signals_name(0)];
+  signals.resize(2);
+  replace_input(made, signals[0], std::move(recorded));
+  replace_input(made, signals[1], {});
+  return made;
+}
+
+CutJob fit_on_a_coarse_grid() {
+  CutJob made = small_fit(2);
+  fit::Settings& settings = made.job.fit;
+  settings.staged = settings.automatic = true;
+  settings.timed_beats = 1;
+  settings.coarse = fit::coarsening_of(made.job.problem, 2);
+  for (std::size_t i = 0; Hash & content : made.job.inputs.at(model::observed_name(0))) {
+    const model::Problem& problem = made.job.problem;
+    const Cells cells(problem.grid, problem.partition().box(problem.blocks[i].id),
+                      problem.round_steps, made.pieces.at(made.job.inputs.at(model::mask_name)[i]));
+    Values times;
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t /*i*/) {
+      const Point at = problem.grid.position(cell);
+      times.push_back(1 + 2 * std::hypot(std::max(at[0] - 1.3, 0.0), std::max(at[1] - 1.4, 0.0)));
+    });
+    replace_input(made, content, std::move(times));
+    ++i;
+  }
+  return made;
+}
+
+template <class... Phases>
+std::set<std::size_t> numbers_of() {
+  return {saves::FitPhase(Phases()).index()...};
+}
+
+/// Both nodes lose all that they have in memory after every save. Returns the phases of the saves.
+std::set<std::size_t> go_on_from_every_save(const CutJob& job) {
+  const Outcome calm = [&] {
+    Rig rig(job, 1);
+    rig.run();
+    return rig.outcome.value();
+  }();
+  Rig rig(job, 2);
+  std::set<std::size_t> phases;
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.restart(0);
+    rig.restart(1);
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+    phases.insert(rig.saved_fit().phase.index());
+  }
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome.value().digest, calm.digest);
+  EXPECT_EQ(rig.outcome->verdict, calm.verdict);
+  EXPECT_EQ(rig.outcome->receipt, calm.receipt);
+  EXPECT_EQ(encode(rig.outcome->history).view(), encode(calm.history).view());
+  return phases;
+}
+
+TEST(Phases, AFitGoesOnFromEverySaveOfEach) {
+  using namespace saves;
+  EXPECT_EQ(go_on_from_every_save(fit_with_rival_searches()),
+            (numbers_of<Searching, TryingSignals, HalvingSites, DoublingSites, Probing, Rating,
+                        Checking, PlantingMember, FittingMember, Filming>()));
+}
+
+TEST(Phases, AFitOnACoarseGridDoesToo) {
+  using namespace saves;
+  const CutJob job = fit_on_a_coarse_grid();
+  EXPECT_THAT(go_on_from_every_save(job),
+              ::testing::IsSupersetOf(numbers_of<Searching, Probing, Rating, Checking>()));
+  Rig rig(job, 1);
+  rig.run();
+  EXPECT_TRUE(fit::probes_for(rig.outcome.value().history).coarse);
+}
+
+TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {
+  Rig rig(fit_with_rival_searches(), 2);
+  std::vector<std::string> names;
+  std::vector<double> firsts;
+  rig.run([&] {
+    const Standing now = rig.standing();
+    if (now.fit_phase.empty() || (!names.empty() && names.back() == now.fit_phase)) return false;
+    names.push_back(now.fit_phase);
+    firsts.push_back(now.fraction_done);
+    return false;
+  });
+  EXPECT_THAT(names, ElementsAre("search", "trial of the signals", "trial of the stimuli",
+                                 "probes for the trust", "rating of the trust", "checks",
+                                 "error bars", "frames", "result"));
+  EXPECT_EQ(std::ranges::adjacent_find(firsts, std::greater_equal()), firsts.end());
+  EXPECT_EQ(firsts.back(), 1);
+}
+
+TEST(Phases, TheTrialOfTheSignalsBeginsWithTheFieldsOfTheBestStartAndNotOfTheLast) {
+  CutJob job = fit_with_rival_searches();
+  job.job.fit.members = 0;
+  Rig doubted(job, 1);
+  doubted.run();
+  job.job.problem.beats[0].signals->offset_rule = {};
+  Rig given(job, 1);
+  given.run();
+  ASSERT_EQ(doubted.outcome.value().history.back().inside, fit::InsideBeats{0});
+  ASSERT_EQ(doubted.outcome->loss, given.outcome.value().loss);
+  EXPECT_TRUE(doubted.output("sigma_l") == given.output("sigma_l"));
+}
+
+}  // namespace
+}  // namespace adhex::testing
