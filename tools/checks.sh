@@ -2,7 +2,7 @@
 # The parts of ./run test. Each is a function check_PART, which runs under `set -e`.
 
 # Each Python test starts several processes.
-python_jobs=$(((jobs + 3) / 4))
+python_jobs=$(((jobs + 2) / 3))
 
 prepare_checks() {
   need_packages packages.txt packages-dev.txt
@@ -49,8 +49,11 @@ check_release() {
   need_s3_server
   configure build -DADHEX_TESTS=ON
   compile build
-  run_ctest build || failed=1
-  pytest -n "$python_jobs" --dist worksteal --durations 10 tests || failed=1
+  # Python's tests mostly wait for processes, so the C++ tests compute beside them.
+  in_background run_ctest build >build/ctest.log 2>&1
+  pytest -n "$python_jobs" --dist worksteal --durations 30 tests || failed=1
+  wait $! || failed=1
+  cat build/ctest.log
   return $failed
 }
 
@@ -92,7 +95,8 @@ check_thread() {
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
   configure build-thread -DADHEX_TESTS=ON -DADHEX_SANITIZE=thread
   compile build-thread adhex test_{setup,os,etcd,client}
-  run_ctest build-thread -R '^(setup|os|etcd|client)\.' -E '^etcd\.(Guard|ForkFaults)'
+  local on_a_model='Guard|ForkFaults|SwapFaults|Lines|LoneLines|Strays|Seats|Witness'
+  run_ctest build-thread -R '^(setup|os|etcd|client)\.' -E "^etcd\\.($on_a_model)"
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
   ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
@@ -125,15 +129,20 @@ check_cases() {
 # A plain `&` would make the command ignore Ctrl-C.
 in_background() { (trap - INT QUIT; "$@") & }
 
+timed() {
+  local TIMEFORMAT='processor: %0U s in programs, %0S s in the system'
+  time "$@"
+}
+
 # Leaves the part's output in build/logs/PART.log, and PART.passed beside it if it passed.
 run_part() {
   local log=build/logs/$1 start=$SECONDS
   say "Checking $1; its output goes to $log.log"
   # In the background, because `set -e` has no effect inside a condition.
-  in_background "check_$1" >"$log.log" 2>&1
+  in_background timed "check_$1" >"$log.log" 2>&1
   if wait $!; then
     touch "$log.passed"
-    say "$1 passed in $((SECONDS - start)) s"
+    say "$1 passed in $((SECONDS - start)) s; $(tail -n 1 "$log.log")"
   else
     grep -Ev '^\[( RUN|       OK|[0-9]+/[0-9]+\])|^ *Start +[0-9]+:| Passed +[0-9.]+ sec$' "$log.log" |
       tail -n 200

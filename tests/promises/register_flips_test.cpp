@@ -5,12 +5,19 @@
 
 #include "fit/smoother.hpp"
 #include "promises/rig.hpp"
+#include "support/sweeps.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
 namespace {
 
-using ::testing::IsSupersetOf;
+/// A part of a sweep does not reach every kind of register.
+void expect_caught(const std::set<std::string>& caught, const std::set<std::string>& kinds) {
+  EXPECT_FALSE(caught.empty());
+  if (sweeps_are_whole) {
+    EXPECT_THAT(caught, ::testing::IsSupersetOf(kinds));
+  }
+}
 
 CutJob two_beats(JobKind kind) {
   return cut(
@@ -26,9 +33,9 @@ CutJob two_beats(JobKind kind) {
 
 TEST(RegisterFlips, AreCaughtInAGradientsInputsSumsAndOutputs) {
   for (const int teams : {1, 2}) {
-    EXPECT_THAT(flip_registers(two_beats(JobKind::gradient), 200, teams),
-                IsSupersetOf({"sigma_l", "observed_0", "observed_1", "weights_0", "activation_0",
-                              "grad_sigma_t"}));
+    expect_caught(
+        flip_registers(two_beats(JobKind::gradient), swept(200), teams),
+        {"sigma_l", "observed_0", "observed_1", "weights_0", "activation_0", "grad_sigma_t"});
   }
 }
 
@@ -103,13 +110,13 @@ TEST(RegisterFlips, InAnArraysNameDoNotGetTheJobRefused) {
 }
 
 TEST(RegisterFlips, AreCaughtInAForwardJob) {
-  EXPECT_THAT(flip_registers(two_beats(JobKind::forward), 100),
-              IsSupersetOf({"activation_0", "activation_1"}));
+  expect_caught(flip_registers(two_beats(JobKind::forward), swept(100)),
+                {"activation_0", "activation_1"});
 }
 
 TEST(RegisterFlips, AreCaughtInAFitsFieldsAndHistory) {
-  EXPECT_THAT(flip_registers(two_beats(JobKind::fit), 200),
-              IsSupersetOf({"iterate", "level", "sigma_l", "fibre_x", "grad_sigma_l"}));
+  expect_caught(flip_registers(two_beats(JobKind::fit), swept(200)),
+                {"iterate", "level", "sigma_l", "fibre_x", "grad_sigma_l"});
 }
 
 // The smoother's matrix is written once, and then rests through a long run of brief ops.

@@ -1219,8 +1219,10 @@ TEST_F(ClusterArchives, NoIterationIsShownWhosePacksAreDamaged) {
 TEST_F(ClusterArchives, NothingThatIsDamagedIsUsed) {
   lose_a_fleet();
   const auto sound = archive.folders;
+  int objects = 0;
   for (const auto& [key, folder] : sound) {
     for (const auto& [name, object] : folder) {
+      if (!sweeps_are_whole && objects++ % 5 != 0) continue;
       SCOPED_TRACE(fmt::format("{}/{}", key, name));
       archive.folders = sound;
       std::string bytes(object.view());
