@@ -49,9 +49,22 @@ def places_of(number, pid):
     return places
 
 
-def flip(place, pid):
-    """Flips bit 40 of the double at `place`."""
+def places_anywhere(number, pid):
+    """The same in all of the process's own memory, which includes its large arrays."""
+    maps = Path(f"/proc/{pid}/maps").read_text()
+    for ends in re.findall(r"(?m)^(\w+)-(\w+) rw-p \w+ 00:00 0 *(?:\[heap\])?$", maps):
+        first, end = (int(text, 16) for text in ends)
+        for at in range(first, end, 1 << 26):
+            part = ctypes.create_string_buffer(min(end - at, 1 << 26))
+            with contextlib.suppress(AssertionError):  # It has just been freed.
+                copy(LIBC.process_vm_readv, pid, at, part)
+            for match in re.finditer(re.escape(struct.pack("d", number)), part.raw):
+                yield at + match.start()
+
+
+def flip(place, pid, bits=1):
+    """Flips bit 40 of the double at `place`, or other `bits` of that byte."""
     byte = ctypes.create_string_buffer(1)
     copy(LIBC.process_vm_readv, pid, place + 5, byte)
-    byte[0] = byte.raw[0] ^ 1
+    byte[0] = byte.raw[0] ^ bits
     copy(LIBC.process_vm_writev, pid, place + 5, byte)

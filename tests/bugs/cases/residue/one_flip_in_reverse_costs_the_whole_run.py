@@ -2,32 +2,14 @@
 Every earlier save has passed its checks and is on two machines, so the job must go on from the
 reverse pass. In the control the node is killed instead. Needs what harness/hosts.py needs."""
 
-import contextlib
-import ctypes
-import re
-import struct
-from pathlib import Path
-
 import numpy as np
 from cases.harness.hosts import lab
-from cases.harness.memory import LIBC, copy, flip
+from cases.harness.memory import flip, places_anywhere
 from cases.ledger.kit import sheet
 from cases.recovery.tools import verdict
 from cases.residue.kit import CONTROL, outcome, saved, seen
 
 SHAPE, STEPS, MARK = (80, 80, 40), 4000, 0.2912345678
-
-
-def places_of(number, pid):
-    maps = Path(f"/proc/{pid}/maps").read_text()
-    for ends in re.findall(r"(?m)^(\w+)-(\w+) rw-p \w+ 00:00 0 *(?:\[heap\])?$", maps):
-        first, end = (int(text, 16) for text in ends)
-        for at in range(first, end, 1 << 26):
-            part = ctypes.create_string_buffer(min(end - at, 1 << 26))
-            with contextlib.suppress(AssertionError):  # It has just been freed.
-                copy(LIBC.process_vm_readv, pid, at, part)
-            for match in re.finditer(re.escape(struct.pack("d", number)), part.raw):
-                yield at + match.start()
 
 
 with lab(3) as c:
@@ -40,7 +22,7 @@ with lab(3) as c:
     path.write_text(path.read_text().replace("sigma_l=0.3", 'sigma_l="field.npy"'))
     id = c.submit(path)
     (node,) = seen(c, id, lambda s: s["saved_phase"] == "reverse", 150)["nodes"]
-    places = list(places_of(MARK, pid := c.pids(node)[0]))
+    places = list(places_anywhere(MARK, pid := c.pids(node)[0]))
     s = seen(c, id, lambda s: s["saved_phase"] == "reverse" and s["saved_step"] <= 1024, 150, 0.01)
     assert s["state"] == "running" and s["epoch"] == 1, s
     if CONTROL:
