@@ -165,6 +165,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Labels, coordinates and flags are used or refused](labels-rule.md)
 - [Images are sampled by the nearest voxel](resampling.md)
 - [Meshes in, and results back on them](meshes.md)
+- [A heart from a segmentation](hearts.md)
+- [The median beat of an exported ECG](median-beats.md)
 - [Doubts of cardiac jobs](doubts.md)
 - [The time that `check` estimates](estimates.md)
 - [A report that a cardiologist reads](report.md)

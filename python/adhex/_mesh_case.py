@@ -4,10 +4,7 @@ import json
 import shlex
 import shutil
 from argparse import Namespace
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
@@ -21,6 +18,7 @@ from ._mesh_grid import Grid, Mask, Sampler, on_grid, simulated, tissue_of, unbr
 from ._mesh_job import STIMULUS_RADIUS_MM, Beat
 from ._mesh_joins import balls_around, find_fault
 from ._result import Array
+from ._tool import new_files, new_folder
 
 _SIZES_MM = (2.0, 500.0)
 _FARTHEST_SITE_MM = 5.0
@@ -54,7 +52,7 @@ def to_grid(options: Namespace) -> None:
     defaults = [float(f"{resolving * share:.2g}") for share in _SHARES_OF_SPACING]
     for spacing in [options.spacing] if options.spacing else defaults:
         try:
-            with _new_folder(options.out) as folder:
+            with new_folder(options.out) as folder:
                 report = _write_job(folder, mesh, spacing, options, fibres, beats, guess)
                 write_mesh(whole, folder / "mesh.vtu")
             break
@@ -237,17 +235,6 @@ def _joined_to(beat: Beat, places: Array, cells: Mask, near: Mask) -> Mask:
     return np.isin(parts, parts[near][starts])
 
 
-@contextmanager
-def _new_folder(folder: Path) -> Iterator[Path]:
-    _core.check_result_folder(folder)
-    target = folder.resolve()
-    target.parent.mkdir(parents=True, exist_ok=True)
-    with TemporaryDirectory(prefix=".adhex-partial-", dir=target.parent) as holder:
-        (draft := Path(holder, "case")).mkdir()
-        yield draft
-        draft.rename(target)
-
-
 def to_mesh(options: Namespace) -> None:
     """Writes a result's maps and fields on the case's own nodes."""
     out: Path = options.out
@@ -268,11 +255,11 @@ def to_mesh(options: Namespace) -> None:
         files = _for_carp(out, fields, at_nodes, "")
         if at_elements:
             files |= _for_carp(out, fields, at_elements, ".elem")
-        with _new_files(*files) as drafts:
+        with new_files(*files) as drafts:
             for file, values in zip(drafts, files.values(), strict=True):
                 np.savetxt(file, values, "%.9g", header="1" * (file.suffix == ".lon"), comments="")
     else:
-        with _new_files(out) as (draft,):
+        with new_files(out) as (draft,):
             add_arrays(mesh.data.GetPointData(), {k: _read(at_nodes, v) for k, v in fields.items()})
             write_mesh(mesh, draft)
     print(f"{', '.join(fields)} on {len(mesh.nodes)} nodes")
@@ -294,20 +281,6 @@ def _read_json(file: Path) -> Any:
     if not file.is_file():
         raise BadInputError(f"there is no file {file}")
     return json.loads(file.read_text(encoding="utf-8"))
-
-
-@contextmanager
-def _new_files(*files: Path) -> Iterator[list[Path]]:
-    """Drafts, which take those names once all are whole."""
-    for file in files:
-        if file.exists():
-            raise BadInputError(f"{file} already exists, and is never overwritten")
-    if not files[0].parent.is_dir():
-        raise BadInputError(f"there is no folder {files[0].parent}")
-    with TemporaryDirectory(prefix=".adhex-partial-", dir=files[0].parent) as holder:
-        yield [Path(holder, file.name) for file in files]
-        for file in files:
-            Path(holder, file.name).rename(file)
 
 
 def _fields(result: Path, grid: Grid) -> dict[str, Array]:

@@ -49,6 +49,10 @@ class Grid:
         origin = np.round(low + (size - (shape - 1) * spacing) / 2, 6)
         return cls(origin, spacing, tuple(map(int, shape)))
 
+    def affine(self) -> Array:
+        """From a cell's index to its position, as NIfTI has it."""
+        return np.vstack([np.column_stack([self.spacing * np.eye(3), self.origin]), [0, 0, 0, 1]])
+
     def positions(self, cells: Mask) -> Array:
         return np.asarray(np.argwhere(cells) * self.spacing + self.origin, float)
 

@@ -106,6 +106,8 @@ def as_toml(keys: dict[str, Any]) -> str:
     def text(value: Any) -> str:
         if isinstance(value, dict):
             return "{ " + ", ".join(f"{key} = {text(item)}" for key, item in value.items()) + " }"
+        if isinstance(value, list) and len(value) > 1 and isinstance(value[0], dict):
+            return "[\n" + "".join(f"  {text(item)},\n" for item in value) + "]"
         if isinstance(value, list):
             return "[" + ", ".join(map(text, value)) + "]"
         return json.dumps(value)

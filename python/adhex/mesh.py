@@ -4,27 +4,14 @@ It needs `adhex[mesh]`, and is run as `python -m adhex.mesh`.
 """
 
 import argparse
-import math
 import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from ._errors import BY_EXIT_CODE, Error
 from ._mesh_case import to_grid, to_mesh
 from ._mesh_files import MM_PER_UNIT
-
-
-def _length(text: str) -> float:
-    if not 0 < float(text) < math.inf:
-        raise argparse.ArgumentTypeError(f"{text} is not a positive length")
-    return float(text)
-
-
-def _position(text: str) -> float:
-    if not math.isfinite(float(text)):
-        raise argparse.ArgumentTypeError(f"{text} is not finite")
-    return float(text)
+from ._tool import finite, positive, run
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -37,11 +24,11 @@ def _parser() -> argparse.ArgumentParser:
     add("--out", type=Path, required=True, help="a new folder for the case")
     add("--electrodes", type=Path, nargs="+", default=[], help="a table for each beat to fit")
     paced: dict[str, Any] = {"dest": "sites", "action": "append"}
-    add("--site", type=_position, nargs=3, metavar="MM", help="where a beat starts", **paced)
+    add("--site", type=finite, nargs=3, metavar="MM", help="where a beat starts", **paced)
     add("--stimulus", type=Path, metavar="VTX", help="or the nodes at which it does", **paced)
     add("--unit", choices=MM_PER_UNIT, help="of the mesh; by default mm, or um for openCARP")
-    add("--thickness", type=_length, help="mm, of a wall around a surface or points")
-    add("--spacing", type=_length, help="mm; by default one that resolves the front")
+    add("--thickness", type=positive, help="mm, of a wall around a surface or points")
+    add("--spacing", type=positive, help="mm; by default one that resolves the front")
     add("--fibres", metavar="ARRAY", help="by default one that is called so")
     add("--regions", metavar="ARRAY", help="labels, with one fitted value each; openCARP's: tags")
     add("--accept", nargs="+", default=[], metavar="DOUBT", help="for the job's `accept`")
@@ -56,13 +43,7 @@ def _parser() -> argparse.ArgumentParser:
 
 def main(arguments: Sequence[str] | None = None) -> int:
     """Returns the exit code, as the `adhex` command has them."""
-    options = _parser().parse_args(arguments)
-    try:
-        options.action(options)
-    except (Error, OSError) as error:
-        print(f"adhex: {error}", file=sys.stderr)
-        return next((code for code, kind in BY_EXIT_CODE.items() if type(error) is kind), 1)
-    return 0
+    return run(_parser(), arguments)
 
 
 if __name__ == "__main__":

@@ -304,7 +304,7 @@ def test_electrodes_keep_their_member(capsys):
         "lat.npz:a:frame=grid:time_unit=ms:in=mm",
     )
     assert to_grid(f"{mesh} --electrodes lat.npz:a") == 2
-    assert described in capsys.readouterr().err
+    assert "lat.npz:a:frame=?:time_unit=?:in=?" in capsys.readouterr().err
     assert to_grid(f"{mesh} --electrodes {described}") == 0
     job = Job.load("case/job.toml").replace(accept=["all"])
     assert job.keys["beat"][0]["electrodes"].endswith(described)

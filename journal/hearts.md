@@ -1,0 +1,51 @@
+# A heart from a segmentation
+
+## The problem
+`to-grid` ignored a surface's labels, and made the ventricles isotropic. A model that tried adhex as a new user wrote 55 dense lines to get fibres, a fast layer, sites and electrodes.
+
+## One form for all inputs
+Each input becomes a mask, and a cloud of points on its smoothed surface. Each point faces the left or the right cavity, the outside, or a cut. The rules see nothing else, and work in the world's coordinates, so a mirrored order of voxels can't reach the fibres.
+
+| question | options | choice |
+|---|---|---|
+| depth | Bayer's Laplace fields; a ratio of distances, as Potse and others | Distances. They need no solver. A Laplace field is not linear in a curved wall: by formula it is 0.58 in the middle of a sphere's wall from 25 to 35 mm, which is 10 degrees of helix |
+| thick slices | nearest voxel; interpolated distances | Distances, of the whole heart and of each pool. A thin wall that shifts between two slices of 10 mm then stays whole |
+| label numbers | guess them; ask | Ask. Public data sets swap the numbers of the two pools. A right wall over 1.5 times the left one is refused as swapped |
+| cavities of a bare mask | convex hull; rays | A cell is in a cavity if 16 of 26 rays meet the wall |
+
+## What failed
+| try | what was seen | now |
+|---|---|---|
+| One threshold of rays | The mean ventricles' cavities met above the septum at 17 of 26, and the heart was silently taken for one ventricle | They are told apart at 18 or more, and grown back |
+| The base is where the normal is along the axis | The noisy normals of the inner rim counted as epicardium. On an ellipsoid, the 99th percentile of the error was 31 degrees | A cut faces up, beside the blood, and the epicardium away from it: 5.2 degrees |
+| Distances to the rounded rim | Up to 11 degrees in the top layer. Weighing those cells less made it 18 | The sides are continued from two cells below the cut: 4.5 at the 99th percentile, 1.3 in the median and 7 at most |
+| Refuse if 1% of the wall is not simulated | A rough CT was refused at every spacing, for its bumps | Only wall that is over a cell from any simulated one counts |
+| Cells on the faces of 0.5 mm voxels | The ties all fell outside: 136 ml for 145 | The grid is shifted by a thousandth of a voxel |
+| A stimulus of three cells' radius | It did not capture in a heart of a rabbit's size | 3 mm, as in `to-grid` |
+
+## The sites and the ECG
+The fast layer has 4.5 S/m against 0.66, and the signal is weighed by the conductivity. So the spread along the endocardium outweighs the spread through the wall, and the QRS points away from the sites.
+On the mean ventricles of Schuler and others (2021), at 1 mm:
+
+| heights of the five sites, from the apex | top of the fast layer | last activation | lead II |
+|---|---|---|---|
+| 0.5, 0.75, 0.35, 0.4, 0.45, as Durrer's text reads | 0.85 | 98 ms | negative, with a positive aVR |
+| 0.6, 0.8, 0.55, 0.55, 0.6 | 0.95 | 75 ms | positive |
+| 0.65, 0.8, 0.6, 0.6, 0.65: chosen | the base | 83 ms | positive, and V1 to V6 turn from negative to positive at V3 |
+
+So the heights were chosen on one heart, for a normal QRS. They are no measurement.
+
+The limb leads' root mean square is 0.56 and 0.61 of the chest leads' in two real records. With the limbs' electrodes at the shoulders and the hip it was about 0.12 here, and at half those distances it is 0.25. A fit needs a gain for each group of leads, or a torso.
+
+## Times
+Each is one run of the whole command on three shared cores, with 1.3 s of imports.
+
+| input | cells | seconds | memory | last activation |
+|---|---|---|---|---|
+| the mean ventricles' labelled surface | 144,523 | 4.7 | 0.36 GB | 83 ms |
+| their bare mask at 0.5 mm | 144,712 | 9.0 | 0.75 GB | 83 ms |
+| the same as 12 tilted slices of 10 mm, with no right wall | 163,189 | 4.6 | 0.40 GB | 87 ms |
+| the same as 512 x 512 x 363 oblique voxels | 139,692 | 11; 23 before fine voxels were skipped | 0.63 GB | 85 ms |
+| the same at a quarter of the size | 69,195 | 5.8 | 0.36 GB | 12 ms |
+
+The last three were made from the mask. No patient's own segmentation was tried.

@@ -1,0 +1,33 @@
+# The median beat of an exported ECG
+
+## The problem
+A job took only one cut beat with exactly its leads. WFDB, DICOM, and 8 or 15 leads were refused. An uncut strip of 10 s passed, though its start had no QRS complex.
+
+## Options
+| question | options | choice |
+|---|---|---|
+| reading tables | pandas; the job's own reader | The job's reader, so that a title, a unit or a clock means the same in both. It learned clocks such as `0:00.001` for this |
+| finding beats | NeuroKit2; SciPy's filters and `find_peaks` | SciPy, on all leads together. NeuroKit2 was not tried: its detectors take one lead, and ectopic beats must be told by their shape in all |
+| wander | a high-pass filter; a spline through the level before each beat | The spline. A high-pass bends the ST segment, and a fit would have to imitate it |
+| absent leads of eight | derive the four; leave them out | Leave them out, since they add no information. A job now counts absent leads as not recorded |
+| spare columns in a job | drop any; drop only standard leads | Only standard leads. A column `Zeit` may be a clock at another rate |
+| where the table starts | before the complex; at its onset | At the onset, so that a job with no `signal_offset` is nearly right. A fit searches both ways |
+| bigeminy | the commonest shape alone | Of shapes that are about as common, the one after the longer pause. Otherwise the strip's first beat would decide |
+
+## Checks
+`tests/python/test_ecg.py` plants beats in strips of 10 s at 500 Hz, with 0.85 mV of wander, mains, noise, a causal filter of 40 Hz and two ectopic beats.
+The median is within 4% of the filtered beat over 400 ms. Its onset is 0 to 8 ms after the unfiltered beat's. In bigeminy the spline has a knot only every 1.7 s: the complex is within 6%, but the whole beat was 15% off.
+A sheet's ECG went through such a strip, and a fit with no further key found its one conductivity to 5%, from a guess 38% too high.
+
+Harder strips, with four seeds each, found three faults. Hum of 0.3 mV, or one lead of pure noise, put the onset 50 to 100 ms early, since no stretch was quiet. A pacemaker's spike stayed in the beat, and was 45% of it. At 170 beats a minute every second beat was missed.
+Hum is now notched where the spectrum shows it, spikes are bridged, and such a lead is left out. Rates of 32 to 150 a minute, irregular beats, wide beats, 128 Hz to 4 kHz and a lead's jump gave onsets within 2 ms.
+
+| record | beats taken | scatter | seconds |
+|---|---|---|---|
+| PTB's `s0010_re` (Bousseljot and others), 38 s of 15 leads at 1 kHz | 52 of 52 | 21 uV | 2.1 |
+| pydicom's sample, 10 s of 12 leads | 10 of 10 | 18 uV | 1.8 |
+| MIT-BIH's 100 (Moody and Mark), 600 s of one lead at 360 Hz | 678 of 742 | 55 uV | 2.7 |
+| `s0010_re` repeated to 600 s | 812 | | 9.4, in 0.67 GB |
+
+Each time is one run on three shared cores, and about 1.5 s of it is imports. In all three plots the onset lay at the foot of the complex; no annotation was compared.
+With one noisy lead, 9% of the beats were left out as unlike the others, which costs a median nothing.

@@ -1,0 +1,207 @@
+"""A segmentation, as a label image or a labelled mesh, becomes ventricles on a grid."""
+
+from argparse import Namespace
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import nibabel
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage
+
+from ._errors import BadInputError
+from ._heart_shape import (
+    Side,
+    Surface,
+    Ventricles,
+    between_pools,
+    cavities_of,
+    largest_part,
+    nearest_of,
+    with_rv_wall,
+)
+from ._mesh_files import MM_PER_UNIT, SURFACE, Mesh, read_mesh
+from ._mesh_grid import Grid, Mask, tissue_of, triangles_of
+from ._result import Array
+from ._tool import decoding
+
+_MARGIN_CELLS = 3
+_MOST_LABELS = 256
+_LEAST_COVER = 0.6  # A septum alone covers about a third of the right ventricle's blood.
+_UNITS_OF_NIFTI = {"meter": "m", "micron": "um"}
+
+
+def read_segmentation(options: Namespace) -> "LabelImage | LabelledMesh":
+    if options.rv and not options.lv:
+        raise BadInputError("--rv needs --lv")
+    given = [*options.wall, *options.lv, *options.rv, *options.base]
+    if len(set(given)) < len(given):
+        raise BadInputError("a label is given twice")
+    if options.segmentation.name.lower().endswith((".nii", ".nii.gz")):
+        return LabelImage.read(options)
+    return LabelledMesh.read(options)
+
+
+def _require_labels(file: Path, wanted: list[int], present: NDArray[Any]) -> None:
+    if absent := set(wanted) - set(present.tolist()):
+        raise BadInputError(f"{file} has no label {min(absent)}, only {_listed(present)}")
+
+
+def _listed(labels: NDArray[Any]) -> str:
+    return ", ".join(f"{label:g}" for label in labels[:20])
+
+
+@dataclass(frozen=True)
+class LabelImage:
+    """Cut to the heart. Each class is a distance that is negative inside, since that keeps a thin
+    wall whole between two thick slices."""
+
+    affine: Array
+    outline: Array
+    """The corners of a box round the heart."""
+    levels: list[Array]
+    """Of the wall with its blood, and of the two pools if they have labels."""
+    rv_wall: float
+
+    @classmethod
+    def read(cls, options: Namespace) -> "LabelImage":
+        labels, affine = _read_nifti(options.segmentation, options.unit)
+        classes = _classes_of(labels, options)
+        box = ndimage.find_objects(np.minimum(classes, 1))[0]
+        sizes = np.linalg.norm(affine[:3, :3], axis=0)
+        # Voxels that are much finer than the cells add nothing but time.
+        extent = max((one.stop - one.start) * size for one, size in zip(box, sizes, strict=True))
+        strides = np.maximum(0.9 * (options.spacing or min(extent / 100, 1)) // sizes, 1).astype(
+            int
+        )
+        classes = np.pad(classes[box][tuple(slice(None, None, one) for one in strides)], 1)
+        cut = np.diag([*strides, 1])
+        cut[:3, 3] = np.array([one.start for one in box]) - strides
+        affine, sizes = affine @ cut, sizes * strides
+        inside = [classes > 0]
+        if options.lv:
+            # A pool that goes on beyond the heart leaves no lip of wall at the base.
+            nearest = ndimage.distance_transform_edt(classes == 0, sizes, False, True)
+            inside += [classes[tuple(nearest)] == number for number in (2, 3)]
+        outer = classes > 0
+        voxels = np.argwhere(outer & ~ndimage.binary_erosion(outer))
+        places = voxels @ affine[:3, :3].T + affine[:3, 3]
+        half = abs(affine[:3, :3]).sum(axis=1) / 2
+        outline = np.array([places.min(axis=0) - half, places.max(axis=0) + half])
+        return cls(affine, outline, [_level_of(one, sizes) for one in inside], options.rv_wall)
+
+    def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
+        grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing + self.rv_wall)
+        to_voxels = np.linalg.solve(self.affine, grid.affine())
+        to_voxels[:3, 3] += 1e-3  # Cells on the voxels' faces would all fall outside.
+        heart, *pools = (
+            ndimage.affine_transform(level, to_voxels, 0, grid.shape, order=1, cval=1) < 0
+            for level in self.levels
+        )
+        if not pools:
+            wall = largest_part(heart)
+            return between_pools(grid, wall, *cavities_of(wall))
+        lv, rv = (pool & heart for pool in pools)
+        found = between_pools(grid, largest_part(heart & ~lv & ~rv), lv, rv)
+        if rv.any() and found.wall[Surface.of(rv, grid).outside].mean() < _LEAST_COVER:
+            notes.append(
+                f"the right ventricle had no free wall, and got one of {self.rv_wall:g} mm"
+            )
+            return with_rv_wall(found, lv, rv, self.rv_wall)
+        return found
+
+
+def _read_nifti(file: Path, unit: str | None) -> tuple[NDArray[Any], Array]:
+    """Its voxels, and their affine in mm."""
+    with decoding(file, "NIfTI"):
+        image: Any = nibabel.load(file)
+        if len(image.shape) < 3 or min(image.shape[:3]) < 2 or max(image.shape[3:], default=1) > 1:
+            raise BadInputError(f"{file} has the shape {image.shape}; give one volume of labels")
+        labels = np.asarray(image.dataobj).reshape(image.shape[:3])
+        own_unit = _UNITS_OF_NIFTI.get(image.header.get_xyzt_units()[0], "mm")
+    if not (image.header["sform_code"] or image.header["qform_code"]):
+        raise BadInputError(
+            f"{file} has no sform or qform, so the heart may be mirrored, and its fibres would "
+            "then wind the wrong way; save it with its orientation"
+        )
+    affine = np.diag([*[MM_PER_UNIT[unit or own_unit]] * 3, 1]) @ image.affine
+    if not np.isfinite(affine).all() or np.linalg.matrix_rank(affine) < 4:
+        raise BadInputError(f"{file} has an affine that places no volume")
+    return labels, affine
+
+
+def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
+    """1 in the wall, and 2 and 3 in the left and the right ventricle's blood."""
+    file = options.segmentation
+    if options.base or options.array:
+        raise BadInputError("--base and --array are for a mesh, and this is an image")
+    labels = np.nan_to_num(labels) if labels.dtype.kind == "f" else labels
+    values = labels[labels != 0]
+    whole = np.rint(values.astype(np.float32))
+    present = np.unique(whole)
+    if not 0 < len(present) <= _MOST_LABELS or abs(values - whole).max() > 0.01:
+        raise BadInputError(f"{file} holds no labels, which are a few whole numbers beside 0")
+    if not options.wall and (len(present) > 1 or options.lv):
+        raise BadInputError(
+            f"{file} has the labels {_listed(present)}; say which are the muscle and the two "
+            "ventricles' blood, as in --wall 2 --lv 3 --rv 1"
+        )
+    groups = [options.wall or present.tolist(), options.lv, options.rv]
+    _require_labels(file, [label for group in groups for label in group], present)
+    classes = np.zeros(labels.shape, np.uint8)
+    classes[labels != 0] = sum(n * np.isin(whole, group) for n, group in enumerate(groups, 1))
+    return classes
+
+
+def _level_of(inside: Mask, sizes: Array) -> Array:
+    if not inside.any():
+        return np.ones(inside.shape)
+    distance = ndimage.distance_transform_edt
+    return np.asarray(distance(~inside, sizes) - distance(inside, sizes))
+
+
+@dataclass(frozen=True)
+class LabelledMesh:
+    mesh: Mesh
+    places: Array
+    """Of the labelled nodes or faces. There are none if the cavities are to be found."""
+    sides: NDArray[Any]
+
+    @property
+    def outline(self) -> Array:
+        return self.mesh.nodes
+
+    @classmethod
+    def read(cls, options: Namespace) -> "LabelledMesh":
+        file = options.segmentation
+        whole = read_mesh(file, options.unit)
+        if whole.dimension < SURFACE or whole.labels_of_image(used=None) or options.wall:
+            raise BadInputError(
+                f"{file}: give a closed surface or a volume mesh of the muscle alone, or a NIfTI "
+                "image with --wall"
+            )
+        mesh = whole.body(whole.fibres_name())[0]
+        if not options.lv:
+            if options.base or options.array:
+                raise BadInputError("--base and --array need --lv")
+            return cls(mesh, np.empty((0, 3)), np.empty(0))
+        surface = Mesh(triangles_of(mesh), mesh.mm_per_unit)
+        names = [options.array] if options.array else surface.array_names()
+        if len(names) != 1:
+            raise BadInputError(f"{file} has the arrays {names}; give its labels' as --array")
+        labels, of_faces = surface.array(names[0], 1)
+        _require_labels(file, [*options.lv, *options.rv, *options.base], np.unique(labels))
+        groups = {Side.LV: options.lv, Side.RV: options.rv, Side.BASE: options.base}
+        sides = sum(side * np.isin(labels, group) for side, group in groups.items())
+        return cls(mesh, surface.centres if of_faces else surface.nodes, np.asarray(sides))
+
+    def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
+        grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing)
+        wall = largest_part(tissue_of(self.mesh, grid, None))
+        if not len(self.places):
+            return between_pools(grid, wall, *cavities_of(wall))
+        surface = Surface.of(wall, grid)
+        return Ventricles(
+            grid, wall, surface, self.sides[nearest_of(self.places, surface.points)[1]]
+        )

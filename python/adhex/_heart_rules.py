@@ -1,0 +1,175 @@
+"""What a segmentation does not show, by rule: fibres, a fast layer, sinus sites and electrodes.
+
+The depth in the wall is a ratio of distances to its two sides (Potse et al. 2006), and the septum
+belongs to the left ventricle. The sites follow Durrer et al. (1970).
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy import ndimage
+from scipy.spatial.transform import Rotation
+
+from ._errors import BadInputError
+from ._heart_shape import Side, Ventricles, long_axis, nearest_of, unit
+from ._mesh_grid import Mask
+from ._result import Array
+
+_SMOOTHING_CELLS = 2
+_ROUNDED_CELLS = 2
+_SWAPPED_RATIO = 1.5
+_MOST_TURN_DEGREES = 50
+
+# A typical adult's, in LPS: towards the left, the back and the head.
+_TO_BASE, _TO_RV = unit(np.array([[-0.61, 0.63, 0.48], [-0.72, -0.69, 0.0]]))
+_USUAL_RADIUS_MM = 43.0  # The wall's root mean square distance from its centre.
+_ELECTRODES_MM = {  # From that centre.
+    # A body's surface raises the potentials of the limbs more than those of the chest. A job's bath
+    # has no surface, so these three lie half as far out as the shoulders and the hip.
+    "RA": (-95, 10, 100),
+    "LA": (65, 10, 100),
+    "LL": (25, 10, -150),
+    "V1": (-55, -72, 25),
+    "V2": (-10, -80, 25),
+    "V3": (28, -80, 3),
+    "V4": (65, -68, -20),
+    "V5": (105, -28, -20),
+    "V6": (125, 30, -20),
+}
+_FROM_LPS = {"RAS": np.diag([-1.0, -1, 1]), "LPS": np.eye(3)}
+
+
+@dataclass(frozen=True)
+class Site:
+    name: str
+    side: Side
+    is_of_lv_wall: bool
+    height: float
+    """From 0 at the apex to 1 at the base."""
+    degrees: float
+    """Round the long axis, from the septum's middle towards the front wall."""
+    start: float
+    """In ms."""
+
+
+# Sites nearer the apex would turn the QRS of leads I and II upside down: see journal/hearts.md.
+_SITES = [
+    Site("left septum", Side.LV, True, 0.65, 0, 0),
+    Site("left anterior wall", Side.LV, True, 0.8, 70, 0),
+    Site("left posterior wall", Side.LV, True, 0.6, -70, 0),
+    Site("right septum", Side.RV, True, 0.6, 0, 5),
+    Site("right free wall", Side.RV, False, 0.65, 10, 5),
+]
+
+
+def _frame(to_base: Array, to_rv: Array) -> Array:
+    """Rows towards the septum, the front wall and the base. A heart is no mirror image of itself,
+    so the first and the last give the second."""
+    to_front = unit(np.cross(to_base, to_rv))
+    return np.array([np.cross(to_front, to_base), to_front, to_base])
+
+
+class Anatomy:
+    """Each array has a value for each of `cells`."""
+
+    def __init__(self, heart: Ventricles, cells: Mask) -> None:
+        self._cells, self._spacing = cells, heart.grid.spacing
+        self.places = heart.grid.positions(cells)
+        lv, rv = heart.points(Side.LV), heart.points(Side.RV)
+        if not len(lv) or not len(heart.points(Side.EPICARDIUM)):
+            raise BadInputError("the wall needs an endocardium and an epicardium; check the labels")
+        axis = long_axis(heart.surface, heart.sides == Side.LV)
+        self.has_rv = len(rv) > 0
+        to_rv = rv.mean(axis=0) - lv.mean(axis=0) if self.has_rv else _FROM_LPS["RAS"] @ _TO_RV
+        self.frame = _frame(axis, to_rv)
+        own = (self.places - lv.mean(axis=0)) @ self.frame.T
+        top = np.quantile((lv - lv.mean(axis=0)) @ axis, 0.99)
+        self.heights = (own[:, 2] - own[:, 2].min()) / (top - own[:, 2].min())
+        self._turns = np.arctan2(own[:, 1], own[:, 0])
+
+        reach = 2 * _ROUNDED_CELLS * self._spacing
+        self._to_cut = nearest_of(heart.points(Side.BASE), self.places, reach)[0]
+        sides = Side.LV, Side.RV, Side.EPICARDIUM
+        (to_lv, at_lv), (to_rv, at_rv), (to_epi, at_epi) = (self._way_to(heart, s) for s in sides)
+        self.distances = {Side.LV: to_lv, Side.RV: to_rv}
+        # A cell belongs to the wall that is thinnest there.
+        self.is_of_lv = to_lv + np.minimum(to_rv, to_epi) < to_rv + to_epi
+        is_septal = self.is_of_lv & (to_rv < to_epi)
+        inner, outer = np.where(self.is_of_lv, to_lv, to_rv), np.where(is_septal, to_rv, to_epi)
+        thickness = inner + outer
+        of_rv, of_lv = thickness[~self.is_of_lv], thickness[self.is_of_lv & ~is_septal]
+        if len(of_rv) and len(of_lv) and np.median(of_rv) > _SWAPPED_RATIO * np.median(of_lv):
+            raise BadInputError(
+                f"the left ventricle's wall is {np.median(of_lv):.2g} mm thick and the right one's "
+                f"{np.median(of_rv):.2g}, so --lv and --rv look swapped"
+            )
+        self.depth = inner / np.maximum(thickness, 1e-9)
+        self._outward = unit(
+            np.where(is_septal[:, None], at_rv, at_epi)
+            - np.where(self.is_of_lv[:, None], at_lv, at_rv)
+        )
+
+    def _way_to(self, heart: Ventricles, side: Side) -> tuple[Array, Array]:
+        """The distance to that side, and its nearest point."""
+        points, normals = heart.points(side), heart.surface.normals[heart.sides == side]
+        if not len(points):
+            return np.full(len(self.places), np.inf), self.places
+        # Smoothing has rounded the edges of a cut, so the side is continued there from below.
+        cut, margin = heart.points(Side.BASE), _ROUNDED_CELLS * self._spacing
+        is_flat = nearest_of(cut, points, margin)[0] > margin
+        if is_flat.any():
+            points, normals = points[is_flat], normals[is_flat]
+        distances, numbers = nearest_of(points, self.places)
+        nearest, normals = points[numbers], normals[numbers]
+        to_plane = np.maximum(((nearest - self.places) * normals).sum(axis=1), 0)
+        # Close to the side, the gaps between its points would count as well.
+        is_near = (distances < 2 * self._spacing) | (self._to_cut < 2 * margin)
+        is_beside = is_near & (distances**2 - to_plane**2 < (2 * margin) ** 2)
+        nearest[is_beside] = (self.places + to_plane[:, None] * normals)[is_beside]
+        return np.where(is_beside, to_plane, distances), nearest
+
+    def _smoothed(self, vectors: Array) -> Array:
+        smooth, field = np.empty_like(vectors), np.zeros(self._cells.shape, np.float32)
+        for axis in range(3):
+            field[self._cells] = vectors[:, axis]
+            smooth[:, axis] = ndimage.gaussian_filter(field, _SMOOTHING_CELLS, truncate=2)[
+                self._cells
+            ]
+        return unit(smooth)
+
+    def fibres(self, inner_degrees: float, outer_degrees: float) -> Array:
+        """In the wall's plane. A positive helix angle winds as a right-handed screw does."""
+        outward = self._smoothed(self._outward)
+        around = np.cross(self.frame[2], outward)
+        around[~around.any(axis=1)] = self.frame[0]  # At the apex itself, any way is round.
+        around = unit(around)
+        helix = np.radians(inner_degrees + (outer_degrees - inner_degrees) * self.depth)[:, None]
+        return unit(np.cos(helix) * around + np.sin(helix) * np.cross(outward, around))
+
+    def fast_layer(self, thickness: float) -> Mask:
+        """It stands for the Purkinje network."""
+        return np.asarray(np.minimum(*self.distances.values()) < thickness)
+
+    def sites(self) -> dict[Site, Array]:
+        found = {}
+        for site in _SITES:
+            lining = self.distances[site.side] < self._spacing
+            lining &= self.is_of_lv == site.is_of_lv_wall
+            turn = np.angle(np.exp(1j * (self._turns - np.radians(site.degrees))))
+            misses = np.hypot(turn / np.pi, self.heights - site.height)
+            if lining.any():
+                found[site] = self.places[lining][misses[lining].argmin()]
+        return found
+
+    def electrodes(self) -> tuple[dict[str, Array], str | None]:
+        """On a typical chest of the heart's size. Also returns the scanner's frame, if the heart
+        lies in one as hearts do. Otherwise the chest is turned to suit the heart."""
+        turn, scanner = self.frame.T @ _frame(_TO_BASE, _TO_RV), None
+        for name, from_lps in _FROM_LPS.items():
+            degrees = np.degrees(Rotation.from_matrix(from_lps @ turn).magnitude())
+            if degrees < _MOST_TURN_DEGREES:
+                turn, scanner = from_lps, name
+                break
+        centre = self.places.mean(axis=0)
+        scale = np.sqrt(self.places.var(axis=0).sum()) / _USUAL_RADIUS_MM
+        return {name: centre + scale * turn @ at for name, at in _ELECTRODES_MM.items()}, scanner

@@ -1,0 +1,194 @@
+"""The shape of the ventricles on a grid: their wall, and which side each part of its surface faces.
+
+All positions are in mm in the file's world, which is right-handed. So the order and the sense of an
+image's voxels never reach the fibres.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from itertools import product
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage, spatial
+
+from ._errors import BadInputError
+from ._mesh_grid import Grid, Mask, simulated
+from ._result import Array
+
+_SMOOTHING_CELLS = 1.0
+_LEAST_OPENING = 0.01  # Of the endocardium's area.
+_BASAL_HEIGHT = 0.6
+_BASAL_COSINE = 0.8
+_SEEN_IN_CAVITY = 16  # Of 26 directions. Beside a flat wall, 9 to 13 meet it.
+_SEEN_DEEP_DOWN = (18, 20, 22)
+_LEAST_CAVITY = 0.03  # Of the wall's volume.
+_LEAST_THICKNESS_RATIO = 1.2
+
+
+class Side(IntEnum):
+    EPICARDIUM = 0
+    LV = 1
+    RV = 2
+    BASE = 3
+    """A cut, or the lining of a hole within the wall. No depth is measured from it."""
+
+
+@dataclass(frozen=True)
+class Surface:
+    """A point wherever a grid's line leaves the wall."""
+
+    points: Array
+    normals: Array
+    """Out of the wall."""
+    steps: NDArray[np.int64]
+    """One cell along that line. Their sum over a part is its area, as a vector."""
+    outside: tuple[NDArray[np.intp], ...]
+    """The index of the cell beyond each point."""
+
+    @classmethod
+    def of(cls, wall: Mask, grid: Grid) -> "Surface":
+        """The points lie on the smoothed wall, which is free of the cells' steps."""
+        share = ndimage.gaussian_filter(wall.astype(np.float32), _SMOOTHING_CELLS)
+        lines = np.vstack([np.eye(3, dtype=np.int64), -np.eye(3, dtype=np.int64)])
+        found = [np.argwhere(wall & ~np.roll(wall, -line, (0, 1, 2))) for line in lines]
+        inner, steps = np.vstack(found), np.repeat(lines, list(map(len, found)), axis=0)
+        outside = tuple((inner + steps).T)
+        within, beyond = share[tuple(inner.T)], share[outside]
+        along = np.clip((within - 0.5) / np.maximum(within - beyond, 1e-6), 0.1, 0.9)
+        at = inner + along[:, None] * steps
+        slopes = [ndimage.map_coordinates(slope, at.T, order=1) for slope in np.gradient(share)]
+        return cls(at * grid.spacing + grid.origin, unit(-np.transpose(slopes)), steps, outside)
+
+
+@dataclass(frozen=True)
+class Ventricles:
+    grid: Grid
+    wall: Mask
+    surface: Surface
+    sides: NDArray[Any]
+    """A Side for each point of the surface."""
+
+    def points(self, side: Side) -> Array:
+        return np.asarray(self.surface.points[self.sides == side])
+
+
+def unit(vectors: Any) -> Array:
+    return np.asarray(vectors / np.maximum(np.linalg.norm(vectors, axis=-1, keepdims=True), 1e-12))
+
+
+def largest_part(cells: Mask) -> Mask:
+    parts = ndimage.label(cells, np.ones((3, 3, 3)))[0]
+    return np.asarray(cells & (parts == np.bincount(parts[cells], minlength=1).argmax()))
+
+
+def long_axis(surface: Surface, of_lv: Mask) -> Array:
+    """From the apex to the base. The cavity's opening tells which end is which, but may be cut
+    askew, so the axis is then laid through the centres of two of the cavity's rings."""
+    opening, points = surface.steps[of_lv].sum(axis=0), surface.points[of_lv]
+    if not len(points) or ((points.mean(axis=0) - points) * surface.steps[of_lv]).sum() <= 0:
+        raise BadInputError("the wall does not surround the left ventricle; check the labels")
+    if not np.linalg.norm(opening) > _LEAST_OPENING * len(points):
+        raise BadInputError(
+            "the left ventricle's cavity has no opening, so its base can't be told from its apex; "
+            "leave the valves out of the wall, or cut the heart at its base"
+        )
+    axis = unit(opening)
+    for _ in range(12):
+        ranks = (points @ axis).argsort().argsort() / len(points)
+        axis = unit(points[abs(ranks - 0.6) < 0.15].mean(axis=0) - points[ranks < 0.3].mean(axis=0))
+    return axis
+
+
+def between_pools(grid: Grid, wall: Mask, lv: Mask, rv: Mask) -> Ventricles:
+    """The wall faces a pool that it touches, and else the base or the outside."""
+    surface, around = Surface.of(wall, grid), np.ones((3, 3, 3))
+    sides = np.full(len(surface.points), Side.EPICARDIUM)
+    holes = ndimage.binary_fill_holes(wall | lv | rv)
+    sides[holes[surface.outside]] = Side.BASE
+    # A segmentation may leave a gap of a voxel between a pool and its wall.
+    for pools in [ndimage.binary_dilation(pool, around) for pool in (lv, rv)], (lv, rv):
+        for side, pool in zip((Side.LV, Side.RV), pools, strict=True):
+            sides[pool[surface.outside]] = side
+    axis = long_axis(surface, sides == Side.LV)
+    heights = surface.points @ axis
+    is_basal = heights > heights.min() + _BASAL_HEIGHT * np.ptp(heights[sides == Side.LV])
+    opening = unit(surface.steps[sides == Side.LV].sum(axis=0))
+    upward = np.maximum(surface.normals @ axis, surface.normals @ opening)
+    # The epicardium faces away from the blood. A cut faces up, beside it.
+    lining = surface.points[np.isin(sides, [Side.LV, Side.RV])]
+    distances, nearest = nearest_of(lining, surface.points)
+    away = (unit(surface.points - lining[nearest]) * surface.normals).sum(axis=1)
+    is_cut = upward > np.where(distances < 2 * grid.spacing, 0.5, np.clip(away, 0.3, _BASAL_COSINE))
+    is_cut |= (sides == Side.EPICARDIUM) & (away < 0) & (distances < 2 * grid.spacing)
+    sides[is_basal & is_cut & ~(lv | rv)[surface.outside]] = Side.BASE
+    return Ventricles(grid, wall, surface, sides)
+
+
+def with_rv_wall(heart: Ventricles, lv: Mask, rv: Mask, thickness: float) -> Ventricles:
+    """With a wall round the right ventricle's blood, which stays open at the base."""
+    grid, axis = heart.grid, long_axis(heart.surface, heart.sides == Side.LV)
+    distances = ndimage.distance_transform_edt(~rv, grid.spacing)
+    grown = (distances <= thickness + grid.spacing / 4) & ~(lv | rv | heart.wall)
+    slopes = np.gradient(ndimage.gaussian_filter(rv.astype(np.float32), thickness / grid.spacing))
+    away = -unit(np.transpose([slope[grown] for slope in slopes]))
+    heights, of_blood = grid.positions(grown) @ axis, grid.positions(rv) @ axis
+    grown[grown] = (away @ axis < _BASAL_COSINE) | (heights < np.quantile(of_blood, _BASAL_HEIGHT))
+    return between_pools(grid, heart.wall | simulated(heart.wall | grown), lv, rv)
+
+
+def cavities_of(wall: Mask) -> tuple[Mask, Mask]:
+    """The pools of a wall that has no labels: the cells that see it in most directions. The left
+    ventricle has the thicker wall, and may be alone."""
+    walls_seen = np.zeros(wall.shape, np.uint8)
+    for direction in product((-1, 0, 1), repeat=3):
+        if any(direction):
+            walls_seen += _sees(wall, direction)
+    hollow = (walls_seen >= _SEEN_IN_CAVITY) & ~wall
+    # Two cavities may meet above the septum, so they are told apart further down.
+    for least in _SEEN_DEEP_DOWN:
+        parts = ndimage.label(hollow & (walls_seen >= least))[0]
+        sizes = np.bincount(parts[parts > 0], minlength=3)
+        pools = [
+            parts == n for n in np.argsort(-sizes)[:2] if sizes[n] > _LEAST_CAVITY * wall.sum()
+        ]
+        if len(pools) != 1:
+            break
+    if not pools and least == _SEEN_DEEP_DOWN[0]:
+        raise BadInputError("the wall has no cavity; if its label covers the blood, separate them")
+    if len(pools) < 2:
+        return largest_part(hollow), np.zeros_like(wall)
+    while (free := hollow & ~pools[0] & ~pools[1]).any():
+        gains = [ndimage.binary_dilation(pool) & free for pool in pools]
+        if not (gains[0] | gains[1]).any():
+            break
+        pools = [pools[0] | gains[0], pools[1] | gains[1] & ~gains[0]]
+    first, second = (ndimage.distance_transform_edt(~pool)[wall] for pool in pools)
+    reaches = np.median(first[first < second]), np.median(second[second < first])
+    if max(reaches) < _LEAST_THICKNESS_RATIO * min(reaches):
+        raise BadInputError(
+            "the walls of the two cavities are about as thick, so either may be the left "
+            "ventricle; label them, and give --lv and --rv"
+        )
+    return (pools[0], pools[1]) if reaches[0] > reaches[1] else (pools[1], pools[0])
+
+
+def _sees(wall: Mask, direction: tuple[int, ...]) -> Mask:
+    """Whether a ray from each cell meets the wall. Its length doubles with each pass."""
+    seen, length = wall.copy(), 1
+    while length < max(wall.shape):
+        ahead = {1: slice(length, None), 0: slice(None), -1: slice(-length)}
+        seen[tuple(ahead[-one] for one in direction)] |= seen[tuple(map(ahead.get, direction))]
+        length *= 2
+    return seen
+
+
+def nearest_of(
+    points: Array, places: Array, reach: float = np.inf
+) -> tuple[Array, NDArray[np.intp]]:
+    """For each place, the distance to the nearest point and its number."""
+    # From afar, many points of a surface are almost as near, which a compact tree tells slowly.
+    tree = spatial.KDTree(points, leafsize=64, compact_nodes=False, balanced_tree=False)
+    distances, numbers = tree.query(places, distance_upper_bound=reach, workers=-1)
+    return distances, numbers

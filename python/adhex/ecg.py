@@ -1,0 +1,77 @@
+"""From an exported ECG to its median beat, as a table that a job takes as `observed_signals`.
+
+It needs `adhex[ecg]`, and is run as `python -m adhex.ecg`.
+"""
+
+import argparse
+import json
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from ._ecg_beats import median_beat
+from ._ecg_files import LONGEST_SECONDS, read_strip
+from ._errors import BadInputError
+from ._tool import finite, new_files, positive, run
+
+_MOST_TIMES_SHOWN = 12
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m adhex.ecg", description=__doc__)
+    parser.set_defaults(action=_write_beat)
+    add = parser.add_argument
+    add("record", type=Path, help="WFDB's .hea, a DICOM waveform, or a table of named leads")
+    add("--out", type=Path, required=True, help="a new .csv file")
+    add("--like", type=finite, metavar="SECONDS", help="take the beats shaped as the one there")
+    window = f"the seconds to use; at most {LONGEST_SECONDS}"
+    add("--window", type=finite, nargs=2, metavar=("FROM", "TO"), help=window)
+    add("--lead-in", type=int, default=0, metavar="MS", help="to keep before the QRS complex")
+    add("--rate", type=positive, metavar="HZ", help="of a table with no column of times")
+    add("--unit", help="of a table's values, after the gain; mV unless its headings say another")
+    add("--gain", type=positive, help="the factor from a table's numbers to that unit")
+    return parser
+
+
+def _write_beat(options: argparse.Namespace) -> None:
+    if options.out.suffix != ".csv" or options.lead_in < 0:
+        raise BadInputError("--out must end in .csv, and --lead-in can't be negative")
+    with new_files(options.out) as (draft,):
+        strip = read_strip(options)
+        like = None if options.like is None else options.like - strip.start
+        beat = median_beat(strip.values, strip.rate, like, options.lead_in)
+        header = ",".join(["time (ms)", *(f"{name} (mV)" for name in strip.names)])
+        rows = np.column_stack([np.arange(len(beat.values)), beat.values])
+        np.savetxt(
+            draft, rows, ["%d", *["%.6f"] * len(strip.names)], ",", header=header, comments=""
+        )
+
+    def listed(times: np.typing.NDArray[np.float64]) -> str:
+        shown = [f"{strip.start + time:.3f}" for time in times[:_MOST_TIMES_SHOWN]]
+        return ", ".join(shown + ["..."] * (len(times) > len(shown))) + " s"
+
+    seconds = len(strip.values) / strip.rate
+    print(f"{seconds:g} s at {strip.rate:g} Hz of {', '.join(strip.names)}", *strip.notes, sep="\n")
+    print(f"the median of {len(beat.onsets)} beats, which begin at {listed(beat.onsets)}")
+    if len(beat.others):
+        print(
+            f"left out, as unlike them or not whole: {len(beat.others)}, at {listed(beat.others)}"
+        )
+    print(f"it lasts {len(beat.values)} ms; a beat differs from it by {1000 * beat.scatter:.0f} uV")
+    print("In a job with time.trace_interval = 1, give the beat:")
+    print(f"  observed_signals = {json.dumps(str(options.out), ensure_ascii=False)}")
+    if options.lead_in:
+        print('  signal_offset = "fit"')
+    if strip.low_pass:
+        print(f"  signal_filter = {{ low_pass = {strip.low_pass:g} }}")
+
+
+def main(arguments: Sequence[str] | None = None) -> int:
+    """Returns the exit code, as the `adhex` command has them."""
+    return run(_parser(), arguments)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,266 @@
+"""`python -m adhex.ecg`, on strips whose beats are known."""
+
+import re
+from pathlib import Path
+
+import adhex
+import numpy as np
+import pandas as pd
+import pydicom
+import pytest
+import wfdb
+from adhex.ecg import main
+from pydicom.dataset import Dataset, FileMetaDataset
+from scipy import signal
+
+EIGHT = ["I", "II", "V1", "V2", "V3", "V4", "V5", "V6"]
+TWELVE = ["I", "II", "III", "aVR", "aVL", "aVF", *EIGHT[2:]]
+RATE = 500
+LOW_PASS = signal.butter(2, 40, fs=RATE, output="sos")
+SINUS = "NNNVNNNNVNN"
+
+
+@pytest.fixture(autouse=True)
+def own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def beat(ms, kind="N"):
+    """Eight leads in mV. The complex begins at 0 ms, and an ectopic one is wide, with no P wave."""
+    width = 90 if kind == "N" else 160
+    waves = [(0, 0.4 * width, 0.3), (0.15 * width, 0.6 * width, 1.2), (0.5 * width, width / 2, 0.6)]
+    waves += [(width + 90, 200, 0.3), (-170, 100, 0.1 * (kind == "N"))]
+    random = np.random.default_rng(ord(kind))
+    return sum(
+        np.outer(
+            np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5, size * random.normal(size=8)
+        )
+        for start, length, size in waves
+    )
+
+
+def strip(kinds=SINUS, seed=0, shape=beat):
+    """10 s with wander, mains and noise, through a recorder's filter; and the beats' onsets."""
+    random = np.random.default_rng(seed)
+    early = np.array([kind == "V" for kind in kinds])
+    onsets = 420 + 860 * np.arange(len(kinds)) + random.normal(0, 25, len(kinds)) - 330 * early
+    ms = np.arange(10 * RATE) * 1000 / RATE
+    values = sum(shape(ms - onset, kind) for onset, kind in zip(onsets, kinds, strict=True))
+    for hz, size in (0.11, 0.6), (0.27, 0.25), (50, 0.02):
+        values += size * np.sin(2e-3 * np.pi * hz * ms[:, None] + random.uniform(0, 7, 8))
+    values += random.normal(0, 0.015, values.shape)
+    values = signal.sosfilt(LOW_PASS, values - values[0], axis=0) + random.normal(0, 1, 8)
+    return pd.DataFrame(values, columns=EIGHT), onsets
+
+
+def with_twelve(table):
+    one, two = table["I"], table["II"]
+    limbs = {"III": two - one, "aVR": -(one + two) / 2, "aVL": one - two / 2, "aVF": two - one / 2}
+    return table.assign(**limbs)[TWELVE]
+
+
+def ecg(command):
+    name = f"beat{len(list(Path().iterdir()))}.csv"
+    assert main([*command.split(), "--out", name]) == 0
+    return pd.read_csv(name, index_col=0).rename(columns=lambda lead: lead.removesuffix(" (mV)"))
+
+
+def of_table(table, options=""):
+    table.to_csv("strip.csv", index=False)
+    return ecg(f"strip.csv --rate {RATE} {options}")
+
+
+def compare(median, kind="N", ms=400):
+    """When it begins on the true beat's clock, and its relative error over the first `ms`."""
+    errors = {}
+    for late in np.arange(-15, 15, 0.25):
+        true = signal.sosfilt(LOW_PASS, beat(np.arange(-100, ms, 2) + late, kind), axis=0)[50:]
+        errors[late] = np.linalg.norm(median[EIGHT][:ms:2] - true) / np.linalg.norm(true)
+    return min(errors, key=errors.get), min(errors.values())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_strip_gives_its_sinus_beat(seed, capsys):
+    table, onsets = strip(seed=seed)
+    late, error = compare(of_table(table))
+    assert 0 <= late < 8  # The filter itself delays the beat by 6 ms.
+    assert error < 0.04
+    begins = re.search(r"median of 9 beats, which begin at (.*) s", capsys.readouterr().out)[1]
+    normal = onsets[[kind == "N" for kind in SINUS]]
+    assert 1000 * np.array(begins.split(", "), float) == pytest.approx(normal + late, abs=1.5)
+
+
+@pytest.mark.parametrize("kinds", ["NVNVNVNVNVN", "VNVNVNVNVNV"])
+def test_bigeminy_gives_the_sinus_beat_unless_the_other_is_chosen(kinds):
+    table, onsets = strip(kinds)
+    assert compare(of_table(table), ms=100)[1] < 0.06
+    ectopic = of_table(table, f"--like {onsets[kinds.index('V', 1)] / 1000}")
+    assert compare(ectopic, "V", 170)[1] < 0.08
+
+
+def test_hum_spikes_and_a_noisy_lead_do_not_move_the_onset(capsys):
+    table, onsets = strip()
+    hum = table.add(0.3 * np.sin(2 * np.pi * 60 * table.index / RATE), axis=0)
+    paced = table.copy()
+    paced.iloc[np.round(onsets / 2).astype(int) - 2] += np.linspace(-5, 5, 8)
+    for harmed in hum, paced:
+        late, error = compare(of_table(harmed))
+        assert 0 <= late < 8 and error < 0.05
+    noise = np.random.default_rng(0).normal(size=len(table))
+    assert of_table(table.assign(V7=noise)).equals(of_table(table))
+    assert '"V7" is far noisier' in capsys.readouterr().out
+
+
+def write_wfdb(table, unit="mV", gain=2000):
+    count = table.shape[1]
+    keys = {"formats": ["16"] * count, "adc_gain": [gain] * count, "baseline": [7] * count}
+    keys |= {"channel_names": list(table), "units": [unit] * count}
+    wfdb.write_signals("record", table.to_numpy(), fs=RATE, kind="physical", **keys)
+
+
+def item(**keys):
+    made = Dataset()
+    made.update(keys)
+    return made
+
+
+def write_dicom(table):
+    def group(values):
+        channels = [
+            item(
+                ChannelSourceSequence=[item(CodeValue=f"2:{code}", CodeMeaning="Ableitung")],
+                ChannelSensitivity=2.5,
+                ChannelSensitivityUnitsSequence=[item(CodeValue="uV")],
+                FilterHighFrequency=40,
+            )
+            for code in [1, 2, 61, 62, 63, 64, 3, 4, 5, 6, 7, 8]
+        ]
+        return item(
+            NumberOfWaveformChannels=12,
+            NumberOfWaveformSamples=len(values),
+            SamplingFrequency=RATE,
+            ChannelDefinitionSequence=channels,
+            WaveformBitsAllocated=16,
+            WaveformSampleInterpretation="SS",
+            WaveformData=np.round(400 * values).astype("<i2").tobytes(),
+        )
+
+    record = item(WaveformSequence=[group(-table.to_numpy()[:600]), group(table.to_numpy())])
+    record.SOPClassUID, record.SOPInstanceUID = pydicom.uid.TwelveLeadECGWaveformStorage, "1.2.3"
+    record.file_meta = FileMetaDataset()
+    record.file_meta.TransferSyntaxUID = pydicom.uid.ExplicitVRLittleEndian
+    record.save_as("IM0001", enforce_file_format=True)
+
+
+def test_each_export_gives_the_same_beat(capsys):
+    table = with_twelve(strip()[0])
+    clean = of_table(table)
+    fifteen = table.rename(columns=str.lower).assign(vx=table.V6, vy=table.aVF, vz=-table.V2)
+    write_wfdb(1000 * fifteen, "uV", 2)
+    write_dicom(table)
+    seconds = pd.Index(12.5 + table.index / RATE, name="time")
+    table.set_axis(seconds).iloc[:, ::-1].to_csv(
+        "german.csv", sep=";", decimal=",", encoding="utf-8-sig"
+    )
+    table.set_axis(pd.to_timedelta(2 * table.index, "ms")).to_csv("elapsed.csv")
+    cabrera = table.assign(aVR=-table.aVR).rename(columns={"aVR": "-aVR"})
+    (1000 * cabrera).round().add_prefix("Lead ").add_suffix(" (uV)").to_csv("uv.tsv", sep="\t")
+    (400 * table).round().assign(Resp=table.index % 7).to_csv("counts.txt", index=False)
+    for command in [
+        *("record", "record.hea", "record.dat", "IM0001", "german.csv", "elapsed.csv"),
+        "uv.tsv --rate 500",
+        "counts.txt --rate 500 --gain 2.5 --unit uV",
+    ]:
+        median = ecg(command)
+        assert list(median) == TWELVE + ["VX", "VY", "VZ"] * command.startswith("record")
+        assert (median[TWELVE] - clean).abs().max(axis=None) < 0.02, command
+        assert ("low_pass = 40" in capsys.readouterr().out) == (command == "IM0001")
+
+
+def test_gaps_and_dead_leads_are_left_out(capsys):
+    table = strip()[0]
+    table.iloc[600:700, 2] = np.nan
+    assert compare(of_table(table))[1] < 0.06
+    assert "median of 8 beats" in capsys.readouterr().out
+    assert list(of_table(table.assign(V6=0.0))) == EIGHT[:-1]
+    assert "is flat" in capsys.readouterr().out
+    part = of_table(table, "--window 3.5 6.9 --lead-in 20")
+    assert "median of 4 beats, which begin at 3.8" in capsys.readouterr().out
+    assert compare(part[20:])[1] < 0.08
+
+
+def test_bad_input_names_its_cause_and_writes_nothing(capsys):
+    table = with_twelve(strip()[0])
+    noise = pd.DataFrame(np.random.default_rng(0).normal(0, 0.1, (5000, 8)), columns=EIGHT)
+    tables = {
+        "plain": table,
+        "counts": (200 * table).round(),
+        "noise": noise,
+        "short": table[:100],
+        "swapped": table.rename(columns={"I": "II", "II": "I"}),
+        "numbered": table.set_axis([f"ch{i}" for i in range(12)], axis=1),
+        "timed": table.assign(time=2 * table.index),
+    }
+    for name, one in tables.items():
+        one.to_csv(f"{name}.csv", index=False)
+    Path("titled.csv").write_text("# Werte mal 4\n" + Path("plain.csv").read_text())
+    write_wfdb(table)
+    Path("record.dat").write_bytes(Path("record.dat").read_bytes()[:50_000])
+    write_dicom(table)
+    Path("cut.dcm").write_bytes(Path("IM0001").read_bytes()[:90_000])
+    for command, cause in [
+        ("plain.csv", "--rate"),
+        ("plain.csv --rate 5", "samples a second"),
+        ("plain.csv --rate 500 --window 20 30", "within the record"),
+        ("plain.csv --rate 500 --like 50", "no whole beat"),
+        ("counts.csv --rate 500", "whole numbers"),
+        ("titled.csv --rate 500", "Werte mal 4"),
+        ("timed.csv --rate 250", "2 ms apart"),
+        ("noise.csv --rate 500", "no whole beat"),
+        ("short.csv --rate 500", "too short"),
+        ("swapped.csv --rate 500", "not the sum"),
+        ("numbered.csv --rate 500", "such as II or V1"),
+        ("record.hea", "can't be read as WFDB"),
+        ("cut.dcm", "can't be read as DICOM"),
+        ("IM0001 --rate 500", "for a table"),
+        ("absent.dcm", "no file"),
+    ]:
+        assert main([*command.split(), "--out", "beat.csv"]) == 2
+        assert cause in capsys.readouterr().err, command
+        assert not Path("beat.csv").exists()
+    assert main(["IM0001", "--out", "plain.csv"]) == 2
+
+
+def test_a_fit_takes_the_beat_with_no_further_key(local, doubting):
+    places = [[-150, 0, 150], [120, 0, 150], [45, 0, -300]]
+    places += [[40 * np.sin(turn), 40 * np.cos(turn), 15] for turn in np.arange(6)]
+    stimulus = {"center": [0, 0, 0], "radius": 3, "duration": 2, "amplitude": 0.5}
+    job = adhex.Job(
+        {
+            "kind": "forward",
+            "grid": {"shape": [50, 40, 1], "spacing": 0.6},
+            "time": {"duration": 100.0, "trace_interval": 1},
+            "tissue": {"sigma_l": 0.4, "sigma_t": 0.4},
+            "signals": {
+                "positions": places,
+                "names": ["RA", "LA", "LL", *EIGHT[2:]],
+                "leads": "12-lead",
+            },
+            "beat": [{"stimulus": [stimulus]}],
+        }
+    )
+    true = pd.DataFrame(local.run(job).signals().T, columns=TWELVE)[EIGHT]
+    gain = 1.5 / true.abs().max(axis=None)
+
+    def shape(ms, kind):
+        own = [np.interp(ms, true.index, gain * true[lead], 0, 0) for lead in EIGHT]
+        return np.transpose(own) if kind == "N" else beat(ms, kind)
+
+    strip(shape=shape)[0].to_csv("strip.csv", index=False)
+    assert main(["strip.csv", "--rate", "500", "--out", "beat.csv"]) == 0
+    recorded = {"stimulus": [stimulus | {"pinned": True}], "observed_signals": "beat.csv"}
+    np.save("regions.npy", np.ones((50, 40)))
+    fit = {"parameters": ["scale"], "regions": "regions.npy", "bounds": {"scale": [0.4, 2]}}
+    guess = {"sigma_l": 0.55, "sigma_t": 0.55}
+    result = local.run(job.replace(kind="fit", beat=[recorded], tissue=guess, fit=fit))
+    assert result["sigma_l"].mean() == pytest.approx(0.4, rel=0.05)

@@ -1,0 +1,195 @@
+"""`python -m adhex.heart`, on hearts that are made of ellipsoids."""
+
+import tomllib
+from pathlib import Path
+
+import adhex
+import nibabel
+import numpy as np
+import pandas as pd
+import pytest
+from adhex._mesh_files import add_arrays, output_of
+from adhex.heart import main
+from scipy.spatial.transform import Rotation
+from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
+from vtkmodules.vtkCommonDataModel import vtkImageData
+from vtkmodules.vtkFiltersCore import vtkFlyingEdges3D
+from vtkmodules.vtkIOXML import vtkXMLPolyDataWriter
+
+# In the heart's own frame, z runs from the apex to the base, and x towards the right ventricle.
+INNER, OUTER, TOP = np.array([17.0, 17, 35]), np.array([27.0, 27, 45]), 8
+WALL, LV, RV = 2, 3, 1
+LABELS = f"--wall {WALL} --lv {LV} --rv {RV}"
+TURN = Rotation.from_euler("xyz", [140, 25, -70], degrees=True).as_matrix()
+SHIFT = np.array([30.0, -120, 55])
+
+
+@pytest.fixture(autouse=True)
+def own_folder(tmp_path, monkeypatch, doubting):
+    monkeypatch.chdir(tmp_path)
+
+
+def heart(command, code=0):
+    assert main(command.split()) == code
+
+
+def size_in(own, radii, centre=(0, 0, 0)):
+    return np.linalg.norm((own - centre) / radii, axis=-1)
+
+
+def labels_at(own, rv=True, rv_wall=True):
+    labels = np.zeros(own.shape[:-1], np.uint8)
+    labels[size_in(own, [33, 27, 37], [15, 0, 0]) < 1] = WALL * (rv and rv_wall)
+    labels[size_in(own, [29, 23, 33], [15, 0, 0]) < 1] = RV * rv
+    labels[size_in(own, OUTER) < 1] = WALL
+    labels[size_in(own, INNER) < 1] = LV
+    return labels * (own[..., 2] < TOP)
+
+
+def write_image(name, axes=None, turn=TURN, change=np.asarray, **parts):
+    """`axes` are those of a voxel, in the heart's frame."""
+    axes = np.eye(3) if axes is None else np.asarray(axes, float)
+    shape = np.ceil(116 / np.linalg.norm(axes, axis=0)).astype(int)
+    first = [8, 0, -18] - axes @ (shape - 1) / 2
+    own = np.moveaxis(np.indices(shape), 0, -1) @ axes.T + first
+    affine = np.vstack([np.column_stack([turn @ axes, turn @ first + SHIFT]), [0, 0, 0, 1]])
+    nibabel.Nifti1Image(change(labels_at(own, **parts)), affine).to_filename(name)
+
+
+def read(case, name, turn=TURN):
+    """Its values in the tissue, and their places in the heart's frame."""
+    mask = nibabel.load(f"{case}/mask.nii.gz")
+    cells = mask.get_fdata() > 0
+    places = nibabel.affines.apply_affine(mask.affine, np.argwhere(cells))
+    return nibabel.load(f"{case}/{name}.nii.gz").get_fdata()[cells], (places - SHIFT) @ turn
+
+
+def errors_of_helix(case, helix=(60, -60)):
+    """In degrees, for the left ventricle's free wall but for its apex."""
+    fibres, own = read(case, "fibres")
+    depths = np.linspace(-0.2, 1.2, 281)[:, None, None]
+    keep = (own[:, 0] < 0) & (np.hypot(own[:, 0], own[:, 1]) > 8)
+    fibres, own = (fibres @ TURN)[keep][::5], own[keep][::5]
+    depth = depths[abs(size_in(own, INNER + depths * (OUTER - INNER)) - 1).argmin(axis=0), 0]
+    outward = own / (INNER + depth * (OUTER - INNER)) ** 2
+    outward /= np.linalg.norm(outward, axis=1, keepdims=True)
+    around = np.cross([0, 0, 1], outward)
+    around /= np.linalg.norm(around, axis=1, keepdims=True)
+    angle = np.radians(helix[0] + (helix[1] - helix[0]) * depth.clip(0, 1))
+    rule = np.cos(angle) * around + np.sin(angle) * np.cross(outward, around)
+    return np.degrees(np.arccos(abs((fibres * rule).sum(axis=1)).clip(max=1)))
+
+
+def sites(case, turn=TURN):
+    stimuli = tomllib.loads(Path(case, "job.toml").read_text())["beat"][0]["stimulus"]
+    return (np.array([one["center"] for one in stimuli]) - SHIFT) @ turn
+
+
+MIRRORED = 0.7 * np.array([[0, 1, 0], [1, 0, 0], [0, 0, 1]])
+OBLIQUE = 0.7 * Rotation.from_euler("xy", [20, 35], degrees=True).as_matrix()
+
+
+@pytest.mark.parametrize(("axes", "helix"), [(MIRRORED, (60, -60)), (OBLIQUE, (40, -50))])
+def test_an_ellipsoid_has_the_rules_fibres(axes, helix):
+    write_image("lv.nii", axes, rv=False)
+    heart(f"lv.nii --wall {WALL} --lv {LV} --helix {helix[0]} {helix[1]} --out case")
+    errors = errors_of_helix("case", helix)
+    assert np.quantile(errors, 0.99) < 5
+    assert errors.mean() < 2 and errors.max() < 10
+    assert len(sites("case")) == 3
+
+
+def write_surface(name, unit=1):
+    """With the labels 1 at the base, 2 outside, and 3 and 4 in the ventricles."""
+    own = np.moveaxis(np.mgrid[-30:52, -30:31, -48:12], 0, -1) + 0.3
+    image, edges = vtkImageData(), vtkFlyingEdges3D()
+    image.SetDimensions(own.shape[:3])
+    image.SetOrigin(own[0, 0, 0])
+    is_wall = (labels_at(own) == WALL).astype(float)
+    image.GetPointData().SetScalars(numpy_to_vtk(is_wall.ravel("F"), deep=True))
+    edges.SetValue(0, 0.5)
+    edges.ComputeNormalsOn()
+    surface = output_of(edges, image)
+    nodes = vtk_to_numpy(surface.GetPoints().GetData())
+    beyond = nodes + vtk_to_numpy(surface.GetPointData().GetNormals())
+    beyond[:, 2] = np.minimum(beyond[:, 2], TOP - 0.01)
+    kinds = np.array([2, 4, 2, 3])[labels_at(beyond)]
+    kinds[nodes[:, 2] > TOP - 0.3] = 1
+    nodes[:] = (nodes @ TURN.T + SHIFT) / unit
+    add_arrays(surface.GetPointData(), {"class": kinds})
+    writer = vtkXMLPolyDataWriter()
+    writer.SetInputData(surface)
+    writer.SetFileName(name)
+    writer.Write()
+
+
+def test_each_form_of_a_heart_gives_the_same_case(capsys):
+    write_image("labels.nii")
+    write_image("mask.nii.gz", MIRRORED / 0.7, change=lambda labels: 255.0 * (labels == WALL))
+    write_surface("heart.vtp", unit=10)
+    heart(f"labels.nii {LABELS} --out labels")
+    heart("mask.nii.gz --out mask")
+    heart("heart.vtp --unit cm --array class --lv 3 --rv 4 --base 1 --out surface")
+    for case in "labels", "mask", "surface":
+        assert np.quantile(errors_of_helix(case), 0.9) < 6, case
+        assert abs(sites(case) - sites("labels")).max() < 4, case
+    assert "no free wall" not in capsys.readouterr().out
+    # The front wall is at +y, and the right ventricle at +x.
+    septum, front, back, right_septum, right_wall = sites("labels")
+    assert front[1] > 10 > -10 > back[1]
+    assert 15 < septum[0] < 19 < 24 < right_septum[0] < 29 < 38 < right_wall[0]
+
+
+def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
+    """As cine MRI is segmented, with the heart lying in the scanner as hearts do."""
+    to_base, to_rv = np.array([0.6, -0.55, 0.58]), np.array([0.68, 0.73, 0])
+    turn = Rotation.align_vectors([to_base, to_rv], [[0, 0, 1], [1, 0, 0]])[0].as_matrix()
+    write_image("cine.nii", np.diag([-1.4, 1.4, 8]), turn, rv_wall=False)
+    heart(f"cine.nii {LABELS} --out case")
+    assert "no free wall" in (said := capsys.readouterr().out) and "upright in RAS" in said
+    regions, own = read("case", "regions", turn)
+    assert (labels_at(own) == WALL).mean() > 0.85
+    assert set(regions[own[:, 0] > 35]) == {2, 3}
+    at = pd.read_csv("case/electrodes.csv", index_col=0) - SHIFT
+    assert at.x.RA > 0 > at.x.LA and at.z.LL < 0 < at.z.RA and at.y.V2 > at.y.V6
+
+    result = local.run(adhex.Job.load("case/job.toml"))
+    times = result.activation(0)[nibabel.load("case/mask.nii.gz").get_fdata() > 0]
+    assert 40 < times.max() < 90
+    depth = read("case", "depth", turn)[0]
+    assert times[depth < 0.1].mean() + 8 < times[depth > 0.9].mean()
+    areas = result.signals().sum(axis=1)
+    assert areas[6] < 0 < areas[11]  # V1 and V6.
+
+
+def test_bad_input_names_its_cause_and_writes_nothing(capsys):
+    coarse = 3 * np.eye(3)
+    write_image("labels.nii", coarse)
+    write_image("scan.nii", coarse, change=lambda labels: labels * 0.37)
+    write_image("solid.nii", coarse, change=lambda labels: np.minimum(labels, 1))
+    write_image("frames.nii", coarse, change=lambda labels: np.stack([labels] * 2, axis=-1))
+    image = nibabel.load("labels.nii")
+    nibabel.Nifti1Image(image.dataobj, None).to_filename("nowhere.nii")
+    Path("cut.nii").write_bytes(Path("labels.nii").read_bytes()[:9000])
+    write_surface("heart.vtp")
+    for command, cause in [
+        ("labels.nii", "has the labels 1, 2, 3"),
+        ("labels.nii --wall 2 --lv 7", "no label 7"),
+        ("labels.nii --wall 2 --lv 2", "given twice"),
+        ("labels.nii --wall 2 --lv 1 --rv 3", "--lv and --rv look swapped"),
+        ("labels.nii --wall 3 --lv 2 --rv 1", "does not surround"),
+        (f"labels.nii {LABELS} --unit m", "mm across"),
+        (f"labels.nii {LABELS} --spacing 3", "lower --spacing"),
+        (f"nowhere.nii {LABELS}", "may be mirrored"),
+        (f"cut.nii {LABELS}", "can't be read as NIfTI"),
+        (f"frames.nii {LABELS}", "one volume"),
+        ("scan.nii", "holds no labels"),
+        ("solid.nii", "no cavity"),
+        ("absent.nii", "no file"),
+        ("heart.vtp --lv 3", "--array"),
+        ("heart.vtp --array class --lv 4 --rv 3 --base 1", "--lv and --rv look swapped"),
+        ("heart.vtp --array class --lv 2 --rv 4 --base 1", "does not surround"),
+    ]:
+        heart(f"{command} --out case", 2)
+        assert cause in capsys.readouterr().err, command
+        assert not list(Path().glob("case")) + list(Path().glob(".adhex*"))
