@@ -115,7 +115,7 @@ TEST(Phases, AFitOnACoarseGridDoesToo) {
   using namespace saves;
   const CutJob job = fit_on_a_coarse_grid();
   EXPECT_THAT(go_on_from_every_save(job),
-              ::testing::IsSupersetOf(numbers_of<Searching, Probing, Rating, Checking>()));
+              ::testing::IsSupersetOf(numbers_of<Searching, Probing, Checking>()));
   Rig rig(job, 1);
   rig.run();
   EXPECT_TRUE(fit::probes_for(rig.outcome.value().history).coarse);

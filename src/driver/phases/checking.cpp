@@ -49,7 +49,7 @@ class Checking : public FitPhase {
   }
   Part part() const override { return Part::checks; }
   double fraction(double /*run*/) const override { return 1.0 * saved_.checks / checks.size(); }
-  Saving saving() const override { return Saving::if_idle; }
+  Saving saving() const override { return saved_.checks == 0 ? Saving::always : Saving::if_idle; }
 
  private:
   saves::Checking& saved_;

@@ -14,8 +14,6 @@ class TrustPhase : public FitPhase {
  public:
   using FitPhase::FitPhase;
 
-  Routine make_coarse_blocks() override;
-
  protected:
   /// That of the grid on which the probes run.
   const model::Problem& probed() const {
@@ -26,8 +24,6 @@ class TrustPhase : public FitPhase {
   bool probes_products() const;
   /// The registers to keep after so many probes.
   sweep::Names kept_after(int probes) const;
-  /// Makes the coarse grid from the fitted fields and sources, whatever this epoch has run before.
-  Routine coarsen_fitted();
 
   Fitted fitted_{fit_};
   fit::Probes probes_ = fit::probes_for(fitted_.ending.history);

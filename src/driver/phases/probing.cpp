@@ -32,8 +32,11 @@ class Probing : public TrustPhase {
     return (saved_.probes + fit_.if_evaluating(run)) / probes_.count;
   }
   bool reverses() const override { return !probes_.coarse; }
+  Routine make_coarse_blocks() override;
 
  private:
+  /// Makes the coarse grid from the fitted fields and sources, whatever this epoch has run before.
+  Routine coarsen_fitted();
   sweep::Rerecord probing(int beat, double total_weight) const;
   Routine add_probe(Ops& ops);
   Routine probe_exactly();
@@ -98,6 +101,27 @@ Routine Probing::probe_exactly() {
   co_await fit_.settle(Ops());
 }
 
+Routine Probing::coarsen_fitted() {
+  const int evaluations = fit_.runner.state.evaluations;
+  Ops& ops = fit_.ops;
+  fitted_.bring_back();
+  ops.insert(ops.end(), {sweep::Prepare{evaluations - 1}, sweep::Settle{false}});
+  co_await fit_.runner.run(std::exchange(ops, {}));
+  co_await fit_.coarse.make();
+  for (const std::string& name : differentiated(fit_.problem))
+    ops.emplace_back(sweep::Restrict{name});
+  ops.emplace_back(sweep::OnGrid{true});
+  fitted_.add_sources(ops);
+  ops.insert(ops.end(), {sweep::Prepare{evaluations}, sweep::OnGrid{false}});
+}
+
+/// The receipt has the first probe's making of them.
+Routine Probing::make_coarse_blocks() {
+  fit_.coarse.announce();
+  co_await coarsen_fitted();
+  fit_.ops.emplace_back(sweep::Settle{false});
+}
+
 /// Each epoch anchors the recordings, but the receipt has only the first probe's anchoring.
 Routine Probing::probe_coarsely() {
   CoarseBlocks& coarse = fit_.coarse;
@@ -142,27 +166,6 @@ sweep::Names TrustPhase::kept_after(int probes) const {
   for (std::string& name : names) name.insert(0, probes_.coarse ? fit::coarse_prefix : "");
   if (fitted_.ending.has_rival) names.emplace_back(agreed_name);
   return names;
-}
-
-Routine TrustPhase::coarsen_fitted() {
-  const int evaluations = fit_.runner.state.evaluations;
-  Ops& ops = fit_.ops;
-  fitted_.bring_back();
-  ops.insert(ops.end(), {sweep::Prepare{evaluations - 1}, sweep::Settle{false}});
-  co_await fit_.runner.run(std::exchange(ops, {}));
-  co_await fit_.coarse.make();
-  for (const std::string& name : differentiated(fit_.problem))
-    ops.emplace_back(sweep::Restrict{name});
-  ops.emplace_back(sweep::OnGrid{true});
-  fitted_.add_sources(ops);
-  ops.insert(ops.end(), {sweep::Prepare{evaluations}, sweep::OnGrid{false}});
-}
-
-/// The receipt has the first probe's making of them.
-Routine TrustPhase::make_coarse_blocks() {
-  fit_.coarse.announce();
-  co_await coarsen_fitted();
-  fit_.ops.emplace_back(sweep::Settle{false});
 }
 
 PhasePointer make_phase(Fit& fit, saves::Probing& saved) {

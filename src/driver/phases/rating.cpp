@@ -6,7 +6,6 @@
 #include "driver/phases/probes.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/coarse_grid.hpp"
-#include "fit/registers.hpp"
 #include "fit/signatures.hpp"
 
 namespace adhex::driver {
@@ -82,9 +81,10 @@ class Rating : public TrustPhase {
   using TrustPhase::TrustPhase;
 
   Routine run() override;
-  sweep::Names kept_registers() const override;
+  sweep::Names kept_registers() const override { return kept_after(probes_.count); }
   Part part() const override { return Part::rating; }
-  Saving saving() const override { return Saving::if_idle; }
+  /// On the coarse grid it is brief, and reads what the last probe has left there.
+  Saving saving() const override { return probes_.coarse ? Saving::never : Saving::if_idle; }
 
  private:
   Routine count_electrodes(int beat, std::string into, Ops& ops);
@@ -127,17 +127,6 @@ Routine Rating::run() {
   }
   co_await fit_.settle(Ops());
   begin_checks(fit_);
-}
-
-/// On the coarse grid it also reads the last probe's times and recordings.
-sweep::Names Rating::kept_registers() const {
-  sweep::Names names = kept_after(probes_.count);
-  for (int beat = 0; probes_.coarse && beat < std::ssize(fit_.problem.beats); ++beat) {
-    for (const std::string& name :
-         {model::activation_name(beat), model::observed_name(beat), model::weights_name(beat)})
-      names.push_back(fit::coarse_prefix + name);
-  }
-  return names;
 }
 
 bool Rating::judge_sites_and_points() const {
