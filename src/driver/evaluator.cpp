@@ -245,7 +245,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     const model::Beat& beat = problem_.beats[now.first + team];
     const auto sums = sums_of(fits_alignment(beat) ? totals : measured, team);
     const model::Alignment best = final_alignment(beat, sums_of(measured, team), leeway_);
-    BeatState& state = state_.evaluation.beats.emplace_back(saves::beat_state(beat, sums, best));
+    BeatState& state = state_.evaluation.beats.emplace_back(fit::beat_state(beat, sums, best));
     state.outcome.findings = std::move(screened[team].findings);
     if (auto& repolarisation = state.outcome.repolarisation)
       repolarisation->findings = std::move(screened[team].of_repolarisation);
@@ -383,7 +383,7 @@ Routine Evaluator::pause(sweep::Totals& measured) {
 
   AwaitCotangents need;
   Outcome& shown = need.shown;
-  shown.beats.push_back(saves::beat_state(beat, sums_of(measured, 0), {}).outcome);
+  shown.beats.push_back(fit::beat_state(beat, sums_of(measured, 0), {}).outcome);
   shown.loss = shown.misfit = shown.beats.front().misfit;
   shown.digest = sealed_digest(sealed, shown);
   for (const std::string& name : outputs) shown.outputs.push_back({name, name});

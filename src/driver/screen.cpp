@@ -16,7 +16,7 @@ constexpr double far_shift = 1000;
 
 /// `sums` were taken with an offset that may not be the best one for the points that they count.
 double least_misfit(const model::Beat& beat, const BeatSums& sums) {
-  const saves::BeatState state = saves::beat_state(beat, sums, {});
+  const saves::BeatState state = fit::beat_state(beat, sums, {});
   const auto [first, second] = offset_slopes(beat, sums);
   if (!beat.fit_offset || second == 0) return state.outcome.misfit;
   return state.outcome.misfit - first * first / second / 2;
@@ -103,8 +103,7 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     }
     const BeatSums as_before = sums_of(before, team);
     const fit::OffsetGap& accepted = left_out.offset_gaps[beat_of(team)];
-    const double wider =
-        saves::offset_gap(beat, as_before, accepted.offset).misfit - accepted.misfit;
+    const double wider = fit::offset_gap(beat, as_before, accepted.offset).misfit - accepted.misfit;
     if (lists[team] == left_out.set_aside[beat_of(team)] && wider == 0) continue;
     screened[team].misfit_as_before = least_misfit(beat, as_before) + wider;
   }

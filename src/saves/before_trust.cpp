@@ -12,8 +12,9 @@ Progress before_trust(Progress progress) {
     return progress;
   if (!fit.is_in<SuspectingSites>()) fit.phase = Probing{};
   fit.steps_of_trust = 0;
-  std::erase_if(fit.ending->verdict.notes,
-                [](const Verdict::Note& note) { return note.concern >= Concern::moved_site; });
+  std::erase_if(fit.ending->verdict.notes, [](const fit::Verdict::Note& note) {
+    return note.concern >= fit::Concern::moved_site;
+  });
   state.left_out = {};
   progress.state = encode_state(state);
   std::vector<std::string> names{sweep::Plant::recorded_name};

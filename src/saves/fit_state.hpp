@@ -5,12 +5,14 @@
 #include <set>
 #include <variant>
 
+#include "fit/beat_state.hpp"
 #include "fit/error_bars.hpp"
 #include "fit/starts.hpp"
-#include "saves/beat_state.hpp"
-#include "saves/verdict.hpp"
+#include "fit/verdict.hpp"
 
 namespace adhex::saves {
+
+using fit::BeatState;
 
 /// How a search takes the signals. The first has the defaults.
 struct SignalReading {
@@ -22,7 +24,7 @@ struct SignalReading {
 /// What a search has found.
 struct Ending {
   std::vector<fit::Iteration> history;
-  Verdict verdict;
+  fit::Verdict verdict;
   std::vector<BeatState> beats;
   std::vector<std::vector<std::uint64_t>> set_aside;  ///< Each beat's points.
   SignalReading reading;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "model/band/width.hpp"
-#include "saves/beat_state.hpp"
+#include "protocol/outcome.hpp"
 #include "saves/fit_state.hpp"
 #include "schedule/segments.hpp"
 

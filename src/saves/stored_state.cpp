@@ -60,8 +60,8 @@ struct EarlierState {
 };
 
 /// Only the first sentence said anything that later phases need.
-Verdict migrated(const std::string& text) {
-  Verdict verdict{fit::Reason::from_stored_text(text)};
+fit::Verdict migrated(const std::string& text) {
+  fit::Verdict verdict{fit::Reason::from_stored_text(text)};
   const std::string heading = verdict.reason.sentence();
   const std::size_t end =
       heading.empty() || text.starts_with(heading) ? heading.size() : text.find('.') + 1;
@@ -69,7 +69,7 @@ Verdict migrated(const std::string& text) {
   const bool has_failed = text.starts_with("Stopped: the loss has stopped falling");
   const bool in_residuals = text.find("but the residuals") < end;
   if (rest < text.size()) {
-    verdict.notes.push_back({in_residuals ? Concern::residuals : Concern::earlier_release,
+    verdict.notes.push_back({in_residuals ? fit::Concern::residuals : fit::Concern::earlier_release,
                              has_failed, text.substr(rest)});
   }
   return verdict;

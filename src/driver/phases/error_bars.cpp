@@ -44,7 +44,7 @@ double member_noise(const Fitted& fitted, const Recording& of) {
   if (of.is_waveform() || by_cell) return 0;
   const auto& found = is_late ? outcome.repolarisation.value().findings : outcome.findings;
   const double rms = is_late ? outcome.repolarisation.value().rms.value_or(0) : outcome.rms;
-  const Freedom freedom = fitted.freedom();
+  const fit::Freedom freedom = fitted.freedom();
   const double guessed = rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0));
   const double noise = of.is_noise_given ? of.noise : guessed;
   return std::max(noise, rms) * std::sqrt(of.weight / found.value().fitted());
@@ -72,7 +72,7 @@ sweep::Names kept_by(const Fit& fit, saves::Ensemble& ensemble) {
 Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
   const Fitted fitted(fit);
   const auto remark =
-      std::bind_front(&saves::Verdict::remark, &fitted.ending.verdict, Concern::error_bars);
+      std::bind_front(&fit::Verdict::remark, &fitted.ending.verdict, Concern::error_bars);
   if (fit.is_stopping) {
     remark("It was stopped before it had error bars.");
     co_return begin_result(fit, false);

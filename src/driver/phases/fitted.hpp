@@ -1,13 +1,14 @@
 // A fit's result, once its searches have ended, as the later phases see it.
 #pragma once
 
-#include "driver/freedom.hpp"
 #include "driver/phases/fit.hpp"
-#include "driver/recordings.hpp"
+#include "fit/freedom.hpp"
+#include "fit/recordings.hpp"
 
 namespace adhex::driver {
 
-using saves::Concern;
+using fit::Concern;
+using fit::Recording;
 
 struct Fitted {
   /// The fit has an Ending.
@@ -20,7 +21,7 @@ struct Fitted {
   std::vector<Recording> recordings() const {
     return recordings_of(problem, settings, ending.beats);
   }
-  Freedom freedom() const {
+  fit::Freedom freedom() const {
     return freedom_of(problem, fit.started_settings(start()), ending.beats);
   }
   double misfit() const { return Runner::misfit_of(ending.beats); }

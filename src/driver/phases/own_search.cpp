@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "driver/pooling.hpp"
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
 #include "fit/lbfgs.hpp"
+#include "fit/pooling.hpp"
 #include "fit/registers.hpp"
 #include "fit/site_fronts.hpp"
 #include "fit/turn.hpp"
@@ -14,12 +14,12 @@ namespace adhex::driver {
 namespace {
 
 /// Only a site that failed in the later half of the search counts, since the first steps are long.
-std::optional<WeakSite> weak_site(const std::optional<saves::LostSite>& lost, int iterations,
-                                  std::span<const saves::BeatState> beats) {
+std::optional<fit::WeakSite> weak_site(const std::optional<saves::LostSite>& lost, int iterations,
+                                       std::span<const saves::BeatState> beats) {
   if (!lost || 2 * lost->iterations <= iterations) return std::nullopt;
   const std::vector<fit::Front>& sites = beats[lost->beat].sites;
-  return WeakSite{lost->beat, lost->stimulus,
-                  lost->stimulus < std::ssize(sites) && sites[lost->stimulus].reach > 0};
+  return fit::WeakSite{lost->beat, lost->stimulus,
+                       lost->stimulus < std::ssize(sites) && sites[lost->stimulus].reach > 0};
 }
 
 /// The last iteration may have been judged by a trial step, and the result is by a run of its own.
@@ -148,8 +148,8 @@ Routine OwnSearch::end() {
   }
   const fit::Course course = optimiser().course().value_or(fit::Course{
       fit::ended_early(history, optimiser().converged(), settings.iterations), iterations()});
-  Evidence evidence{optimiser().reason(), beats, settings.noise,
-                    history.empty() ? 0 : history.back().on_bound, course.ended_early};
+  fit::Evidence evidence{optimiser().reason(), beats, settings.noise,
+                         history.empty() ? 0 : history.back().on_bound, course.ended_early};
   evidence.weak_site = weak_site(saved_.lost_site, course.conducting_iterations, fit_.runner.beats);
   for (const model::Beat& beat : fit_.problem.beats) {
     if (!beat.has_recorded_repolarisation() || beat.repolarisation.value().is_lowered) continue;

@@ -62,7 +62,7 @@ sweep::Rerecord Probing::probing(int beat, double total_weight) const {
       // Smoothing multiplies a slow signal by its width, so the squares are of larger values.
       const double width = output.term(given).smoothing.value_or(0) /
                            (fit_.problem.dt * output.table(fit_.problem, given).value().stride);
-      squares *= values_in_trace;
+      squares *= fit::values_in_trace;
       noise = std::max(rms.value_or(0), least_trace_noise) * std::max(width, 1.0);
     }
     sizes[of.kind] =

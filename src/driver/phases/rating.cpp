@@ -2,10 +2,10 @@
 // and on which fields it tells apart there. See fit/trust.hpp.
 #include <algorithm>
 
-#include "driver/moved_sites.hpp"
 #include "driver/phases/probes.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/coarse_grid.hpp"
+#include "fit/moved_sites.hpp"
 #include "fit/signatures.hpp"
 
 namespace adhex::driver {
@@ -132,11 +132,11 @@ Routine Rating::run() {
 bool Rating::judge_sites_and_points() const {
   saves::Ending& ending = fitted_.ending;
   const Values sources = ending.history.empty() ? Values() : ending.history.back().sources;
-  const std::string moved = moved_sites(fit_.problem, sources);
+  const std::string moved = fit::moved_sites(fit_.problem, sources);
   const std::string backwards = doubt_of_direction(fit_.problem, ending);
   ending.verdict.fail(Concern::moved_site, moved);
   ending.verdict.fail(Concern::direction, backwards);
-  for (std::string& remark : dropped_sites(fit_.problem, sources))
+  for (std::string& remark : fit::dropped_sites(fit_.problem, sources))
     ending.verdict.remark(Concern::dropped_site, std::move(remark));
   if (fitted_.has_too_few_points()) {
     ending.verdict.fail(

@@ -7,7 +7,7 @@
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
 #include "model/parameter_names.hpp"
 
 namespace adhex::driver {
@@ -178,11 +178,12 @@ Routine check_rims(const Fitted& fitted) {
     fitted.ending.verdict.fail(Concern::rim,
                                "The recorded fronts don't speed up before the tissue's edge as "
                                "the simulated ones do, so the rim has no trust. " +
-                                   cure_of_rim(Stiffness::as_default));
+                                   cure_of_rim(fit::Stiffness::as_default));
     co_return;
   }
   co_await fitted.fit.settle(std::move(withdrawal));
-  const Stiffness stiffness = stiffness_of(settings, fitted.ending.history, fitted.ending.radius);
+  const fit::Stiffness stiffness =
+      stiffness_of(settings, fitted.ending.history, fitted.ending.radius);
   fitted.ending.verdict.fail(
       Concern::rim,
       fmt::format("The tissue is slow along its edge at {}, so that rim has no trust. {}",

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "driver/measures.hpp"
-#include "driver/pooling.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/passes.hpp"
+#include "fit/pooling.hpp"
 
 namespace adhex::driver {
 
@@ -87,8 +87,8 @@ Routine Search::evaluate_coarse(const fit::Request& request) {
     found.misfit += (sums.times.square.value() + offset * sums.times.residual.value()) / 2;
     found.count += sums.times.weight.value() * fit::coarse_response * fit::coarse_response /
                    static_cast<double>(beats.size());
-    found.fronts.push_back(
-        front_of(coarse.problem(), beat, saves::beat_state(beats[beat], sums, {offset}).outcome));
+    found.fronts.push_back(fit::front_of(coarse.problem(), beat,
+                                         fit::beat_state(beats[beat], sums, {offset}).outcome));
     ops = coarse.reverse(beat, sums);
   }
   ops.emplace_back(sweep::OnGrid{false});

@@ -109,7 +109,7 @@ Podium podium_of(Fit& fit, const saves::TryingSignals& trial) {
 /// The best search so far is the result.
 void end_trial(Fit& fit, saves::TryingSignals trial) {
   if (fit.is_stopping && trial.doubt == Doubt::offsets && !trial.best.reading.frees_offsets) {
-    trial.best.verdict.fail(saves::Concern::signal_clock,
+    trial.best.verdict.fail(fit::Concern::signal_clock,
                             "It ended before it knew whether the signals begin with the run: "
                             "continue it, or give signal_offset.");
   }

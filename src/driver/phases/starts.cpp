@@ -6,8 +6,8 @@
 #include "driver/measures.hpp"
 #include "driver/phases/own_search.hpp"
 #include "driver/phases/planted.hpp"
-#include "driver/pooling.hpp"
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
+#include "fit/pooling.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -162,7 +162,7 @@ Routine Searching::weigh_start() {
   saves::Ending& best = next.best.value();
   const bool was_stopped = search_.optimiser().reason().kind == fit::Reason::Kind::request;
   if (goes_on || was_stopped || best.ended_early) {
-    best.verdict.fail(saves::Concern::start,
+    best.verdict.fail(fit::Concern::start,
                       "It ended before it knew whether a front enters from outside the grid: "
                       "continue it, or pin the site.");
   }

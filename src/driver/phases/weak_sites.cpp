@@ -13,7 +13,7 @@
 
 #include "driver/phases/probes.hpp"
 #include "driver/phases/search.hpp"
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -290,7 +290,7 @@ Routine DoublingSites::compare_searches(double preference) {
       "Stimulus {} of beat {} barely suffices. A stronger one explains the recordings as well with "
       "other tissue around the sites, so that has no trust: check its amplitude and size.",
       stimulus, beat);
-  if (fitted_.ending.has_weak_site) fault = cure_of_site({beat, stimulus, true});
+  if (fitted_.ending.has_weak_site) fault = fit::cure_of_site({beat, stimulus, true});
   if (weak.size() > 1) fault += fmt::format(" The same may go for {} more.", weak.size() - 1);
   fitted_.ending.verdict.fail(Concern::weak_site, fault);
 }

@@ -67,15 +67,15 @@ TEST(StoredState, AnEarlierVerdictReadsAsBeforeAndCanStillFail) {
            "Stopped on request.", "Reached the limit of 30 iterations. It has a remark.",
            stopped + "residuals do not look like noise. In beat 0, they don't.",
            stopped + "fields are in doubt. A site moved.", "It has other words."}) {
-    Verdict verdict = migrated({{.verdict = text}}).ending.value().verdict;
+    fit::Verdict verdict = migrated({{.verdict = text}}).ending.value().verdict;
     EXPECT_EQ(verdict.text(), text);
-    verdict.fail(Concern::rim, "The rim is slow.");
+    verdict.fail(fit::Concern::rim, "The rim is slow.");
     EXPECT_EQ(verdict.text(), text + " The rim is slow.");
   }
   const std::string converged = "Converged: the loss has stopped falling. It has a remark.";
-  Verdict verdict = migrated({{.verdict = converged}}).ending.value().verdict;
+  fit::Verdict verdict = migrated({{.verdict = converged}}).ending.value().verdict;
   EXPECT_EQ(verdict.text(), converged);
-  verdict.fail(Concern::rim, "The rim is slow.");
+  verdict.fail(fit::Concern::rim, "The rim is slow.");
   EXPECT_EQ(verdict.text(), stopped + "fields are in doubt. It has a remark. The rim is slow.");
 }
 

@@ -7,7 +7,7 @@
 
 #include "model/problem.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 
 /// Sentences for the verdict, or nothing. `sources` are the fitted numbers.
 std::string moved_sites(const model::Problem& problem, std::span<const double> sources);
@@ -16,4 +16,4 @@ std::string moved_sites(const model::Problem& problem, std::span<const double> s
 std::vector<std::string> dropped_sites(const model::Problem& problem,
                                        std::span<const double> sources);
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

@@ -1,4 +1,4 @@
-#include "driver/pooling.hpp"
+#include "fit/pooling.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -6,9 +6,7 @@
 
 #include "fit/objective.hpp"
 
-namespace adhex::driver {
-
-using saves::BeatState;
+namespace adhex::fit {
 
 namespace {
 
@@ -38,7 +36,7 @@ std::optional<double> pooled_rms(std::span<const BeatState> beats,
   return square.root();
 }
 
-void add_misfits(std::span<const BeatState> beats, fit::Evaluated& result) {
+void add_misfits(std::span<const BeatState> beats, Evaluated& result) {
   double as_before = 0;
   for (const BeatState& beat : beats) {
     result.misfit += beat.outcome.misfit;
@@ -50,7 +48,7 @@ void add_misfits(std::span<const BeatState> beats, fit::Evaluated& result) {
 }
 
 /// They are pooled as the residuals are whose part they are.
-void add_unreached_squares(std::span<const BeatState> beats, fit::UnreachedPart& part) {
+void add_unreached_squares(std::span<const BeatState> beats, UnreachedPart& part) {
   Mean square;
   Mean later;
   for (const BeatState& beat : beats) {
@@ -62,12 +60,12 @@ void add_unreached_squares(std::span<const BeatState> beats, fit::UnreachedPart&
 }
 
 /// The mean of beats of n_1, ..., n_k points is as noisy as that of k^2 / sum(1 / n) points.
-void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
+void add_points(std::span<const BeatState> beats, Evaluated& result) {
   Mean spread;
   double inverses = 0;
   double timed = 0;
   for (const BeatState& beat : beats) {
-    const std::optional<fit::Findings>& found = beat.outcome.findings;
+    const std::optional<Findings>& found = beat.outcome.findings;
     if (!found || found->points == 0) continue;
     spread.add_square(found->spread);
     inverses += 1 / found->points;
@@ -80,7 +78,7 @@ void add_points(std::span<const BeatState> beats, fit::Evaluated& result) {
 }
 
 /// How many neighbouring residuals of a waveform are worth one that is independent.
-double steps_alike(const fit::WaveformFindings& found) {
+double steps_alike(const WaveformFindings& found) {
   const double correlation = std::clamp(found.correlation.value_or(0), 0.0, 0.9999);
   return std::sqrt(1 + std::numbers::pi * correlation / (1 - correlation));
 }
@@ -88,13 +86,13 @@ double steps_alike(const fit::WaveformFindings& found) {
 /// The beats' noises are independent, so their pulls add up as squares. Noise that is smooth over
 /// several steps pulls as much as fewer, independent values would.
 void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState> beats,
-                        fit::Evaluated& result) {
+                        Evaluated& result) {
   double on_size = 0;
   double on_speed = 0;
   const auto add = [&](double weight, std::optional<double> rms, double squares,
-                       const fit::WaveformFindings& found) {
+                       const WaveformFindings& found) {
     if (found.values == 0 || !(squares > 0)) return;
-    const double noise = weight * std::max(rms.value_or(0), fit::least_trace_residual);
+    const double noise = weight * std::max(rms.value_or(0), least_trace_residual);
     const double variance = noise * noise * steps_alike(found) / found.values;
     on_size += variance;
     on_speed += variance * found.stretch / squares;
@@ -102,7 +100,7 @@ void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState
   for (std::size_t number = 0; number < beats.size(); ++number) {
     const BeatState& beat = beats[number];
     const model::Beat& given = problem.beats[number];
-    const std::optional<fit::Findings>& found = beat.outcome.findings;
+    const std::optional<Findings>& found = beat.outcome.findings;
     if (!found) continue;
     add(given.trace_weight, beat.outcome.trace_rms, beat.trace_weight, found->traces());
     if (given.signals)
@@ -115,9 +113,9 @@ void add_waveform_pulls(const model::Problem& problem, std::span<const BeatState
 
 }  // namespace
 
-std::optional<fit::RepolarisationMisfit> pooled_repolarisation(const model::Problem& problem,
-                                                               std::span<const BeatState> beats) {
-  fit::RepolarisationMisfit pooled;
+std::optional<RepolarisationMisfit> pooled_repolarisation(const model::Problem& problem,
+                                                          std::span<const BeatState> beats) {
+  RepolarisationMisfit pooled;
   Mean fitted;
   Mean held_out;
   Mean usual;
@@ -139,8 +137,8 @@ std::optional<fit::RepolarisationMisfit> pooled_repolarisation(const model::Prob
   return pooled;
 }
 
-fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome) {
-  using State = fit::Front::State;
+Front front_of(const model::Problem& problem, int beat, const BeatOutcome& outcome) {
+  using State = Front::State;
   constexpr double unexplained = 0.9;  // Traces that stay at 0 leave a relative residual of 1.
   const State state = outcome.late > 0 ? State::travelling : State::ended;
   if (problem.beats[beat].of_times() != model::Observation::none)
@@ -152,8 +150,8 @@ fit::Front front_of(const model::Problem& problem, int beat, const BeatOutcome& 
       !outcome.signal_rms && outcome.trace_rms.value_or(0) < unexplained ? State::optional : state};
 }
 
-fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatState> beats) {
-  fit::Evaluated result = pooled(beats);
+Evaluated evaluated(const model::Problem& problem, std::span<const BeatState> beats) {
+  Evaluated result = pooled(beats);
   for (int beat = 0; beat < std::ssize(beats); ++beat)
     result.fronts.push_back(front_of(problem, beat, beats[beat].outcome));
   for (const BeatState& beat : beats)
@@ -168,7 +166,7 @@ fit::Evaluated evaluated(const model::Problem& problem, std::span<const BeatStat
   return result;
 }
 
-fit::Evaluated pooled(std::span<const BeatState> beats) {
+Evaluated pooled(std::span<const BeatState> beats) {
   Mean square;
   Mean unreached;
   for (const BeatState& beat : beats) {
@@ -176,13 +174,12 @@ fit::Evaluated pooled(std::span<const BeatState> beats) {
     square.add_square(beat.outcome.rms);
     unreached.add(beat.unreached_weight / beat.weight);
   }
-  fit::Evaluated result{
-      .held_out_rms = pooled_rms(beats, &BeatOutcome::held_out_rms),
-      .unreached = unreached.value(),
-      .trace_rms = pooled_rms(beats, &BeatOutcome::trace_rms),
-      .held_out_trace_rms = pooled_rms(beats, &BeatOutcome::held_out_trace_rms),
-      .signal_rms = pooled_rms(beats, &BeatOutcome::signal_rms),
-      .held_out_signal_rms = pooled_rms(beats, &BeatOutcome::held_out_signal_rms)};
+  Evaluated result{.held_out_rms = pooled_rms(beats, &BeatOutcome::held_out_rms),
+                   .unreached = unreached.value(),
+                   .trace_rms = pooled_rms(beats, &BeatOutcome::trace_rms),
+                   .held_out_trace_rms = pooled_rms(beats, &BeatOutcome::held_out_trace_rms),
+                   .signal_rms = pooled_rms(beats, &BeatOutcome::signal_rms),
+                   .held_out_signal_rms = pooled_rms(beats, &BeatOutcome::held_out_signal_rms)};
   result.rms = square.root().value_or(result.trace_rms.value_or(result.signal_rms.value_or(0)));
   if (!square.root())
     result.held_out_rms = result.trace_rms ? result.held_out_trace_rms : result.held_out_signal_rms;
@@ -192,4 +189,4 @@ fit::Evaluated pooled(std::span<const BeatState> beats) {
   return result;
 }
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

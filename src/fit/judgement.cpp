@@ -1,4 +1,4 @@
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 
 #include "fit/objective.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 namespace {
 
 // The figures behind these limits are in journal/screening.md.
@@ -42,7 +42,7 @@ constexpr std::string_view to_the_default =
     "leave fit.regulariser and fit.smoothness out, so that the weight comes from the data.";
 
 /// A clause that says how a beat's residuals are unlike noise, or nothing.
-using Test = std::function<std::string(const BeatOutcome&, const fit::Findings&)>;
+using Test = std::function<std::string(const BeatOutcome&, const Findings&)>;
 
 /// Each is made only if those before it have found nothing in the beat.
 struct Fault {
@@ -55,7 +55,7 @@ const std::string in_repolarisation = "in the repolarisation, ";
 
 /// One kind of a beat's recorded points.
 struct Points {
-  fit::Findings found;
+  Findings found;
   std::optional<double> noise;  ///< ms, if the job gives theirs.
   double negligible = 0;        ///< ms. A residual up to this is not judged.
   double harmless = 0;          ///< ms. One up to this may be as large as their spread.
@@ -69,12 +69,12 @@ Test on_points(std::string (*test)(const Points&), const Evidence& evidence) {
   const bool is_timed = std::ranges::any_of(evidence.beats, [](const BeatOutcome& beat) {
     return beat.findings && beat.findings->points > 0;
   });
-  return [=, &evidence](const BeatOutcome& beat, const fit::Findings& of_times) {
+  return [=, &evidence](const BeatOutcome& beat, const Findings& of_times) {
     const std::optional<double> noise = evidence.noise;
     std::string clause = test({of_times, noise, negligible, 0, noise.has_value()});
     if (!clause.empty() || !beat.repolarisation || !beat.repolarisation->findings) return clause;
     clause = test({*beat.repolarisation->findings, is_timed ? std::nullopt : noise,
-                   fit::least_repolarisation_noise,
+                   least_repolarisation_noise,
                    std::max(negligible_in_durations * beat.repolarisation->usual,
                             most_over_noise * noise.value_or(0) * evidence.repolarisation_noise),
                    noise.has_value()});
@@ -82,17 +82,17 @@ Test on_points(std::string (*test)(const Points&), const Evidence& evidence) {
   };
 }
 
-std::string unreached(const BeatOutcome& beat, const fit::Findings& /*found*/) {
+std::string unreached(const BeatOutcome& beat, const Findings& /*found*/) {
   if (beat.unreached <= most_unreached) return {};
   return fmt::format("no front reached {:.3g}% of the observations, so they were not fitted",
                      100 * beat.unreached);
 }
 
-std::string cut_off(const BeatOutcome& beat, const fit::Findings& found) {
+std::string cut_off(const BeatOutcome& beat, const Findings& found) {
   return beat.late > 0 ? unreached(beat, found) : "";
 }
 
-std::string not_captured(const BeatOutcome& beat, const fit::Findings& found) {
+std::string not_captured(const BeatOutcome& beat, const Findings& found) {
   return beat.unreached > nearly_all ? unreached(beat, found) : "";
 }
 
@@ -103,7 +103,7 @@ std::string many_suspects(const Points& points) {
 }
 
 std::string too_large(const Points& points) {
-  const fit::Findings& found = points.found;
+  const Findings& found = points.found;
   if (found.points == 0 || !points.matters()) return {};
   if (points.noise && found.rms > most_over_noise * *points.noise) {
     return fmt::format("the residual is {:.3g} ms, and fit.noise only {:.3g} ms", found.rms,
@@ -115,7 +115,7 @@ std::string too_large(const Points& points) {
 }
 
 std::string patterned(const Points& points) {
-  const fit::Findings& found = points.found;
+  const Findings& found = points.found;
   if (!points.matters() || !found.correlation) return {};
   if (*found.correlation <= most_correlation + correlation_by_chance / std::sqrt(found.points))
     return {};
@@ -136,7 +136,7 @@ std::string patterned_waveforms(std::string_view name, std::optional<double> rms
                      100 * *rms, correlation.value_or(0));
 }
 
-std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found) {
+std::string patterned_traces(const BeatOutcome& beat, const Findings& found) {
   const std::string of_traces =
       patterned_waveforms("traces", beat.trace_rms, found.trace_correlation);
   return !of_traces.empty()
@@ -144,16 +144,16 @@ std::string patterned_traces(const BeatOutcome& beat, const fit::Findings& found
              : patterned_waveforms("signals", beat.signal_rms, found.signal_correlation());
 }
 
-std::string unrepolarised(const BeatOutcome& beat, const fit::Findings& /*found*/) {
+std::string unrepolarised(const BeatOutcome& beat, const Findings& /*found*/) {
   if (!beat.repolarisation || beat.repolarisation->unreached <= most_unreached) return {};
   return fmt::format("{:.3g}% of the recorded points did not repolarise, so they were not fitted",
                      100 * beat.repolarisation->unreached);
 }
 
 std::string too_few(const Points& points) {
-  const fit::Findings& found = points.found;
+  const Findings& found = points.found;
   if (found.points == 0 || points.may_be_few) return {};
-  if (found.fitted() >= fit::fewest_screened && (found.correlation || !points.matters())) return {};
+  if (found.fitted() >= fewest_screened && (found.correlation || !points.matters())) return {};
   return fmt::format("there are too few points to tell a residual of {:.3g} ms from noise",
                      found.rms);
 }
@@ -220,7 +220,7 @@ std::vector<Fault> faults(const Evidence& evidence) {
 }
 
 /// Names the first beat with each fault, and counts the others.
-void judge_residuals(const Evidence& evidence, saves::Verdict& verdict) {
+void judge_residuals(const Evidence& evidence, Verdict& verdict) {
   std::vector<bool> named(evidence.beats.size());
   for (const Fault& fault : faults(evidence)) {
     std::string first;
@@ -228,7 +228,7 @@ void judge_residuals(const Evidence& evidence, saves::Verdict& verdict) {
     int count = 0;
     for (std::size_t number = 0; number < named.size(); ++number) {
       const BeatOutcome& beat = evidence.beats[number];
-      const std::string clause = fault.test(beat, beat.findings.value_or(fit::Findings()));
+      const std::string clause = fault.test(beat, beat.findings.value_or(Findings()));
       if (named[number] || clause.empty()) continue;
       named[number] = true;
       if (count++ > 0) continue;
@@ -237,7 +237,7 @@ void judge_residuals(const Evidence& evidence, saves::Verdict& verdict) {
         cure = fault.cure_in_repolarisation;
     }
     if (count > 1) first += fmt::format("; likewise in {} more", count - 1);
-    if (count > 0) verdict.fail(saves::Concern::residuals, fmt::format("{}. {}", first, cure));
+    if (count > 0) verdict.fail(Concern::residuals, fmt::format("{}. {}", first, cure));
   }
 }
 
@@ -246,10 +246,10 @@ bool predicts_worse(const BeatOutcome& beat) {
     return held_out && fitted && *held_out > most_held_out_over_fitted * *fitted;
   };
   // Their residuals are relative, and the same noise is a larger share of a weak waveform.
-  const auto also_in_size = [](const fit::RawWaveforms& raw) {
+  const auto also_in_size = [](const RawWaveforms& raw) {
     return !raw.held_out_ratio || raw.held_out_ratio > most_held_out_over_fitted;
   };
-  const fit::Findings found = beat.findings.value_or(fit::Findings());
+  const Findings found = beat.findings.value_or(Findings());
   return exceeds(beat.held_out_rms, beat.rms) ||
          (exceeds(beat.held_out_trace_rms, beat.trace_rms) && also_in_size(found.raw_traces)) ||
          (exceeds(beat.held_out_signal_rms, beat.signal_rms) && also_in_size(found.raw_signals)) ||
@@ -260,7 +260,7 @@ bool predicts_worse(const BeatOutcome& beat) {
 std::string set_aside(std::span<const BeatOutcome> beats) {
   std::uint64_t listed = 0;
   std::uint64_t suspects = 0;
-  const auto count = [&](const std::optional<fit::Findings>& found) {
+  const auto count = [&](const std::optional<Findings>& found) {
     listed += found ? found->set_aside.size() : 0;
     suspects += found ? found->suspects : 0;
   };
@@ -290,7 +290,7 @@ std::string cure_of_prediction(Stiffness stiffness) {
 
 }  // namespace
 
-Stiffness stiffness_of(const fit::Settings& settings, double called_for, double rms) {
+Stiffness stiffness_of(const Settings& settings, double called_for, double rms) {
   if (settings.regions > 0) return Stiffness::as_default;
   if (settings.weight == 0) return Stiffness::lower;
   if (!settings.automatic) return Stiffness::quadratic;
@@ -303,11 +303,11 @@ Stiffness stiffness_of(const fit::Settings& settings, double called_for, double 
   return weight_leeway * given < called_for ? Stiffness::lower : Stiffness::as_default;
 }
 
-Stiffness stiffness_of(const fit::Settings& settings, std::span<const fit::Iteration> history,
+Stiffness stiffness_of(const Settings& settings, std::span<const Iteration> history,
                        double radius) {
   if (history.empty()) return Stiffness::as_default;
-  const fit::Evaluated& last = history.back().evaluated;
-  const fit::Objective objective(settings, 1, {radius});  // The pull is the same for any cells.
+  const Evaluated& last = history.back().evaluated;
+  const Objective objective(settings, 1, {radius});  // The pull is the same for any cells.
   return stiffness_of(settings, objective.pull_of_noise(weighed(settings), last), last.rms);
 }
 
@@ -319,9 +319,8 @@ std::string cure_of_rim(Stiffness stiffness) {
          "by 5 mm, and give the map a margin of NaN there.";
 }
 
-saves::Verdict verdict(const Evidence& evidence) {
-  using saves::Concern;
-  saves::Verdict verdict{evidence.reason};
+Verdict verdict(const Evidence& evidence) {
+  Verdict verdict{evidence.reason};
   judge_residuals(evidence, verdict);
   verdict.remark(Concern::search, set_aside(evidence.beats));
   if (evidence.on_bound > most_on_bound) {
@@ -348,11 +347,11 @@ std::string cure_of_site(const WeakSite& site) {
 
 bool misses_the_recordings(const Evidence& evidence) {
   return std::ranges::any_of(evidence.beats, [&](const BeatOutcome& beat) {
-    const fit::Findings found = beat.findings.value_or(fit::Findings());
+    const Findings found = beat.findings.value_or(Findings());
     return !(unreached(beat, found) + unrepolarised(beat, found) +
              on_points(missed, evidence)(beat, found) + patterned_traces(beat, found))
                 .empty();
   });
 }
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

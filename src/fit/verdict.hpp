@@ -7,7 +7,7 @@
 
 #include "fit/reason.hpp"
 
-namespace adhex::saves {
+namespace adhex::fit {
 
 /// What a check looks at. They are in the order of a fit's phases.
 enum class Concern : std::uint8_t {
@@ -36,7 +36,7 @@ struct Verdict {
     std::string sentences;
     ADHEX_FIELDS(concern, fails, sentences)
   };
-  fit::Reason reason;
+  Reason reason;
   std::vector<Note> notes;
   ADHEX_FIELDS(reason, notes)
 
@@ -54,4 +54,4 @@ struct Verdict {
   }
 };
 
-}  // namespace adhex::saves
+}  // namespace adhex::fit

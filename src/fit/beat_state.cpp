@@ -1,11 +1,11 @@
-#include "saves/beat_state.hpp"
+#include "fit/beat_state.hpp"
 
 #include <cmath>
 
 #include "fit/set_aside.hpp"
 #include "model/observables/observable.hpp"
 
-namespace adhex::saves {
+namespace adhex::fit {
 namespace {
 
 /// As if the term were the beat's only one, and had no weight.
@@ -29,7 +29,7 @@ double unreached_mean_square(const model::LossSums& sums) {
   return weight > 0 ? sums.unreached_square.value() / weight : 0;
 }
 
-fit::UnreachedPart unreached_part(const model::Beat& beat, const model::BeatSums& sums) {
+UnreachedPart unreached_part(const model::Beat& beat, const model::BeatSums& sums) {
   const double square = unreached_mean_square(sums.times);
   const double later = unreached_mean_square(sums.repolarisation);
   const double weight = beat.repolarisation.value_or(model::Repolarisation()).weight;
@@ -38,7 +38,7 @@ fit::UnreachedPart unreached_part(const model::Beat& beat, const model::BeatSums
 
 }  // namespace
 
-fit::OffsetGap offset_gap(const model::Beat& beat, const model::BeatSums& sums, double offset) {
+OffsetGap offset_gap(const model::Beat& beat, const model::BeatSums& sums, double offset) {
   if (!beat.parts_offsets()) return {};
   const double shift = offset - beat.recording.value().unreached_offset;
   const auto gain = [&](const model::LossSums& of) {
@@ -92,10 +92,10 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   return state;
 }
 
-fit::PointList points_set_aside(const BeatState& beat) {
+PointList points_set_aside(const BeatState& beat) {
   const RepolarisationOutcome later = beat.outcome.repolarisation.value_or(RepolarisationOutcome());
-  return fit::joined_points(beat.outcome.findings.value_or(fit::Findings()).set_aside,
-                            later.findings.value_or(fit::Findings()).set_aside);
+  return joined_points(beat.outcome.findings.value_or(Findings()).set_aside,
+                       later.findings.value_or(Findings()).set_aside);
 }
 
-}  // namespace adhex::saves
+}  // namespace adhex::fit

@@ -1,24 +1,24 @@
-#include "driver/freedom.hpp"
+#include "fit/freedom.hpp"
 
 #include <algorithm>
 
 #include "model/sources.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 
-Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
-                   std::span<const saves::BeatState> beats) {
+Freedom freedom_of(const model::Problem& problem, const Settings& settings,
+                   std::span<const BeatState> beats) {
   Freedom freedom;
   double receivers = 0;
   for (std::size_t number = 0; number < beats.size(); ++number) {
     const model::Beat& beat = problem.beats[number];
-    freedom.points += beats[number].outcome.findings.value_or(fit::Findings()).fitted();
+    freedom.points += beats[number].outcome.findings.value_or(Findings()).fitted();
     if (beat.of_traces() == model::Observation::traces)
       receivers += static_cast<double>(beat.receivers.size());
     if (beat.has_recorded_signals())
       freedom.points += values_in_trace * static_cast<double>(problem.signals.value().leads.size());
     if (const auto& repolarisation = beats[number].outcome.repolarisation)
-      freedom.points += repolarisation->findings.value_or(fit::Findings()).fitted();
+      freedom.points += repolarisation->findings.value_or(Findings()).fitted();
     if (beat.fit_offset) ++freedom.unknowns;
   }
   freedom.placed = freedom.points;
@@ -26,7 +26,7 @@ Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
   const auto fields = static_cast<double>(settings.unknowns.size());
   freedom.placed += receivers * (settings.regions > 1 ? fields : values_in_trace);
   const bool sheet = std::ranges::min(problem.grid.shape) == 1;
-  for (const fit::Unknown& unknown : settings.unknowns)
+  for (const Unknown& unknown : settings.unknowns)
     freedom.unknowns += std::max(settings.regions, 1) * (unknown.is_fibre() && !sheet ? 2 : 1);
   // A source's speed changes nothing within the grid.
   for (std::size_t i = 0; i < settings.sources.size(); ++i) {
@@ -36,4 +36,4 @@ Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
   return freedom;
 }
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

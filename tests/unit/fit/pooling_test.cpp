@@ -1,8 +1,8 @@
-#include "driver/pooling.hpp"
+#include "fit/pooling.hpp"
 
 #include <gtest/gtest.h>
 
-namespace adhex::driver {
+namespace adhex::fit {
 namespace {
 
 TEST(Pooling, ABeatWithOnlyUnexplainedTracesKeepsItsFront) {
@@ -17,9 +17,9 @@ TEST(Pooling, ABeatWithOnlyUnexplainedTracesKeepsItsFront) {
     outcome.trace_rms = residual;
     return std::array{front_of(problem, 0, outcome)};
   };
-  EXPECT_TRUE(fit::loses_a_front(front(0, 1.4), front(990, 1)));
-  EXPECT_FALSE(fit::loses_a_front(front(0, 1.4), front(990, 0.1)));
+  EXPECT_TRUE(loses_a_front(front(0, 1.4), front(990, 1)));
+  EXPECT_FALSE(loses_a_front(front(0, 1.4), front(990, 0.1)));
 }
 
 }  // namespace
-}  // namespace adhex::driver
+}  // namespace adhex::fit

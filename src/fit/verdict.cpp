@@ -1,13 +1,13 @@
-#include "saves/verdict.hpp"
+#include "fit/verdict.hpp"
 
 #include <algorithm>
 
-namespace adhex::saves {
+namespace adhex::fit {
 
 std::string Verdict::text() const {
   std::string text = reason.sentence();
   const auto failed = std::ranges::find_if(notes, &Note::fails);
-  if (reason.kind == fit::Reason::Kind::minimum && failed != notes.end()) {
+  if (reason.kind == Reason::Kind::minimum && failed != notes.end()) {
     text = "Stopped: the loss has stopped falling, but ";
     text += failed->concern == Concern::residuals ? "the residuals do not look like noise."
                                                   : "the fields are in doubt.";
@@ -20,4 +20,4 @@ std::string Verdict::text() const {
   return text;
 }
 
-}  // namespace adhex::saves
+}  // namespace adhex::fit

@@ -3,10 +3,10 @@
 
 #include <span>
 
-#include "protocol/job.hpp"
-#include "saves/job_state.hpp"
+#include "fit/beat_state.hpp"
+#include "fit/settings.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 
 /// A trace's noise is seldom white, so it counts for so many values, whatever its length.
 inline constexpr double values_in_trace = 8;
@@ -22,7 +22,7 @@ struct Freedom {
   double left() const { return points - unknowns; }
 };
 
-Freedom freedom_of(const model::Problem& problem, const fit::Settings& settings,
-                   std::span<const saves::BeatState> beats);
+Freedom freedom_of(const model::Problem& problem, const Settings& settings,
+                   std::span<const BeatState> beats);
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "fit/beat_state.hpp"
 #include "fit/trust.hpp"
-#include "saves/job_state.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 
 /// One beat's recording of one kind.
 struct Recording {
@@ -24,16 +24,16 @@ struct Recording {
   }
   /// Whether it tells where a change of that phase lies. Neighbours repolarise together, so their
   /// times place no delay of the front.
-  bool shows(fit::Phase phase) const {
-    return is_waveform() || (kind == model::Output::times) == (phase == fit::Phase::front);
+  bool shows(Phase phase) const {
+    return is_waveform() || (kind == model::Output::times) == (phase == Phase::front);
   }
 };
 
 /// In the beats' order.
-std::vector<Recording> recordings_of(const model::Problem& problem, const fit::Settings& settings,
-                                     std::span<const saves::BeatState> beats);
+std::vector<Recording> recordings_of(const model::Problem& problem, const Settings& settings,
+                                     std::span<const BeatState> beats);
 
 /// That through which these recordings show a heart's field.
-fit::Phase phase_of(const fit::Unknown& unknown, std::span<const Recording> recordings);
+Phase phase_of(const Unknown& unknown, std::span<const Recording> recordings);
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

@@ -1,4 +1,4 @@
-// What a finished fit says of itself. A search that has ended at a minimum has "converged" only if
+// The verdict on a finished search. A search that has ended at a minimum has "converged" only if
 // every beat's residuals look like noise, in size and in pattern. Its advice follows from the
 // evidence, so that doing as it says helps. See journal/advice.md.
 #pragma once
@@ -7,10 +7,11 @@
 #include <span>
 #include <string>
 
-#include "protocol/outcome.hpp"
-#include "saves/verdict.hpp"
+#include "fit/beat_outcome.hpp"
+#include "fit/optimiser.hpp"
+#include "fit/verdict.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 
 /// How the regulariser stands to the default one, whose weight comes from the data.
 enum class Stiffness : std::uint8_t {
@@ -24,10 +25,9 @@ enum class Stiffness : std::uint8_t {
 
 /// `called_for` is the weight that the fit's last residuals would give, with fit.noise if it has
 /// that, and `rms` is their size in ms.
-Stiffness stiffness_of(const fit::Settings& settings, double called_for, double rms);
-/// The same for a search's last iteration, if it has any. `radius` is as in a fit::Extent.
-Stiffness stiffness_of(const fit::Settings& settings, std::span<const fit::Iteration> history,
-                       double radius);
+Stiffness stiffness_of(const Settings& settings, double called_for, double rms);
+/// The same for a search's last iteration, if it has any. `radius` is as in a Extent.
+Stiffness stiffness_of(const Settings& settings, std::span<const Iteration> history, double radius);
 
 /// What to do about tissue that came out slow along its edge.
 std::string cure_of_rim(Stiffness stiffness);
@@ -42,7 +42,7 @@ struct WeakSite {
 std::string cure_of_site(const WeakSite& site);
 
 struct Evidence {
-  fit::Reason reason;
+  Reason reason;
   std::span<const BeatOutcome> beats;
   std::optional<double> noise;  ///< In ms, if the user has given it.
   double on_bound = 0;          ///< The share of the fitted cells.
@@ -53,9 +53,9 @@ struct Evidence {
   double repolarisation_noise = 1;
 };
 
-saves::Verdict verdict(const Evidence& evidence);
+Verdict verdict(const Evidence& evidence);
 
 /// Whether a beat's residuals are too large, or have a shape, or no front reached them.
 bool misses_the_recordings(const Evidence& evidence);
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

@@ -1,4 +1,4 @@
-#include "driver/moved_sites.hpp"
+#include "fit/moved_sites.hpp"
 
 #include <fmt/ranges.h>
 
@@ -7,7 +7,7 @@
 
 #include "model/sources.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 namespace {
 
 const std::string cure_without_map =
@@ -108,4 +108,4 @@ std::vector<std::string> dropped_sites(const model::Problem& problem,
   return remarks;
 }
 
-}  // namespace adhex::driver
+}  // namespace adhex::fit

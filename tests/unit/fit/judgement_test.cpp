@@ -1,12 +1,12 @@
-#include "driver/verdict.hpp"
+#include "fit/judgement.hpp"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 
-#include "driver/pooling.hpp"
+#include "fit/pooling.hpp"
 
-namespace adhex::driver {
+namespace adhex::fit {
 namespace {
 
 using ::testing::AllOf;
@@ -15,8 +15,8 @@ using ::testing::Not;
 using ::testing::StartsWith;
 
 const std::string converged = "Converged: the loss has stopped falling.";
-const fit::Reason at_minimum{fit::Reason::Kind::minimum};
-const fit::Findings noise{.points = 400, .rms = 0.5, .spread = 20, .correlation = 0.02};
+const Reason at_minimum{Reason::Kind::minimum};
+const Findings noise{.points = 400, .rms = 0.5, .spread = 20, .correlation = 0.02};
 
 /// Of a fit whose first beat is sound.
 std::string with_second(const BeatOutcome& beat, std::optional<double> given = std::nullopt) {
@@ -25,7 +25,7 @@ std::string with_second(const BeatOutcome& beat, std::optional<double> given = s
 }
 
 BeatOutcome changed(const auto& change) {
-  fit::Findings found = noise;
+  Findings found = noise;
   change(found);
   return {.rms = found.rms, .findings = found};
 }
@@ -58,7 +58,7 @@ TEST(Verdict, AResidualInAFewPointsHasNot) {
               stops_for("a few points hold most"));
 }
 
-BeatOutcome with_durations(const fit::Findings& found) {
+BeatOutcome with_durations(const Findings& found) {
   return {.repolarisation =
               RepolarisationOutcome{.rms = found.rms, .findings = found, .usual = 250}};
 }
@@ -79,7 +79,7 @@ TEST(Verdict, EachCheckOfPointsIsMadeForRepolarisationToo) {
 }
 
 TEST(Verdict, DurationsMayBeUniformAndHaveANoiseOfTheirOwn) {
-  fit::Findings uniform = noise;
+  Findings uniform = noise;
   uniform.rms = uniform.spread = 5;
   EXPECT_EQ(with_second(with_durations(uniform)), converged);
   EXPECT_EQ(with_second(with_durations(uniform), 0.5), converged);
@@ -102,7 +102,7 @@ TEST(Verdict, FewPointsNeedTheNoiseToBeGiven) {
 }
 
 TEST(Verdict, AFitThroughAFewPointsNeedsItToo) {
-  const BeatOutcome beat{.findings = fit::Findings{.points = 3, .rms = 0, .count = 3}};
+  const BeatOutcome beat{.findings = Findings{.points = 3, .rms = 0, .count = 3}};
   EXPECT_THAT(with_second(beat), stops_for("too few points"));
   EXPECT_EQ(with_second(beat, 0.5), converged);
 }
@@ -126,7 +126,7 @@ TEST(Verdict, AFewWrongAnnotationsAreCountedAndManyAreAFault) {
 }
 
 TEST(Verdict, TracesHaveConvergedIfTheirResidualIsWhite) {
-  BeatOutcome beat{.trace_rms = 0.2, .findings = fit::Findings{.trace_correlation = 0.01}};
+  BeatOutcome beat{.trace_rms = 0.2, .findings = Findings{.trace_correlation = 0.01}};
   EXPECT_EQ(with_second(beat), converged);
   beat.findings->trace_correlation = 0.95;
   EXPECT_THAT(with_second(beat), stops_for("traces' residual is 20%"));
@@ -173,9 +173,9 @@ TEST(Verdict, BlamesTheGivenNoiseOnlyForResidualsThatLookLikeNoise) {
 TEST(Pooling, BeatsCountAlikeWhateverTheirWeights) {
   for (const double weight : {1.0, 1e6}) {
     const std::array beats{
-        saves::BeatState{{.misfit = 0.5, .rms = 1, .held_out_rms = 1}, weight, weight},
-        saves::BeatState{{.misfit = 24.5, .rms = 7, .held_out_rms = 7}, 10, 1, 10, 30.0}};
-    const fit::Evaluated all = pooled(beats);
+        BeatState{{.misfit = 0.5, .rms = 1, .held_out_rms = 1}, weight, weight},
+        BeatState{{.misfit = 24.5, .rms = 7, .held_out_rms = 7}, 10, 1, 10, 30.0}};
+    const Evaluated all = pooled(beats);
     EXPECT_EQ(all.rms, 5);
     EXPECT_EQ(all.held_out_rms, 5);
     EXPECT_EQ(all.unreached, 0.5);
@@ -185,4 +185,4 @@ TEST(Pooling, BeatsCountAlikeWhateverTheirWeights) {
 }
 
 }  // namespace
-}  // namespace adhex::driver
+}  // namespace adhex::fit
