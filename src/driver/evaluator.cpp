@@ -484,8 +484,10 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
     passages[team].is_far = measured.bands.at(team).is_far;
   }
   const bool is_bounded = assignment_.job.kind != JobKind::fit || !reverse;
-  for (int team = 0; is_bounded && team < batch.beats; ++team)
+  for (int team = 0; is_bounded && team < batch.beats; ++team) {
     passages[team].amplification = measured.bands.at(team).amplification;
+    passages[team].has_dense_bits = measured.bands.at(team).risk <= model::bearable_risk;
+  }
   return passages;
 }
 
@@ -496,7 +498,9 @@ Routine Evaluator::add_paths(const Batch& batch, const sweep::Totals& measured, 
   for (int team = 0; team < batch.beats; ++team) {
     const int number = batch.first + team;
     const model::Beat& beat = problem_.beats[number];
-    if (state_.evaluation.dense.contains(number) || measured.bands.at(team).failures > 0) continue;
+    if (state_.evaluation.dense.contains(number) || measured.bands.at(team).failures > 0 ||
+        passages[team].has_dense_bits)
+      continue;
     const BeatSums sums = sums_of(measured, team);
     if (model::has_passage(beat)) {
       const std::string into = sweep::FindPaths::weights_name;

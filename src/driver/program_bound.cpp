@@ -25,7 +25,8 @@ Routine Program::evaluate_within_bound() {
     if (!problem_.sleeps || std::ranges::none_of(beats_, has_slept)) co_return;
     model::Gauges gauges{.loss = misfit(),
                          .cells = static_cast<double>(model::tissue_cells(problem_)),
-                         .tissue = evaluator_.tissue()};
+                         .tissue = evaluator_.tissue(),
+                         .aims_at_equal_bits = evaluator_.width().resting_rim > 0};
     co_await gauge_beats(gauges);
     co_await gauge_gradients(gauges);
     const Care needed = planted("gradient-is-small") ? Care::dense : care_needed(problem_, gauges);

@@ -186,6 +186,8 @@ Routine Program::keep_dense_run(bool observed) {
 
 Routine Program::verify_band(bool observed) {
   const double tolerance = model::dense_bound(problem_, misfit());
+  const bool has_dense_bits = std::ranges::all_of(
+      beats_, [](const BeatState& beat) { return beat.passage.has_dense_bits; });
   const auto outputs = compared_outputs(observed);
   for (const auto& [check, compared] : outputs) {
     Ops ops;
@@ -195,9 +197,11 @@ Routine Program::verify_band(bool observed) {
     }
     sweep::Totals totals;
     co_await stages_.run(std::move(ops), totals);
+    const bool is_exact = has_dense_bits && !compared.is_gradient;
+    const double allowed = compared.is_gradient ? tolerance : problem_.tolerance;
     verification().checks.push_back(
-        closeness("band = dense run: " + check, totals,
-                  compared.is_gradient ? tolerance : problem_.tolerance));
+        closeness("band = dense run: " + check + (is_exact ? ", bit for bit" : ""), totals,
+                  is_exact ? 0 : allowed));
   }
 }
 

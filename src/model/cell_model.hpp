@@ -82,8 +82,11 @@ struct CellBand {
   double wait = 0;     ///< ms from a tile's last crossing until it may freeze.
   double lengths = 0;  ///< Screening lengths from a frozen tile to any cell that has yet to cross.
   /// With a peak: that of a plane front at the same diffusivity, if the upstroke is a cubic in the
-  /// voltage. Whole, even tissue then gets a narrower band: see band/choice.hpp.
+  /// voltage. The band then follows the front's pace: see band/choice.hpp.
   std::optional<double> speed;
+  /// Whether a gate adds up the voltage's far tail, or switches abruptly. A front's drift then
+  /// follows no known law, so the band is not narrowed far from a fit.
+  bool irregular = false;
 };
 
 /// A gate's exact step towards `limit` at `rate`, in 1/ms. Both are held for the step.

@@ -105,7 +105,9 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
       const double residual = misfit(&arrivals).summary.rms;
       if (has_passage(problem.beats[beat]))
         passages[beat] = passage_of(problem, arrivals.sums(), 0);
-      passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
+      passages[beat].has_dense_bits = sleep->rule().risk() <= bearable_risk;
+      if (!passages[beat].has_dense_bits)
+        passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
       passages[beat].amplification = sleep->rule().amplification();
       passages[beat].is_far = sleep->rule().width().is_far;
       held = !is_too_near_a_fit(problem, passages[beat], residual);
@@ -152,6 +154,7 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
   Gauges gauges{.loss = result.loss,
                 .cells = static_cast<double>(cells.owned_count()),
                 .tissue = tissue_sizes(problem, cells, inputs)};
+  gauges.aims_at_equal_bits = width_for(problem, gauges.tissue).resting_rim > 0;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (result.beats[beat].ran_densely) continue;
     gauges.beats.push_back(

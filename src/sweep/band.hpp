@@ -49,6 +49,7 @@ class Band {
   /// Whether the rule's premises have held.
   bool holds() const { return mask_ == nullptr || rule_.value().holds(); }
   double amplification() const { return mask_ == nullptr ? 1 : rule_.value().amplification(); }
+  model::Risk risk() const { return mask_ == nullptr ? 0 : rule_.value().risk(); }
 
   /// Between two rounds. Throws halo::Corrupted if a bit has flipped in its memory.
   void check() const;

@@ -15,6 +15,7 @@
 #include "fit/field_op.hpp"
 #include "fit/optimiser.hpp"
 #include "fit/screen.hpp"
+#include "model/band/equal_bits.hpp"
 #include "model/band/kinks.hpp"
 #include "model/band/width.hpp"
 #include "model/observables/sums.hpp"
@@ -443,11 +444,12 @@ struct BandTotals {
   double conductivity = 0;
   double resistivity = 0;
   double amplification = 1;      ///< The largest model::BandRule::amplification().
+  model::Risk risk = 0;          ///< The sum of model::BandRule::risk().
   bool is_far = false;           ///< As in its model::BandWidth.
   bool lacks_midpoints = false;  ///< Some block has not kept them.
   model::Kinks kinks;            ///< A Reverse gives these, and nothing else.
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               is_far, lacks_midpoints, kinks)
+               risk, is_far, lacks_midpoints, kinks)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -458,6 +460,7 @@ struct BandTotals {
     conductivity = std::max(conductivity, other.conductivity);
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);
+    risk += other.risk;
     is_far = is_far || other.is_far;
     kinks.add(other.kinks);
     shares.insert(other.shares.begin(), other.shares.end());

@@ -66,6 +66,7 @@ BandTotals Passes::band_totals(BlockId block) const {
   BandTotals totals{.failures = band_.holds() && !planted_here ? 0U : 1U,
                     .blown_up = blew_up_ ? 1U : 0U,
                     .amplification = band_.amplification(),
+                    .risk = band_.risk(),
                     .is_far = band_.is_far(),
                     .lacks_midpoints = !midpoints_.are_wanted()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {

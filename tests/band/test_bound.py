@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from test_sleeping import Run, dense, error, strip
+from test_sleeping import Run, dense, error, estimated, runs_once_with_dense_bits, strip
 
 
 def recorded(folder, times):
@@ -32,6 +32,9 @@ def test_all_beats_run_again_if_the_gradient_is_small(score, reruns, tmp_path):
     job = strip(tissue={"fibres": [1, 0, 0] if score is cancelling else [3, 1, 0]})
     times = Run(tmp_path, job | {"kind": "forward"}).times
     job["beat"] = 2 * [{"stimulus": job["beat"][0]["stimulus"]} | score(tmp_path, times)]
+    if score is well_fitted:
+        runs_once_with_dense_bits(tmp_path, job)
+        job = estimated(job)
     run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
     assert run.info["dense_reruns"] == reference.info["dense_reruns"] == reruns
     for name, values in Run(tmp_path, dense(job)).arrays.items():

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from test_kinks import assert_near_dense
-from test_sleeping import Run, dense, near_dense
+from test_sleeping import Run, dense, estimated, near_dense, runs_once_with_dense_bits
 
 CELL = (100, 6, 0)
 
@@ -81,6 +81,8 @@ def test_a_slow_crossing_just_under_a_smooth_peak_keeps_the_gradients_bound(tmp_
     grazing = 5.384907345869578  # Found by bisection.
     assert Run(tmp_path, lifted(grazing * (1 - 1e-6))).times[CELL] > 43.4
     for excess, reruns in (1e-6, 1), (0.1, 0):
-        run = near_dense(tmp_path, lifted(grazing * (1 + excess), cotangent="alone.npy"))
+        job = lifted(grazing * (1 + excess), cotangent="alone.npy")
+        runs_once_with_dense_bits(tmp_path, job)
+        run = near_dense(tmp_path, estimated(job))
         assert run.times[CELL] < 43.4
         assert run.info["dense_reruns"] == reruns

@@ -74,8 +74,7 @@ def test_both_maps_agree_on_a_cell_that_crosses_as_the_run_ends(early, tmp_path)
     assert np.isnan(times[CELL]) == (early < 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the check takes the band's worst drift, and not its own")
-def test_a_crossing_that_both_runs_put_in_one_step_costs_no_second_run(tmp_path):
+def test_a_crossing_that_both_runs_put_in_one_step_costs_no_dense_run(tmp_path):
     sigma_l, _ = just_in_time(tmp_path, 1e-11)  # The two runs' times agree to 1e-13 ms.
     np.save(tmp_path / "observed.npy", 0.8 * dense_times(tmp_path, sigma_l))
     assert Run(tmp_path, sheet(sigma_l, 2000, 1e-12, {"observed": "observed.npy"})).share < 1

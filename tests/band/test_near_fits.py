@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from near_fits import NearFit
 from random_hearts import Keys
-from test_sleeping import SIZE, Run, dense, near_dense, strip
+from test_sleeping import SIZE, Run, dense, estimated, near_dense, runs_once_with_dense_bits, strip
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_NEAR_FITS", "0-11").split("-"))
 CRAWLING = 5236  # Its front nearly fails in a scar, where one time is off by 3e-13 ms.
@@ -69,7 +69,8 @@ def test_cells_across_a_plane_front_may_all_round_alike(
     times = Run(tmp_path, job | {"kind": "forward", "beat": [beat]}).times
     np.save(tmp_path / "times.npy", times + 0.2 * random.normal(size=shape))
     job |= {"differentiate": ["sigma_l"], "beat": [beat | {"observed": "times.npy"}]}
-    assert near_dense(tmp_path, job).info["dense_reruns"] == reruns
+    runs_once_with_dense_bits(tmp_path, job)
+    assert near_dense(tmp_path, estimated(job)).info["dense_reruns"] == reruns
 
 
 def with_a_quiet_part(folder: Path, job: Keys, part: Any, weight: float, noise: float) -> Keys:
@@ -103,6 +104,8 @@ def test_a_front_crawls_in_a_scar_beside_a_wide_one(tmp_path: Path) -> None:
     scar = (x > 40) & (y < 8)
     job = two_lanes(tmp_path, np.ones(x.shape), np.where(scar, np.where(y < 4, 0.02, 1e-6), 1))
     job = with_a_quiet_part(tmp_path, job, scar, 30, 2)
+    runs_once_with_dense_bits(tmp_path, job)
+    job = estimated(job)
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert run.info["dense_reruns"] == 1
 
@@ -122,6 +125,8 @@ def test_a_sum_of_times_may_cancel_though_its_gradient_does_not(tmp_path: Path) 
     cotangent = noise - times * (1 - 1e-7) * np.sum(noise * times) / np.sum(times**2)
     np.save(tmp_path / "cotangent.npy", cotangent)
     job["beat"] = [job["beat"][0] | {"cotangent": "cotangent.npy"}]
+    runs_once_with_dense_bits(tmp_path, job)
+    job = estimated(job)
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert run.info["dense_reruns"] == 1
 

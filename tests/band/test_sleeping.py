@@ -49,6 +49,18 @@ def dense(job: Keys) -> Keys:
     return job | {"time": job["time"] | {"dense": True}}
 
 
+def estimated(job: Keys) -> Keys:
+    """With any looser tolerance the band does not keep the dense bits, so estimates guard it."""
+    return job | {"time": job["time"] | {"tolerance": 1.001e-12}}
+
+
+def runs_once_with_dense_bits(folder: Path, job: Keys) -> Run:
+    run = near_dense(folder, job)
+    assert run.info["reruns"] == 0
+    assert error(run.times, Run(folder, dense(job)).times) == 0
+    return run
+
+
 def near_dense(folder: Path, job: Keys, *options: object) -> Run:
     """Runs the job, and asserts the bounds of docs/promises.md."""
     run, full = Run(folder, job, *options), Run(folder, dense(job))
@@ -158,11 +170,11 @@ def tusscher(**tissue: Any) -> Keys:
 @pytest.mark.parametrize(
     "job",
     [
-        strip(),
+        strip(time={"steps": 1400}),
         strip(
             model={"name": "aliev-panfilov"},
             grid={"spacing": 0.25},
-            time={"dt": 0.05, "steps": 4000},
+            time={"dt": 0.05, "steps": 4800},
         ),
         tusscher(fibres=[3, 1, 0]),
     ],
@@ -221,7 +233,7 @@ def test_a_beat_runs_again_if_its_front_stalls_near_frozen_tiles(tmp_path: Path)
     ("duration", "noise", "offset", "reruns"),
     [(110, 0.01, 0, 1), (300, 0.01, 0, 1), (300, 0.2, "fit", 1), (300, 3, 0, 0), (300, 0, 0, 0)],
 )
-def test_a_long_run_s_gradient_is_dense_near_a_perfect_fit(
+def test_a_long_run_near_a_perfect_fit_needs_the_dense_bits(
     duration: float, noise: float, offset: object, reruns: int, tmp_path: Path
 ) -> None:
     job = strip(grid={"shape": [320, 4, 1]}, model={"name": "aliev-panfilov"})
@@ -230,6 +242,8 @@ def test_a_long_run_s_gradient_is_dense_near_a_perfect_fit(
     signs = np.random.default_rng(0).choice([-1, 1], times.shape)
     np.save(tmp_path / "times.npy", times + noise * signs + 50 * (offset == "fit"))
     job["beat"] = [{"stimulus": paced()[0]["stimulus"], "observed": "times.npy", "offset": offset}]
+    runs_once_with_dense_bits(tmp_path, job)
+    job = estimated(job)
     run, reference = Run(tmp_path, job), Run(tmp_path, job, "--reference")
     assert run.info["dense_reruns"] == reference.info["dense_reruns"] == reruns
     assert (run.share == 1) == reruns
@@ -272,6 +286,9 @@ def test_verify_compares_with_a_dense_run(tmp_path: Path) -> None:
     errors = [check["error"] for check in checks if "dense" in check["name"]]
     assert len(errors) == 4
     assert 0 < max(errors) <= 1e-12
+    assert [check["tolerance"] for check in checks if "bit for bit" in check["name"]] == [0]
+    loose = command("verify", tmp_path, estimated(job), "--threads", 1)["checks"]
+    assert not any("bit for bit" in check["name"] for check in loose)
 
 
 def test_nodal_quadrature_verifies_and_has_its_own_step_limit(tmp_path: Path) -> None:

@@ -36,13 +36,13 @@ def test_only_large_residuals_narrow_it_further_and_the_gradient_stays_exact(tmp
     command("verify", tmp_path, far)
 
 
-def test_one_hole_keeps_the_declared_band(tmp_path):
+def test_one_hole_keeps_the_usual_band(tmp_path):
     mask = np.ones(sheet()["grid"]["shape"])
     mask[-5, 8] = 0
     np.save(tmp_path / "mask.npy", mask)
     holed = sheet() | {"grid": sheet()["grid"] | {"mask": "mask.npy"}}
     far = near_dense(tmp_path, recorded(tmp_path, holed, lambda times: times / 5))
-    assert far.share == Run(tmp_path, holed).share > 1.03 * Run(tmp_path, sheet()).share
+    assert far.share == Run(tmp_path, holed).share
 
 
 def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):

@@ -63,11 +63,12 @@ struct Passage {
   /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
   double pull = 0;
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
-  double amplification = 1;  ///< The largest BandRule::amplification(). Any beat has it.
-  bool is_far = false;       ///< As in its BandWidth.
-  Kinks kinks;               ///< Any beat has them, once its reverse pass has ended.
+  double amplification = 1;     ///< The largest BandRule::amplification(). Any beat has it.
+  bool is_far = false;          ///< As in its BandWidth.
+  bool has_dense_bits = false;  ///< See equal_bits.hpp. Any beat that slept has it.
+  Kinks kinks;                  ///< Any beat has them, once its reverse pass has ended.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification, is_far, kinks)
+               residual, pull, paths, amplification, is_far, kinks, has_dense_bits)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

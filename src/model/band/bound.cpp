@@ -24,6 +24,8 @@ constexpr double bits_of_a_slope = 4;     ///< By which a time's slopes are off,
 constexpr double bits_of_a_seed = 96;     ///< And if each errs at random.
 constexpr double margin_of_own_bits = 5;  ///< On a path, for what a cell's own rounding does,
 constexpr double margin_of_lead = 3;      ///< and for what that of all others does.
+/// Of the slopes' estimate, where only the adjoint rounds otherwise. That error was a 250th of it.
+constexpr double share_of_adjoint = 1.0 / 32;
 // A drift is known at its worst, and is no random number. It needs less of a margin.
 constexpr double drift_in_sum = 0.6;
 constexpr double drift_in_peak = 0.6;
@@ -223,9 +225,11 @@ double error_of_slopes(const Problem& problem, const Gauges& gauges, const Sleep
 /// the gradient's do not.
 double error_of_summed_times(const Gauges& gauges) {
   double noise = 0;  // No less than the terms' 2-norm.
-  for (const SleepingBeat& beat : gauges.beats)
+  for (const SleepingBeat& beat : gauges.beats) {
+    if (beat.passage.has_dense_bits) continue;
     noise +=
         beat.passage.amplification * std::sqrt(beat.largest_term) * std::sqrt(beat.cotangent_times);
+  }
   return noise > 0 ? margin_of_loss * last_bit * noise / std::abs(gauges.loss) : 0;
 }
 
@@ -257,11 +261,16 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
     double drift = 0;
     double kinks = 0;
     for (const SleepingBeat& beat : gauges.beats) {
+      slopes += last_bit * (beat.passage.amplification - 1);
+      if (beat.passage.has_dense_bits) {
+        slopes +=
+            share_of_adjoint * error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
+        continue;
+      }
       squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
       hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
       slopes += std::max(error_of_slopes(problem, gauges, beat, array) / size.weighed_sum,
                          error_of_slowest(problem, beat.passage.kinks, size));
-      slopes += last_bit * (beat.passage.amplification - 1);
       drift += error_of_drift(problem, gauges, beat.passage, array);
       kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
     }
@@ -347,7 +356,7 @@ bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
 bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
   // A dense run at once costs less than a sleeping one first if that fails over half the time.
   constexpr double likely_over = 1.5;
-  if (!(residual > 0) || passage.delays == 0) return false;
+  if (!(residual > 0) || passage.delays == 0 || passage.has_dense_bits) return false;
   const double allowed =
       problem.tolerance / slack_of(problem) * std::max(least_residual / residual, 1.0);
   const double lead =
@@ -379,7 +388,9 @@ const Parameter* second_conductivity(const Problem& problem) {
 Care care_needed(const Problem& problem, Gauges gauges) {
   if (share_of_bound(problem, gauges) <= 1) return Care::least;
   for (SleepingBeat& beat : gauges.beats) {
-    if (beat.passage.is_far) beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
+    if (!beat.passage.is_far) continue;
+    beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
+    beat.passage.has_dense_bits = gauges.aims_at_equal_bits;
     beat.passage.is_far = false;
   }
   return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;

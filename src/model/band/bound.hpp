@@ -1,10 +1,14 @@
 // Whether a gradient that slept is within its bound of the dense run's.
 //
-// What the band leaves out hardly moves a time. But it flips a last bit somewhere, and from then on
-// the two runs round differently. Each cell that the front passes then changes its delay at random
-// (see Passage), so the front's lead over the dense run's is a random walk. Near a fit that lead is
-// a residual like any other, and its gradient is the error. These functions estimate that error,
-// with a margin of several standard deviations, and compare it with the gradient.
+// A beat that has kept the dense run's bits (see equal_bits.hpp) differs only in how its adjoint
+// rounds, which shows where terms cancel.
+//
+// In any other, what the band leaves out hardly moves a time. But it flips a last bit somewhere,
+// and from then on the two runs round differently. Each cell that the front passes then changes its
+// delay at random (see Passage), so the front's lead over the dense run's is a random walk. Near a
+// fit that lead is a residual like any other, and its gradient is the error. These functions
+// estimate that error, with a margin of several standard deviations, and compare it with the
+// gradient.
 #pragma once
 
 #include <map>
@@ -98,6 +102,7 @@ struct Gauges {
   std::vector<SleepingBeat> beats;
   double cells = 0;
   TissueSizes tissue;
+  bool aims_at_equal_bits = false;                  ///< Whether the usual band does.
   std::map<std::string, GradientSize> gradients;    ///< By array_of().
   std::optional<GradientSize> second_conductivity;  ///< It need not be within any bound.
 };

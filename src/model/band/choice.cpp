@@ -6,6 +6,7 @@
 
 #include "band/tiles.hpp"
 #include "base/planted.hpp"
+#include "model/band/equal_bits.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
 #include "model/numbers/math.hpp"
@@ -40,6 +41,9 @@ constexpr double least_descent = 1e-4;
 
 double power_of(double base, double exponent) { return exp(exponent * log(base)); }
 
+/// By how much longer an e-fold takes, ahead of a front or behind it, in cells of this width.
+double slowing_of(double width) { return 1.01 + 0.1 * width * width; }
+
 /// The drift of a plane front along an axis, which has the most. Lengths are in those over which
 /// the voltage diffuses in an upstroke.
 class SteadyFront {
@@ -52,7 +56,7 @@ class SteadyFront {
     height_ = band.peak.value() - rest;
 
     // Ahead of the front the voltage falls off, and the adjoint too, but less steeply by the speed.
-    const double falloff = steepness(cell.damping(cell.initial_state()));
+    const double falloff = steepness(speed_, cell.damping(cell.initial_state()));
     exponent_ = 2 - speed_ / falloff;
     at_full_height_ = 4.2 * (exponent_ - 1) * exp(-3.3 * cells.finest);
     // The front moves on while a tile waits for the period in which it wakes.
@@ -70,21 +74,16 @@ class SteadyFront {
     const double coarseness = cells.coarsest * cells.coarsest;
     at_no_wait_ = 8 * std::max(descent * upstroke_ / height_, least_descent) * exp(8 * earliness) /
                   (1 + 2 * coarseness);
-    rate_ = speed_ * steepness(plateau.damping.back()) / (1.01 + 0.1 * coarseness);
+    rate_ = speed_ * steepness(speed_, plateau.damping.back()) / slowing_of(cells.coarsest);
   }
 
-  SteadyEdges edges(double drift) const {
+  Edges edges(double drift) const {
     const double folds = log(std::max(at_no_wait_ / ((1 - drift_ahead) * drift), 1.0));
     return {height_ * power_of(drift_ahead * drift / at_full_height_, 1 / exponent_),
             folds / rate_};
   }
 
  private:
-  /// Of what the front leaves behind it or pushes ahead, where cells damp that at this rate.
-  double steepness(double damping) const {
-    return (speed_ + std::sqrt(speed_ * speed_ + 4 * damping)) / 2;
-  }
-
   double upstroke_;
   double speed_;
   double height_;
@@ -100,7 +99,8 @@ std::optional<SteadyFront> steady_front(const Problem& problem, const TissueSize
   // A front hesitates where it turns from across the fibres to along them.
   constexpr double greatest_step_in_width = 4;
   const CellBand band = band_of(problem).value();
-  if (!band.speed || !band.peak || may_hide_paths(problem, tissue)) return std::nullopt;
+  if (!band.speed || band.irregular || !band.peak || may_hide_paths(problem, tissue))
+    return std::nullopt;
   if (problem.dt > longest_step * upstroke_of(problem)) return std::nullopt;
   const CellWidths cells = cell_widths(problem, tissue);
   if (!(cells.finest <= cells.coarsest && cells.coarsest <= greatest_step_in_width * cells.finest))
@@ -147,6 +147,48 @@ double undisturbed_plateau(const Problem& problem) {
   return static_cast<double>(steps) * problem.dt;
 }
 
+/// Ordinary tissue keeps this pace, and a scar is slow.
+Pace pace_of(const Problem& problem, const TissueSizes& tissue, const Screen& screen) {
+  constexpr double slack = 1.05;
+  constexpr double most_widths = 3;  // At a wider cell the front waits.
+  constexpr double most_below_mean = 1.5;
+  const CellWidths all = cell_widths(problem, tissue);
+  TissueSizes ordinary = tissue;
+  for (const char* name : {"sigma_l", "sigma_t"}) {
+    ParameterSize& size = ordinary.at(name);
+    // The mean's last bits depend on who summed it.
+    size.least = std::max<double>(size.least, static_cast<float>(size.mean / most_below_mean));
+  }
+  const double width = std::min(cell_widths(problem, ordinary).coarsest, most_widths);
+  const double upstroke = upstroke_of(problem);
+  return {.fold_time = slack * slowing_of(width) * screen.fold_time(),
+          .slowest_cell = slack * width * width * upstroke,
+          .cells_in_a_period = band_of(problem).value().speed.value() * band::period_steps *
+                               problem.dt / (all.finest * std::sqrt(upstroke))};
+}
+
+/// Widens the band so that it keeps the dense run's bits, if the cell model allows that.
+void aim_at_equal_bits(const Problem& problem, const TissueSizes& tissue, BandWidth& width) {
+  constexpr double lengths_at_a_stall = 4.0 / 3;
+  const CellBand band = band_of(problem).value();
+  if (band.least_speed || (band.peak && !band.speed)) return;
+  if (band.peak) {
+    const Screen screen(problem);
+    const std::optional<double> folds = screen.folds_for_equal_bits();
+    if (!folds) return;
+    width.pace = pace_of(problem, tissue, screen);
+    width.usual = {
+        .wait = *folds * width.pace.fold_time, .is_wary = true, .lengths = lengths_at_a_stall};
+  }
+  width.floor = 0;
+  // Between two roundings a voltage spreads by three cells, and comes back from one of them. An
+  // irregular model's gates would notice it.
+  width.resting_rim = band.irregular ? 3 : 2;
+  // Near the longest stable step, a stimulus's tail runs further before tiles can wake each other.
+  const double finest = cell_widths(problem, tissue).finest;
+  width.margin = std::clamp(problem.dt / upstroke_of(problem) / (finest * finest) / 0.3, 1.0, 1.6);
+}
+
 }  // namespace
 
 std::optional<double> horizon_of(const Problem& problem) {
@@ -165,10 +207,11 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
                   .lengths = std::fmax(1 - log(slack) / lengths, 0.25),
                   .grain = slack};
   width.horizon = horizon_of(problem).value_or(width.horizon);
+  if (slack == 1) aim_at_equal_bits(problem, tissue, width);
   const std::optional<SteadyFront> front = steady_front(problem, tissue);
   if (!front) return width;
   const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
-  width.steady = front->edges(slack * unseen_delay / run);
+  if (width.resting_rim == 0) width.usual = front->edges(slack * unseen_delay / run);
   width.far = front->edges(slack * far_delay / run);
   width.far_step = far_step_of(problem);
   return width;

@@ -9,6 +9,7 @@
 
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
+#include "model/band/pace.hpp"
 #include "model/band/share_tiles.hpp"
 #include "model/tissue.hpp"
 
@@ -17,8 +18,8 @@ namespace {
 
 /// A depth rises a tile at a time, so it may lag behind a front by this many screening lengths.
 constexpr double depth_lag = 8;
-/// The share of the lengths that shows a steady front to have moved on.
-constexpr double lengths_of_steady_front = 0.25;
+/// The share of the declared lengths for which the edges' wait stands in, beside a steady front.
+constexpr double lengths_of_wait = 0.75;
 /// A front may fall below its least speed where a cell is wider than this, in screening lengths.
 constexpr double coarsest_cell = 1.3;
 /// Periods between two looks at the voltages of the tiles that count as excited.
@@ -107,9 +108,29 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
       (band_.peak || band_.least_speed) && std::ranges::all_of(beat.stimuli, excites);
   thicknesses_.assign(freezes ? tiles.owned.size() : 0, std::nullopt);
   thicknesses_parity_ = 0;
-  if (!band_.least_speed || problem_.rough) return;
+  if (!freezes || problem_.rough) return;
   tiles.owned.for_each([&](Index at) {
-    if (screening_.value().coarsest(at, damping(tiles[at])) > coarsest_cell) tiles[at].warned = 0;
+    const auto is_wider = [&](double lengths, double rate) {
+      return screening_.value().coarsest(at, rate) > lengths;
+    };
+    if (band_.least_speed && is_wider(coarsest_cell, damping(tiles[at]))) tiles[at].warned = 0;
+    if (width_.pace.fold_time > 0 && is_wider(1, 1 / width_.pace.slowest_cell))
+      tiles[at].timing.is_slow = 1;
+  });
+}
+
+int Freezing::head_start() const {
+  if (!width_.usual.has_wait()) return 0;
+  return static_cast<int>(lengths_of_wait * width_.lengths * band_.lengths * parts_per_length);
+}
+
+void Freezing::give_head_starts(int period, TileTable& tiles) const {
+  const bool is_wary = width_.edges_at(period * band::period_steps).is_wary;
+  const int parts = head_start();
+  tiles.owned.for_each([&](Index at) {
+    TileRecord& tile = tiles[at];
+    if (tile.uncrossed == 0) return;
+    tile.depth = is_wary && (tile.timing.is_slow != 0 || is_overdue(tile, period)) ? 0 : parts;
   });
 }
 
@@ -131,10 +152,11 @@ double Freezing::time_between(int first, int last) const {
 }
 
 bool Freezing::is_screened(int gap, double waited, int period) const {
-  const double lengths = width_.lengths * band_.lengths + (band_.least_speed ? depth_lag : 0);
-  const bool is_outrun = waited >= width_.edges_at(period * band::period_steps).wait;
+  const Edges& edges = width_.edges_at(period * band::period_steps);
+  const double lengths =
+      edges.lengths * width_.lengths * band_.lengths + (band_.least_speed ? depth_lag : 0);
   return waited >= width_.wait * band_.wait &&
-         gap >= (is_outrun ? lengths_of_steady_front : 1) * lengths * parts_per_length;
+         gap - (waited >= edges.wait ? 0 : head_start()) >= lengths * parts_per_length;
 }
 
 bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
@@ -207,6 +229,7 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
       holds = is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
     } else if (may_freeze(at, tile, gap, period, departure)) {
       life.freezes = period + 1;
+      if (!band_.least_speed) return Verdict{deepest, true};  // Nothing spreads through it.
     } else if (period % look_interval == 0 && damping(tile) > 0 &&
                period - tile.first_crossing <= greatest_age(tile) && tile.warned == band::never) {
       holds = is_above(least_excited(), at, departure);
@@ -218,6 +241,7 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
     tiles[at].depth = verdict.depth;
     holds = holds && verdict.holds;
   }
+  if (head_start() > 0) give_head_starts(period, tiles);
   return holds;
 }
 

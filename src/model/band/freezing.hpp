@@ -20,6 +20,8 @@ class Freezing {
 
   void set_parameters(const Fields& padded);
   void start(const Beat& beat, TileTable& tiles);
+  /// In the beat that was started.
+  bool may_freeze_any() const { return !thicknesses_.empty(); }
 
   /// Freezes from the next period on the owned tiles that may. Returns false if a front has fallen
   /// behind what spreads from a frozen one, or if a tile that counts as excited is not.
@@ -35,6 +37,9 @@ class Freezing {
   /// In periods: the oldest that the tile gets while it matters.
   int greatest_age(const TileRecord& tile) const;
   double time_between(int first, int last) const;
+  /// The depth of an uncrossed tile that is on time. It counts once the edges' wait is over.
+  int head_start() const;
+  void give_head_starts(int period, TileTable& tiles) const;
   void decide_roughly(int period, TileTable& tiles) const;
   bool is_screened(int gap, double waited, int period) const;
   bool may_freeze(Index at, const TileRecord& tile, int gap, int period,

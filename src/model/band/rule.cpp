@@ -10,6 +10,7 @@
 #include "model/band/freezing.hpp"
 #include "model/band/lingering.hpp"
 #include "model/band/lone_cell.hpp"
+#include "model/band/pace.hpp"
 #include "model/band/premises.hpp"
 #include "model/band/waking.hpp"
 #include "model/guarded.hpp"
@@ -79,8 +80,9 @@ struct Saved {
   Bytes lives;
   bool holds = false;
   double amplification = 1;
+  Risk risk = 0;
   bool is_far = false;
-  ADHEX_FIELDS(records, lives, holds, amplification, is_far)
+  ADHEX_FIELDS(records, lives, holds, amplification, risk, is_far)
 };
 
 }  // namespace
@@ -90,25 +92,74 @@ struct BandRule::State {
       : problem(problem),
         cells(cells),
         floor(band.floor),
+        upstroke(upstroke_of(problem)),
+        screen(band.peak && band.speed ? std::optional(Screen(problem)) : std::nullopt),
         resting(problem),
         freezing(problem, cells, band, width),
         untouched(cells),
         tiles(untouched) {}
 
+  double floor_in(int period) const {
+    return std::max(width.floor * floor, width.edges_at(period * band::period_steps).floor);
+  }
+  double ms_of(int periods) const { return periods * (band::period_steps * problem.dt); }
+  bool aims_at_equal_bits(int period) const {
+    return width.resting_rim > 0 && &width.edges_at(period * band::period_steps) == &width.usual;
+  }
+
   Calm calm(int period) {
-    const double usual = width.floor * floor;
-    return {resting.at(period)[0],
-            std::max(usual, width.edges_at(period * band::period_steps).floor),
-            width.early_floor * usual, period - last_stimulus};
+    const int since = period - last_stimulus;
+    const double own = since < 0 ? width.early_floor * width.floor * floor : floor_in(period);
+    const double to_cross = width.pace.fold_time > 0
+                                ? width.pace.fold_time * screen.value().folds_to(own, since >= 0)
+                                : -ms_of(2);
+    return {resting.at(period)[0], own, since, lead(period),
+            static_cast<int>(std::min<double>(to_cross / ms_of(1) + 2, problem.steps))};
+  }
+
+  /// A tile wakes up to two periods after the tail has come that near, and its rim must still rest.
+  int lead(int period) const {
+    constexpr int least = band::tile_side / 2;
+    constexpr double rush =
+        60;  // Upstrokes after a stimulus, for which its tail outruns its front.
+    if (!aims_at_equal_bits(period)) return least;
+    const double haste = rush * upstroke / ms_of(std::max(period - last_stimulus, 1));
+    const double way = 2 * width.pace.cells_in_a_period * std::max(haste, 1.0);
+    return static_cast<int>(
+        std::clamp<double>(width.resting_rim + std::ceil(way), least, band::tile_side));
+  }
+
+  void check_rims(int period, const Departure& departure) {
+    constexpr double most_floors = 100;
+    const auto within = [&](int rim) {
+      return departure_at_rims(period, rim, resting.at(period)[0], departure, cells, tiles);
+    };
+    if (aims_at_equal_bits(period)) {
+      if (within(width.resting_rim) == 0) return;
+      add_risk(certain_risk);
+    }
+    if (!(within(1) <= most_floors * std::max(floor_in(period), width.resting_rim > 0 ? floor : 0)))
+      holds = false;
+  }
+
+  /// It stops growing where it no longer matters, whatever the blocks.
+  void add_risk(Risk risk) { tiles.risk = std::min(tiles.risk + risk, certain_risk); }
+
+  /// Crossings of the last period don't count, since only a save notes them.
+  void note(Index cell, int period) {
+    TileRecord& tile = tiles[band::tile_of(cell)];
+    const bool counts = period < band::period_of(problem.steps - 1);
+    if (counts && is_past_horizon(tile, period)) holds = false;
+    const int late = note_crossing(tile, cell, period);
+    if (counts && late > 0 && freezing.may_freeze_any() && aims_at_equal_bits(period))
+      add_risk(screen.value().risk(width, ms_of(late), tile.timing.is_slow != 0));
   }
 
   /// Of a crossing. Its tile left rest before any that is near enough to matter had one. It may
-  /// have woken long before, with a stimulus beyond a cavity. Crossings of the last period don't
-  /// count, since only a save notes them.
-  bool is_past_horizon(Index tile, int period) const {
-    const int left_rest = std::min(tiles[tile].first_stirred, period);
-    return width.checks_horizon && period < band::period_of(problem.steps - 1) &&
-           (period - left_rest) * (band::period_steps * problem.dt) > width.horizon;
+  /// have woken long before, with a stimulus beyond a cavity.
+  bool is_past_horizon(const TileRecord& tile, int period) const {
+    return width.checks_horizon &&
+           ms_of(period - std::min(tile.first_stirred, period)) > width.horizon;
   }
 
   /// A fingerprint that was wrong stays so.
@@ -129,7 +180,7 @@ struct BandRule::State {
   }
 
   bool ends_near_threshold(const Departure& departure) const {
-    const double near = rise() * reach_of_kinks(problem, width.is_far) / upstroke_of(problem);
+    const double near = rise() * reach_of_kinks(problem, width.is_far) / upstroke;
     bool found = false;
     tiles.owned.for_each([&](Index at) {
       if (!tiles.mask[at].awake(band::period_of(problem.steps - 1))) return;
@@ -140,7 +191,7 @@ struct BandRule::State {
   }
 
   Fingerprint present_constants() const {
-    return fingerprint(floor, width, freezing.constants_fingerprint());
+    return fingerprint(floor, upstroke, screen, width, freezing.constants_fingerprint());
   }
 
   Guarded guarded_tiles() const {
@@ -159,6 +210,8 @@ struct BandRule::State {
   const Problem& problem;
   const Cells& cells;
   double floor;
+  double upstroke;
+  std::optional<Screen> screen;
   BandWidth width;
   RestingCell resting;
   Freezing freezing;
@@ -206,14 +259,8 @@ std::span<const double> BandRule::rest(int period) const { return state_->restin
 
 void BandRule::note(std::span<const Sample> crossings) {
   state_->open();
-  for (const Sample& crossing : crossings) {
-    const Index at = band::tile_of(state_->cells.owned().cell(crossing.cell));
-    TileRecord& tile = state_->tiles[at];
-    if (state_->is_past_horizon(at, band::period_of(crossing.step))) state_->holds = false;
-    --tile.uncrossed;
-    tile.first_crossing = std::min(tile.first_crossing, band::period_of(crossing.step));
-    tile.busy_until = std::max(tile.busy_until, band::period_of(crossing.step));
-  }
+  for (const Sample& crossing : crossings)
+    state_->note(state_->cells.owned().cell(crossing.cell), band::period_of(crossing.step));
 }
 
 NearThreshold BandRule::near_threshold() const {
@@ -258,11 +305,11 @@ bool BandRule::take(int period, const Box& tiles, std::span<const Signal> signal
 void BandRule::decide(int period, const Departure& departure) {
   State& s = *state_;
   s.open();
-  if (!woke_in_time(period, s.calm(period), departure, s.cells, s.tiles)) s.holds = false;
+  s.check_rims(period, departure);
   wake_those_due(period + 1, s.tiles);
   if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
   if (!s.problem.rough)
-    find_lingering(s.problem, period, s.calm(period).voltage, departure, s.cells, s.tiles);
+    find_lingering(s.problem, period, s.resting.at(period)[0], departure, s.cells, s.tiles);
   s.seal();
   plant_flip_at("flip-in-a-tiles-record", &s.tiles[s.tiles.owned.lo].uncrossed);
 }
@@ -286,16 +333,20 @@ bool BandRule::holds() const { return state_->holds; }
 
 double BandRule::amplification() const { return state_->tiles.amplification; }
 
+Risk BandRule::risk() const {
+  return width().resting_rim > 0 && !width().is_far ? state_->tiles.risk : certain_risk;
+}
+
 Bytes BandRule::save() {
   state_->open();
   state_->seal();
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
-                      tiles.amplification, width().is_far});
+                      tiles.amplification, tiles.risk, width().is_far});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds, amplification, is_far] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification, risk, is_far] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
               lives.size() == std::span(tiles.mask.lives).size_bytes());
@@ -303,6 +354,7 @@ void BandRule::restore(const Bytes& saved) {
   std::ranges::copy(lives.to_vector<band::Life>(), tiles.mask.lives.begin());
   state_->holds = holds;
   tiles.amplification = amplification;
+  tiles.risk = risk;
   set_far(is_far);
   state_->seal();
 }

@@ -16,6 +16,7 @@
 #include <span>
 
 #include "band/mask.hpp"
+#include "model/band/equal_bits.hpp"
 #include "model/band/grazes.hpp"
 #include "model/band/width.hpp"
 #include "model/equation.hpp"
@@ -71,6 +72,8 @@ class BandRule {
   /// By how much cells that lingered may have multiplied the usual difference from a dense run. It
   /// is infinite if even the map could pass its bound. See lingering.hpp.
   double amplification() const;
+  /// That an owned cell has crossed with other bits than the dense run's: see equal_bits.hpp.
+  Risk risk() const;
 
   /// Between two rounds. Throws halo::Corrupted if a bit has flipped in its memory.
   void check() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/band/pace.hpp"
 #include "model/band/share_tiles.hpp"
 
 namespace adhex::model {
@@ -15,8 +16,6 @@ constexpr int wider_margin = 64;
 constexpr int rough_margin = 8;
 /// For so long after a stimulus, its voltage spreads too fast for an octant's lead of four cells.
 constexpr int fast_periods = 32;
-/// The most that a cell beside a tile may be from rest when that tile wakes, in floors.
-constexpr double rim_floors = 100;
 
 /// The square of the distance between two boxes, in cells.
 int squared_gap(const Box& a, const Box& b) {
@@ -29,13 +28,6 @@ int squared_gap(const Box& a, const Box& b) {
 }
 
 Octants bit_of(Index octant) { return 1U << octants.index(octant); }
-
-Box cells_of(Index tile, Index octant) {
-  constexpr int side = band::tile_side / 2;
-  const Index lo =
-      band::cells_of(tile).lo + Index{octant[0] * side, octant[1] * side, octant[2] * side};
-  return {lo, lo + Index{side, side, side}};
-}
 
 bool is_ever_on(const Stimulus& stimulus) { return stimulus.first_step < stimulus.end_step; }
 
@@ -88,9 +80,8 @@ void stir(Index tile, Octants stirred, int period, TileTable& tiles) {
 
 void find_stirred(int period, const Calm& calm, const Departure& departure, const Cells& cells,
                   TileTable& tiles) {
-  const double floor = calm.since_stimulus < 0 ? calm.early_floor : calm.floor;
   const auto has_left_rest = [&](const Box& box) {
-    return departure(box.intersect(cells.owned()), calm.voltage) > floor;
+    return departure(box.intersect(cells.owned()), calm.voltage) > calm.floor;
   };
   const auto is_watched = [&](Index at) {
     return tiles.mask[at].wakes < period && tiles[at].stirred != all_octants;
@@ -102,7 +93,7 @@ void find_stirred(int period, const Calm& calm, const Departure& departure, cons
     const bool whole = calm.since_stimulus < fast_periods || tile.first_crossing != band::never;
     Octants stirred = whole ? all_octants : tile.stirred;
     octants.for_each([&](Index octant) {
-      if ((stirred & bit_of(octant)) == 0 && has_left_rest(cells_of(at, octant))) {
+      if ((stirred & bit_of(octant)) == 0 && has_left_rest(cells_of(at, octant, calm.lead))) {
         stirred |= bit_of(octant);
       }
     });
@@ -110,6 +101,7 @@ void find_stirred(int period, const Calm& calm, const Departure& departure, cons
   };
   for (const auto& [at, stirred] : judge_tiles(tiles.owned, is_watched, stirred_in))
     stir(at, stirred, period, tiles);
+  if (calm.periods_to_cross > 0) set_deadlines(period, calm.periods_to_cross, has_left_rest, tiles);
 }
 
 void wake_those_due(int period, TileTable& tiles) {
@@ -118,20 +110,22 @@ void wake_those_due(int period, TileTable& tiles) {
   });
 }
 
-bool woke_in_time(int period, const Calm& calm, const Departure& departure, const Cells& cells,
-                  const TileTable& tiles) {
+double departure_at_rims(int period, int rim, double rest, const Departure& departure,
+                         const Cells& cells, const TileTable& tiles) {
   const auto wakes = [&](Index at) { return tiles.mask[at].wakes == period; };
-  const auto is_in_time = [&](Index waking) {
+  const auto at_rim = [&](Index waking) {
     double most = 0;
-    const Box rim = band::cells_of(waking).grown({1, 1, 1}).intersect(cells.owned());
-    band::tiles_of(rim).for_each([&](Index at) {
+    const Box beside = band::cells_of(waking).grown({rim, rim, rim}).intersect(cells.owned());
+    band::tiles_of(beside).for_each([&](Index at) {
       if (tiles[at].stirred == 0 || !tiles.mask[at].awake(period)) return;
-      most = std::max(most, departure(rim.intersect(band::cells_of(at)), calm.voltage));
+      most = std::max(most, departure(beside.intersect(band::cells_of(at)), rest));
     });
-    return most <= rim_floors * calm.floor;
+    return most;
   };
-  return std::ranges::all_of(judge_tiles(tiles.mask.tiles, wakes, is_in_time),
-                             [](const auto& judged) { return judged.second; });
+  double most = 0;
+  for (const auto& [at, own] : judge_tiles(tiles.mask.tiles, wakes, at_rim))
+    most = std::max(most, own);
+  return most;
 }
 
 }  // namespace adhex::model

@@ -7,13 +7,28 @@
 
 namespace adhex::model {
 
-/// Where the band ends round a steady front: one that never stalls.
-struct SteadyEdges {
-  double floor = 0;  ///< It counts if it is over the model's.
+/// Where the band ends round a front that keeps its pace.
+struct Edges {
+  double floor = 0;  ///< It counts if it is over the model's, times BandWidth::floor.
   /// ms from a tile's last crossing until it may freeze, though the front is nearer than the model
   /// asks.
   double wait = std::numeric_limits<double>::max();
-  ADHEX_FIELDS(floor, wait)
+  /// Whether a front may lose its pace. That wait then counts only beside tiles that are on time:
+  /// see pace.hpp.
+  bool is_wary = false;
+  double lengths = 1;  ///< One more factor on the model's.
+  ADHEX_FIELDS(floor, wait, is_wary, lengths)
+
+  bool has_wait() const { return wait < std::numeric_limits<double>::max(); }
+};
+
+/// Of a front's tail: the voltage ahead of it.
+struct Pace {
+  double fold_time = 0;  ///< The most ms in which it should grow e-fold. With 0 it is not timed.
+  /// A tile is slow if the voltage takes more ms to diffuse across one of its cells.
+  double slowest_cell = 0;
+  double cells_in_a_period = 0;  ///< The most that a steady one travels.
+  ADHEX_FIELDS(fold_time, slowest_cell, cells_in_a_period)
 };
 
 /// By default it is the declared band.
@@ -28,20 +43,24 @@ struct BandWidth {
   double margin = 1;  ///< On the cells that wake with a stimulus.
   double grain = 1;   ///< On the voltage's: see grain.hpp.
 
-  SteadyEdges steady;
+  /// If its usual edges are to keep the dense run's bits, this many cells beside a waking tile must
+  /// be exactly at rest: see equal_bits.hpp. If not, it is 0.
+  int resting_rim = 0;
+  Pace pace;
+  Edges usual;
   /// A beat that is far from a fit has narrower edges from `far_step` on, at which a period begins.
   /// That step is 0 if no beat may have them.
   bool is_far = false;
   int far_step = 0;
-  SteadyEdges far;
+  Edges far;
   /// ms from a tile's first crossing, after which no cell near it is taken to cross. So no front
   /// comes back to it, and it may freeze though its plateau would end within the run.
   double horizon = std::numeric_limits<double>::max();
   bool checks_horizon = true;  ///< Whether that is a premise of the rule.
-  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, steady, is_far, far_step, far,
-               horizon, checks_horizon)
+  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, usual, is_far, far_step, far,
+               horizon, checks_horizon, resting_rim, pace)
 
-  const SteadyEdges& edges_at(int step) const { return is_far && step >= far_step ? far : steady; }
+  const Edges& edges_at(int step) const { return is_far && step >= far_step ? far : usual; }
 };
 
 }  // namespace adhex::model

@@ -33,7 +33,12 @@ struct AlievPanfilov {
     const bool rests = 0.08 <= a && a <= 0.2;
     const bool has_plateau = k >= 6 && epsilon <= 0.01 && mu_1 <= 0.3 && mu_2 >= 0.2;
     if (!rests || !has_plateau || threshold < 0.3 || threshold > 0.7) return std::nullopt;
-    return CellBand{.floor = 1e-14, .peak = 1, .wait = 27 * time_scale / k, .lengths = 24};
+    return CellBand{.floor = 1e-14,
+                    .peak = 1,
+                    .wait = 27 * time_scale / k,
+                    .lengths = 24,
+                    .speed = (1 - 2 * a) * sqrt(k / (2 * time_scale)),
+                    .irregular = true};
   }
 };
 
