@@ -75,7 +75,7 @@ It now quotes eight, and has `"?"` for a key of which an unknown line speaks. Pr
 | a column `fs` among points | Only columns of units and frames were statements | So is any column under a statement's key, and any with one figure throughout |
 | `# patient: uV` | The form was harmless whatever its value | A value that is a unit or a rate makes it unknown |
 | a row of gains of the traces' size | Two rules looked for large whole numbers, and for one figure | One rule: the step from the row dwarfs the next eight, in over three quarters of the traces |
-| a calibration of 12 x 6 numbers | The limit was 4 for each trace | It is 256, as for lists, and in any number of axes |
+| a calibration of 12 x 6 numbers | The limit was 4 for each trace | It is 256, as for lists, and in any number of axes. For up to five traces it stays 4: a wider limit refused lists of points beside any 5 x 5 matrix |
 
 Not built:
 - A map of whole numbers under a free name could count frames. But CARTO and 1 kHz cameras give whole ms, so that would refuse the commonest sound map.

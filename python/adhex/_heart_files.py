@@ -17,12 +17,14 @@ from ._heart_shape import (
     Ventricles,
     between_pools,
     cavities_of,
+    cut_of,
     largest_part,
     nearest_of,
     with_rv_wall,
 )
 from ._mesh_files import MM_PER_UNIT, SURFACE, Mesh, read_mesh
 from ._mesh_grid import Grid, Mask, tissue_of, triangles_of
+from ._mesh_vtk import READERS
 from ._result import Array
 from ._tool import decoding
 
@@ -40,6 +42,11 @@ def read_segmentation(options: Namespace) -> "LabelImage | LabelledMesh":
         raise BadInputError("a label is given twice")
     if options.segmentation.name.lower().endswith((".nii", ".nii.gz")):
         return LabelImage.read(options)
+    if options.segmentation.suffix.lower() not in {*READERS, ".pts", ".elem"}:
+        raise BadInputError(
+            f"{options.segmentation}: save an image as .nii or .nii.gz, and a mesh as one of "
+            f"{' '.join(READERS)} .pts"
+        )
     return LabelledMesh.read(options)
 
 
@@ -202,6 +209,7 @@ class LabelledMesh:
         if not len(self.places):
             return between_pools(grid, wall, *cavities_of(wall))
         surface = Surface.of(wall, grid)
-        return Ventricles(
-            grid, wall, surface, self.sides[nearest_of(self.places, surface.points)[1]]
-        )
+        sides = self.sides[nearest_of(self.places, surface.points)[1]]
+        if Side.BASE not in self.sides:
+            sides[cut_of(surface, sides, spacing) & (sides == Side.EPICARDIUM)] = Side.BASE
+        return Ventricles(grid, wall, surface, sides)

@@ -17,6 +17,8 @@ from ._result import Array
 
 _SMOOTHING_CELLS = 2
 _ROUNDED_CELLS = 2
+_FARTHEST_WALL = 1.8  # From a lone cavity, in usual thicknesses.
+_MOST_STRAY = 0.04
 _SWAPPED_RATIO = 1.5
 _MOST_TURN_DEGREES = 50
 
@@ -102,6 +104,11 @@ class Anatomy:
             raise BadInputError(
                 f"the left ventricle's wall is {np.median(of_lv):.2g} mm thick and the right one's "
                 f"{np.median(of_rv):.2g}, so --lv and --rv look swapped"
+            )
+        if not self.has_rv and (to_lv > _FARTHEST_WALL * np.median(thickness)).mean() > _MOST_STRAY:
+            raise BadInputError(
+                "much of the wall lies far from the left ventricle's cavity; give --rv, or leave "
+                "the other chambers out of the wall"
             )
         self.depth = inner / np.maximum(thickness, 1e-9)
         self._outward = unit(

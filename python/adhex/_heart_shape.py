@@ -111,6 +111,12 @@ def between_pools(grid: Grid, wall: Mask, lv: Mask, rv: Mask) -> Ventricles:
     for pools in [ndimage.binary_dilation(pool, around) for pool in (lv, rv)], (lv, rv):
         for side, pool in zip((Side.LV, Side.RV), pools, strict=True):
             sides[pool[surface.outside]] = side
+    sides[cut_of(surface, sides, grid.spacing) & ~(lv | rv)[surface.outside]] = Side.BASE
+    return Ventricles(grid, wall, surface, sides)
+
+
+def cut_of(surface: Surface, sides: NDArray[Any], spacing: float) -> Mask:
+    """The points at which the heart was cut off, where no label says so."""
     axis = long_axis(surface, sides == Side.LV)
     heights = surface.points @ axis
     is_basal = heights > heights.min() + _BASAL_HEIGHT * np.ptp(heights[sides == Side.LV])
@@ -120,10 +126,9 @@ def between_pools(grid: Grid, wall: Mask, lv: Mask, rv: Mask) -> Ventricles:
     lining = surface.points[np.isin(sides, [Side.LV, Side.RV])]
     distances, nearest = nearest_of(lining, surface.points)
     away = (unit(surface.points - lining[nearest]) * surface.normals).sum(axis=1)
-    is_cut = upward > np.where(distances < 2 * grid.spacing, 0.5, np.clip(away, 0.3, _BASAL_COSINE))
-    is_cut |= (sides == Side.EPICARDIUM) & (away < 0) & (distances < 2 * grid.spacing)
-    sides[is_basal & is_cut & ~(lv | rv)[surface.outside]] = Side.BASE
-    return Ventricles(grid, wall, surface, sides)
+    is_rim = distances < 2 * spacing
+    is_cut = upward > np.where(is_rim, 0.5, np.clip(away, 0.3, _BASAL_COSINE))
+    return np.asarray(is_basal & (is_cut | (is_rim & (away < 0) & (sides == Side.EPICARDIUM))))
 
 
 def with_rv_wall(heart: Ventricles, lv: Mask, rv: Mask, thickness: float) -> Ventricles:

@@ -32,7 +32,7 @@ _MOST_WALL_LOST = 0.003
 _FAST_LAYER_MM = 1.5
 _VELOCITIES = {"velocity_l": 0.65, "velocity_t": 0.4}
 _FAST_VELOCITY = 1.7
-_STIMULUS = {"radius": STIMULUS_RADIUS_MM} | stimulus_for(4.5)  # The fast layer's S/m.
+_STIMULUS = {"radius": STIMULUS_RADIUS_MM} | stimulus_for(9)  # Twice the fast layer's S/m.
 _MS_PER_MM = 1.5  # The run's length, for the heart's size.
 
 

@@ -10,6 +10,7 @@ import pandas as pd
 import pytest
 from adhex._mesh_files import add_arrays, output_of
 from adhex.heart import main
+from harness import ROOT
 from scipy.spatial.transform import Rotation
 from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 from vtkmodules.vtkCommonDataModel import vtkImageData
@@ -130,7 +131,8 @@ def test_each_form_of_a_heart_gives_the_same_case(capsys):
     heart(f"labels.nii {LABELS} --out labels")
     heart("mask.nii.gz --out mask")
     heart("heart.vtp --unit cm --array class --lv 3 --rv 4 --base 1 --out surface")
-    for case in "labels", "mask", "surface":
+    heart("heart.vtp --unit cm --array class --lv 3 --rv 4 --out uncut")
+    for case in "labels", "mask", "surface", "uncut":
         assert np.quantile(errors_of_helix(case), 0.9) < 6, case
         assert abs(sites(case) - sites("labels")).max() < 4, case
     assert "no free wall" not in capsys.readouterr().out
@@ -161,6 +163,13 @@ def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
     areas = result.signals().sum(axis=1)
     assert areas[6] < 0 < areas[11]  # V1 and V6.
 
+    # The manual's lines make it a fit.
+    np.savetxt("case/beat.csv", result.signals().T, delimiter=",")
+    lines = (ROOT / "docs/patients.md").read_text().partition("    observed_signals")[1:]
+    fit = Path("case/job.toml").read_text().replace("forward", "fit")
+    Path("case/job.toml").write_text(fit + "".join(lines).partition("The fit")[0])
+    assert adhex.Job.load("case/job.toml").check()["kind"] == "fit"
+
 
 def test_bad_input_names_its_cause_and_writes_nothing(capsys):
     coarse = 3 * np.eye(3)
@@ -183,6 +192,8 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         (f"nowhere.nii {LABELS}", "may be mirrored"),
         (f"cut.nii {LABELS}", "can't be read as NIfTI"),
         (f"frames.nii {LABELS}", "one volume"),
+        ("labels.nii --wall 2 --lv 3", "give --rv"),
+        ("labels.nrrd", "as .nii"),
         ("scan.nii", "holds no labels"),
         ("solid.nii", "no cavity"),
         ("absent.nii", "no file"),

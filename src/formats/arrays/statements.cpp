@@ -246,7 +246,7 @@ bool may_qualify(const std::string& name, Shape shape, double count, Shape own) 
   if (std::ranges::all_of(words_of_name(lowercase(name)), is_plain_word)) return false;
   constexpr std::int64_t widest_points = 5;  // Two lists of points share only their width.
   return std::ranges::any_of(own, [&](std::int64_t extent) {
-    const double most = extent > widest_points ? longest_setting : widest_points + 3;
+    const double most = extent > widest_points ? longest_setting : 4;  // As in an affine.
     return std::ranges::count(shape, extent) > 0 && count <= most * static_cast<double>(extent);
   });
 }

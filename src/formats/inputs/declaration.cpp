@@ -18,6 +18,7 @@
 #include "formats/inputs/headings.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/recording_header.hpp"
+#include "formats/inputs/sample_values.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -243,63 +244,6 @@ std::string own_unit(const Array& array) {
   return {};
 }
 
-/// Whether a row just under a table's header stands apart from the samples, as one of counts, gains
-/// or baselines does: in most traces the step from it dwarfs those that follow, or the traces are
-/// at rest only after it. A stored number that `scale` takes to 0 is their rest.
-bool starts_with_settings(const Array& array, const std::function<double(double)>& scale) {
-  constexpr std::int64_t most_rows = 4;
-  constexpr std::int64_t steps_compared = 8;
-  const Array& table = array.trimmed ? *array.trimmed : array;
-  if ((array.headings.empty() && array.lists.empty()) || table.view.shape.size() != 2) return false;
-  const std::int64_t rows = table.view.shape[0];
-  const std::int64_t width = table.view.shape[1];
-  const std::vector<double> values = all_values(table);
-  const auto cells_of = [&](std::int64_t row) {
-    return std::span(values).subspan(row * width, width);
-  };
-  const auto is_rest = [&](double value) {
-    return value == 0 || (scale && std::abs(scale(value)) <= 1e-6 * std::abs(scale(0)));
-  };
-  const auto is_whole = [](double value) { return value == std::floor(value); };
-  for (std::int64_t row = 0; row < most_rows && 2 * row + 3 < rows; ++row) {
-    const auto cells = cells_of(row);
-    if (std::ranges::all_of(cells, is_rest))
-      return row > 0 && width > 2 && std::ranges::none_of(cells_of(row - 1), is_rest);
-    // One figure throughout needs less of a step, and none if it counts the rows below.
-    const bool is_one_figure = std::ranges::count(cells, cells[0]) == width;
-    if (is_one_figure && cells[0] == static_cast<double>(rows - row - 1)) return true;
-    std::int64_t apart = 0;
-    for (std::int64_t i = 0; i < width; ++i) {
-      const auto step = [&](std::int64_t from) {
-        return std::abs(cells_of(from + 1)[i] - cells_of(from)[i]);
-      };
-      double usual = 0;
-      for (std::int64_t from = row + 1; from <= row + steps_compared && from + 1 < rows; ++from)
-        usual = std::fmax(usual, step(from));
-      apart += step(row) > (is_one_figure && width > 2 ? std::abs(cells[0]) / 2 : 5 * usual);
-    }
-    if (4 * apart > 3 * width) return true;
-    if (width <= 2 && !std::ranges::all_of(cells, is_whole)) break;  // It may be an upstroke.
-  }
-  return false;
-}
-
-/// No signal in mV is all whole numbers, as a converter's counts are, or exceeds a membrane's
-/// swing.
-void hear_size(Hearing& hearing, const Array& array) {
-  constexpr double fewest_counts = 10;
-  constexpr double most_millivolts = 200;
-  double most = 0;
-  bool are_whole = true;
-  for (const double value : all_values(array)) {
-    most = std::fmax(most, std::abs(value));
-    are_whole &= !(value > std::floor(value));
-  }
-  if (most > (are_whole ? fewest_counts : most_millivolts) && std::isfinite(most))
-    hearing.add_finding(fmt::format("{} up to {:.4g}, unlike any in mV",
-                                    are_whole ? "whole numbers" : "values", most));
-}
-
 /// One that all traces share is a statement, and so is one under a statement's name. A lone text
 /// is the label by which they were selected.
 void hear_coordinate(Hearing& hearing, const Axis& side) {
@@ -349,8 +293,9 @@ Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
         "its first rows stand apart from the others; skip them if they hold counts or settings");
   }
   if (use.is_absolute && (unit.empty() || unit == "mV") && array.given_unit.empty() &&
-      !array.declared.contains("unit") && !array.declared.contains("gain"))
-    hear_size(hearing, array);
+      !array.declared.contains("unit") && !array.declared.contains("gain")) {
+    if (const auto finding = unlike_millivolts(array)) hearing.add_finding(*finding);
+  }
   hearing.close(keys_of_waveforms());
   if (const auto scale = hearing.scale()) array = converted(std::move(array), scale);
   array.description.unit = unit;

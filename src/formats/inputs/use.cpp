@@ -12,7 +12,7 @@
 #include "formats/inputs/declaration.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/recording_header.hpp"
-#include "formats/inputs/sample_marks.hpp"
+#include "formats/inputs/sample_values.hpp"
 #include "formats/inputs/side_values.hpp"
 #include "formats/inputs/trace_rows.hpp"
 #include "formats/inputs/volume.hpp"
