@@ -1,51 +1,56 @@
 #include "driver/program.hpp"
 
-#include <numeric>
-
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
+#include "driver/bounded_gradient.hpp"
 #include "halo/exchange.hpp"
 #include "model/observables/names.hpp"
-#include "model/readout.hpp"
-#include "model/sources.hpp"
 
 namespace adhex::driver {
 
 Program::Program(const Assignment& assignment, const CheckpointPlan& plan, SaveTracker& saves)
     : runner_(
           assignment, plan, saves, [this] { check_copies(); }, [this] { return seal(); },
-          [this] { return point(); }) {
+          [this] { return fit_ ? fit_->point() : runner_.point(); }) {
   const JobKind kind = assignment.job.kind;
   if (kind == JobKind::fit) fit_.emplace(runner_);
-  evaluator_.plan_ahead(fit_ ? fit_->reverses() : kind != JobKind::forward);
-  stages_.port.start(run());
+  if (kind == JobKind::verify) verifier_.emplace(runner_);
+  runner_.evaluator.plan_ahead(fit_ ? fit_->reverses() : kind != JobKind::forward);
+  runner_.stages.port.start(run());
 }
 
 Routine Program::run() {
   co_await load();
-  const JobKind kind = assignment_.job.kind;
   if (fit_) {
     co_await fit_->run();
-  } else if (kind == JobKind::verify) {
-    co_await verify();
+  } else if (verifier_) {
+    co_await verifier_->run();
   } else {
-    Routine run = kind == JobKind::gradient ? evaluate_within_bound() : evaluate(Ops(), false);
-    co_await run;
-    outcome_.loss = misfit();
-    if (kind == JobKind::gradient) co_await sum_source_gradient(outcome_.source_gradient);
-    sweep::Names outputs = outputs_of_beats(problem_);
-    for (const std::string& name : differentiated(problem_)) {
-      if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
-    }
-    for (int beat = 0; beat < std::ssize(problem_.beats); ++beat)
-      std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(outputs));
-    co_await runner_.finish(std::move(outputs));
+    co_await evaluate_once();
   }
-  outcome_.misfit = misfit();
-  for (const BeatState& beat : beats_) outcome_.beats.push_back(beat.outcome);
-  outcome_.receipt = state_.receipt;
-  outcome_.dense_reruns = state_.dense_reruns;
-  outcome_.other_reruns = state_.other_reruns;
+  runner_.outcome.misfit = runner_.misfit();
+  for (const BeatState& beat : runner_.beats) runner_.outcome.beats.push_back(beat.outcome);
+  runner_.outcome.receipt = runner_.state.receipt;
+  runner_.outcome.dense_reruns = runner_.state.dense_reruns;
+  runner_.outcome.other_reruns = runner_.state.other_reruns;
+}
+
+Routine Program::evaluate_once() {
+  const JobKind kind = runner_.assignment.job.kind;
+  const model::Problem& problem = runner_.problem;
+  Routine run =
+      kind == JobKind::gradient ? evaluate_within_bound(runner_) : runner_.evaluate(false);
+  co_await run;
+  runner_.outcome.loss = runner_.misfit();
+  if (kind == JobKind::gradient)
+    co_await runner_.sum_source_gradient(runner_.outcome.source_gradient);
+  sweep::Names outputs = outputs_of_beats(problem);
+  for (const std::string& name : differentiated(problem)) {
+    if (kind == JobKind::gradient) outputs.push_back(model::gradient_name(name));
+  }
+  for (int beat = 0; beat < std::ssize(problem.beats); ++beat)
+    std::ranges::move(gradients_of_beat(problem, beat), std::back_inserter(outputs));
+  co_await runner_.finish(std::move(outputs));
 }
 
 void Program::check_copies() const {
@@ -53,60 +58,38 @@ void Program::check_copies() const {
 }
 
 Fingerprint Program::seal() {
-  const Fingerprint seal = fingerprint(state_, verified_before_, beats_, outcome_,
-                                       evaluator_.seal(), fit_ ? fit_->seal() : 0);
-  for (BeatState& beat : state_.evaluation.beats)
+  const Fingerprint seal =
+      fingerprint(runner_.state, runner_.beats, runner_.outcome, runner_.evaluator.seal(),
+                  fit_ ? fit_->seal() : 0, verifier_ ? verifier_->seal() : 0);
+  for (BeatState& beat : runner_.state.evaluation.beats)
     plant_flip("flip-in-a-finished-beat", {&beat.outcome.misfit, 1});
   return seal;
 }
 
-Routine Program::evaluate(Ops ops, bool reverse) {
-  return evaluate(Evaluator::Request{std::move(ops), reverse});
-}
-
 Routine Program::load() {
-  sweep::Load load = load_op(assignment_.job);
-  load.evaluation = std::max(state_.evaluations - 1, 0);
-  TeamOps ops(plan_.teams(), Ops{std::move(load)});
+  sweep::Load load = load_op(runner_.assignment.job);
+  load.evaluation = std::max(runner_.state.evaluations - 1, 0);
+  TeamOps ops(runner_.plan.teams(), Ops{std::move(load)});
   // A block that is kept from an epoch before the pause has the first cotangents.
-  if (assignment_.pause == Pause::over)
-    ops.front().emplace_back(sweep::Replace{cotangents_of(assignment_.job)});
+  if (runner_.assignment.pause == Pause::over)
+    ops.front().emplace_back(sweep::Replace{cotangents_of(runner_.assignment.job)});
   sweep::Totals totals;
-  co_await stages_.run(std::move(ops), totals);
-  outcome_.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
-  stages_.position.phase = Phase::forward;
+  co_await runner_.stages.run(std::move(ops), totals);
+  runner_.outcome.computed_cells = static_cast<std::uint64_t>(totals.sums[0].value());
+  runner_.stages.position.phase = Phase::forward;
 }
 
 Position Program::last_running_beat() const {
-  const auto finished = static_cast<int>(state_.evaluation.beats.size());
-  return {state_.evaluations, finished + beats_at_once() - 1};
+  const auto finished = static_cast<int>(runner_.state.evaluation.beats.size());
+  return {runner_.state.evaluations, finished + beats_at_once() - 1};
 }
 
 double Program::fraction_done(std::uint64_t cell_steps) const {
-  if (assignment_.job.kind == JobKind::verify) return fraction_of_verify(cell_steps);
+  if (verifier_) return verifier_->fraction(cell_steps);
   const std::uint64_t planned = planned_cell_steps();
   const auto left = static_cast<double>(planned - std::min(planned, cell_steps));
   const double run = 1 - left / static_cast<double>(evaluation_cell_steps());
   return fit_ ? fit_->fraction(run) : run;
-}
-
-/// The dense run and the job's own, the tangent run, its transpose, and the Taylor test's two
-/// forward runs for each variable.
-double Program::fraction_of_verify(std::uint64_t cell_steps) const {
-  const auto of_all_beats = [this](bool reverse) {
-    return static_cast<double>(plan_.cell_steps(plan_.whole(), reverse) * problem_.beats.size());
-  };
-  const double forward = of_all_beats(false);
-  const double gradient = of_all_beats(true);
-  const std::array runs{problem_.sleeps ? gradient : 0, gradient, forward, gradient};
-  const auto before = [&](std::size_t next, std::size_t shifted) {
-    return std::accumulate(runs.begin(), runs.begin() + static_cast<int>(next),
-                           static_cast<double>(shifted) * forward);
-  };
-  const double saved = before(static_cast<std::size_t>(verified_before_.next),
-                              verified_before_.shifted_misfits.size());
-  return (saved + static_cast<double>(cell_steps)) /
-         before(runs.size(), 2 * variables_and_states(problem_).size());
 }
 
 }  // namespace adhex::driver

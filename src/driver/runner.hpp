@@ -16,6 +16,7 @@ struct Runner {
 
   /// One forward or gradient evaluation. It leaves its beats in `beats`.
   Routine evaluate(Evaluator::Request request);
+  Routine evaluate(bool reverse) { return evaluate(Evaluator::Request{.reverse = reverse}); }
   /// Runs them on the first team. It settles no ledger, so a recovery may repeat it.
   Routine run(Ops ops, sweep::Totals& totals);
   Routine run(Ops ops);

@@ -1,0 +1,95 @@
+#include "driver/bounded_gradient.hpp"
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "driver/gauges.hpp"
+#include "model/band/bound.hpp"
+#include "model/parameter_names.hpp"
+#include "model/sources.hpp"
+
+namespace adhex::driver {
+namespace {
+
+Routine gauge_beats(Runner& runner, model::Gauges& gauges) {
+  for (int beat = 0; beat < std::ssize(runner.beats); ++beat) {
+    if (runner.beats[beat].outcome.ran_densely) continue;
+    gauges.beats.push_back({beat, runner.beats[beat].passage,
+                            static_cast<double>(runner.beats[beat].outcome.unactivated)});
+    if (runner.problem.beats[beat].observation != model::Observation::cotangent) continue;
+    const std::string times = model::activation_name(beat);
+    Ops ops{sweep::Gauge{times, model::observed_name(beat)}, sweep::Gauge{times}};
+    sweep::Totals totals;
+    co_await runner.run(std::move(ops), totals);
+    gauges.beats.back().cotangent_times = totals.sums[0].value();
+    gauges.beats.back().largest_term = largest_of(totals, 0);
+    gauges.beats.back().latest = largest_of(totals, 1);
+  }
+}
+
+Routine gauge_gradients(Runner& runner, model::Gauges& gauges) {
+  const model::Parameter* second = model::second_conductivity(runner.problem);
+  std::vector<model::Parameter> gauged;
+  std::ranges::copy_if(runner.problem.parameters, std::back_inserter(gauged),
+                       &model::Parameter::differentiate);
+  if (second != nullptr) gauged.push_back(*second);
+  Ops ops;
+  for (const auto& [name, uniform, differentiate] : gauged) {
+    const std::string gradient = model::gradient_name(name);
+    const bool is_weighed = !uniform && !model::is_fibre(name);
+    ops.insert(ops.end(), {sweep::Gauge{gradient}, sweep::Gauge{gradient, gradient},
+                           sweep::Gauge{gradient, is_weighed ? name : ""}});
+  }
+  sweep::Totals totals;
+  co_await runner.run(std::move(ops), totals);
+  std::size_t next = 0;
+  for (const auto& [name, uniform, differentiate] : gauged) {
+    const double factor = model::is_fibre(name) ? 1 : std::abs(uniform.value_or(1));
+    model::GradientSize& size = differentiate ? gauges.gradients[model::array_of(name)]
+                                              : gauges.second_conductivity.emplace();
+    size.peak = std::max(size.peak, largest_of(totals, next));
+    size.sum += totals.sums[next++].value();
+    size.squares += totals.sums[next++].value();
+    size.weighed_peak = std::max(size.weighed_peak, factor * largest_of(totals, next));
+    size.weighed_sum += factor * totals.sums[next++].value();
+  }
+  Values by_sources;
+  co_await runner.sum_source_gradient(by_sources);
+  for (const double slope : by_sources) gauges.gradients[model::sources_name].add(slope, 1);
+}
+
+}  // namespace
+
+Routine evaluate_within_bound(Runner& runner) {
+  using model::Care;
+  for (;;) {
+    const Care care = runner.state.repeats_densely ? Care::dense
+                      : runner.state.repeats_wider ? Care::usual
+                                                   : Care::least;
+    for (int beat = 0; care == Care::dense && beat < std::ssize(runner.problem.beats); ++beat)
+      runner.state.evaluation.dense.insert(beat);
+    Evaluator::Request request{.reverse = true, .care = care};
+    co_await runner.evaluate(std::move(request));
+    // A beat whose tiles all stayed awake counts too, since it has rounded its voltage.
+    const auto has_slept = [](const BeatState& beat) { return !beat.outcome.ran_densely; };
+    if (!runner.problem.sleeps || std::ranges::none_of(runner.beats, has_slept)) co_return;
+    model::Gauges gauges{.loss = runner.misfit(),
+                         .cells = static_cast<double>(model::tissue_cells(runner.problem)),
+                         .tissue = runner.evaluator.tissue(),
+                         .aims_at_equal_bits = runner.evaluator.width().resting_rim > 0};
+    co_await gauge_beats(runner, gauges);
+    co_await gauge_gradients(runner, gauges);
+    const Care needed =
+        planted("gradient-is-small") ? Care::dense : care_needed(runner.problem, gauges);
+    if (needed == Care::least) co_return;
+    ADHEX_CHECK(needed > care);
+    (needed == Care::dense ? runner.state.repeats_densely : runner.state.repeats_wider) = true;
+    const auto made_dense =
+        needed == Care::dense ? std::ranges::count_if(runner.beats, has_slept) : 0;
+    runner.state.dense_reruns += made_dense;
+    runner.state.other_reruns += std::ssize(runner.beats) - made_dense;
+    runner.saves.forget_shown();
+  }
+}
+
+}  // namespace adhex::driver
