@@ -28,10 +28,10 @@ struct Demand {
   double ghost_seconds = 0;
   int ghost_depth = 0;
   schedule::Segments segments;  ///< With ample memory.
-  int unused_number = 0;        ///< This and `unused_savings` hold their places in stored records.
+  int unused_number = 0;        ///< The unused fields hold their places in stored records.
   LastingBytes lasting;
   schedule::Savings unused_savings;
-  double tape_of_all = 1;  ///< Savings::tape of all blocks together.
+  double unused_share = 1;
   /// One copy of what its saves take on the disks: each checkpoint, and all the rest.
   std::uint64_t disk_per_checkpoint = 0;
   std::uint64_t disk_of_saves = 0;
@@ -39,7 +39,7 @@ struct Demand {
   std::optional<Awake> replaced_guess;  ///< If `awake` was measured.
   ADHEX_FIELDS(blocks, corners, block_shape, exchange_seconds, core_seconds, beats, awake,
                message_seconds, ghost_seconds, ghost_depth, segments, unused_number, lasting,
-               unused_savings, tape_of_all, disk_per_checkpoint, disk_of_saves, terms,
+               unused_savings, unused_share, disk_per_checkpoint, disk_of_saves, terms,
                replaced_guess)
 
   /// A driver plans its checkpoints by this, whatever has been measured.

@@ -7,6 +7,7 @@
 #include "placement/disk_room.hpp"
 #include "placement/fair_share.hpp"
 #include "placement/search.hpp"
+#include "placement/turns.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/crowd.hpp"
 #include "queues/disk_claims.hpp"
@@ -25,10 +26,6 @@ using Want = placement::Waiting::Want;
 /// Small jobs that a user may run whatever else they hold: so many, of so much work in all.
 constexpr int free_small_jobs = 8;
 constexpr double free_core_seconds = 60;
-/// The part of the threads that may stay idle while a job waits for its user's turn.
-constexpr double tolerated_idleness = 0.1;
-/// The same for the time that running jobs leave unused.
-constexpr double tolerated_slack = 0.05;
 /// How long the first leader waits for the nodes that the cluster starts with.
 constexpr Duration gathering_time = 5s;
 /// A cluster that lives for one job does not get back a node whose process has ended.
@@ -37,40 +34,9 @@ constexpr Duration passing_absence = 60s;
 constexpr Duration time_to_bring_a_model = 30s;
 /// Long enough for a node to restart.
 constexpr Duration time_to_return = 30s;
-/// No job is made to give up memory that others will free sooner than this.
-constexpr double worth_waiting_seconds = 20;
-/// For a job to reach the save at which it takes back its memory.
-constexpr Duration time_to_take_memory = 60s;
-
-/// How long a job of so many seconds can be expected to wait for memory.
-double patience(double seconds) { return std::max(worth_waiting_seconds, 2 * seconds); }
 
 bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes; }
 bool is_stranded(const LiveJob& live) { return live.standing.lack == Lack::stranded; }
-
-/// A third job would make all recompute more, and fill no waits. So it gets no memory from two
-/// users' jobs while the first of them is about to end.
-bool awaits_its_turn(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  const std::optional<double> wait = seconds_until_unshared(plan, occupancy);
-  return live.run.epoch == 0 && wait && *wait < patience(expected_seconds(live, plan, occupancy));
-}
-
-/// One on the plan's nodes that is about to get back the memory that it gave up.
-std::optional<JobId> job_owed_memory(const Plan& plan, const Occupancy& occupancy, Duration now) {
-  for (const NodeName& node : plan.placement.nodes) {
-    for (const auto& [id, use] : occupancy.of(node).jobs) {
-      if (now < use.live->waiting.gets_memory_until) return id;
-    }
-  }
-  return std::nullopt;
-}
-
-bool fits_in_headroom(const Plan& plan, const Occupancy& occupancy) {
-  const auto fits = [&](const control::Weight& weight, const NodeName& node) {
-    return weight.ample <= occupancy.of(node).headroom();
-  };
-  return std::ranges::equal(plan.weights, plan.placement.nodes, fits);
-}
 
 bool is_free(const LiveJob& small, const Occupancy& occupancy) {
   int jobs = 1;
@@ -136,19 +102,24 @@ void Scheduler::go_on() {
     wanted_again_ = false;
   }
   const auto waits = [](const auto& live) { return !live.second.run.active; };
-  if (!job_table_.live().contains(wanted_by_) || job_table_.live().at(wanted_by_).run.active)
-    wanted_.clear();
+  for (LiveJob& live : job_table_.started()) {
+    if (live.run.active) follow_turn(live, host_.now());
+  }
   if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return pass_.reset();
   Occupancy occupancy(members_, job_table_.live(), host_.name());
+  placement::Allotment allotment(job_table_.live(), occupancy);
   if (pass_) {
     pass_->occupancy = std::move(occupancy);
+    pass_->occupancy.promise(pass_->promised);
+    pass_->allotment = std::move(allotment);
+    for (const JobId id : pass_->withdrawn) pass_->allotment.withdraw(id);
   } else {
     const double fair = fair_share(job_table_.live(), occupancy);
-    pass_ = {std::move(occupancy), fair};
+    pass_ = {std::move(occupancy), std::move(allotment), fair};
   }
   const Slice slice;
   if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
-    give_memory_back(*pass_);
+    resize_jobs(*pass_);
     serve_stranded(*pass_);
     pass_.reset();
   }
@@ -162,7 +133,7 @@ void Scheduler::go_on() {
 bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
   for (LiveJob& live : job_table_.started()) {
     if (live.run.active || live.archiving.holds_job || pass.held.contains(live.id)) continue;
-    if (is_stranded(live)) continue;
+    if (is_stranded(live) || live.turn.given_to) continue;
     if (slice.is_over()) return false;
     forget_wants(live);
     resume(live, pass);
@@ -171,9 +142,9 @@ bool Scheduler::resume_all(Pass& pass, const Slice& slice) {
 }
 
 /// A job that lacks a lost piece may never end, so it has nodes only while no other job waits for
-/// memory or for its turn.
+/// machines or for its turn.
 void Scheduler::serve_stranded(Pass& pass) {
-  const bool others_wait = pass.blocked || !pass.stopped.empty();
+  const bool others_wait = pass.first_large != 0 || pass.first_small != 0 || !pass.stopped.empty();
   const Slice slice;
   for (LiveJob& live : job_table_.started()) {
     if (!is_stranded(live) || live.outcome()) continue;
@@ -181,6 +152,7 @@ void Scheduler::serve_stranded(Pass& pass) {
     if (live.run.active) continue;
     forget_wants(live);
     live.waiting.reason = "a lost copy to return";
+    live.turn.given_to.reset();
     if (!others_wait && !live.archiving.holds_job && !slice.is_over()) resume(live, pass);
   }
 }
@@ -241,13 +213,25 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
       std::ranges::any_of(live.run.placement.nodes, doubted)) {
     return;
   }
+  const double more = pass.allotment.unclaimed(live, pass.occupancy);
   if (holds_nodes(live)) pass.occupancy.subtract(live);
   avoid_all_it_can(live);
-  std::optional<Plan> plan = placer_.next(live, pass.occupancy, pass.fair);
+  const double size = pass.allotment.size_of(live, pass.occupancy);
+  const bool is_resized = std::exchange(live.turn.is_resized, false);
+  std::optional<Plan> plan =
+      is_resized ? placer_.on_its_own(live, pass.occupancy, size) : std::nullopt;
+  if (!plan) plan = placer_.next(live, pass.occupancy, more);
   if (!plan) {
-    hold(live, pass);
+    if (!lacks_nodes(live, pass)) make_room(live, false, pass);
   } else if (!awaits_lost_node(live, *plan, pass)) {
-    place(live, std::move(plan), pass);
+    begin(live, std::move(*plan), pass);
+  }
+  // It is not resized in vain again.
+  if (is_resized && live.run.active) {
+    placement::Unit& unit = unit_of(live, pass.occupancy);
+    const double held = pass.occupancy.held_by(live);
+    if (held >= size + unit.machine.threads) unit.least = held;
+    if (held < placement::enough_of_due * size) unit.most = held;
   }
   if (!live.run.active) pass.held.insert(live.id);
 }
@@ -291,19 +275,25 @@ void Scheduler::avoid_all_it_can(LiveJob& live) {
 /// wait so for days, so a pass gives those behind the first only a slice, and they are planned
 /// again in a tenth of the leader's time. But the next to get memory must claim it in every pass.
 void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
-  ADHEX_CHECK(live.state() == LiveJob::State::queued);
+  if (live.run.active || is_stranded(live)) return;
   if (live.archiving.holds_job) {
     live.waiting.reason = "its archive to be read";
     return;
   }
   if (awaits_reading(live, pass)) return;
+  if (live.turn.given_to && live.waiting.want == Want::nothing &&
+      !wants_machines(live, job_table_.live())) {
+    live.waiting.reason = fmt::format("job {}, to which it gave its turn", *live.turn.given_to);
+    return;
+  }
   const Lane lane(live.user, is_small(live));
   const std::pair queue(lane, job_table_.kept().at(live.id).summary.queue);
   const auto start_of = [](JobId id) { return fmt::format("job {} to start", id); };
   const auto hold_queue = [&] {
     if (!wants_nodes(live)) pass.short_of_memory.emplace(queue, live.id);
   };
-  const bool gets_memory_next = live.waiting.want == Want::memory && !pass.blocked;
+  const bool gets_memory_next = live.waiting.want == Want::machines &&
+                                (is_small(live) ? pass.first_small : pass.first_large) == 0;
   const bool is_behind = pass.passed_over.contains(lane) && !gets_memory_next;
   const bool is_held = pass.stopped.contains(lane) || pass.short_of_memory.contains(queue);
   if (is_behind && host_.now() < live.waiting.planned_until) return hold_queue();
@@ -321,7 +311,7 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
     live.waiting.reason = stopped->second;
     return;
   }
-  if (awaits_disks(live, pass)) return;
+  if (live.run.epoch == 0 && awaits_disks(live, pass)) return;
   const Slice planning;
   const bool had_its_turn = admit(live, pass);
   if (live.run.active || refusals_.contains(live.id)) return;
@@ -349,21 +339,57 @@ bool Scheduler::awaits_reading(LiveJob& live, Pass& pass) {
 
 /// Returns whether it was the job's turn.
 bool Scheduler::admit(LiveJob& live, Pass& pass) {
+  avoid_all_it_can(live);
+  if (!is_small(live)) return admit_large(live, pass);
   if (!is_due(live, pass)) {
-    if (!fill_gaps(live, pass))
-      live.waiting.reason =
-          fmt::format("its turn: {} holds a fair share of the threads", live.user);
+    live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
     return false;
   }
-  if (!may_pass(live, pass)) {
-    if (!takes_spare_memory(live, pass))
-      live.waiting.reason = fmt::format("job {}, which waits for memory", pass.blocked->waiting());
-  } else if (auto plan = placer_.best(live, pass.occupancy, pass.fair); !plan) {
-    hold(live, pass);
-  } else if (!leaves_memory_to_owner(live, *plan, pass) && !holds_out(live, *plan, pass)) {
-    place(live, std::move(plan), pass);
+  if (std::optional<Plan> plan = placer_.beside_others(live, pass.occupancy, INFINITY)) {
+    begin(live, std::move(*plan), pass);
+  } else if (!lacks_nodes(live, pass)) {
+    make_room(live, false, pass);
   }
   return true;
+}
+
+bool Scheduler::is_due(const LiveJob& small, const Pass& pass) const {
+  const double wanted = std::min<double>(small.demand.blocks.size(), pass.fair);
+  return is_free(small, pass.occupancy) || pass.occupancy.idle_threads() > 0 ||
+         pass.fair - pass.occupancy.holdings()[small.user] >= wanted / 2;
+}
+
+/// A job starts on machines of its own, or waits for some that others are to give back. If none
+/// are, a user's only job shares as many as its unit has, where their memory allows.
+bool Scheduler::admit_large(LiveJob& live, Pass& pass) {
+  const Occupancy& occupancy = pass.occupancy;
+  const placement::Unit& unit = unit_of(live, occupancy);
+  const double least = std::min(unit.least, occupancy.threads());
+  const double due = pass.allotment.due(live);
+  const bool gets_more = due > 0 && !pass.allotment.surpluses(occupancy).empty();
+  const double room =
+      due > 0 ? occupancy.free_threads() : pass.allotment.unclaimed(live, occupancy);
+  const double needed = gets_more ? std::max(least, placement::enough_of_due * due)
+                                  : least / (least <= unit.machine.threads ? 2 : 1);
+  // A job that passes the first in line must be able to make way for it.
+  const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
+  std::optional<Plan> plan;
+  if (room >= needed && may_pass)
+    plan = placer_.on_its_own(live, occupancy, pass.allotment.size_of(live, occupancy));
+  if (plan) return begin(live, std::move(*plan), pass), true;
+
+  const auto is_users = [&](const auto& job) {
+    return job.second->user == live.user && !is_small(*job.second) && !job.second->paused();
+  };
+  const bool has_none = std::ranges::none_of(occupancy.jobs(), is_users);
+  if (has_none && may_pass) {
+    const bool is_cramped = 2 * least > occupancy.threads() || occupancy.jobs().empty();
+    plan = placer_.beside_others(live, occupancy, is_cramped ? INFINITY : least);
+  }
+  if (!plan && lacks_nodes(live, pass)) return true;
+  const bool gets_room = make_room(live, plan.has_value(), pass) || gets_more;
+  if (plan && !gets_room) begin(live, std::move(*plan), pass);
+  return has_none || room > 0;
 }
 
 /// It holds back only its own queue, whose later results could not be removed before its own. The
@@ -373,6 +399,7 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   if (const auto first = pass.short_of_disks.find(queue);
       first != pass.short_of_disks.end() && first->second < live.id) {
     live.waiting.reason = fmt::format("job {}, which waits for room on the disks", first->second);
+    live.waiting.want = Want::disks;
     return true;
   }
   const std::optional<std::string> lack = queues::start_waits_for(job_table_, live, pass.occupancy);
@@ -384,97 +411,117 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   }
   if (!settings_.computes && !queues::is_behind_others(job_table_, live)) return false;
   live.waiting.reason = never ? "more nodes, since " + *never : lack;
-  if (never) live.waiting.want = Want::nodes;
+  live.waiting.want = never ? Want::nodes : Want::disks;
   pass.short_of_disks[queue] = live.id;
   return true;
 }
 
-bool Scheduler::is_due(const LiveJob& live, const Pass& pass) const {
-  if (is_small(live) && is_free(live, pass.occupancy)) return true;
-  const double idle = pass.occupancy.idle_threads();
-  const double room = std::max(pass.fair - pass.occupancy.holdings()[live.user], idle);
-  return room >= std::min<double>(live.demand.blocks.size(), pass.fair) / 2 ||
-         idle > tolerated_idleness * pass.occupancy.threads();
-}
-
-bool Scheduler::may_pass(const LiveJob& live, const Pass& pass) const {
-  const double threads = std::clamp<double>(pass.fair, 1, live.demand.blocks.size());
-  return !pass.blocked || pass.blocked->has_time_for(live, threads);
-}
-
-/// A job of any length starts in memory for which the waiting one has no use.
-bool Scheduler::takes_spare_memory(LiveJob& live, Pass& pass) {
-  const placement::Leeway& leeway = pass.blocked.value();
-  if (!leeway.may_have_memory_for(live)) return false;
-  std::optional<Plan> plan = placer_.best(live, pass.occupancy, pass.fair);
-  return plan &&
-         leeway.has_memory_for(plan->placement, pass.occupancy.shares(live, *plan, wanted_)) &&
-         shortage_of(live, *plan, pass.occupancy, wanted_).lost == 0 &&
-         !leaves_memory_to_owner(live, *plan, pass) && place(live, std::move(plan), pass);
-}
-
-/// Makes it the job that is to get memory next, unless there is one.
-void Scheduler::block(LiveJob& live, Pass& pass) {
-  if (pass.blocked) return;
-  if (std::set<JobId>& found = live.waiting.found_running; found.empty()) {
-    for (const auto& [id, other] : pass.occupancy.jobs()) found.insert(id);
-  }
-  pass.blocked.emplace(live, pass.occupancy, [&](const Occupancy& others) {
-    std::optional<Plan> plan = placer_.best(live, others, pass.fair);
-    if (plan && live.run.epoch == 0 && shortage_on(live, *plan, others).wait > 0) plan.reset();
-    return plan;
-  });
-}
-
-/// A job on several nodes leaves them idle while it waits for ghosts, or for its most crowded node.
-bool Scheduler::fill_gaps(LiveJob& live, Pass& pass) {
+/// For the first large job that waits for others' machines, and for the first small one. Returns
+/// whether it will get them: from small jobs, from those that have more than their due, or from
+/// those whose turns end. Until then no later job takes that memory.
+bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
-  if (occupancy.slack_threads() <= tolerated_slack * occupancy.threads() || !may_pass(live, pass))
-    return false;
-  if (joins_own_job(live, pass)) return true;
-  std::optional<Plan> plan = placer_.in_gaps(live, occupancy, pass.fair);
-  // It is out of turn, so it leaves memory for the jobs whose turn will come.
-  const auto wanted = plan ? halves_for(*plan, wanted_) : wanted_;
-  if (!plan || shortage_of(live, *plan, occupancy, wanted).lost > 0 ||
-      leaves_memory_to_owner(live, *plan, pass)) {
-    blocks_held_ += live.demand.blocks.size();
-    return false;
+  const bool small = is_small(live);
+  live.waiting.reason = small || occupancy.free_threads() >= unit_of(live, occupancy).least
+                            ? "memory that other jobs hold"
+                            : "its turn: other jobs hold the machines";
+  live.waiting.want = Want::machines;
+  JobId& first = small ? pass.first_small : pass.first_large;
+  if (first != 0 || !pass.promised.empty()) return false;
+
+  std::vector<const LiveJob*> leaving;
+  for (const auto& [id, job] : occupancy.jobs()) {
+    if (is_small(*job) || job->turn.given_to) leaving.push_back(job);
   }
-  begin(live, std::move(*plan), wanted, pass);
-  return true;
+  const double least = std::min(unit_of(live, occupancy).least, occupancy.threads());
+  const bool has_due = pass.allotment.due(live) > 0;
+  const auto is_enough = [&](std::vector<const LiveJob*> ending) {
+    double threads = pass.allotment.beyond_units();
+    for (const LiveJob* job : ending) threads += unit_of(*job, occupancy).least;
+    if (!small && !has_due && threads < least) return false;
+    ending.insert(ending.end(), leaving.begin(), leaving.end());
+    for (const auto& [surplus, id] : pass.allotment.surpluses(occupancy)) {
+      if (!small && occupancy.jobs().contains(id)) ending.push_back(occupancy.jobs().at(id));
+    }
+    const Occupancy then = occupancy.without(ending);
+    const std::optional<Plan> plan =
+        small ? placer_.beside_others(live, then, INFINITY) : placer_.on_its_own(live, then, least);
+    if (!plan) return false;
+    const std::vector<Share> shares = then.shares(live, *plan);
+    for (std::size_t node = 0; node < shares.size(); ++node) {
+      const NodeName& name = plan->placement.nodes[node];
+      pass.promised[name] = then.of(name).reserved + shares[node].memory;
+    }
+    return true;
+  };
+  bool gets_room = is_enough({});
+  if (!gets_room) {
+    for (const LiveJob* job : turns_to_end(live, occupancy, host_.now(), can_share, is_enough)) {
+      end_turn(job_table_.live().at(job->id), live);
+      gets_room = true;
+    }
+  }
+  if (!gets_room) {
+    pass.promised.clear();
+    pass.withdrawn.insert(live.id);
+    pass.allotment.withdraw(live.id);
+  }
+  if (gets_room || !can_share) first = live.id;
+  pass.occupancy.promise(pass.promised);
+  return gets_room;
 }
 
-/// A user who has the cluster alone may run both jobs of a pair, and so take all the memory.
-bool Scheduler::joins_own_job(LiveJob& live, Pass& pass) {
+void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
+  live.turn.given_to = heir.id;
+  live.turn.was_idle = stands_idle(live, host_.now());
+  wanted_again_ = true;
+  if (!live.run.active || is_about_to_end(live, host_.now())) return;
+  const std::string cause = fmt::format("it gave its turn to job {}", heir.id);
+  if (live.turn.was_idle) {
+    epochs_.interrupt(live, cause, {});
+  } else if (live.can_yield()) {
+    epochs_.yield(live, cause);
+  }
+}
+
+/// While jobs wait. The rebalancer spreads jobs over machines that nobody wants.
+void Scheduler::resize_jobs(Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
-  if (pass.fair < occupancy.threads() || occupancy.jobs().size() != 1 ||
-      !occupancy.jobs().begin()->second->run.shares.front().is_paired) {
-    return false;
+  const auto resize = [this](LiveJob& live, const std::string& cause) {
+    if (!live.can_yield() || is_about_to_end(live, host_.now())) return;
+    live.turn.is_resized = true;
+    epochs_.yield(live, cause);
+  };
+  double lacking = pass.allotment.lacking(occupancy);
+  double free = occupancy.free_threads();
+  for (const auto& [id, job] : occupancy.jobs()) {
+    LiveJob& live = job_table_.live().at(id);
+    if (live.turn.given_to && job_table_.live().contains(*live.turn.given_to)) {
+      lacking -= occupancy.held_by(live);
+      if (live.can_yield()) end_turn(live, job_table_.live().at(*live.turn.given_to));
+    }
+    const double shortfall = pass.allotment.shortfall(live, occupancy);
+    if (shortfall == 0 || (pass.stopped.empty() && pass.first_large == 0)) continue;
+    if (free < std::min(shortfall, std::max(occupancy.held_by(live), 1.0))) continue;
+    free -= shortfall;
+    resize(live, "it gets more machines");
   }
-  std::optional<Plan> plan = placer_.on_all(live, occupancy);
-  return plan && shortage_of(live, *plan, occupancy).lost == 0 &&
-         place(live, std::move(plan), pass);
+  for (const auto& [surplus, id] : pass.allotment.surpluses(occupancy)) {
+    if (lacking <= 0) break;
+    lacking -= surplus;
+    resize(job_table_.live().at(id), "it gave back machines for other jobs");
+  }
 }
 
-bool Scheduler::place(LiveJob& live, std::optional<Plan> plan, Pass& pass) {
-  if (!plan) return false;
-  if (live.id == wanted_by_) wanted_.clear();
-  // Of several jobs that get memory back, the first leaves some for the others.
-  const bool shares = host_.now() < live.waiting.gets_memory_until &&
-                      job_owed_memory(*plan, pass.occupancy, host_.now());
-  const auto wanted = shares ? halves_for(*plan, wanted_) : wanted_;
-  begin(live, std::move(*plan), wanted, pass);
-  return true;
-}
-
-void Scheduler::begin(LiveJob& live, Plan plan, const std::map<NodeName, std::uint64_t>& wanted,
-                      Pass& pass) {
+void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {
   ADHEX_CHECK(!pass.occupancy.jobs().contains(live.id));  // Or it would be counted twice.
+  if (live.run.epoch == 0 || live.turn.given_to) {
+    live.turn = {.passed = pass.first_large, .is_later = live.run.epoch > 0};
+  }
   plan = refined(live.demand, std::move(plan), live.run.placement);
-  std::vector<Share> shares = pass.occupancy.shares(live, plan, wanted);
+  std::vector<Share> shares = pass.occupancy.shares(live, plan);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));
   pass.occupancy.add(live);
-  if (pass.blocked) pass.blocked->add(live);
   count_work(job_table_.kept().at(live.id).bytes * 10ns);  // For its assignment.
 }
 
@@ -491,10 +538,10 @@ bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
   return live.waiting.needs_doubtful;
 }
 
-/// Finds out why a job does not fit, and what would help.
-void Scheduler::hold(LiveJob& live, Pass& pass) {
+/// For a job that has found no place: whether it waits for more than other jobs.
+bool Scheduler::lacks_nodes(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
-  if (takes_doubtful_nodes(live) || is_stranded(live)) return;
+  if (takes_doubtful_nodes(live) || is_stranded(live)) return true;
   const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
   const bool hopeless = has_never_fitted(live, pass) || has_lost_its_model(live, pass);
   if (never && knows_all_machines(live) && hopeless) refusals_[live.id] = *never;
@@ -508,20 +555,14 @@ void Scheduler::hold(LiveJob& live, Pass& pass) {
     if (!never && std::ranges::any_of(members_.nodes(), is_barred))
       *live.waiting.reason += ", without those that `adhex status` shows as barred";
     live.waiting.want = Want::nodes;
-    if (settings_.computes) return;
+    if (settings_.computes) return true;
     if (some_node_may_return()) live.waiting.wants_nodes_since = host_.now();
     if (host_.now() - live.waiting.wants_nodes_since > passing_absence) {
       refusals_[live.id] = "it waited in vain for " + *live.waiting.reason;
     }
-    return;
+    return true;
   }
-  live.waiting.reason = "memory that other jobs hold";
-  live.waiting.want = Want::memory;
-  // Behind a job that takes no memory from others, one that has started or is small may.
-  if (pass.blocked && (pass.squeezes || (live.run.epoch == 0 && !is_small(live)))) return;
-  block(live, pass);
-  if (const auto plan = placer_.plan(live, pass.occupancy.squeezed(), Scope::up))
-    pass.squeezes = make_room(live, *plan, pass.occupancy);
+  return false;
 }
 
 /// Restored records may lack the machines for which a job was taken, and new ones its plug-in.
@@ -564,127 +605,6 @@ bool Scheduler::some_node_may_return() {
     }
   }
   return any;
-}
-
-/// A job that can soon have the memory of short jobs leaves that of the longer ones alone.
-/// Returns whether any job gives up memory.
-bool Scheduler::make_room(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  if (awaits_its_turn(live, plan, occupancy)) {
-    wanted_.clear();
-    return false;
-  }
-  std::map<NodeName, std::uint64_t> tight;
-  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    const NodeName& name = plan.placement.nodes[node];
-    const Occupancy::Use& use = occupancy.of(name);
-    if (use.reserved + plan.weights[node].least() > use.capacity().memory) tight[name] = 0;
-  }
-  const double wait = seconds_until_it_fits(plan, occupancy);
-  if (!gains_by_half(live, plan, occupancy)) tight.clear();
-  return squeeze(live, plan, tight, wait < patience(plan.seconds) ? wait : INFINITY);
-}
-
-/// The few nodes that are free may hold a job only if it computes twice as much or more. Gives the
-/// seconds until all nodes are free, if it ends sooner by starting then, and otherwise 0.
-double Scheduler::wait_for_other_nodes(const LiveJob& live, const Plan& plan,
-                                       const Occupancy& occupancy) const {
-  const double slower = occupancy.slowdown(live, plan);
-  if (slower < cost::worth_waiting_for_a_node) return 0;
-  const Occupancy idle(members_, host_.name());
-  const std::optional<Plan> later = placer_.plan(live, idle, Scope::up);
-  if (!later || later->nodes.size() <= plan.nodes.size()) return 0;
-  double wait = 0;
-  for (const auto& [id, other] : occupancy.jobs())
-    wait = std::max({wait, other->seconds_left(), 1e-3});
-  const double end = wait + expected_seconds(live, *later, idle) * idle.slowdown(live, *later);
-  return end * cost::worth_waiting < expected_seconds(live, plan, occupancy) * slower ? wait : 0;
-}
-
-placement::Shortage Scheduler::shortage_on(const LiveJob& live, const Plan& plan,
-                                           const Occupancy& occupancy) const {
-  placement::Shortage shortage = shortage_of(live, plan, occupancy);
-  if (shortage.wait == 0) shortage.wait = wait_for_other_nodes(live, plan, occupancy);
-  return shortage;
-}
-
-/// A job that fits, but would recompute much, waits if it then ends sooner. If neither is good, it
-/// takes half of what a long job has to spare.
-bool Scheduler::holds_out(LiveJob& live, const Plan& plan, Pass& pass) {
-  const placement::Shortage shortage = shortage_on(live, plan, pass.occupancy);
-  bool squeezes = false;
-  if (!pass.blocked && shortage.lost > patience(shortage.alone) &&
-      gains_by_half(live, plan, pass.occupancy) && !awaits_its_turn(live, plan, pass.occupancy)) {
-    const std::vector<Share> shares = pass.occupancy.shares(live, plan, {});
-    std::map<NodeName, std::uint64_t> kept;
-    for (std::size_t node = 0; node < shares.size(); ++node) {
-      if (shares[node].memory >= plan.weights[node].ample) continue;
-      kept[plan.placement.nodes[node]] = 3 * (shares[node].memory - plan.weights[node].least());
-    }
-    pass.squeezes = squeezes = squeeze(live, plan, kept, INFINITY);
-  }
-  if (!squeezes && shortage.wait == 0) return false;
-  blocks_held_ += live.demand.blocks.size();
-  live.waiting.reason = "more memory, with which it will end sooner";
-  live.waiting.want = Want::memory;
-  block(live, pass);
-  return true;
-}
-
-/// Has long jobs start again with less memory, if they have more to spare than is `kept` on one of
-/// those nodes, and at most `longest` seconds left. They recompute more until they get it back.
-/// Returns whether there are any.
-bool Scheduler::squeeze(const LiveJob& live, const Plan& plan,
-                        const std::map<NodeName, std::uint64_t>& kept, double longest) {
-  bool any = false;
-  for (LiveJob& other : job_table_.started()) {
-    const control::RunRecord& run = other.run;
-    if (!holds_nodes(other) || (!other.can_yield() && !other.move.is_ordered())) continue;
-    if (other.seconds_left() < worth_waiting_seconds || other.seconds_left() > longest) continue;
-    const std::vector<control::Weight> weights = placement::weights_of(other.demand, run.placement);
-    for (std::size_t node = 0; node < weights.size(); ++node) {
-      const auto spare = kept.find(run.placement.nodes[node]);
-      if (spare == kept.end() || run.shares[node].memory <= weights[node].least() + spare->second)
-        continue;
-      any = true;
-      other.waiting.gave_memory_to = live.id;
-      if (!other.move.is_ordered())
-        epochs_.yield(other, fmt::format("it gave up memory for job {}", live.id));
-    }
-  }
-  wanted_.clear();
-  wanted_by_ = live.id;
-  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    wanted_[plan.placement.nodes[node]] = plan.weights[node].least();
-  }
-  return any;
-}
-
-/// The rebalancer gives memory back only after a while, and only if no job wants it. That will not
-/// do for a job that computes twice as much or more for what it gave up.
-void Scheduler::give_memory_back(Pass& pass) {
-  for (LiveJob& live : job_table_.started()) {
-    if (live.waiting.gave_memory_to == 0 || !live.can_yield() || live.paused()) continue;
-    const auto taker = job_table_.live().find(live.waiting.gave_memory_to);
-    if (taker != job_table_.live().end() && taker->second.waiting.want == Want::memory) continue;
-    Occupancy others = pass.occupancy;
-    others.subtract(live);
-    const std::optional<Plan> plan = placer_.at(live.run.placement, live, others);
-    if (!plan) continue;
-    const double with_more = others.slowdown(live, *plan, wanted_);
-    if (others.slowdown(live) < cost::worth_waiting_for_a_node * with_more) continue;
-    if (taker == job_table_.live().end()) live.waiting.gave_memory_to = 0;
-    live.waiting.gets_memory_until = host_.now() + time_to_take_memory;
-    epochs_.yield(live, "it gets more memory", plan->placement);
-  }
-}
-
-bool Scheduler::leaves_memory_to_owner(LiveJob& live, const Plan& plan, Pass& pass) {
-  if (is_small(live) && fits_in_headroom(plan, pass.occupancy)) return false;
-  give_memory_back(pass);
-  const std::optional<JobId> owner = job_owed_memory(plan, pass.occupancy, host_.now());
-  if (owner)
-    live.waiting.reason = fmt::format("job {} to take back the memory that it gave up", *owner);
-  return owner.has_value();
 }
 
 }  // namespace adhex::leader

@@ -1,5 +1,6 @@
-// Decides when each job gets nodes. It runs whenever something has changed. journal/sharing.md has
-// the rules. A pass over the waiting jobs takes as many slices as it needs.
+// Decides when each job gets nodes. It runs whenever something has changed. placement/units.hpp and
+// placement/turns.hpp have the rules. A pass over the waiting jobs takes as many slices as it
+// needs.
 #pragma once
 
 #include <deque>
@@ -7,9 +8,8 @@
 #include <set>
 
 #include "control/node_settings.hpp"
-#include "placement/leeway.hpp"
 #include "placement/placer.hpp"
-#include "placement/shortage.hpp"
+#include "placement/units.hpp"
 #include "protocol/work_meter.hpp"
 #include "queues/spec_reader.hpp"
 #include "recovery/epochs.hpp"
@@ -31,11 +31,15 @@ class Scheduler {
   using Lane = std::pair<std::string, bool>;
   /// What one pass has found so far.
   struct Pass {
-    placement::Occupancy occupancy;  ///< It is made anew for each slice.
+    placement::Occupancy occupancy;  ///< It is made anew for each slice, as is the allotment.
+    placement::Allotment allotment;
     double fair = 0;
-    std::optional<placement::Leeway> blocked;  ///< That of the first job that waits for memory.
-    bool squeezes = false;  ///< Whether running jobs are giving up memory for a waiting one.
-    std::set<JobId> held;   ///< The started jobs that it has found no place for.
+    JobId first_large = 0;  ///< The first large job that waits for other jobs' machines.
+    JobId first_small = 0;
+    /// What is to be reserved on the nodes that are being cleared for one of those.
+    std::map<NodeName, std::uint64_t> promised;
+    std::set<JobId> withdrawn;  ///< From the allotment.
+    std::set<JobId> held;       ///< The started jobs that it has found no place for.
     /// The rest of the waiting line, with each job's user.
     std::optional<std::deque<std::pair<std::string, JobId>>> turns;
     std::map<std::string, std::deque<JobId>> unseen;  ///< Each user's new jobs yet to be looked at.
@@ -61,33 +65,19 @@ class Scheduler {
   bool admit(placement::LiveJob& live, Pass& pass);
   bool awaits_reading(placement::LiveJob& live, Pass& pass);
   bool awaits_disks(placement::LiveJob& live, Pass& pass);
-  bool is_due(const placement::LiveJob& live, const Pass& pass) const;
-  bool may_pass(const placement::LiveJob& live, const Pass& pass) const;
-  bool takes_spare_memory(placement::LiveJob& live, Pass& pass);
-  void block(placement::LiveJob& live, Pass& pass);
-  bool fill_gaps(placement::LiveJob& live, Pass& pass);
-  bool joins_own_job(placement::LiveJob& live, Pass& pass);
-  bool place(placement::LiveJob& live, std::optional<placement::Plan> plan, Pass& pass);
-  void begin(placement::LiveJob& live, placement::Plan plan,
-             const std::map<NodeName, std::uint64_t>& wanted, Pass& pass);
+  bool admit_large(placement::LiveJob& live, Pass& pass);
+  bool is_due(const placement::LiveJob& small, const Pass& pass) const;
+  bool make_room(placement::LiveJob& live, bool can_share, Pass& pass);
+  void end_turn(placement::LiveJob& live, const placement::LiveJob& heir);
+  void resize_jobs(Pass& pass);
+  void begin(placement::LiveJob& live, placement::Plan plan, Pass& pass);
   bool takes_doubtful_nodes(placement::LiveJob& live);
-  void hold(placement::LiveJob& live, Pass& pass);
+  bool lacks_nodes(placement::LiveJob& live, Pass& pass);
   bool knows_all_machines(const placement::LiveJob& live) const;
   bool has_never_fitted(const placement::LiveJob& live, const Pass& pass) const;
   bool has_lost_its_model(placement::LiveJob& live, const Pass& pass);
   bool some_node_may_return();
-  bool make_room(const placement::LiveJob& live, const placement::Plan& plan,
-                 const placement::Occupancy& occupancy);
-  double wait_for_other_nodes(const placement::LiveJob& live, const placement::Plan& plan,
-                              const placement::Occupancy& occupancy) const;
-  placement::Shortage shortage_on(const placement::LiveJob& live, const placement::Plan& plan,
-                                  const placement::Occupancy& occupancy) const;
-  bool holds_out(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
-  bool squeeze(const placement::LiveJob& live, const placement::Plan& plan,
-               const std::map<NodeName, std::uint64_t>& kept, double longest);
-  void give_memory_back(Pass& pass);
   void serve_stranded(Pass& pass);
-  bool leaves_memory_to_owner(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
 
   Host& host_;
   const control::NodeSettings& settings_;
@@ -103,9 +93,6 @@ class Scheduler {
   bool wanted_again_ = false;  ///< Something has changed since the last pass began.
   Duration last_recheck_{};    ///< The latest `planned_until`.
   std::size_t blocks_held_ = 0;
-  /// The memory that the first job to wait for some needs on each node, and that job.
-  std::map<NodeName, std::uint64_t> wanted_;
-  JobId wanted_by_ = 0;
   JobId last_unjudged_ = 0;  ///< The last job that was taken before all nodes had joined.
   std::map<JobId, std::string> refusals_;
   std::set<std::uint64_t> ended_;  ///< The incarnations that are known to have.

@@ -26,7 +26,7 @@ std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occu
   const double threads = occupancy.threads();
   std::vector<std::tuple<double, Duration, JobId>> turns;
   for (const auto& [id, live] : live_jobs) {
-    if (live.run.epoch > 0) continue;
+    if (live.run.epoch > 0 && (live.run.active || !live.turn.given_to)) continue;
     double& holding = holdings[live.user];
     turns.emplace_back(holding, live.waiting.first_since, id);
     holding += threads_it_can_use(live.demand, threads);

@@ -102,7 +102,6 @@ Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured) {
   // Only the first team writes frames, and a fit does so only in its last evaluation.
   const bool films = job.kind != JobKind::fit && problem.frame_count() > 0;
   if (job.kind != JobKind::verify && !films) demand.beats = static_cast<int>(problem.beats.size());
-  demand.tape_of_all = demand.planner().peak_of_tape();
   return demand;
 }
 

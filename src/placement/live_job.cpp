@@ -40,9 +40,7 @@ void LiveJob::begin_epoch(Placement placement, std::vector<Share> shares, Durati
   saved_at = now;
   contact = Contact(now);
   move = {};
-  waiting = {.needs_avoided = waiting.needs_avoided,
-             .cramped = waiting.cramped,
-             .gave_memory_to = waiting.gave_memory_to};
+  waiting = {.needs_avoided = waiting.needs_avoided, .cramped = waiting.cramped};
   check();
 }
 

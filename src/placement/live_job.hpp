@@ -16,7 +16,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "control/record_parts.hpp"
@@ -82,22 +81,40 @@ struct Move {
 struct Waiting {
   enum class Want : std::uint8_t {
     nothing,
-    memory,  ///< That other jobs hold.
-    nodes,   ///< Too few are up to hold it.
+    machines,  ///< That other jobs hold, or their memory.
+    nodes,     ///< Too few are up to hold it.
+    disks,     ///< Room on them.
   };
   std::optional<std::string> reason;  ///< What it waits for, in words that follow "waits for".
   Want want = Want::nothing;
   Duration wants_nodes_since{};
   Duration planned_until{};  ///< Behind a job that was passed over, it is not planned before this.
-  Duration first_since = Duration::max();  ///< Of its user's jobs that wait to start.
-  std::set<JobId> found_running;  ///< When it was first the next to get memory. See Leeway.
+  Duration first_since = Duration::max();     ///< Of its user's jobs that wait to start.
   std::optional<Duration> lacks_model_since;  ///< No member has had its version since then.
   /// It needs the first so many of the nodes that it avoids. A change of that list resets this.
   std::size_t needs_avoided = 0;
-  bool needs_doubtful = false;   ///< It does not fit without the nodes that stall or were stuck.
-  bool cramped = false;          ///< A fault has left it with far less memory than it had.
-  JobId gave_memory_to = 0;      ///< The last job that it did, unless it was then given it back.
-  Duration gets_memory_until{};  ///< It is to get that back, and until then large jobs leave it.
+  bool needs_doubtful = false;  ///< It does not fit without the nodes that stall or were stuck.
+  bool cramped = false;         ///< A fault has left it with far less memory than it had.
+};
+
+/// The threads that a large job takes. See units.hpp.
+struct Unit {
+  double least = 1;
+  double most = 1;  ///< With more it would be no quicker.
+  Share machine;    ///< For which they hold.
+};
+
+/// A job's time on its machines, through faults and moves. The Scheduler writes it. See turns.hpp.
+struct Turn {
+  std::optional<Duration> began;
+  std::optional<Duration> idle_since;
+  std::optional<Duration> ending_since;  ///< It has seemed to be about to end since then.
+  JobId passed = 0;                      ///< The first in line as it began, which could not start.
+  bool is_later = false;                 ///< Than its first.
+  bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
+  /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
+  std::optional<JobId> given_to;
+  bool was_idle = false;
 };
 
 /// What a job's archive asks of the rest of the leader. Its ArchivedJob writes it.
@@ -141,6 +158,8 @@ class LiveJob {
   Troubles troubles;
   Move move;
   Waiting waiting;
+  Turn turn;
+  mutable std::optional<Unit> unit;  ///< Only unit_of() reads it.
   Archiving archiving;
 
   State state() const;

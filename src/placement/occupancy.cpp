@@ -13,13 +13,13 @@ namespace {
 
 /// Speeds within this factor of the median count as equal: measurements are noisier than that.
 constexpr double speed_noise = 1.3;
-/// Jobs that wait for something other than each other would leave time unused, however many came.
-constexpr int most_crowding = 4;
-constexpr double nearly_full = 0.85;
 /// Leading so many nodes leaves only this part of a lone core, so that node gets blocks last of
 /// all.
 constexpr std::size_t large_cluster = 128;
 constexpr double left_by_leading = 0.1;
+/// A job that takes longer and never saves leaves half of the spare memory, since it can't give any
+/// back.
+constexpr double long_unsaved_seconds = 300;
 
 std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
 
@@ -31,14 +31,6 @@ bool can_run(const control::Offer& offer, const Job& job) {
 
 std::uint64_t within_limit(const Job& job, std::uint64_t memory) {
   return std::min(memory, job.resources.memory_per_node.value_or(memory));
-}
-
-/// An even part of the free disk, or more for a job that is larger than the node's others. Saves
-/// grow about as the memory that a job needs.
-std::uint64_t disk_for(const control::Weight& weight, const Occupancy::Use& use) {
-  const std::uint64_t free = use.capacity().free_disk + use.freed_disk;
-  const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
-  return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
 
 /// Frequent saves make more checkpoints than `ample` holds, so the plan must count on their being
@@ -53,16 +45,6 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
   return more <= little ? more : 0;
 }
 
-/// For a job that need keep no room for a lost node's blocks.
-std::vector<Share> without_slack(std::vector<Share> shares) {
-  for (Share& share : shares) share.most_memory = 0;
-  return shares;
-}
-
-bool has_large_job(const Occupancy::Use& use) {
-  return !std::ranges::all_of(use.jobs, [](const auto& job) { return is_small(*job.second.live); });
-}
-
 }  // namespace
 
 bool is_small(const LiveJob& live) {
@@ -70,16 +52,20 @@ bool is_small(const LiveJob& live) {
 }
 
 bool holds_nodes(const LiveJob& live) {
-  return live.run.epoch > 0 && !live.waiting.reason && !live.result_waits();
+  return live.run.epoch > 0 && !live.waiting.reason && !live.result_waits() &&
+         (live.run.active || !live.turn.given_to);
+}
+
+bool wants_machines(const LiveJob& live, const LiveJobs& live_jobs) {
+  const auto heir = live_jobs.find(live.turn.given_to.value_or(0));
+  if (heir != live_jobs.end() && !heir->second.run.active && !heir->second.turn.given_to &&
+      heir->second.waiting.want == Waiting::Want::machines)
+    return false;
+  return live.waiting.want <= Waiting::Want::machines && !live.archiving.holds_job &&
+         !live.outcome() && live.standing.lack != Lack::stranded;
 }
 
 std::uint64_t Occupancy::Use::headroom() const { return capacity().memory / headroom_divisor; }
-
-double Occupancy::Use::slack() const {
-  const int threads = capacity().threads;
-  const bool has_room = sound() && busy < most_crowding * threads && used < nearly_full * threads;
-  return has_room ? threads - used : 0;
-}
 
 Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
     : leader_(std::move(leader)), single_machine_(members.single_machine()) {
@@ -110,18 +96,16 @@ Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
 Occupancy::Occupancy(const membership::MemberTable& members, const LiveJobs& live_jobs,
                      const NodeName& leader)
     : Occupancy(members, leader) {
+  count_walk(live_jobs);
+  int large = 0;
+  for (const auto& [id, live] : live_jobs) {
+    if (holds_nodes(live)) add(live);
+    large += is_small(live) ? 0 : 1;
+  }
+  is_shared_ = large > 1;
   for (auto& [name, use] : uses_) {
     for (const auto& [id, bytes] : use.capacity().checkpoints)
-      use.freed_disk += live_jobs.contains(id) ? 0 : bytes;
-  }
-  count_walk(live_jobs);
-  for (const auto& [id, live] : live_jobs) {
-    if (holds_nodes(live)) {
-      add(live);
-    } else if (waiting_.size() < 2 && !live.run.active && !is_small(live) &&
-               live.demand.tape_of_all < 1 && live.waiting.want != Waiting::Want::nodes) {
-      waiting_.push_back(id);
-    }
+      use.kept_for_waiting += live_jobs.contains(id) && !jobs_.contains(id) ? bytes : 0;
   }
 }
 
@@ -152,21 +136,35 @@ void Occupancy::count(const LiveJob& live, int sign) {
   const bool measured = live.run.active && shares.size() == blocks.size();
   for (std::size_t node = 0; node < blocks.size(); ++node) {
     Use& use = uses_.at(placement.nodes[node]);
-    const int busy = sign * std::min(blocks[node], use.capacity().threads);
-    use.jobs[live.id] = {&live, busy};
+    const int threads = use.capacity().threads;
+    const int busy = sign * std::min(blocks[node], threads);
+    // Another job on the last few threads would hold up all the nodes of both.
+    const bool takes_all = blocks.size() > 1 && 2 * busy >= threads;
+    if (sign > 0)
+      use.jobs[live.id] = {&live, busy, is_small(live) ? 0 : takes_all ? threads : busy};
+    use.taken += sign * use.jobs.at(live.id).taken;
+    held_[live.id] += use.up() ? sign * use.jobs.at(live.id).taken : 0;
     if (sign < 0) use.jobs.erase(live.id);
     use.busy += busy;
     use.used += measured ? sign * 1.0 * shares[node] * use.capacity().threads : busy;
     use.reserved += sign * live.run.shares[node].memory;
     use.needed += sign * weights[node].least();
-    ADHEX_CHECK(use.busy >= 0 && (!use.jobs.empty() || use.reserved == 0));
+    ADHEX_CHECK(use.busy >= 0 && use.taken >= 0);
   }
 }
 
-Occupancy Occupancy::squeezed() const {
-  Occupancy occupancy = *this;
-  for (auto& [name, use] : occupancy.uses_) use.reserved = use.needed;
-  return occupancy;
+void Occupancy::promise(const std::map<NodeName, std::uint64_t>& memory) {
+  for (const auto& [name, bytes] : memory)
+    uses_.at(name).reserved = std::max(uses_.at(name).reserved, bytes);
+}
+
+Occupancy Occupancy::without(const std::vector<const LiveJob*>& jobs) const {
+  count_work(uses_.size() * 200ns);
+  Occupancy rest = *this;
+  for (const LiveJob* job : jobs) {
+    if (rest.jobs_.contains(job->id)) rest.subtract(*job);
+  }
+  return rest;
 }
 
 std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const {
@@ -181,11 +179,10 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     if (!(awaited || can_run(use.node->record.offer, job)) || use.node->record.left) continue;
     if (scope == Scope::empty) {
       candidates.push_back({name, 1.0 * threads, use.speed, within_limit(job, memory)});
-    } else if (scope == Scope::slack) {
-      const std::uint64_t spare = minus(memory, use.reserved + memory / headroom_divisor);
-      if (use.slack() > 0)
-        candidates.push_back(
-            {name, use.slack(), use.speed, within_limit(job, spare), use.measured});
+    } else if (scope == Scope::free) {
+      if (use.free_threads() == 0) continue;
+      candidates.push_back({name, 1.0 * use.free_threads(), use.lasting_speed,
+                            within_limit(job, minus(memory, use.reserved)), use.lasting_measured});
     } else if (use.up() && (scope != Scope::idle || (use.sound() && use.busy < threads))) {
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
@@ -211,7 +208,7 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
 /// A job goes at the pace of its most crowded node, and so do all its threads. The harm is the
 /// threads' worth of time that they would lose. One job's nodes sort together, since a second of
 /// them costs it nothing more.
-std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) const {
+std::vector<NodeName> Occupancy::least_harmed(std::size_t blocks) const {
   struct JobPace {
     double pace = 1;
     int busy = 0;
@@ -233,96 +230,60 @@ std::set<NodeName> Occupancy::least_harmed(std::size_t blocks, double threads) c
       order.emplace_back(harm, use.busy, use.jobs.empty() ? 0 : use.jobs.begin()->first, name);
   }
   std::ranges::sort(order);
-  std::set<NodeName> nodes;
-  for (const auto& [harm, busy, job, name] : order) {
-    if (threads <= 0) break;
-    nodes.insert(name);
-    threads -= of(name).capacity().threads;
-  }
+  std::vector<NodeName> nodes;
+  nodes.reserve(order.size());
+  for (const auto& [harm, busy, job, name] : order) nodes.push_back(name);
   return nodes;
 }
 
-bool Occupancy::has_queue_beside(const LiveJob& live) const {
-  return std::ranges::any_of(waiting_,
-                             [&](JobId id) { return id != live.id && !jobs_.contains(id); });
+/// An even part of the free disk, or more for a job that is larger than the node's others. Saves
+/// grow about as the memory that a job needs. The copies of jobs that run elsewhere count as free,
+/// since a plan leaves half of its share for such. So do the saves of jobs that have ended.
+std::uint64_t Occupancy::disk_for(const LiveJob& live, const control::Weight& weight,
+                                  const Use& use) const {
+  std::uint64_t free = use.capacity().free_disk;
+  for (const auto& [id, bytes] : use.capacity().checkpoints)
+    free += id == live.id || use.jobs.contains(id) ? 0 : bytes;
+  free = std::max(minus(free, use.kept_for_waiting), use.capacity().free_disk);
+  const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
+  return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
 
-std::vector<Share> Occupancy::shares_of_all_spare(
-    const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
+std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) const {
   ADHEX_CHECK(!plan.weights.empty() && plan.weights.size() == plan.placement.nodes.size());
+  const bool leaves_half = live.job.resources.save_every == 0 && uses_.contains(leader_) &&
+                           plan.seconds * evaluations(live.job) > long_unsaved_seconds;
   std::vector<Share> shares;
+  std::uint64_t largest = 0;
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    const NodeName& name = plan.placement.nodes[node];
-    const Use& use = uses_.at(name);
-    const Capacity& capacity = use.capacity();
+    const Use& use = uses_.at(plan.placement.nodes[node]);
     const control::Weight& weight = plan.weights[node];
-    const std::uint64_t free = minus(capacity.memory, use.reserved);
-    std::uint64_t spare =
-        weight.most_of(free, is_small(live) ? 0 : use.headroom()) - weight.least();
-    if (wanted.contains(name)) spare = minus(spare, wanted.at(name)) / 2;
-    const std::uint64_t most = within_limit(live.job, weight.least() + spare);
-    shares.push_back({std::min(weight.ample, most), disk_for(weight, use), capacity.threads, most});
+    const std::uint64_t free = minus(use.capacity().memory, use.reserved);
+    std::uint64_t most = weight.most_of(free, is_small(live) ? 0 : use.headroom());
+    if (leaves_half) most = std::max(weight.most_of(most, most), (weight.least() + most) / 2);
+    most = within_limit(live.job, most);
+    largest = std::max(largest, std::min(weight.ample, most));
+    std::uint64_t wanted = weight.ample + room_for_all_checkpoints(live.demand, weight);
+    // In a wide job nearly all ghosts come from other nodes, and a kept one is sent only once.
+    if (crowd::is_large(plan.weights.size())) wanted += room_for_ghosts(live.demand, weight);
+    shares.push_back(
+        {std::min(wanted, most), disk_for(live, weight, use), use.capacity().threads, most});
   }
-  return shares;
-}
-
-/// Two jobs on the same nodes fill each other's waits. So while others wait, a job takes half of
-/// the memory. The last in line takes what its partner has left.
-std::optional<std::vector<Share>> Occupancy::shares_of_a_pair(
-    const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const {
-  if (is_small(live) || live.demand.tape_of_all >= 1) return std::nullopt;
-  const std::vector<NodeName>& nodes = plan.placement.nodes;
-  const auto has_partner = [this](const NodeName& node) { return has_large_job(of(node)); };
-  const bool is_last = !has_queue_beside(live);
-  if (is_last && (!wanted.empty() || std::ranges::none_of(nodes, has_partner))) return std::nullopt;
-  double mean_least = 0;
-  for (const control::Weight& weight : plan.weights)
-    mean_least += 1.0 * weight.least() / nodes.size();
-  std::vector<Share> shares = shares_of_all_spare(live, plan, {});
-  for (std::size_t node = 0; node < nodes.size(); ++node) {
-    const control::Weight& weight = plan.weights[node];
-    const std::uint64_t memory = of(nodes[node]).capacity().memory;
-    const std::uint64_t promised = wanted.contains(nodes[node]) ? wanted.at(nodes[node]) : 0;
-    const std::uint64_t free = minus(memory, of(nodes[node]).reserved + promised);
-    const std::uint64_t headroom = memory / headroom_divisor;
-    const std::uint64_t usual =
-        std::min((memory - headroom) / (is_last ? 1 : 2), minus(free, headroom));
-    // A pair leaves no spare, so the headroom holds a lost node's blocks.
-    const bool is_heir = live.run.epoch > 0 && weight.least() > cost::tolerated_lag * mean_least;
-    Share& share = shares[node];
-    share.most_memory = within_limit(live.job, is_heir ? std::min(usual + headroom, free) : usual);
-    share.memory = std::min(weight.ample, share.most_memory);
-    share.is_paired = has_partner(nodes[node]) || share.memory < weight.ample;
-    if (share.memory < weight.least()) return std::nullopt;
-  }
-  if (slowdown_with(live, plan.placement, without_slack(shares)) > 1) return std::nullopt;
-  return shares;
-}
-
-std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan,
-                                     const std::map<NodeName, std::uint64_t>& wanted) const {
-  std::optional<std::vector<Share>> of_a_pair = shares_of_a_pair(live, plan, wanted);
-  std::vector<Share> shares =
-      of_a_pair ? std::move(*of_a_pair) : shares_of_all_spare(live, plan, wanted);
-  // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save.
-  const std::uint64_t largest = std::ranges::max(shares, {}, &Share::memory).memory;
+  // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save. On a unit
+  // it would also mean more recomputation in every job, to spare a few jobs some.
   const auto is_spare = [&](const Candidate& node) {
     const std::uint64_t memory = node.memory - node.memory / headroom_divisor;
     // Machines of one kind offer a little more or less.
     return uses_.at(node.name).jobs.empty() && memory + memory / 32 >= largest &&
            std::ranges::count(plan.placement.nodes, node.name) == 0;
   };
-  for (std::size_t node = 0; node < shares.size(); ++node) {
-    const control::Weight& weight = plan.weights[node];
-    if (shares[node].memory < weight.ample) continue;
-    std::uint64_t more = room_for_all_checkpoints(live.demand, weight);
-    // In a wide job nearly all ghosts come from other nodes, and a kept one is sent only once.
-    if (crowd::is_large(shares.size())) more += room_for_ghosts(live.demand, weight);
-    shares[node].memory = std::min(weight.ample + more, shares[node].most_memory);
-  }
-  if (of_a_pair || std::ranges::any_of(candidates(live.job, Scope::idle), is_spare))
-    return without_slack(std::move(shares));
-  return shares;
+  std::vector<Share> tight = shares;
+  for (Share& share : tight) share.most_memory = 0;
+  const auto costs_time = [&] {
+    return slowdown_with(live, plan.placement, shares) > slowdown_with(live, plan.placement, tight);
+  };
+  const bool has_spare = std::ranges::any_of(candidates(live.job, Scope::idle), is_spare);
+  return has_spare || (is_shared_ && !is_small(live) && costs_time()) ? tight : shares;
 }
 
 double Occupancy::slowdown_with(const LiveJob& live, const Placement& placement,
@@ -332,9 +293,8 @@ double Occupancy::slowdown_with(const LiveJob& live, const Placement& placement,
       .slowdown(placement.node_of_block, shares);
 }
 
-double Occupancy::slowdown(const LiveJob& live, const Plan& plan,
-                           const std::map<NodeName, std::uint64_t>& wanted) const {
-  return slowdown_with(live, plan.placement, shares(live, plan, wanted));
+double Occupancy::slowdown(const LiveJob& live, const Plan& plan) const {
+  return slowdown_with(live, plan.placement, shares(live, plan));
 }
 
 double Occupancy::slowdown(const LiveJob& live) const {
@@ -343,7 +303,7 @@ double Occupancy::slowdown(const LiveJob& live) const {
 
 double Occupancy::threads() const {
   double threads = 0;
-  for (const auto& [name, use] : uses_) threads += use.up() ? use.capacity().threads : 0;
+  for (const auto& [name, use] : uses_) threads += use.sound() ? use.capacity().threads : 0;
   return threads;
 }
 
@@ -355,18 +315,35 @@ double Occupancy::idle_threads() const {
   return idle;
 }
 
-double Occupancy::slack_threads() const {
-  double slack = 0;
-  for (const auto& [name, use] : uses_) slack += use.slack();
-  return slack;
+double Occupancy::free_threads() const {
+  count_work(uses_.size() * 20ns);
+  double free = 0;
+  for (const auto& [name, use] : uses_) free += use.free_threads();
+  return free;
 }
 
-std::set<NodeName> Occupancy::idle_nodes() const {
-  std::set<NodeName> nodes;
+double Occupancy::held_by(const LiveJob& live) const {
+  const auto held = held_.find(live.id);
+  return held == held_.end() ? 0 : held->second;
+}
+
+const Share& Occupancy::typical_machine() const {
+  if (typical_) return *typical_;
+  std::vector<Share> machines;
   for (const auto& [name, use] : uses_) {
-    if (use.sound() && use.busy < use.capacity().threads) nodes.insert(nodes.end(), name);
+    if (!use.up()) continue;
+    Share& machine = machines.emplace_back(
+        Share{use.capacity().memory, use.capacity().free_disk, use.capacity().threads});
+    for (const auto& [id, bytes] : use.capacity().checkpoints) machine.disk += bytes;
   }
-  return nodes;
+  if (machines.empty()) machines.emplace_back();
+  const auto median = [&](auto field) {
+    const auto middle = machines.begin() + std::ssize(machines) / 2;
+    std::ranges::nth_element(machines, middle, {}, field);
+    return (*middle).*field;
+  };
+  return typical_.emplace(
+      Share{median(&Share::memory), median(&Share::disk), median(&Share::threads)});
 }
 
 std::map<std::string, double> Occupancy::holdings() const {

@@ -1,5 +1,5 @@
-// Who uses what, at one moment. Jobs may share a node: its pool divides the threads' time among
-// them, but its memory is reserved.
+// Who uses what, at one moment. Large jobs take threads of their own, as far as they can. Where
+// jobs share a node, its pool divides the threads' time among them, but its memory is reserved.
 #pragma once
 
 #include <map>
@@ -26,47 +26,44 @@ class Occupancy {
 
   void add(const LiveJob& live) { count(live, 1); }
   void subtract(const LiveJob& live) { count(live, -1); }
-  /// As if every job had only the memory that it needs.
-  Occupancy squeezed() const;
+  /// Reserves at least so much on each of those nodes, for a job that is about to start.
+  void promise(const std::map<NodeName, std::uint64_t>& memory);
+  Occupancy without(const std::vector<const LiveJob*>& jobs) const;
 
   enum class Scope : std::uint8_t {
     idle,   ///< The nodes that have a thread to spare.
-    slack,  ///< Those whose jobs leave time unused, with that time and the memory to spare.
+    free,   ///< Those with threads that no large job has taken.
     up,     ///< All that are up.
     empty,  ///< Every node that has not left, with no job on it.
   };
   std::vector<Candidate> candidates(const Job& job, Scope scope) const;
-  /// The first of the nodes that are up, as many as have `threads` threads, in the order in which a
-  /// job of `blocks` blocks would slow the others least.
-  std::set<NodeName> least_harmed(std::size_t blocks, double threads) const;
-  /// What the nodes give to a plan. `wanted` is memory that a waiting job needs. On a node that it
-  /// names, the plan takes only half of what is spare beyond that. While another large job waits,
-  /// one whose tiles sleep takes about half of each node, if it then recomputes no more.
-  std::vector<Share> shares(const LiveJob& live, const Plan& plan,
-                            const std::map<NodeName, std::uint64_t>& wanted) const;
+  /// The sound nodes, in the order in which a job of `blocks` blocks would slow the others least.
+  std::vector<NodeName> least_harmed(std::size_t blocks) const;
+  /// What the nodes give to a plan.
+  std::vector<Share> shares(const LiveJob& live, const Plan& plan) const;
 
   /// An evaluation's time by the checkpoints that its driver would plan with those shares, over its
   /// time with ample memory and disks.
-  double slowdown(const LiveJob& live, const Plan& plan,
-                  const std::map<NodeName, std::uint64_t>& wanted = {}) const;
+  double slowdown(const LiveJob& live, const Plan& plan) const;
   /// The same with the nodes and shares that it has, or last had.
   double slowdown(const LiveJob& live) const;
 
-  /// Whether another large job whose tiles sleep waits, for memory or for its turn.
-  bool has_queue_beside(const LiveJob& live) const;
   /// Those that it counts.
   const std::map<JobId, const LiveJob*>& jobs() const { return jobs_; }
   double threads() const;
   double idle_threads() const;
-  double slack_threads() const;
-  /// Those that are up, and have a thread to spare.
-  std::set<NodeName> idle_nodes() const;
+  double free_threads() const;
+  /// The threads that a job has taken on nodes that are up.
+  double held_by(const LiveJob& live) const;
+  /// The median memory, disk and threads, of machines with no job.
+  const Share& typical_machine() const;
   /// The threads' worth of time that each user's jobs get.
   std::map<std::string, double> holdings() const;
 
   struct JobUse {
     const LiveJob* live;
     int busy;
+    int taken;
   };
   struct Use {
     const membership::MemberEntry* node = nullptr;
@@ -75,20 +72,20 @@ class Occupancy {
     double measured = 1;     ///< See Candidate::pace.
     std::map<JobId, JobUse> jobs;
     int busy = 0;     ///< Threads that its jobs could keep busy, which may be more than it has.
+    int taken = 0;    ///< Those that large jobs have for their own. They too may be more.
     double used = 0;  ///< The threads' worth of time that they were measured to take.
     std::uint64_t reserved = 0;
     std::uint64_t needed = 0;
     double lasting_speed = 1;  ///< These two are for a new job, which will outlast a short spell.
     double lasting_measured = 1;
-    std::uint64_t freed_disk = 0;  ///< By jobs that have ended since the node told of its room.
+    std::uint64_t kept_for_waiting = 0;  ///< The bytes of the saves of jobs that have no nodes.
 
     const Capacity& capacity() const { return node->record.offer.capacity; }
     /// The part of the time that a job gets, of what it would alone.
     double pace(int more_busy = 0) const {
       return 1.0 * capacity().threads / std::max(capacity().threads, busy + more_busy);
     }
-    /// The threads' worth of time that one more job could take from nobody.
-    double slack() const;
+    int free_threads() const { return sound() ? std::max(capacity().threads - taken, 0) : 0; }
     /// The memory that large jobs leave for small ones.
     std::uint64_t headroom() const;
     bool up() const {
@@ -106,19 +103,20 @@ class Occupancy {
   void level_speeds();
   double slowdown_with(const LiveJob& live, const Placement& placement,
                        const std::vector<Share>& shares) const;
-  std::vector<Share> shares_of_all_spare(const LiveJob& live, const Plan& plan,
-                                         const std::map<NodeName, std::uint64_t>& wanted) const;
-  std::optional<std::vector<Share>> shares_of_a_pair(
-      const LiveJob& live, const Plan& plan, const std::map<NodeName, std::uint64_t>& wanted) const;
+  std::uint64_t disk_for(const LiveJob& live, const control::Weight& weight, const Use& use) const;
 
   NodeName leader_;
   bool single_machine_;
   std::map<NodeName, Use> uses_;
   std::map<JobId, const LiveJob*> jobs_;
-  std::vector<JobId> waiting_;  ///< Two such jobs, if there are so many.
+  std::map<JobId, double> held_;
+  bool is_shared_ = false;  ///< The cluster has several large jobs, running or not.
+  mutable std::optional<Share> typical_;
 };
 
 /// Whether the job's placement still reserves memory and threads.
 bool holds_nodes(const LiveJob& live);
+/// Whether a job that has none would take them, as far as is known.
+bool wants_machines(const LiveJob& live, const LiveJobs& live_jobs);
 
 }  // namespace adhex::placement

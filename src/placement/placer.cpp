@@ -9,6 +9,7 @@
 #include "placement/search.hpp"
 #include "placement/spares.hpp"
 #include "placement/teams.hpp"
+#include "placement/units.hpp"
 #include "protocol/cost_model.hpp"
 
 namespace adhex::placement {
@@ -59,14 +60,37 @@ std::string advice_against_waste(const control::Demand& demand, const Plan& plan
       machines ? fmt::format(", or more machines: on {} it recomputes once", *machines) : "");
 }
 
-/// The job's own nodes that are up, and `others`.
-std::vector<Candidate> own_and(const std::set<NodeName>& others, const LiveJob& live,
-                               const Occupancy& occupancy) {
-  std::set<NodeName> nodes = others;
-  nodes.insert(live.run.placement.nodes.begin(), live.run.placement.nodes.end());
-  std::vector<Candidate> candidates = occupancy.candidates(live.job, Occupancy::Scope::up);
-  std::erase_if(candidates, [&](const Candidate& node) { return !nodes.contains(node.name); });
+/// The first of the candidates that have so many threads, to the nearest node.
+std::vector<Candidate> first_with(double threads, std::vector<Candidate> nodes) {
+  auto end = nodes.begin();
+  for (; end != nodes.end() && 2 * threads >= end->threads; ++end) threads -= end->threads;
+  nodes.erase(end, nodes.end());
+  return nodes;
+}
+
+/// The job's own nodes that are up, and others with so many `more` free threads. It counts on the
+/// threads that small jobs have just now.
+std::vector<Candidate> own_and_free(const LiveJob& live, const Occupancy& others,
+                                    double more = INFINITY) {
+  const std::set<NodeName> own(live.run.placement.nodes.begin(), live.run.placement.nodes.end());
+  std::vector<Candidate> candidates = others.candidates(live.job, Occupancy::Scope::up);
+  std::erase_if(candidates, [&](Candidate& node) {
+    const int free = others.of(node.name).free_threads();
+    node.threads = std::max<double>(node.threads, free);
+    if (own.contains(node.name)) return false;
+    if (free == 0 || more < free) return true;
+    more -= free;
+    return false;
+  });
   return candidates;
+}
+
+/// Whether it would newly take threads of another large job.
+bool intrudes(const Placement& placement, const LiveJob& live, const Occupancy& others) {
+  return std::ranges::any_of(placement.nodes, [&](const NodeName& node) {
+    return others.of(node).free_threads() == 0 && others.of(node).taken > 0 &&
+           std::ranges::count(live.run.placement.nodes, node) == 0;
+  });
 }
 
 }  // namespace
@@ -110,51 +134,68 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   return plan;
 }
 
-std::optional<Plan> Placer::best(const LiveJob& live, const Occupancy& occupancy,
-                                 double entitled) const {
-  const std::size_t blocks = live.demand.blocks.size();
-  const double threads = std::min<double>(entitled, blocks);
-  std::optional<Plan> best;
-  if (occupancy.idle_threads() >= threads) {
-    best = plan_on(live, occupancy.candidates(live.job, Occupancy::Scope::idle));
-  } else {
-    best = plan_on(live, own_and(occupancy.least_harmed(blocks, threads), live, occupancy));
-  }
-  if (best && occupancy.slowdown(live, *best) < cost::worth_waiting) return best;
-  // Part of every node may be the same share of the threads, with far more memory.
-  std::optional<Plan> wide = on_all(live, occupancy);
-  return !best || (wide && occupancy.slowdown(live, *wide) < cost::worth_waiting) ? wide : best;
+/// A small job may recompute as much as it likes, while it stays small.
+bool Placer::has_room_to_work(const std::optional<Plan>& plan, const LiveJob& live,
+                              const Occupancy& others) const {
+  if (!plan) return false;
+  const double slowdown = others.slowdown(live, *plan);
+  if (slowdown < cost::worth_waiting || slowdown * live.demand.core_seconds < small_core_seconds)
+    return true;
+  std::vector<const LiveJob*> jobs;
+  for (const auto& [id, job] : others.jobs()) jobs.push_back(job);
+  const Occupancy empty = others.without(jobs);
+  const std::optional<Plan> alone = this->plan(live, empty, Occupancy::Scope::free);
+  return !alone || slowdown < cost::worth_waiting * empty.slowdown(live, *alone);
 }
 
-/// If one job of a pair took more of a node that is empty just now, the next would overload it.
-std::optional<Plan> Placer::on_all(const LiveJob& live, const Occupancy& occupancy) const {
-  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
-  if (occupancy.has_queue_beside(live) || 2 * occupancy.idle_threads() < occupancy.threads()) {
-    for (Candidate& node : nodes)
-      node.threads = std::min(node.threads, occupancy.of(node.name).capacity().threads / 2.0);
-  }
-  return plan_on(live, std::move(nodes));
-}
-
-/// A pool divides its time evenly, so a newcomer takes more than the gaps. It therefore keeps off
-/// the nodes of other users who have no more than their share.
-std::optional<Plan> Placer::in_gaps(const LiveJob& live, const Occupancy& occupancy,
-                                    double entitled) const {
-  std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::slack);
-  std::map<std::string, double> holdings = occupancy.holdings();
-  const auto is_spared = [&](const auto& job_use) {
-    const LiveJob& other = *job_use.second.live;
-    return other.user != live.user && !is_small(other) && holdings[other.user] <= entitled;
-  };
-  std::erase_if(nodes, [&](const Candidate& node) {
-    return std::ranges::any_of(occupancy.of(node.name).jobs, is_spared);
+std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& others,
+                                       double threads) const {
+  std::vector<Candidate> nodes = fit_for(live, others.candidates(live.job, Occupancy::Scope::free));
+  const std::set<NodeName> own(live.run.placement.nodes.begin(), live.run.placement.nodes.end());
+  const std::uint64_t block =
+      std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least();
+  std::ranges::stable_sort(nodes, std::greater(), [&](const Candidate& node) {
+    const Occupancy::Use& use = others.of(node.name);
+    return std::tuple(node.memory >= block, !use.straggles, use.taken == 0, own.contains(node.name),
+                      use.jobs.empty());
   });
-  std::ranges::stable_sort(nodes, std::greater(), &Candidate::threads);
-  auto end = nodes.begin();
-  for (; end != nodes.end() && entitled > 0; ++end)
-    entitled -= occupancy.of(end->name).capacity().threads;
-  nodes.erase(end, nodes.end());
-  return plan_on(live, std::move(nodes));
+  for (threads = std::max(threads, 1.0); !nodes.empty(); threads *= 1.5) {
+    std::vector<Candidate> some = first_with(std::max(threads, nodes.front().threads), nodes);
+    const bool are_all = some.size() == nodes.size();
+    std::optional<Plan> plan = plan_on(live, std::move(some));
+    if (has_room_to_work(plan, live, others)) return plan;
+    if (are_all) break;
+  }
+  return std::nullopt;
+}
+
+/// On a busy node each exchange waits for another job's round to end, so one node is quickest.
+std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& others,
+                                          double threads) const {
+  if (is_small(live)) {
+    std::optional<Plan> idle = plan(live, others, Occupancy::Scope::idle);
+    if (has_room_to_work(idle, live, others)) return idle;
+  }
+  std::map<NodeName, Candidate> up;
+  for (Candidate& node : fit_for(live, others.candidates(live.job, Occupancy::Scope::up)))
+    up.emplace(node.name, node);
+  std::vector<Candidate> nodes;
+  for (const NodeName& name : others.least_harmed(live.demand.blocks.size())) {
+    if (const auto node = up.extract(name)) nodes.push_back(node.mapped());
+  }
+  for (const auto& [name, node] : up) nodes.push_back(node);
+  control::Weight all;
+  for (const control::Weight& block : live.demand.blocks) all += block;
+  std::ranges::stable_sort(nodes, std::greater(),
+                           [&](const Candidate& node) { return std::min(node.memory, all.ample); });
+  const auto most = std::min<double>(threads / others.typical_machine().threads, nodes.size());
+  const auto last = std::min(static_cast<std::ptrdiff_t>(std::ceil(most)), std::ssize(nodes));
+  for (std::ptrdiff_t count = 1; count <= last; count = std::min(2 * count, last)) {
+    std::optional<Plan> plan = plan_on(live, {nodes.begin(), nodes.begin() + count});
+    if (has_room_to_work(plan, live, others)) return plan;
+    if (count == last) break;
+  }
+  return std::nullopt;
 }
 
 std::optional<Plan> Placer::on_spares(const LiveJob& live, const Occupancy& others,
@@ -162,7 +203,7 @@ std::optional<Plan> Placer::on_spares(const LiveJob& live, const Occupancy& othe
   const Placement& placement = live.run.placement;
   const std::set<std::string_view> own(placement.nodes.begin(), placement.nodes.end());
   std::erase_if(candidates, [&](const Candidate& node) {
-    return !own.contains(node.name) && !others.of(node.name).jobs.empty();
+    return !own.contains(node.name) && others.of(node.name).taken > 0;
   });
   std::optional<Plan> plan =
       with_spares(live.demand, fit_for(live, std::move(candidates)), placement);
@@ -196,56 +237,55 @@ std::optional<Plan> Placer::at(const Placement& placement, const LiveJob& live,
                  placement);
 }
 
+/// It goes to the nodes of another large job only if it fits nowhere else.
 std::optional<Plan> Placer::mend(const LiveJob& live, const Occupancy& others) const {
-  const std::vector<Candidate> all = others.candidates(live.job, Occupancy::Scope::up);
-  std::optional<Plan> plan = least_change(live, others, own_and(others.idle_nodes(), live, others));
-  if (!plan) plan = plan_on(live, all, Aim::least_change);
-  if (!plan || cramping(*plan, live, others) < cost::worth_waiting) return plan;
-  for (const Aim aim : {Aim::least_change, Aim::speed}) {
-    std::optional<Plan> other = plan_on(live, all, aim);
-    if (other &&
-        price_of(*other, live, others) * cost::worth_waiting < price_of(*plan, live, others))
-      plan = std::move(other);
-  }
-  return plan;
+  const std::vector<Candidate> nodes = own_and_free(live, others);
+  std::optional<Plan> plan = least_change(live, others, nodes);
+  if (!plan || cramping(*plan, live, others) >= cost::worth_waiting)
+    plan = quicker_of(std::move(plan), plan_on(live, nodes), cost::worth_waiting, live, others);
+  if (plan) return plan;
+  return beside_others(live, others, is_small(live) ? INFINITY : unit_of(live, others).least);
 }
 
 std::optional<Plan> Placer::without(const NodeName& lost, const LiveJob& live,
                                     const Occupancy& others) const {
-  std::vector<Candidate> nodes = own_and(others.idle_nodes(), live, others);
+  std::vector<Candidate> nodes = own_and_free(live, others);
   std::erase_if(nodes, [&](const Candidate& node) { return node.name == lost; });
   return nodes.empty() ? std::nullopt : least_change(live, others, nodes);
 }
 
-std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double fair) const {
+std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, double more) const {
   ADHEX_CHECK(live.state() == LiveJob::State::between_epochs);
   const auto is_up = [&](const NodeName& node) { return others.of(node).up(); };
   const std::vector<NodeName>& nodes = live.run.placement.nodes;
   std::optional<Plan> plan;
-  if (live.move.is_asked() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, fair);
-  if (live.move.destination) {
+  if (live.move.is_asked() && std::ranges::all_of(nodes, is_up)) plan = better(live, others, more);
+  if (live.move.destination && !intrudes(*live.move.destination, live, others)) {
     plan = quicker_of(at(*live.move.destination, live, others), std::move(plan),
                       cost::tolerated_lag, live, others);
   }
-  if (!plan && std::ranges::any_of(nodes, is_up)) plan = mend(live, others);
-  return plan ? plan : best(live, others, fair);
+  if (!plan) plan = mend(live, others);
+  // Its nodes may have gone to another job meanwhile.
+  const auto is_taken = [&](const NodeName& node) { return others.of(node).taken > 0; };
+  const bool shares = plan && std::ranges::any_of(plan->placement.nodes, is_taken);
+  return shares && !has_room_to_work(plan, live, others) ? std::nullopt : plan;
 }
 
-/// On nodes that are not idle a job gains what others lose, so it goes there only if its user has
-/// far less than their share. It can't wait for idle ones then: the waiting jobs take those first.
+/// A job whose only node is slow may do better on a part of a sound one.
 std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
-                                   double fair) const {
-  const std::size_t blocks = live.demand.blocks.size();
-  const double due = std::min<double>(fair - others.holdings()[live.user], blocks);
-  double held = 0;
-  for (const Share& share : live.run.shares) held += share.threads;
-  const bool claims = 2 * held <= due && others.idle_threads() < due;
-  std::vector<Candidate> nodes =
-      own_and(claims ? others.least_harmed(blocks, due) : others.idle_nodes(), live, others);
+                                   double more) const {
+  std::vector<Candidate> nodes = own_and_free(live, others, more);
   // One block behind a slow link may hold up a job as much as many.
   std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
-  return quicker_of(relief(live, others, nodes), plan_on(live, nodes), cost::worth_another_plan,
-                    live, others);
+  std::optional<Plan> plan = quicker_of(relief(live, others, nodes), plan_on(live, nodes),
+                                        cost::worth_another_plan, live, others);
+  if (nodes.size() != 1 || !others.of(nodes.front().name).straggles) return plan;
+  std::vector<Candidate> sound = others.candidates(live.job, Occupancy::Scope::up);
+  std::erase_if(sound, [&](const Candidate& node) { return others.of(node.name).straggles; });
+  if (sound.empty()) return plan;
+  std::optional<Plan> shared = plan_on(live, {std::ranges::max(sound, {}, &Candidate::threads)});
+  return quicker_of(std::move(plan), std::move(shared), cost::worth_waiting_for_a_node, live,
+                    others);
 }
 
 std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,

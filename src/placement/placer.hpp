@@ -24,18 +24,17 @@ class Placer {
   /// A plan on the nodes of `scope` that has no cut pair in it.
   std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
                            Occupancy::Scope scope) const;
-  /// On idle nodes alone if they have at least `entitled` threads, or all that the job can use.
-  /// Otherwise on nodes with that many, where it slows others least.
-  std::optional<Plan> best(const LiveJob& live, const Occupancy& occupancy, double entitled) const;
-  /// On all nodes that are up. If others run or wait, it counts on half of each, the spare too.
-  std::optional<Plan> on_all(const LiveJob& live, const Occupancy& occupancy) const;
-  /// In the time that other jobs leave unused, on the slackest nodes that have `entitled` threads.
-  std::optional<Plan> in_gaps(const LiveJob& live, const Occupancy& occupancy,
-                              double entitled) const;
+  /// For a large job, on about so many `threads` that no other has taken. It takes more if it would
+  /// otherwise recompute much more than on an empty cluster. Nothing if it still would.
+  std::optional<Plan> on_its_own(const LiveJob& live, const Occupancy& others,
+                                 double threads) const;
+  /// The same on idle nodes, or else on the fewest busy ones, with at most about so many `threads`.
+  std::optional<Plan> beside_others(const LiveJob& live, const Occupancy& others,
+                                    double threads) const;
   /// For a job whose epoch has ended. After a fault its surviving nodes keep their blocks, if the
-  /// lost ones fit anywhere with room to work. A job that was asked to give way goes to its
+  /// lost ones fit anywhere with room to work. A job that was asked to move goes to its
   /// destination, unless by now there is a clearly better() one.
-  std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double fair) const;
+  std::optional<Plan> next(const LiveJob& live, const Occupancy& others, double more) const;
   /// Finds places for the blocks of the nodes that the job can't stay on.
   std::optional<Plan> mend(const LiveJob& live, const Occupancy& others) const;
   /// Nothing if the job can no longer run there.
@@ -44,13 +43,15 @@ class Placer {
   /// What next() would most likely give, if `lost` went down.
   std::optional<Plan> without(const NodeName& lost, const LiveJob& live,
                               const Occupancy& others) const;
-  /// Where a running job would do best. `fair` is a user's fair share of threads.
-  std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double fair) const;
+  /// Where a running job would do best. It may take so many `more` of the free threads.
+  std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double more) const;
 
  private:
   enum class Aim : std::uint8_t { speed, least_change };
   /// Without those on which the job has failed, or would stall.
   std::vector<Candidate> fit_for(const LiveJob& live, std::vector<Candidate> candidates) const;
+  bool has_room_to_work(const std::optional<Plan>& plan, const LiveJob& live,
+                        const Occupancy& others) const;
   /// With wholly idle `candidates` in the places of the job's nodes that are slow, or no
   /// candidates.
   std::optional<Plan> on_spares(const LiveJob& live, const Occupancy& others,

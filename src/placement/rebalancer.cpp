@@ -4,9 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "placement/fair_share.hpp"
 #include "placement/search.hpp"
-#include "placement/shortage.hpp"
+#include "placement/units.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/work_meter.hpp"
 
@@ -44,16 +43,6 @@ double share_spent_waiting(const LiveJob& live, const std::set<std::uint32_t>& s
   }
   std::ranges::sort(busy);
   return busiest > 0 ? 1 - busy[(busy.size() - 1) / 2] / busiest : 0;
-}
-
-/// Whether the scheduler would have the jobs on the plan's nodes make room, and they could.
-bool gets_spare_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) {
-  for (const NodeName& node : plan.placement.nodes) {
-    for (const auto& [id, use] : occupancy.of(node).jobs) {
-      if (!use.live->can_yield()) return false;
-    }
-  }
-  return gains_by_half(live, plan, occupancy);
 }
 
 double loading_seconds(const Plan& plan) {
@@ -106,14 +95,14 @@ int Rebalancer::look_around() {
     if (live.can_yield() && !live.move.is_asked() &&
         (!is_small(live) || std::ranges::any_of(live.run.placement.nodes, drains)))
       movable.push_back(&live);
-    memory_is_wanted_ |= live.waiting.want == Waiting::Want::memory;
+    memory_is_wanted_ |= live.waiting.want == Waiting::Want::machines;
   }
   if (movable.empty()) return 0;
   Occupancy occupancy(members_, host_.name());
   for (const auto& [id, live] : live_jobs_) {
     if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
   }
-  const double fair = fair_share(live_jobs_, occupancy);
+  const Allotment allotment(live_jobs_, occupancy);
   const auto next = std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id);
   std::rotate(movable.begin(), next, movable.end());
   movable.resize(std::min(movable.size(), looks_per_tick));
@@ -121,8 +110,9 @@ int Rebalancer::look_around() {
   const Slice slice;
   for (LiveJob* live : movable) {
     blocks += static_cast<int>(live->demand.blocks.size());
+    const double more = allotment.unclaimed(*live, occupancy);
     if (!is_small(*live)) occupancy.subtract(*live);
-    look_at(*live, occupancy, fair);
+    look_at(*live, occupancy, more);
     if (!is_small(*live)) occupancy.add(*live);
     last_looked_at_ = live->id;
     // Two jobs that moved at once would both go for the same nodes.
@@ -144,7 +134,6 @@ double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
 std::optional<Plan> Rebalancer::way_out(LiveJob& live, const Occupancy& occupancy,
                                         bool must_leave) const {
   std::optional<Plan> plan = placer_.mend(live, occupancy);
-  if (!plan) plan = placer_.plan(live, occupancy, Occupancy::Scope::up);
   if (plan || !must_leave) return plan;
   // It only has to wait for other jobs.
   if (placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up))
@@ -170,11 +159,11 @@ bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
       move(live, cause, settle(live, std::move(*plan), occupancy), moves_.at_a_save);
       return true;
     }
-    // The scheduler has other jobs give up their spare memory, as after the node's loss. Until
-    // then the heirs have no room to load anything.
-    std::optional<Plan> plan = placer_.plan(live, occupancy.squeezed(), Occupancy::Scope::up);
-    if (plan && gets_spare_memory(live, *plan, occupancy)) {
-      moves_.at_a_save(live, cause, std::move(plan->placement));
+    // It then waits for the turn of another job, as after the node's loss.
+    const auto can_yield = [](const auto& job) { return job.second->can_yield(); };
+    if (drains && std::ranges::all_of(occupancy.jobs(), can_yield) &&
+        placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up)) {
+      moves_.at_a_save(live, cause, live.run.placement);
       return true;
     }
     if (drains) return false;
@@ -223,13 +212,13 @@ bool Rebalancer::is_mostly_starved(const LiveJob& live) const {
   return 2 * std::ranges::count_if(nodes, starves) > std::ssize(nodes);
 }
 
-void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double fair) {
+void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more) {
   ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
   if (leave_unfit_node(live, occupancy)) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   if (rearrange(live, nodes)) return;
   Watch& watch = watches_.at(live.id);
-  std::optional<Plan> plan = placer_.better(live, occupancy, fair);
+  std::optional<Plan> plan = placer_.better(live, occupancy, more);
   if (!plan) return void(watch.policy.advises({}));
   const double present_seconds = seconds_of(live.demand, nodes, live.run.placement);
   const double quicker = present_seconds / plan->seconds;

@@ -50,7 +50,7 @@ class Rebalancer {
   double gain_on_trial(const LiveJob& live, const Plan& plan, double present_seconds,
                        const Occupancy& occupancy);
   bool is_mostly_starved(const LiveJob& live) const;
-  void look_at(LiveJob& live, const Occupancy& occupancy, double fair);
+  void look_at(LiveJob& live, const Occupancy& occupancy, double more);
   Plan settle(const LiveJob& live, Plan plan, const Occupancy& occupancy);
   void move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end);
 

@@ -19,8 +19,8 @@ struct Share {
   int threads = 1;
   /// What it could give to a lost node's blocks as well; 0 if a spare or the headroom would.
   std::uint64_t most_memory = 0;
-  bool is_paired = false;  ///< Another large job takes about half of the threads' time.
-  ADHEX_FIELDS(memory, disk, threads, most_memory, is_paired)
+  bool unused = false;  ///< Holds its place in stored records.
+  ADHEX_FIELDS(memory, disk, threads, most_memory, unused)
 };
 
 /// Why the epoch before ended.

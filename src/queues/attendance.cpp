@@ -23,7 +23,7 @@ double grace(const placement::LiveJob& live, Duration absent, bool others_wait) 
 /// A job that recovers from a fault has no epoch for a moment, though no other is in its way.
 bool may_wait_for_others(const placement::LiveJob& live) {
   return live.state() == placement::LiveJob::State::queued ||
-         live.waiting.want == placement::Waiting::Want::memory;
+         live.waiting.want == placement::Waiting::Want::machines;
 }
 
 }  // namespace

@@ -174,7 +174,7 @@ bool goes_on_saving(const LiveJob& live) {
   if (live.paused() || live.outcome() || live.demand.disk_of_saves == 0) return false;
   if (holds_nodes(live)) return live.standing.lack == Lack::none;
   return !live.archiving.holds_job &&
-         (!live.waiting.reason || live.waiting.want == placement::Waiting::Want::memory);
+         (!live.waiting.reason || live.waiting.want == placement::Waiting::Want::machines);
 }
 
 /// It has planned no more checkpoints than its memory holds, and two copies of them fit in four

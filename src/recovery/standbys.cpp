@@ -77,7 +77,7 @@ std::size_t Standbys::warm_spares() {
   if (largest == nullptr) return 0;
   placement::Occupancy occupancy(members_, job_table_.live(), host_.name());
   const auto is_spare = [&](const NodeName& node) { return occupancy.of(node).jobs.empty(); };
-  if (std::ranges::none_of(occupancy.idle_nodes(), is_spare)) return 0;
+  if (occupancy.free_threads() == 0) return 0;
   const Plan plan = plan_without(fullest, *largest, occupancy).value_or(Plan());
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const NodeName& name = plan.placement.nodes[node];

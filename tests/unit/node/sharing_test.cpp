@@ -548,7 +548,7 @@ TEST_F(Pairs, RunOnAllNodesInTheirOrderAndAreNotRestarted) {
     EXPECT_TRUE(recomputes_once(start)) << id;
     EXPECT_EQ(start.assignment.shares.size(), 17U);
     EXPECT_LE(start.assignment.shares[0].memory, std::uint64_t{6400} << 20);
-    EXPECT_TRUE(start.assignment.shares[0].is_paired);
+    EXPECT_TRUE(start.assignment.shares[0].unused);
     EXPECT_GE(start.time, stage.starts[id - 1].front().time);
   }
 }
@@ -579,7 +579,7 @@ TEST_F(Pairs, OfFitsUseTheThreadsThatCoarseStepsLeave) {
   const std::array ids{submit(alice, fit), submit(bob, fit)};
   start_of(ids[1], 1, 10s);
   for (const JobId id : ids) {
-    EXPECT_TRUE(stage.starts[id].back().assignment.shares[0].is_paired);
+    EXPECT_TRUE(stage.starts[id].back().assignment.shares[0].unused);
     EXPECT_TRUE(recomputes_once(stage.starts[id].back()));
   }
 }

@@ -1,0 +1,176 @@
+#include "placement/units.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <queue>
+
+#include "protocol/work_meter.hpp"
+
+namespace adhex::placement {
+namespace {
+
+/// A job with less time left keeps no machines free for a move of its own.
+constexpr double seconds_worth_growing = 60;
+
+bool differ(std::uint64_t a, std::uint64_t b, std::uint64_t parts) {
+  return std::max(a, b) - std::min(a, b) > a / parts;
+}
+
+/// A job that fits on one machine goes to any other if that is lost. One that saves often, or has
+/// full disks, recomputes more than once on any number, and then asks for ample memory.
+std::size_t machines_of(const control::Demand& demand, Share machine) {
+  control::Weight all;
+  for (const control::Weight& block : demand.blocks) all += block;
+  const std::uint64_t usable = std::min(machine.memory - machine.memory / headroom_divisor,
+                                        demand.terms.memory_per_node.value_or(machine.memory));
+  const std::size_t with_ample = all.ample / std::max<std::uint64_t>(usable, 1) + 1;
+  if (with_ample == 1) return 1;
+  count_work(demand.blocks.size() * 2us);
+  const CheckpointPlanner planner = demand.planner();
+  if (const auto alone = planner.plan_on(1, machine); alone && alone->recomputations <= 1) return 1;
+  if (const auto fewest = planner.fewest_machines(machine, 1)) return *fewest;
+  machine.disk = any_disk;
+  return planner.fewest_machines(machine, 1).value_or(with_ample);
+}
+
+/// One user's large jobs.
+struct Party {
+  std::deque<const LiveJob*> waiting;
+  std::vector<JobId> growing;
+  double threads = 0;
+  Duration since = Duration::max();
+};
+
+}  // namespace
+
+Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
+  const Share machine = occupancy.typical_machine();
+  std::optional<Unit>& unit = live.unit;
+  if (unit && unit->machine.threads == machine.threads &&
+      !differ(unit->machine.memory, machine.memory, 16) &&
+      !differ(unit->machine.disk, machine.disk, 4)) {
+    return *unit;
+  }
+  const control::Demand& demand = live.demand;
+  const auto blocks = static_cast<double>(demand.blocks.size());
+  const double least = std::min<double>(blocks, machines_of(demand, machine) * machine.threads);
+  const double on_least = demand.core_seconds / evaluations(live.job) / least;
+  const double most = on_least > 2 * demand.exchange_seconds ? blocks * demand.beats : least;
+  return unit.emplace(Unit{least, most, machine});
+}
+
+Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
+  count_walk(live_jobs, 2);
+  const double all = occupancy.threads();
+  const auto least_of = [&](const LiveJob& live) {
+    return std::min(unit_of(live, occupancy).least, all);
+  };
+  double left = all;
+  std::map<std::string_view, Party> parties;
+  const auto add = [&](const LiveJob& live, double threads, Party& party) {
+    dues_[live.id] = {&live, threads};
+    party.growing.push_back(live.id);
+    party.threads += threads;
+    left -= threads;
+  };
+  for (const auto& [id, live] : live_jobs) {
+    if (is_small(live) || live.demand.blocks.empty()) continue;
+    Party& party = parties[live.user];
+    if (holds_nodes(live) && !live.turn.given_to) {
+      const bool is_fixed = live.job.resources.save_every == 0;
+      add(live, is_fixed ? occupancy.held_by(live) : least_of(live), party);
+      if (is_fixed) party.growing.pop_back();
+    } else if (wants_machines(live, live_jobs)) {
+      if (party.waiting.empty()) party.since = live.waiting.first_since;
+      party.waiting.push_back(&live);
+    }
+  }
+  beyond_units_ = left;
+
+  using Turn = std::tuple<double, Duration, JobId, Party*>;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
+  const auto enter = [&](Party& party) {
+    if (party.waiting.empty() && party.growing.empty()) return;
+    const JobId id = party.waiting.empty() ? party.growing.front() : party.waiting.front()->id;
+    turns.emplace(party.threads, party.since, id, &party);
+  };
+  for (auto& [user, party] : parties) enter(party);
+  const auto threads_of = [this](JobId id) { return dues_.at(id).threads; };
+  while (left > 0 && !turns.empty()) {
+    Party& party = *std::get<Party*>(turns.top());
+    turns.pop();
+    count_work(200ns + party.growing.size() * 20ns);
+    if (!party.waiting.empty() && least_of(*party.waiting.front()) <= left) {
+      add(*party.waiting.front(), least_of(*party.waiting.front()), party);
+      party.waiting.pop_front();
+    } else if (party.waiting.clear(); !party.growing.empty()) {
+      const auto smallest = std::ranges::min_element(party.growing, {}, threads_of);
+      Due& due = dues_.at(*smallest);
+      const Unit& unit = unit_of(*due.live, occupancy);
+      const double more =
+          std::clamp<double>(std::min(unit.most - due.threads, left), 0, unit.machine.threads);
+      due.threads += more;
+      party.threads += more;
+      left -= more;
+      if (more == 0) party.growing.erase(smallest);
+    }
+    enter(party);
+  }
+}
+
+double Allotment::due(const LiveJob& live) const {
+  const auto found = dues_.find(live.id);
+  return found == dues_.end() ? 0 : found->second.threads;
+}
+
+double Allotment::shortfall(const LiveJob& live, const Occupancy& occupancy) const {
+  const double held = occupancy.held_by(live);
+  if (!occupancy.jobs().contains(live.id)) return due(live);
+  const bool is_short = held < (live.waiting.cramped ? 1 : enough_of_due) * due(live);
+  return is_short && live.seconds_left() > seconds_worth_growing ? due(live) - held : 0;
+}
+
+double Allotment::unclaimed(const LiveJob& live, const Occupancy& occupancy) const {
+  count_work(dues_.size() * 100ns);
+  double threads = occupancy.free_threads();
+  for (const auto& [id, due] : dues_)
+    threads -= id == live.id ? 0 : shortfall(*due.live, occupancy);
+  return threads;
+}
+
+/// If the free threads don't go round, each job gets the same part of its due.
+double Allotment::size_of(const LiveJob& live, const Occupancy& others) const {
+  const double free = others.free_threads();
+  const double rest = unclaimed(live, others);
+  const double part = rest < due(live) ? due(live) * free / (due(live) + free - rest) : rest;
+  return std::max(part, std::min(unit_of(live, others).least, others.threads()));
+}
+
+std::vector<std::pair<double, JobId>> Allotment::surpluses(const Occupancy& occupancy) const {
+  std::vector<std::pair<double, JobId>> surpluses;
+  for (const auto& [id, due] : dues_) {
+    const double surplus = occupancy.held_by(*due.live) - due.threads;
+    if (surplus > 0 && due.live->run.placement.nodes.size() > 1 &&
+        surplus >= occupancy.held_by(*due.live) / due.live->run.placement.nodes.size() / 2)
+      surpluses.emplace_back(surplus, id);
+  }
+  std::ranges::sort(surpluses, std::greater());
+  return surpluses;
+}
+
+/// A job that a fault has left with few machines takes those that come free, and none from others.
+double Allotment::lacking(const Occupancy& occupancy) const {
+  double threads = -occupancy.free_threads();
+  for (const auto& [id, due] : dues_) {
+    if (occupancy.jobs().contains(id)) {
+      threads += due.live->waiting.cramped ? 0 : shortfall(*due.live, occupancy);
+    } else {
+      const double least = std::min(unit_of(*due.live, occupancy).least, due.threads);
+      threads += std::max(enough_of_due * due.threads, least);
+    }
+  }
+  return threads;
+}
+
+}  // namespace adhex::placement

@@ -1,0 +1,57 @@
+// How many threads each large job is due.
+//
+// Blocks run in lockstep, so a job goes at the pace of its slowest machine, and the fewer it has
+// the less of their time it wastes. So while large jobs wait, each runs on about its *unit*: the
+// fewest machines on which it recomputes once and survives the loss of one. What the units leave
+// goes to the users who hold least, and so a lone job gets all that it can use.
+#pragma once
+
+#include <map>
+
+#include "placement/occupancy.hpp"
+
+namespace adhex::placement {
+
+/// On the cluster's typical machine. It is kept in the job until that changes.
+Unit& unit_of(const LiveJob& live, const Occupancy& occupancy);
+
+/// Each running job is due at least its unit. The user who holds least then gets the unit of their
+/// next waiting job, or else one more machine for a job of theirs, until none is left.
+///
+/// Jobs have more or less than their due for a while, so the questions below take the occupancy of
+/// the moment. An Allotment refers to the jobs, and lasts only as long as none of them ends.
+class Allotment {
+ public:
+  Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy);
+
+  /// 0 for a job that has no place beside the running ones.
+  double due(const LiveJob& live) const;
+  /// The threads that the running jobs would leave if each had only its unit.
+  double beyond_units() const { return beyond_units_; }
+  /// For a waiting job that can't use its due.
+  void withdraw(JobId id) { dues_.erase(id); }
+
+  /// The free threads that no other job is to get. It is negative if they are to get more.
+  double unclaimed(const LiveJob& live, const Occupancy& occupancy) const;
+  /// With how many threads the job would begin an epoch beside the `others`.
+  double size_of(const LiveJob& live, const Occupancy& others) const;
+  /// Those that the job lacks of its due, if that is worth a move.
+  double shortfall(const LiveJob& live, const Occupancy& occupancy) const;
+  /// The jobs that could give back a machine or more, with those threads. The largest comes first.
+  std::vector<std::pair<double, JobId>> surpluses(const Occupancy& occupancy) const;
+  /// The threads that those must give back, for the others to get enough of their dues.
+  double lacking(const Occupancy& occupancy) const;
+
+ private:
+  struct Due {
+    const LiveJob* live;
+    double threads;
+  };
+  std::map<JobId, Due> dues_;
+  double beyond_units_ = 0;
+};
+
+/// A job with less than this part of its due is worth a move, its own or another's.
+inline constexpr double enough_of_due = 2.0 / 3;
+
+}  // namespace adhex::placement
