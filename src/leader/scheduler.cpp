@@ -121,6 +121,7 @@ void Scheduler::go_on() {
   if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
     resize_jobs(*pass_);
     serve_stranded(*pass_);
+    if (getenv("DBG")) { static std::string last; std::string s; int n=0; for (auto& [id,l] : job_table_.live()) if (n++<12) s += fmt::format(" [{} e{} held {} due {} u{} {}{}]", id, l.run.epoch, pass_->occupancy.held_by(l), pass_->allotment.due(l), l.unit?l.unit->least:0, l.waiting.reason.value_or("").substr(0,25), l.turn.given_to?" G":""); if (s!=last) fmt::print("{:.1f}{}\n", seconds(host_.now()), s); last=s; } // DBG
     pass_.reset();
   }
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
@@ -221,6 +222,7 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   std::optional<Plan> plan =
       is_resized ? placer_.on_its_own(live, pass.occupancy, size) : std::nullopt;
   if (!plan) plan = placer_.next(live, pass.occupancy, more);
+  if (!plan) plan = placer_.on_its_own(live, pass.occupancy, size);
   if (!plan) {
     if (!lacks_nodes(live, pass)) make_room(live, false, pass);
   } else if (!awaits_lost_node(live, *plan, pass)) {
@@ -230,7 +232,7 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   if (is_resized && live.run.active) {
     placement::Unit& unit = unit_of(live, pass.occupancy);
     const double held = pass.occupancy.held_by(live);
-    if (held >= size + unit.machine.threads) unit.least = held;
+    if (held > size) unit.least = held;
     if (held < placement::enough_of_due * size) unit.most = held;
   }
   if (!live.run.active) pass.held.insert(live.id);
@@ -302,6 +304,7 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
     if (wants_nodes(live) || live.waiting.planned_until > Duration{}) return hold_queue();
     pass.stopped[lane] = start_of(pass.passed_over.at(lane));
   }
+  const Want wanted = live.waiting.want;
   forget_wants(live);
   if (const auto first = pass.short_of_memory.find(queue); first != pass.short_of_memory.end()) {
     live.waiting.reason = start_of(first->second);
@@ -313,7 +316,7 @@ void Scheduler::admit_in_lane(LiveJob& live, Pass& pass) {
   }
   if (live.run.epoch == 0 && awaits_disks(live, pass)) return;
   const Slice planning;
-  const bool had_its_turn = admit(live, pass);
+  const bool had_its_turn = admit(live, wanted, pass);
   if (live.run.active || refusals_.contains(live.id)) return;
   if (!had_its_turn) {
     pass.stopped[lane] = start_of(live.id);
@@ -337,10 +340,11 @@ bool Scheduler::awaits_reading(LiveJob& live, Pass& pass) {
   return true;
 }
 
-/// Returns whether it was the job's turn.
-bool Scheduler::admit(LiveJob& live, Pass& pass) {
+/// Returns whether it was the job's turn. `wanted` is what the last pass found.
+bool Scheduler::admit(LiveJob& live, Want wanted, Pass& pass) {
   avoid_all_it_can(live);
-  if (!is_small(live)) return admit_large(live, pass);
+  if (wanted == Want::nodes && lacks_nodes(live, pass)) return true;
+  if (!is_small(live)) return admit_large(live, wanted, pass);
   if (!is_due(live, pass)) {
     live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
     return false;
@@ -361,16 +365,18 @@ bool Scheduler::is_due(const LiveJob& small, const Pass& pass) const {
 
 /// A job starts on machines of its own, or waits for some that others are to give back. If none
 /// are, a user's only job shares as many as its unit has, where their memory allows.
-bool Scheduler::admit_large(LiveJob& live, Pass& pass) {
+bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
   const placement::Unit& unit = unit_of(live, occupancy);
   const double least = std::min(unit.least, occupancy.threads());
   const double due = pass.allotment.due(live);
-  const bool gets_more = due > 0 && !pass.allotment.surpluses(occupancy).empty();
+  const auto is_leaving = [](const auto& job) { return job.second->turn.given_to.has_value(); };
+  const bool gets_turns = due > 0 && std::ranges::any_of(occupancy.jobs(), is_leaving);
+  const bool gets_more = gets_turns || (due > 0 && !pass.allotment.surpluses(occupancy).empty());
   const double room =
       due > 0 ? occupancy.free_threads() : pass.allotment.unclaimed(live, occupancy);
-  const double needed = gets_more ? std::max(least, placement::enough_of_due * due)
-                                  : least / (least <= unit.machine.threads ? 2 : 1);
+  double needed = least / (least <= unit.machine.threads ? 2 : 1);
+  if (due > 0) needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
   // A job that passes the first in line must be able to make way for it.
   const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
   std::optional<Plan> plan;
@@ -383,10 +389,10 @@ bool Scheduler::admit_large(LiveJob& live, Pass& pass) {
   };
   const bool has_none = std::ranges::none_of(occupancy.jobs(), is_users);
   if (has_none && may_pass) {
-    const bool is_cramped = 2 * least > occupancy.threads() || occupancy.jobs().empty();
+    const bool is_cramped = 2 * least > occupancy.threads();
     plan = placer_.beside_others(live, occupancy, is_cramped ? INFINITY : least);
   }
-  if (!plan && lacks_nodes(live, pass)) return true;
+  if (!plan && (wanted != Want::machines || pass.first_large == 0) && lacks_nodes(live, pass)) return true;
   const bool gets_room = make_room(live, plan.has_value(), pass) || gets_more;
   if (plan && !gets_room) begin(live, std::move(*plan), pass);
   return has_none || room > 0;
@@ -427,14 +433,15 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
                             : "its turn: other jobs hold the machines";
   live.waiting.want = Want::machines;
   JobId& first = small ? pass.first_small : pass.first_large;
-  if (first != 0 || !pass.promised.empty()) return false;
+  const double least = std::min(unit_of(live, occupancy).least, occupancy.threads());
+  const bool has_due = pass.allotment.due(live) > 0;
+  const bool others_are_due = !small && !has_due && pass.allotment.beyond_units() >= least;
+  if (first != 0 || !pass.promised.empty() || others_are_due) return false;
 
   std::vector<const LiveJob*> leaving;
   for (const auto& [id, job] : occupancy.jobs()) {
     if (is_small(*job) || job->turn.given_to) leaving.push_back(job);
   }
-  const double least = std::min(unit_of(live, occupancy).least, occupancy.threads());
-  const bool has_due = pass.allotment.due(live) > 0;
   const auto is_enough = [&](std::vector<const LiveJob*> ending) {
     double threads = pass.allotment.beyond_units();
     for (const LiveJob* job : ending) threads += unit_of(*job, occupancy).least;
@@ -445,7 +452,7 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
     }
     const Occupancy then = occupancy.without(ending);
     const std::optional<Plan> plan =
-        small ? placer_.beside_others(live, then, INFINITY) : placer_.on_its_own(live, then, least);
+        small ? placer_.beside_others(live, then, INFINITY) : placer_.on_its_own(live, then, pass.allotment.size_of(live, occupancy));
     if (!plan) return false;
     const std::vector<Share> shares = then.shares(live, *plan);
     for (std::size_t node = 0; node < shares.size(); ++node) {
@@ -473,6 +480,7 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
 
 void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
   live.turn.given_to = heir.id;
+  live.turn.ended = host_.now();
   live.turn.was_idle = stands_idle(live, host_.now());
   wanted_again_ = true;
   if (!live.run.active || is_about_to_end(live, host_.now())) return;
@@ -515,9 +523,11 @@ void Scheduler::resize_jobs(Pass& pass) {
 
 void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {
   ADHEX_CHECK(!pass.occupancy.jobs().contains(live.id));  // Or it would be counted twice.
-  if (live.run.epoch == 0 || live.turn.given_to) {
-    live.turn = {.passed = pass.first_large, .is_later = live.run.epoch > 0};
+  if (!holds_nodes(live)) {
+    const Duration waited = live.turn.given_to ? host_.now() - live.turn.ended : Duration();
+    live.turn = {.passed = pass.first_large, .waited = waited};
   }
+  live.turn.idle_since.reset();
   plan = refined(live.demand, std::move(plan), live.run.placement);
   std::vector<Share> shares = pass.occupancy.shares(live, plan);
   epochs_.begin(live, std::move(plan.placement), std::move(shares));

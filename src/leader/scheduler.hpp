@@ -62,10 +62,10 @@ class Scheduler {
   bool awaits_lost_node(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   void avoid_all_it_can(placement::LiveJob& live);
   void admit_in_lane(placement::LiveJob& live, Pass& pass);
-  bool admit(placement::LiveJob& live, Pass& pass);
+  bool admit(placement::LiveJob& live, placement::Waiting::Want wanted, Pass& pass);
   bool awaits_reading(placement::LiveJob& live, Pass& pass);
   bool awaits_disks(placement::LiveJob& live, Pass& pass);
-  bool admit_large(placement::LiveJob& live, Pass& pass);
+  bool admit_large(placement::LiveJob& live, placement::Waiting::Want wanted, Pass& pass);
   bool is_due(const placement::LiveJob& small, const Pass& pass) const;
   bool make_room(placement::LiveJob& live, bool can_share, Pass& pass);
   void end_turn(placement::LiveJob& live, const placement::LiveJob& heir);

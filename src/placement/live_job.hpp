@@ -110,10 +110,11 @@ struct Turn {
   std::optional<Duration> idle_since;
   std::optional<Duration> ending_since;  ///< It has seemed to be about to end since then.
   JobId passed = 0;                      ///< The first in line as it began, which could not start.
-  bool is_later = false;                 ///< Than its first.
+  Duration waited{};  ///< Since its last turn, if it has had one.
   bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
   /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
   std::optional<JobId> given_to;
+  Duration ended{};
   bool was_idle = false;
 };
 
@@ -159,7 +160,7 @@ class LiveJob {
   Move move;
   Waiting waiting;
   Turn turn;
-  mutable std::optional<Unit> unit;  ///< Only unit_of() reads it.
+  mutable std::optional<Unit> unit;  ///< unit_of() keeps it.
   Archiving archiving;
 
   State state() const;

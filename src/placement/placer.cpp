@@ -1,6 +1,7 @@
 #include "placement/placer.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/sizes.hpp"
@@ -60,10 +61,11 @@ std::string advice_against_waste(const control::Demand& demand, const Plan& plan
       machines ? fmt::format(", or more machines: on {} it recomputes once", *machines) : "");
 }
 
-/// The first of the candidates that have so many threads, to the nearest node.
-std::vector<Candidate> first_with(double threads, std::vector<Candidate> nodes) {
+/// The first of the candidates: with at most so many `threads`, unless that is under the `least`.
+std::vector<Candidate> first_with(double threads, double least, std::vector<Candidate> nodes) {
   auto end = nodes.begin();
-  for (; end != nodes.end() && 2 * threads >= end->threads; ++end) threads -= end->threads;
+  for (double sum = 0; end != nodes.end() && (sum < least || sum + end->threads <= threads); ++end)
+    sum += end->threads;
   nodes.erase(end, nodes.end());
   return nodes;
 }
@@ -83,6 +85,16 @@ std::vector<Candidate> own_and_free(const LiveJob& live, const Occupancy& others
     return false;
   });
   return candidates;
+}
+
+/// Jobs on one machine each lose nothing by sharing it, and one that is paused needs no threads.
+/// Others share only if neither could get machines of its own.
+bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occupancy) {
+  if (is_small(live) || is_small(other) || other.paused()) return true;
+  const Unit& unit = unit_of(live, occupancy);
+  return (unit.least <= unit.machine.threads && other.run.placement.nodes.size() == 1) ||
+         other.job.resources.save_every == 0 ||
+         unit.least + unit_of(other, occupancy).least > occupancy.threads();
 }
 
 /// Whether it would newly take threads of another large job.
@@ -156,11 +168,12 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
       std::ranges::max(live.demand.blocks, {}, &control::Weight::least).least();
   std::ranges::stable_sort(nodes, std::greater(), [&](const Candidate& node) {
     const Occupancy::Use& use = others.of(node.name);
-    return std::tuple(node.memory >= block, !use.straggles, use.taken == 0, own.contains(node.name),
+    return std::tuple(node.memory >= block, use.taken == 0, node.speed, own.contains(node.name),
                       use.jobs.empty());
   });
-  for (threads = std::max(threads, 1.0); !nodes.empty(); threads *= 1.5) {
-    std::vector<Candidate> some = first_with(std::max(threads, nodes.front().threads), nodes);
+  for (double least = std::min(threads, unit_of(live, others).least); !nodes.empty();
+       least = std::max({least, threads, 1.0}) * 1.5) {
+    std::vector<Candidate> some = first_with(threads, std::max(least, 1.0), nodes);
     const bool are_all = some.size() == nodes.size();
     std::optional<Plan> plan = plan_on(live, std::move(some));
     if (has_room_to_work(plan, live, others)) return plan;
@@ -176,9 +189,19 @@ std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& 
     std::optional<Plan> idle = plan(live, others, Occupancy::Scope::idle);
     if (has_room_to_work(idle, live, others)) return idle;
   }
+  std::set<JobId> apart;
+  bool has_partner = is_small(live);
+  for (const auto& [id, other] : others.jobs()) {
+    if (!may_share(live, *other, others)) apart.insert(id);
+    has_partner |= !is_small(*other) && !apart.contains(id);
+  }
+  if (!has_partner) return std::nullopt;
+  const auto is_apart = [&](const auto& job) { return apart.contains(job.first); };
   std::map<NodeName, Candidate> up;
-  for (Candidate& node : fit_for(live, others.candidates(live.job, Occupancy::Scope::up)))
-    up.emplace(node.name, node);
+  for (Candidate& node : fit_for(live, others.candidates(live.job, Occupancy::Scope::up))) {
+    if (std::ranges::none_of(others.of(node.name).jobs, is_apart)) up.emplace(node.name, node);
+  }
+  if (up.empty()) return std::nullopt;
   std::vector<Candidate> nodes;
   for (const NodeName& name : others.least_harmed(live.demand.blocks.size())) {
     if (const auto node = up.extract(name)) nodes.push_back(node.mapped());
@@ -188,12 +211,17 @@ std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& 
   for (const control::Weight& block : live.demand.blocks) all += block;
   std::ranges::stable_sort(nodes, std::greater(),
                            [&](const Candidate& node) { return std::min(node.memory, all.ample); });
-  const auto most = std::min<double>(threads / others.typical_machine().threads, nodes.size());
-  const auto last = std::min(static_cast<std::ptrdiff_t>(std::ceil(most)), std::ssize(nodes));
-  for (std::ptrdiff_t count = 1; count <= last; count = std::min(2 * count, last)) {
-    std::optional<Plan> plan = plan_on(live, {nodes.begin(), nodes.begin() + count});
+  const double machines = std::ceil(threads / others.typical_machine().threads);
+  const auto most = static_cast<std::size_t>(std::min<double>(machines, nodes.size()));
+  std::vector<Candidate> some;
+  std::uint64_t memory = 0;
+  for (const Candidate& node : std::span(nodes).first(most)) {
+    some.push_back(node);
+    memory += node.memory;
+    const bool is_try = some.size() == most || (is_small(live) && std::has_single_bit(some.size()));
+    if (!is_try || memory < all.least()) continue;
+    std::optional<Plan> plan = plan_on(live, some);
     if (has_room_to_work(plan, live, others)) return plan;
-    if (count == last) break;
   }
   return std::nullopt;
 }
@@ -266,8 +294,16 @@ std::optional<Plan> Placer::next(const LiveJob& live, const Occupancy& others, d
   }
   if (!plan) plan = mend(live, others);
   // Its nodes may have gone to another job meanwhile.
-  const auto is_taken = [&](const NodeName& node) { return others.of(node).taken > 0; };
-  const bool shares = plan && std::ranges::any_of(plan->placement.nodes, is_taken);
+  if (!plan) return plan;
+  bool shares = false;
+  for (const NodeName& node : plan->placement.nodes) {
+    const Occupancy::Use& use = others.of(node);
+    for (const auto& [id, job] : use.jobs) {
+      if (use.free_threads() == 0 && job.live->run.active && !may_share(live, *job.live, others))
+        return std::nullopt;
+    }
+    shares |= use.taken > 0;
+  }
   return shares && !has_room_to_work(plan, live, others) ? std::nullopt : plan;
 }
 

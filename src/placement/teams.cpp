@@ -8,15 +8,14 @@
 namespace adhex::placement {
 namespace {
 
-/// Teams are for threads that the blocks would leave idle, and for beats that have not begun.
-int most_teams(const LiveJob& live, const std::vector<Candidate>& candidates, int present) {
-  double threads = 0;
-  for (const Candidate& node : candidates) threads += node.threads;
+/// Teams are for beats that have not begun. They take the threads that the blocks would leave idle,
+/// or else each one `unit` of several machines.
+int most_teams(const LiveJob& live, double threads, std::optional<double> unit, int present) {
   const auto blocks = static_cast<double>(live.demand.blocks.size());
-  if (threads <= blocks) return 1;
+  const double room = unit ? threads / *unit : threads > blocks ? 2 * threads / blocks : 1;
   const int begun = live.job.kind == JobKind::fit ? 0 : live.standing.position.beat + present;
-  const auto room = static_cast<int>(std::min<double>(2 * threads, limits::blocks) / blocks);
-  return std::clamp(live.demand.beats - begun, 1, room);
+  const auto most = static_cast<int>(std::min(room, limits::blocks / blocks));
+  return std::max(std::min(live.demand.beats - begun, most), 1);
 }
 
 /// A job can't be made to give up the least that it needs, so teams must leave room for others.
@@ -35,14 +34,24 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
     return make_plan(demand, candidates, previous, spread);
   };
   const int present = live.run.placement.teams(live.demand.blocks.size());
-  const int most = most_teams(live, candidates, present);
-  std::optional<Plan> best = present > 0 ? plan_for(present) : std::nullopt;
-  for (int teams = 1; teams <= most; ++teams) {
+  double threads = 0;
+  for (const Candidate& node : candidates) threads += node.threads;
+  std::optional<double> unit;
+  if (live.unit && live.unit->least > live.unit->machine.threads) unit = live.unit->least;
+  // A team waits for the slowest of its machines.
+  const auto price_of = [&](const Plan& plan) {
+    const std::size_t each = plan.nodes.size() / plan.placement.teams(one_team.blocks.size());
+    return plan.seconds * (unit ? cost::of_spreading(std::max<std::size_t>(each, 1)) : 1);
+  };
+  const bool may_stay = present == 1 || (present > 1 && (present - 1) * unit.value_or(0) < threads);
+  std::optional<Plan> best = may_stay ? plan_for(present) : std::nullopt;
+  for (int teams = 1; teams <= most_teams(live, threads, unit, present); ++teams) {
     const bool saves_a_turn = teams == 1 || live.demand.turns(teams) < live.demand.turns(teams - 1);
     if (teams == present || !saves_a_turn) continue;
     std::optional<Plan> plan = plan_for(teams);
-    if (!plan || (teams > 1 && !leaves_room(*plan, candidates))) continue;
-    if (!best || plan->seconds * cost::worth_other_teams <= best->seconds) best = std::move(plan);
+    if (!plan || (teams > 1 && !unit && !leaves_room(*plan, candidates))) continue;
+    const double margin = unit && present == 0 ? cost::worth_another_plan : cost::worth_other_teams;
+    if (!best || price_of(*plan) * margin <= price_of(*best)) best = std::move(plan);
   }
   return best;
 }

@@ -10,7 +10,7 @@ namespace {
 /// A job gives up its turn after so long, if it has as long to go.
 constexpr Duration usual_turn = 5min;
 constexpr Duration longest_turn = 20min;
-/// So that a job gets on amid a stream of short ones.
+/// Amid a stream of short jobs, a long one runs for as long as it has waited. Small ones wait less.
 constexpr Duration shortest_later_turn = 20s;
 constexpr double seconds_worth_a_move = 20;
 /// A job that has seemed to be about to end for so long has a wrong estimate.
@@ -75,11 +75,14 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
     return job.seconds_left() > seconds(usual_turn);
   };
   const auto gives_way = [&](const LiveJob& job) {
-    if (has_passed(&job) || (stands_idle(job, now) && !waiting.turn.was_idle)) return true;
+    if (has_passed(&job) && !can_share) return true;
+    if (stands_idle(job, now)) return !waiting.turn.was_idle && !can_share;
     if (!job.can_yield() || is_about_to_end(job, now) || waiting.turn.was_idle) return false;
     const Duration lasted = now - job.turn.began.value_or(now);
-    if (job.turn.is_later && lasted < shortest_later_turn) return false;
-    if (is_small(waiting)) return true;
+    const Duration most_owed = is_small(waiting) ? shortest_later_turn : usual_turn;
+    if (job.turn.waited > 0s && lasted < std::clamp(job.turn.waited, shortest_later_turn, most_owed))
+      return false;
+    if (is_small(waiting) && job.demand.core_seconds > small_core_seconds) return true;
     if (!keeps_as_much(job) && (own > 0 || can_share)) return false;
     if (has_long_to_go(job) && (lasted > usual_turn || keeps_as_much(job))) return true;
     return lasted > longest_turn ||

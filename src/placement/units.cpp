@@ -12,6 +12,8 @@ namespace {
 
 /// A job with less time left keeps no machines free for a move of its own.
 constexpr double seconds_worth_growing = 60;
+/// One that takes less on its unit gets more only if no waiting job has a use for it.
+constexpr double long_seconds = 120;
 
 bool differ(std::uint64_t a, std::uint64_t b, std::uint64_t parts) {
   return std::max(a, b) - std::min(a, b) > a / parts;
@@ -38,6 +40,7 @@ std::size_t machines_of(const control::Demand& demand, Share machine) {
 struct Party {
   std::deque<const LiveJob*> waiting;
   std::vector<JobId> growing;
+  std::vector<JobId> brief;  ///< They grow last.
   double threads = 0;
   Duration since = Duration::max();
 };
@@ -61,7 +64,7 @@ Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
 }
 
 Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
-  count_walk(live_jobs, 2);
+  count_walk(live_jobs);
   const double all = occupancy.threads();
   const auto least_of = [&](const LiveJob& live) {
     return std::min(unit_of(live, occupancy).least, all);
@@ -70,7 +73,8 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::map<std::string_view, Party> parties;
   const auto add = [&](const LiveJob& live, double threads, Party& party) {
     dues_[live.id] = {&live, threads};
-    party.growing.push_back(live.id);
+    if (live.job.resources.save_every != 0 || !holds_nodes(live))
+      (live.demand.core_seconds > long_seconds * threads ? party.growing : party.brief).push_back(live.id);
     party.threads += threads;
     left -= threads;
   };
@@ -80,11 +84,10 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
     if (holds_nodes(live) && !live.turn.given_to) {
       const bool is_fixed = live.job.resources.save_every == 0;
       add(live, is_fixed ? occupancy.held_by(live) : least_of(live), party);
-      if (is_fixed) party.growing.pop_back();
     } else if (wants_machines(live, live_jobs)) {
-      if (party.waiting.empty()) party.since = live.waiting.first_since;
       party.waiting.push_back(&live);
     }
+    party.since = std::min(party.since, live.waiting.first_since);
   }
   beyond_units_ = left;
 
@@ -97,7 +100,14 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   };
   for (auto& [user, party] : parties) enter(party);
   const auto threads_of = [this](JobId id) { return dues_.at(id).threads; };
-  while (left > 0 && !turns.empty()) {
+  const auto enter_brief_jobs = [&] {
+    for (auto& [user, party] : parties) {
+      party.growing = std::exchange(party.brief, {});
+      enter(party);
+    }
+    return !turns.empty();
+  };
+  while (left > 0 && (!turns.empty() || enter_brief_jobs())) {
     Party& party = *std::get<Party*>(turns.top());
     turns.pop();
     count_work(200ns + party.growing.size() * 20ns);
@@ -151,20 +161,19 @@ std::vector<std::pair<double, JobId>> Allotment::surpluses(const Occupancy& occu
   std::vector<std::pair<double, JobId>> surpluses;
   for (const auto& [id, due] : dues_) {
     const double surplus = occupancy.held_by(*due.live) - due.threads;
-    if (surplus > 0 && due.live->run.placement.nodes.size() > 1 &&
-        surplus >= occupancy.held_by(*due.live) / due.live->run.placement.nodes.size() / 2)
+    if (surplus > 0 && due.live->run.placement.nodes.size() > 1)
       surpluses.emplace_back(surplus, id);
   }
   std::ranges::sort(surpluses, std::greater());
   return surpluses;
 }
 
-/// A job that a fault has left with few machines takes those that come free, and none from others.
+/// A job with over half of its due, as after a fault, waits for machines to come free.
 double Allotment::lacking(const Occupancy& occupancy) const {
   double threads = -occupancy.free_threads();
   for (const auto& [id, due] : dues_) {
     if (occupancy.jobs().contains(id)) {
-      threads += due.live->waiting.cramped ? 0 : shortfall(*due.live, occupancy);
+      threads += 2 * occupancy.held_by(*due.live) > due.threads ? 0 : shortfall(*due.live, occupancy);
     } else {
       const double least = std::min(unit_of(*due.live, occupancy).least, due.threads);
       threads += std::max(enough_of_due * due.threads, least);

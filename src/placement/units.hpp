@@ -37,7 +37,7 @@ class Allotment {
   double size_of(const LiveJob& live, const Occupancy& others) const;
   /// Those that the job lacks of its due, if that is worth a move.
   double shortfall(const LiveJob& live, const Occupancy& occupancy) const;
-  /// The jobs that could give back a machine or more, with those threads. The largest comes first.
+  /// The jobs that could give back machines, with the threads beyond their due. The largest comes first.
   std::vector<std::pair<double, JobId>> surpluses(const Occupancy& occupancy) const;
   /// The threads that those must give back, for the others to get enough of their dues.
   double lacking(const Occupancy& occupancy) const;
@@ -51,7 +51,7 @@ class Allotment {
   double beyond_units_ = 0;
 };
 
-/// A job with less than this part of its due is worth a move, its own or another's.
-inline constexpr double enough_of_due = 2.0 / 3;
+/// A job with this part of its due starts, and keeps no machines free for more.
+inline constexpr double enough_of_due = 0.8;
 
 }  // namespace adhex::placement

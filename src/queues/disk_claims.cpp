@@ -138,7 +138,7 @@ void drop_frames_before(const Position& position, std::vector<model::Beat>& beat
 /// The result of what remains of a running job: the room already lacks its frames, and its saved
 /// beats or iterations, but for the latest.
 std::uint64_t still_to_write(const LiveJob& live) {
-  const Duration ran = live.contact.heard - live.contact.placed_at;
+  const Duration ran = live.contact.heard - live.turn.began.value_or(live.contact.placed_at);
   if (ran <= placement::lag_of_offers) return live.demand.lasting.outputs;
   const Progress none;
   const Progress& progress = live.progress ? *live.progress : none;

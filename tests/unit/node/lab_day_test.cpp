@@ -153,7 +153,8 @@ void check_day(const std::function<void(LabDay&)>& at_peak, double duty = 1) {
           [&] { at_peak(day); });
   fmt::print("{}\n", day.figures());
   EXPECT_LT(percentile(day.delays(true), 0.99), 2);
-  EXPECT_GT(day.busy_while_work_waits(), 0.85);
+  // Large jobs have machines of their own, so none fills another's waits.
+  EXPECT_GT(day.busy_while_work_waits(), duty < 1 ? 0.8 : 0.85);
   day.expect_every_job_released_in_order();
 }
 

@@ -552,12 +552,12 @@ TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
   add(cluster, "roomy", 8 * block + mebibyte);
   const JobId id = cluster.submit(alice, job);
   EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes, ElementsAre("roomy"));
-  const JobId waiting = cluster.submit(bob, wide);
+  const JobId waiting = cluster.submit(alice, wide, "/other");
   cluster.kill("roomy");
   EXPECT_THAT(cluster.start_of(id, 2, 45s).assignment.placement.nodes, ElementsAre("tight"));
   cluster.restart("roomy");
   cluster.world.run_for(6s);
-  EXPECT_THAT(cluster.status(waiting).waits_for, HasSubstr("memory that other jobs hold"));
+  EXPECT_THAT(cluster.status(waiting).waits_for, HasSubstr("other jobs hold"));
   EXPECT_THAT(cluster.stage.starts[id].back().assignment.placement.nodes, ElementsAre("roomy"));
 }
 
