@@ -121,7 +121,6 @@ void Scheduler::go_on() {
   if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
     resize_jobs(*pass_);
     serve_stranded(*pass_);
-    if (getenv("DBG")) { static std::string last; std::string s; int n=0; for (auto& [id,l] : job_table_.live()) if (n++<12) s += fmt::format(" [{} e{} held {} due {} u{} {}{}]", id, l.run.epoch, pass_->occupancy.held_by(l), pass_->allotment.due(l), l.unit?l.unit->least:0, l.waiting.reason.value_or("").substr(0,25), l.turn.given_to?" G":""); if (s!=last) fmt::print("{:.1f}{}\n", seconds(host_.now()), s); last=s; } // DBG
     pass_.reset();
   }
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
@@ -376,7 +375,8 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   const double room =
       due > 0 ? occupancy.free_threads() : pass.allotment.unclaimed(live, occupancy);
   double needed = least / (least <= unit.machine.threads ? 2 : 1);
-  if (due > 0) needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
+  if (due > 0)
+    needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
   // A job that passes the first in line must be able to make way for it.
   const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
   std::optional<Plan> plan;
@@ -389,10 +389,11 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   };
   const bool has_none = std::ranges::none_of(occupancy.jobs(), is_users);
   if (has_none && may_pass) {
-    const bool is_cramped = 2 * least > occupancy.threads();
+    const bool is_cramped = 2 * least > occupancy.threads() || occupancy.threads() == 0;
     plan = placer_.beside_others(live, occupancy, is_cramped ? INFINITY : least);
   }
-  if (!plan && (wanted != Want::machines || pass.first_large == 0) && lacks_nodes(live, pass)) return true;
+  if (!plan && (wanted != Want::machines || pass.first_large == 0) && lacks_nodes(live, pass))
+    return true;
   const bool gets_room = make_room(live, plan.has_value(), pass) || gets_more;
   if (plan && !gets_room) begin(live, std::move(*plan), pass);
   return has_none || room > 0;
@@ -452,7 +453,8 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
     }
     const Occupancy then = occupancy.without(ending);
     const std::optional<Plan> plan =
-        small ? placer_.beside_others(live, then, INFINITY) : placer_.on_its_own(live, then, pass.allotment.size_of(live, occupancy));
+        small ? placer_.beside_others(live, then, INFINITY)
+              : placer_.on_its_own(live, then, pass.allotment.size_of(live, occupancy));
     if (!plan) return false;
     const std::vector<Share> shares = then.shares(live, *plan);
     for (std::size_t node = 0; node < shares.size(); ++node) {
@@ -480,7 +482,6 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
 
 void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
   live.turn.given_to = heir.id;
-  live.turn.ended = host_.now();
   live.turn.was_idle = stands_idle(live, host_.now());
   wanted_again_ = true;
   if (!live.run.active || is_about_to_end(live, host_.now())) return;
@@ -502,16 +503,16 @@ void Scheduler::resize_jobs(Pass& pass) {
   };
   double lacking = pass.allotment.lacking(occupancy);
   double free = occupancy.free_threads();
+  const bool others_wait =
+      pass.first_large != 0 || !pass.stopped.empty() || !pass.passed_over.empty();
   for (const auto& [id, job] : occupancy.jobs()) {
     LiveJob& live = job_table_.live().at(id);
     if (live.turn.given_to && job_table_.live().contains(*live.turn.given_to)) {
       lacking -= occupancy.held_by(live);
       if (live.can_yield()) end_turn(live, job_table_.live().at(*live.turn.given_to));
     }
-    const double shortfall = pass.allotment.shortfall(live, occupancy);
-    if (shortfall == 0 || (pass.stopped.empty() && pass.first_large == 0)) continue;
-    if (free < std::min(shortfall, std::max(occupancy.held_by(live), 1.0))) continue;
-    free -= shortfall;
+    if (!others_wait || !pass.allotment.can_grow(live, occupancy, free)) continue;
+    free -= pass.allotment.shortfall(live, occupancy);
     resize(live, "it gets more machines");
   }
   for (const auto& [surplus, id] : pass.allotment.surpluses(occupancy)) {
@@ -524,8 +525,10 @@ void Scheduler::resize_jobs(Pass& pass) {
 void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {
   ADHEX_CHECK(!pass.occupancy.jobs().contains(live.id));  // Or it would be counted twice.
   if (!holds_nodes(live)) {
-    const Duration waited = live.turn.given_to ? host_.now() - live.turn.ended : Duration();
-    live.turn = {.passed = pass.first_large, .waited = waited};
+    const Duration waited = host_.now() - std::min(live.waiting.first_since, host_.now());
+    live.turn = {.passed = {pass.first_large, pass.first_small},
+                 .waited = waited,
+                 .is_later = live.run.epoch > 0};
   }
   live.turn.idle_since.reset();
   plan = refined(live.demand, std::move(plan), live.run.placement);

@@ -14,6 +14,7 @@
 // begins without them, and nothing that must be right may depend on one.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -109,12 +110,12 @@ struct Turn {
   std::optional<Duration> began;
   std::optional<Duration> idle_since;
   std::optional<Duration> ending_since;  ///< It has seemed to be about to end since then.
-  JobId passed = 0;                      ///< The first in line as it began, which could not start.
-  Duration waited{};  ///< Since its last turn, if it has had one.
+  std::array<JobId, 2> passed{};         ///< The first large and small jobs in line, as it began.
+  Duration waited{};                     ///< As its user's next job, before it began.
+  bool is_later = false;                 ///< Than its first.
   bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
   /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
   std::optional<JobId> given_to;
-  Duration ended{};
   bool was_idle = false;
 };
 

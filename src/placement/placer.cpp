@@ -87,16 +87,6 @@ std::vector<Candidate> own_and_free(const LiveJob& live, const Occupancy& others
   return candidates;
 }
 
-/// Jobs on one machine each lose nothing by sharing it, and one that is paused needs no threads.
-/// Others share only if neither could get machines of its own.
-bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occupancy) {
-  if (is_small(live) || is_small(other) || other.paused()) return true;
-  const Unit& unit = unit_of(live, occupancy);
-  return (unit.least <= unit.machine.threads && other.run.placement.nodes.size() == 1) ||
-         other.job.resources.save_every == 0 ||
-         unit.least + unit_of(other, occupancy).least > occupancy.threads();
-}
-
 /// Whether it would newly take threads of another large job.
 bool intrudes(const Placement& placement, const LiveJob& live, const Occupancy& others) {
   return std::ranges::any_of(placement.nodes, [&](const NodeName& node) {
@@ -195,7 +185,7 @@ std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& 
     if (!may_share(live, *other, others)) apart.insert(id);
     has_partner |= !is_small(*other) && !apart.contains(id);
   }
-  if (!has_partner) return std::nullopt;
+  if (!has_partner && !apart.empty()) return std::nullopt;
   const auto is_apart = [&](const auto& job) { return apart.contains(job.first); };
   std::map<NodeName, Candidate> up;
   for (Candidate& node : fit_for(live, others.candidates(live.job, Occupancy::Scope::up))) {

@@ -161,7 +161,7 @@ bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
     }
     // It then waits for the turn of another job, as after the node's loss.
     const auto can_yield = [](const auto& job) { return job.second->can_yield(); };
-    if (drains && std::ranges::all_of(occupancy.jobs(), can_yield) &&
+    if (std::ranges::all_of(occupancy.jobs(), can_yield) &&
         placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up)) {
       moves_.at_a_save(live, cause, live.run.placement);
       return true;

@@ -65,7 +65,9 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
   std::map<std::string, double> holdings = occupancy.holdings();
   const double own = holdings[waiting.user];
   const Unit& unit = unit_of(waiting, occupancy);
-  const auto has_passed = [&](const LiveJob* job) { return job->turn.passed == waiting.id; };
+  const auto has_passed = [&](const LiveJob* job) {
+    return std::ranges::count(job->turn.passed, waiting.id) > 0;
+  };
   double gained = 0;
   const auto keeps_as_much = [&](const LiveJob& job) {
     const double held = occupancy.held_by(job);
@@ -79,9 +81,12 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
     if (stands_idle(job, now)) return !waiting.turn.was_idle && !can_share;
     if (!job.can_yield() || is_about_to_end(job, now) || waiting.turn.was_idle) return false;
     const Duration lasted = now - job.turn.began.value_or(now);
-    const Duration most_owed = is_small(waiting) ? shortest_later_turn : usual_turn;
-    if (job.turn.waited > 0s && lasted < std::clamp(job.turn.waited, shortest_later_turn, most_owed))
-      return false;
+    if (job.turn.is_later && lasted < shortest_later_turn) return false;
+    if (!is_small(waiting) && lasted < std::min(job.turn.waited, usual_turn)) return false;
+    // It has lost its nodes, and only memory keeps it from sharing. The other may then go on beside
+    // it.
+    if (waiting.run.epoch > 0 && !waiting.turn.given_to && may_share(waiting, job, occupancy))
+      return true;
     if (is_small(waiting) && job.demand.core_seconds > small_core_seconds) return true;
     if (!keeps_as_much(job) && (own > 0 || can_share)) return false;
     if (has_long_to_go(job) && (lasted > usual_turn || keeps_as_much(job))) return true;

@@ -15,6 +15,10 @@ constexpr double seconds_worth_growing = 60;
 /// One that takes less on its unit gets more only if no waiting job has a use for it.
 constexpr double long_seconds = 120;
 
+bool is_long(const LiveJob& live, double threads) {
+  return live.demand.core_seconds > long_seconds * threads;
+}
+
 bool differ(std::uint64_t a, std::uint64_t b, std::uint64_t parts) {
   return std::max(a, b) - std::min(a, b) > a / parts;
 }
@@ -63,6 +67,14 @@ Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
   return unit.emplace(Unit{least, most, machine});
 }
 
+bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occupancy) {
+  if (is_small(live) || is_small(other) || other.paused()) return true;
+  const Unit& unit = unit_of(live, occupancy);
+  return (unit.least <= unit.machine.threads && other.run.placement.nodes.size() == 1) ||
+         other.job.resources.save_every == 0 ||
+         unit.least + unit_of(other, occupancy).least > occupancy.threads();
+}
+
 Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   count_walk(live_jobs);
   const double all = occupancy.threads();
@@ -74,7 +86,7 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   const auto add = [&](const LiveJob& live, double threads, Party& party) {
     dues_[live.id] = {&live, threads};
     if (live.job.resources.save_every != 0 || !holds_nodes(live))
-      (live.demand.core_seconds > long_seconds * threads ? party.growing : party.brief).push_back(live.id);
+      (is_long(live, threads) ? party.growing : party.brief).push_back(live.id);
     party.threads += threads;
     left -= threads;
   };
@@ -127,6 +139,11 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
     }
     enter(party);
   }
+  for (auto& [id, due] : dues_) {
+    const double owed = all / parties.size() - parties.at(due.live->user).threads;
+    if (is_long(*due.live, least_of(*due.live)))
+      due.eventually = std::min(due.threads + owed, unit_of(*due.live, occupancy).most);
+  }
 }
 
 double Allotment::due(const LiveJob& live) const {
@@ -137,8 +154,16 @@ double Allotment::due(const LiveJob& live) const {
 double Allotment::shortfall(const LiveJob& live, const Occupancy& occupancy) const {
   const double held = occupancy.held_by(live);
   if (!occupancy.jobs().contains(live.id)) return due(live);
-  const bool is_short = held < (live.waiting.cramped ? 1 : enough_of_due) * due(live);
-  return is_short && live.seconds_left() > seconds_worth_growing ? due(live) - held : 0;
+  if (held >= due(live) || live.seconds_left() < seconds_worth_growing) return 0;
+  const double goal = std::max(due(live), dues_.at(live.id).eventually);
+  return live.waiting.cramped || held < enough_of_due * goal ? due(live) - held : 0;
+}
+
+bool Allotment::can_grow(const LiveJob& live, const Occupancy& occupancy, double free) const {
+  const double more = std::min(shortfall(live, occupancy), free);
+  const double held = occupancy.held_by(live);
+  return more > 0 &&
+         held + more >= std::min(2 * held, std::max(due(live), dues_.at(live.id).eventually));
 }
 
 double Allotment::unclaimed(const LiveJob& live, const Occupancy& occupancy) const {
@@ -173,7 +198,8 @@ double Allotment::lacking(const Occupancy& occupancy) const {
   double threads = -occupancy.free_threads();
   for (const auto& [id, due] : dues_) {
     if (occupancy.jobs().contains(id)) {
-      threads += 2 * occupancy.held_by(*due.live) > due.threads ? 0 : shortfall(*due.live, occupancy);
+      threads +=
+          2 * occupancy.held_by(*due.live) > due.threads ? 0 : shortfall(*due.live, occupancy);
     } else {
       const double least = std::min(unit_of(*due.live, occupancy).least, due.threads);
       threads += std::max(enough_of_due * due.threads, least);

@@ -15,6 +15,11 @@ namespace adhex::placement {
 /// On the cluster's typical machine. It is kept in the job until that changes.
 Unit& unit_of(const LiveJob& live, const Occupancy& occupancy);
 
+/// Whether a job may go to the nodes of a running one. Jobs on one machine each lose nothing by
+/// sharing it, and one that is paused needs no threads. Others share only if neither could get
+/// machines of its own.
+bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occupancy);
+
 /// Each running job is due at least its unit. The user who holds least then gets the unit of their
 /// next waiting job, or else one more machine for a job of theirs, until none is left.
 ///
@@ -37,7 +42,10 @@ class Allotment {
   double size_of(const LiveJob& live, const Occupancy& others) const;
   /// Those that the job lacks of its due, if that is worth a move.
   double shortfall(const LiveJob& live, const Occupancy& occupancy) const;
-  /// The jobs that could give back machines, with the threads beyond their due. The largest comes first.
+  /// Whether so many threads have come free for it that it had better move now.
+  bool can_grow(const LiveJob& live, const Occupancy& occupancy, double free) const;
+  /// The jobs that could give back machines, with the threads beyond their due. The largest comes
+  /// first.
   std::vector<std::pair<double, JobId>> surpluses(const Occupancy& occupancy) const;
   /// The threads that those must give back, for the others to get enough of their dues.
   double lacking(const Occupancy& occupancy) const;
@@ -46,6 +54,8 @@ class Allotment {
   struct Due {
     const LiveJob* live;
     double threads;
+    double eventually =
+        0;  ///< For a long job: once other users' jobs beyond their shares have ended.
   };
   std::map<JobId, Due> dues_;
   double beyond_units_ = 0;
