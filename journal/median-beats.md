@@ -22,6 +22,8 @@ A sheet's ECG went through such a strip, and a fit with no further key found its
 Harder strips, with four seeds each, found three faults. Hum of 0.3 mV, or one lead of pure noise, put the onset 50 to 100 ms early, since no stretch was quiet. A pacemaker's spike stayed in the beat, and was 45% of it. At 170 beats a minute every second beat was missed.
 Hum is now notched where the spectrum shows it, spikes are bridged, and such a lead is left out. Rates of 32 to 150 a minute, irregular beats, wide beats, 128 Hz to 4 kHz and a lead's jump gave onsets within 2 ms.
 
+The other sample records of wfdb-python, mostly from bedside monitors, found three more. A tall T wave was taken for the commonest beat, and is now told by its slope. Leads with several samples in a frame were averaged down to the frame's rate. One lead that was mostly missing left no whole beat.
+
 | record | beats taken | scatter | seconds |
 |---|---|---|---|
 | PTB's `s0010_re` (Bousseljot and others), 38 s of 15 leads at 1 kHz | 52 of 52 | 21 uV | 2.1 |

@@ -22,6 +22,7 @@ _STEEPEST_MV_PER_MS = 0.5
 _MOST_SPIKES = 0.15  # Of the samples.
 _LEAST_MAINS = 30  # Times the power beside that line.
 _REFRACTORY_MS = 250
+_LATEST_T_MS = 400
 _SLOWEST_BEAT_MS = 2000
 _LEAST_HEIGHT = 0.3  # Of a typical complex's.
 _LEAST_CONTRAST = 2.5  # Of a complex's slope against the quietest tenth of the strip.
@@ -144,7 +145,12 @@ def _find_complexes(leads: Array) -> _Times:
     parts = np.array_split(activity, max(len(activity) // _SLOWEST_BEAT_MS, 1))
     typical = np.median([part.max() for part in parts])
     least = max(_LEAST_HEIGHT * typical, _LEAST_CONTRAST * np.quantile(activity, 0.1))
-    return np.asarray(signal.find_peaks(activity, height=least, distance=_REFRACTORY_MS)[0])
+    peaks = signal.find_peaks(activity, height=least, distance=_REFRACTORY_MS)[0]
+    # A tall T wave soon follows its complex, and is far less steep, as Pan and Tompkins noted.
+    steps = np.linalg.norm(np.gradient(_filtered(leads, 60, "lowpass"), axis=0), axis=1)
+    steepest = ndimage.maximum_filter1d(steps, len(_COMPARED_MS))[peaks]
+    is_t_wave = (np.diff(peaks) < _LATEST_T_MS) & (2 * steepest[1:] < steepest[:-1])
+    return np.delete(peaks, 1 + np.flatnonzero(is_t_wave))
 
 
 def _matches(sharp: Array, times: _Times, template: Array) -> tuple[_Times, NDArray[np.bool_]]:

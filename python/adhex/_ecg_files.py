@@ -57,8 +57,8 @@ def read_strip(options: Namespace) -> Strip:
 
 
 def _samples_in(window: list[float] | None, count: int, rate: float) -> slice:
-    if not _RATES_HZ[0] <= rate <= _RATES_HZ[1]:
-        raise BadInputError(f"it would have {rate:g} samples a second, and an ECG has 100 to 50000")
+    if not 0 < rate < np.inf:
+        raise BadInputError(f"it has {rate:g} samples a second")
     start, end = window or (0, count / rate)
     if not 0 <= start < min(end, count / rate):
         raise BadInputError(f"--window must lie within the record's {count / rate:g} s")
@@ -69,8 +69,8 @@ def _samples_in(window: list[float] | None, count: int, rate: float) -> slice:
 
 def _in_mv(names: list[str], values: Array, units: list[str]) -> Array:
     factors = [_MV_PER_UNIT.get(unit.lower(), np.nan) for unit in units]
-    for name, unit, factor in zip(names, units, factors, strict=True):
-        if _lead_called(name) and np.isnan(factor):
+    for name, unit, factor, own in zip(names, units, factors, values.T, strict=True):
+        if _lead_called(name) and np.isnan(factor) and not np.isnan(own).all():
             raise BadInputError(f'its lead {name} has the unit "{unit}", which is no voltage')
     return np.asarray(values * factors)
 
@@ -92,12 +92,18 @@ def _read_wfdb(header: Path, options: Namespace) -> Strip:
     with decoding(header, "WFDB"):
         path = header.absolute()  # wfdb would fetch a name such as "s3://...".
         head = wfdb.read_header(path)
-        count = head.n_frames or len(wfdb.read_record(path, layout="uniform").signals.values)
-        part = _samples_in(options.window, count, head.fs)
-        record = wfdb.read_record(path, layout="uniform", start=part.start, stop=part.stop)
-    names = [channel.name or "" for channel in record.metadata.signals]
-    units = [channel.units for channel in record.metadata.signals]
-    return Strip(names, _in_mv(names, record.signals.values, units), head.fs, part.start / head.fs)
+        frames = head.n_frames or wfdb.read_record(path, layout="expanded").signals.n_frames
+        part = _samples_in(options.window, frames, head.fs)
+        record = wfdb.read_record(path, layout="expanded", start=part.start, stop=part.stop)
+    # A frame may hold several samples of a lead, and fewer of other channels.
+    channels = list(zip(record.metadata.signals, record.signals.values, strict=True))
+    count = max((len(own) for one, own in channels if _lead_called(one.name or "")), default=0)
+    names = [one.name or "" for one, _ in channels]
+    values = np.transpose(
+        [own if len(own) == count else np.full(count, np.nan) for _, own in channels]
+    )
+    values = _in_mv(names, values, [one.units or "" for one, _ in channels])
+    return Strip(names, values, head.fs * count / (part.stop - part.start), part.start / head.fs)
 
 
 def _read_dicom(file: Path, options: Namespace) -> Strip:
@@ -148,14 +154,16 @@ def _standard_leads(strip: Strip) -> Strip:
         recorded = values[np.isfinite(values)]
         if not (called := _lead_called(name)):
             notes.append(f'"{name}" is no standard lead, and is left out')
-        elif len(recorded) == 0 or np.ptp(recorded) == 0:
-            notes.append(f'"{name}" is flat, and is left out')
+        elif 2 * len(recorded) <= len(values) or np.ptp(recorded) == 0:
+            notes.append(f'"{name}" is flat or mostly missing, and is left out')
         elif called[0] in leads:
             raise BadInputError(f"it has the lead {called[0]} twice")
         else:
             leads[called[0]] = called[1] * np.where(np.isfinite(values), values, np.nan)
     if not leads:
         raise BadInputError(f"none of {strip.names[:16]} is a recorded lead such as II or V1")
+    if not _RATES_HZ[0] <= strip.rate <= _RATES_HZ[1]:
+        raise BadInputError(f"it has {strip.rate:g} samples a second, and an ECG 100 to 50000")
     noises = {name: np.median(abs(np.diff(lead[~np.isnan(lead)]))) for name, lead in leads.items()}
     most_noise = max(_NOISY_MV, _NOISY_RATIO * float(np.median([*noises.values()])))
     for name in [name for name, noise in noises.items() if noise > most_noise]:

@@ -30,6 +30,7 @@ from ._tool import decoding
 
 _MARGIN_CELLS = 3
 _MOST_LABELS = 256
+_LEAST_NOTED = 0.001
 _LEAST_COVER = 0.6  # A septum alone covers about a third of the right ventricle's blood.
 _UNITS_OF_NIFTI = {"meter": "m", "micron": "um"}
 
@@ -57,6 +58,15 @@ def _require_labels(file: Path, wanted: list[int], present: NDArray[Any]) -> Non
 
 def _listed(labels: NDArray[Any]) -> str:
     return ", ".join(f"{label:g}" for label in labels[:20])
+
+
+def _in_one_piece(wall: Mask, notes: list[str]) -> Mask:
+    if not wall.any():
+        raise BadInputError("no cell lies in the wall; lower --spacing")
+    largest = largest_part(wall)
+    if (lost := 1 - largest.sum() / wall.sum()) > _LEAST_NOTED:
+        notes.append(f"{lost:.1%} of the muscle does not touch the rest, and is left out")
+    return largest
 
 
 @dataclass(frozen=True)
@@ -107,10 +117,10 @@ class LabelImage:
             for level in self.levels
         )
         if not pools:
-            wall = largest_part(heart)
+            wall = _in_one_piece(heart, notes)
             return between_pools(grid, wall, *cavities_of(wall))
         lv, rv = (pool & heart for pool in pools)
-        found = between_pools(grid, largest_part(heart & ~lv & ~rv), lv, rv)
+        found = between_pools(grid, _in_one_piece(heart & ~lv & ~rv, notes), lv, rv)
         if rv.any() and found.wall[Surface.of(rv, grid).outside].mean() < _LEAST_COVER:
             notes.append(
                 f"the right ventricle had no free wall, and got one of {self.rv_wall:g} mm"
@@ -155,7 +165,9 @@ def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
             "ventricles' blood, as in --wall 2 --lv 3 --rv 1"
         )
     groups = [options.wall or present.tolist(), options.lv, options.rv]
-    _require_labels(file, [label for group in groups for label in group], present)
+    _require_labels(file, given := [label for group in groups for label in group], present)
+    if len(unused := np.setdiff1d(present, given)):
+        print(f"labels not used, and so outside the heart: {_listed(unused)}")
     classes = np.zeros(labels.shape, np.uint8)
     classes[labels != 0] = sum(n * np.isin(whole, group) for n, group in enumerate(groups, 1))
     return classes
@@ -205,7 +217,7 @@ class LabelledMesh:
 
     def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
         grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing)
-        wall = largest_part(tissue_of(self.mesh, grid, None))
+        wall = _in_one_piece(tissue_of(self.mesh, grid, None), notes)
         if not len(self.places):
             return between_pools(grid, wall, *cavities_of(wall))
         surface = Surface.of(wall, grid)

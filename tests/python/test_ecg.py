@@ -111,6 +111,26 @@ def test_hum_spikes_and_a_noisy_lead_do_not_move_the_onset(capsys):
     assert '"V7" is far noisier' in capsys.readouterr().out
 
 
+def test_a_tall_t_wave_is_no_beat(capsys):
+    def shape(ms, kind):
+        return beat(ms) + 1.5 * np.exp(-(((ms[:, None] - 310) / 42) ** 2))
+
+    median = of_table(strip("N" * 11, shape=shape)[0])
+    assert compare(median, ms=150)[1] < 0.04 and len(median) > 500
+    assert "left out" not in capsys.readouterr().out
+
+
+def test_wfdb_may_have_several_samples_of_a_lead_in_a_frame():
+    table = strip()[0]
+    channels = [*table.to_numpy().T.round(3), np.arange(1250.0) % 9]
+    keys = {"formats": ["16"] * 9, "adc_gain": [1000] * 9, "baseline": [0] * 9}
+    keys |= {"channel_names": [*EIGHT, "ABP"], "units": ["mV"] * 8 + ["mmHg"]}
+    wfdb.write_signals(
+        "record", channels, fs=RATE / 4, kind="physical", samples_per_frame=[4] * 8 + [1], **keys
+    )
+    assert (ecg("record") - of_table(table.round(3))).abs().max(axis=None) < 1e-5
+
+
 def write_wfdb(table, unit="mV", gain=2000):
     count = table.shape[1]
     keys = {"formats": ["16"] * count, "adc_gain": [gain] * count, "baseline": [7] * count}
@@ -210,7 +230,7 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
     Path("cut.dcm").write_bytes(Path("IM0001").read_bytes()[:90_000])
     for command, cause in [
         ("plain.csv", "--rate"),
-        ("plain.csv --rate 5", "samples a second"),
+        ("plain.csv --rate 50", "samples a second"),
         ("plain.csv --rate 500 --window 20 30", "within the record"),
         ("plain.csv --rate 500 --like 50", "no whole beat"),
         ("counts.csv --rate 500", "whole numbers"),
