@@ -48,5 +48,5 @@ Each is one run of the whole command on three shared cores, with 1.3 s of import
 | the same as 512 x 512 x 363 oblique voxels | 139,692 | 11; 23 before fine voxels were skipped | 0.63 GB | 85 ms |
 | the same at a quarter of the size | 69,195 | 5.8 | 0.36 GB | 12 ms |
 
-The last three were made from the mask. No patient's own segmentation was tried.
+The stimuli were later doubled, which took 1 ms off the first two. The last three were made from the mask. No patient's own segmentation was tried.
 A wall that was 12 mm thicker, a heart 1.45 times as wide, shifted slices with no apex, and specks of wrong labels also gave jobs that ran unedited, in 81 to 111 ms.
