@@ -44,7 +44,9 @@ int coarse_evaluations(const Job& job, const Progress& save) {
 bool gives_up(const Job& job, const Progress& save, const Progress& last) {
   if (is_before(last.position, save.position)) return false;
   const auto holds = [&](const Progress& one) {
-    return std::pair(coarse_evaluations(job, one), one.manifest.items.size());
+    // A later step of a fit's trust has the same position, and may need fewer items.
+    return std::tuple(coarse_evaluations(job, one),
+                      saves::decode_state(one.state).fit.steps_of_trust, one.manifest.items.size());
   };
   return is_before(save.position, last.position) || holds(save) < holds(last);
 }
