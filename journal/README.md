@@ -146,6 +146,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Fitting the pacing sites](fitted-sources.md)
 - [What a job takes from an earlier fit](taking-a-fit.md)
 - [Fitting the fibres](fibres.md)
+- [A fit is a list of saved phases](fit-phases.md)
 - [A fit's trust](trust.md)
 - [Trust counts what the other fields could explain](marginal-trust.md)
 - [A recording lends trust only where it sees](earned-trust.md)
