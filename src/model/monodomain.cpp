@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/kernel/eigenvalues.hpp"
 #include "model/kernel/monodomain_stepper.hpp"
 #include "model/vectors.hpp"
 
@@ -18,6 +19,11 @@ std::vector<ParameterInfo> shared_parameters(double threshold) {
           {"chi", "1/mm", 140, true, positive, "membrane area for each volume of tissue"},
           {"cm", "uF/mm^2", 0.01, true, positive, "membrane capacitance"},
           {"threshold", "as v", threshold, false, any_sign, "voltage that counts as activation"}};
+}
+
+bool suits_uniform_kernels(const Problem& problem) {
+  return std::all_of(problem.parameters.begin() + first_cell_parameter, problem.parameters.end(),
+                     [](const Parameter& p) { return p.uniform && !p.differentiate; });
 }
 
 }  // namespace
@@ -49,7 +55,6 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
                             kernels.advance_tangent,
                             uniform ? kernels.reverse_uniform : kernels.reverse,
-                            rewinds(problem),
                             vectors,
                             cell_.tables};
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);
@@ -58,36 +63,13 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
 std::uint64_t Monodomain::stored_cells(const Cells& cells) const { return Rows(cells).size(); }
 
 StepperMemory Monodomain::memory(const Problem& problem, const BlockInfo& block) const {
-  return MonodomainStepper::memory(info_, rewinds(problem), problem, block);
+  return MonodomainStepper::memory(info_, problem, block);
 }
 
 StepLimit Monodomain::step_limit(const Problem& problem, const Cells& cells,
                                  const Fields& padded) const {
-  const Rows rows(cells);
-  Pages coefficients(tensor_members * rows.size());
-  const Lists stored = link_lines(rows, Rates(rows, problem.dt));
-  Elements(rows, stored).assemble(tissue_values(problem, cells, padded), coefficients.data());
-  // An element's stiffest mode varies along one direction, or at the corners along two or three.
-  const auto largest =
-      problem.quadrature == Quadrature::gauss ? largest_eigenvalue : largest_nodal_eigenvalue;
-  return {.diffusion = 4 * largest(coefficients.span()),
+  return {.diffusion = 4 * largest_eigenvalue(problem, cells, padded),
           .reaction = largest_stiffness(problem, cells, padded)};
-}
-
-// Running a gate backwards magnifies its rounding errors by about exp(rate * time).
-bool Monodomain::suits_uniform_kernels(const Problem& problem) const {
-  if (problem.tapes_gates) return false;
-  Values values;
-  for (const Parameter& parameter : std::span(problem.parameters).subspan(first_cell_parameter)) {
-    if (!parameter.uniform || parameter.differentiate) return false;
-    values.push_back(*parameter.uniform);
-  }
-  return cell_.scalar.fastest_gate == nullptr ||
-         cell_.scalar.fastest_gate(values.data()) * problem.dt * problem.round_steps <= 0.5;
-}
-
-bool Monodomain::rewinds(const Problem& problem) const {
-  return cell_.scalar.fastest_gate != nullptr && suits_uniform_kernels(problem);
 }
 
 double Monodomain::largest_stiffness(const Problem& problem, const Cells& cells,

@@ -34,8 +34,6 @@ class Monodomain final : public Equation {
   const ScalarCell* scalar_cell() const override { return &cell_.scalar; }
 
  private:
-  bool suits_uniform_kernels(const Problem& problem) const;
-  bool rewinds(const Problem& problem) const;
   double largest_stiffness(const Problem& problem, const Cells& cells, const Fields& padded) const;
 
   CompiledCell cell_;

@@ -9,7 +9,7 @@ namespace adhex::model {
 double* scratch(Scratch use, std::size_t count) {
   thread_local std::array<Pages, static_cast<int>(Scratch::count)> held;
   Pages& pages = held[static_cast<int>(use)];
-  if (pages.size() < count) pages = Pages(count + count / 2);  // A band grows round by round.
+  if (pages.size() < count) pages = Pages::for_overwrite(count + count / 2);  // A band grows.
   return pages.data();
 }
 

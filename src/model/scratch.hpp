@@ -10,6 +10,7 @@ namespace adhex::model {
 enum class Scratch : std::uint8_t {
   wavefront,
   tile,
+  rings,
   forcing,
   windows,
   carries,

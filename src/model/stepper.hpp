@@ -30,9 +30,9 @@ class Stepper {
 
   /// `padded` has each parameter that is a field, and each stimulus's region.
   virtual void set_parameters(const Fields& padded) = 0;
-  /// For a problem that sleeps: a parameter of the tissue, by its place. It is a padded vector, or
-  /// one value. guarded_in_reverse() covers it.
-  virtual std::span<const double> tissue(std::size_t /*parameter*/) const { return {}; }
+  /// For a problem that sleeps: a parameter of the tissue, by its place and within rounding. It is
+  /// a padded vector, or one value. Fibres may have any length and sign.
+  virtual Values tissue(int /*parameter*/) const { return {}; }
   /// The owned vectors of the problem's lead fields, if it has any. They must stay in place.
   virtual void set_lead_fields(std::span<const std::span<const double>> fields) {
     ADHEX_CHECK(fields.empty());

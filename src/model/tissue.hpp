@@ -1,14 +1,16 @@
 // From the tissue's parameters to the numbers that diffusion.hpp works with.
 //
-// An element's coefficients are the sum of its corners' diffusivity(), taken in pairs along the
-// kernel's x, then y, then z, times coefficient_scales(). They are zero if it is not active.
+// An element's coefficients are the sum of its corners' tensor_of(), taken in pairs along the
+// kernel's x, then y, then z, times coefficient_scales().
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <tuple>
 
 #include "grid/grid.hpp"
 #include "model/diffusion.hpp"
+#include "model/numbers/or_zero.hpp"
 
 namespace adhex::model {
 
@@ -35,7 +37,8 @@ inline constexpr std::array<std::array<int, 2>, 6> tensor_axes{
     {{0, 0}, {1, 1}, {2, 2}, {0, 1}, {0, 2}, {1, 2}}};
 
 /// One cell's D, in the order of a Tensor's members. The fibre is given along the kernel's axes.
-/// Its length does not matter, so a fit may move its components freely.
+/// Its length does not matter, so a fit may move its components freely. This is what
+/// derivatives are taken of. The bits of D are those of tensor_of().
 ADHEX_INLINE auto diffusivity(auto sigma_l, auto sigma_t, auto x, auto y, auto z, auto chi,
                               auto cm) {
   const auto capacity = chi * cm;
@@ -43,6 +46,65 @@ ADHEX_INLINE auto diffusivity(auto sigma_l, auto sigma_t, auto x, auto y, auto z
   const auto along = (sigma_l - sigma_t) / (capacity * (x * x + y * y + z * z));
   return std::tuple{along * x * x + across, along * y * y + across, along * z * z + across,
                     along * x * y,          along * x * z,          along * y * z};
+}
+
+/// One cell's D = along f f' + across I, in four numbers. Its fibre f is scaled so that
+/// f_y = 1/4 - f_x^2 - f_z^2, which is a stereographic projection. Its length is then from 1/4 to
+/// 1/2, and a part that is zero along x or z stays so.
+template <class N>
+struct Conduction {
+  N along, across, fibre_x, fibre_z;
+};
+
+inline double square_of_short_fibre(double x, double z) {
+  const double length = 0.25 + x * x + z * z;
+  return length * length;
+}
+
+/// It takes the arguments of diffusivity().
+inline Conduction<double> conduction_of(double sigma_l, double sigma_t, double x, double y,
+                                        double z, double chi, double cm) {
+  const double length = std::sqrt(x * x + y * y + z * z);
+  const double scale = 2 * (y < 0 ? y - length : y + length);
+  const double fibre_x = x / scale + 0.0;
+  const double fibre_z = z / scale + 0.0;
+  const double capacity = chi * cm;
+  return {(sigma_l - sigma_t) / (capacity * square_of_short_fibre(fibre_x, fibre_z)),
+          sigma_t / capacity, fibre_x, fibre_z};
+}
+
+/// Here and below, N is an OrZero.
+template <class N>
+ADHEX_INLINE N short_fibre_y(const N& x, const N& z) {
+  return fnma(z, z, fnma(x, x, N{widen<decltype(x.value)>(0.25), false}));
+}
+
+template <class N>
+ADHEX_INLINE Tensor<N> tensor_of(const Conduction<N>& cell) {
+  const auto& [along, across, x, z] = cell;
+  const N y = short_fibre_y(x, z);
+  const N along_x = along * x;
+  const N along_y = along * y;
+  return {.xx = fma(along_x, x, across),
+          .yy = fma(along_y, y, across),
+          .zz = fma(along * z, z, across),
+          .xy = along_x * y,
+          .xz = along_x * z,
+          .yz = along_y * z};
+}
+
+/// From a derivative by the members of a cell's D to those by sigma_l and sigma_t, both times the
+/// capacity and square_of_short_fibre(). The second is no difference of a trace and the first,
+/// which could be far larger.
+template <class N>
+ADHEX_INLINE std::array<N, 2> by_conductivities(const Tensor<N>& by, const N& x, const N& z) {
+  const N y = short_fibre_y(x, z);
+  const N xx = x * x;
+  const N yy = y * y;
+  const N zz = z * z;
+  const N mixed = fma(z, fma(x, by.xz, y * by.yz), x * y * by.xy);
+  return {fma(zz, by.zz, fma(yy, by.yy, xx * by.xx)) + mixed,
+          fma(zz, by.xx + by.yy, fma(yy, by.xx + by.zz, xx * (by.yy + by.zz))) - mixed};
 }
 
 /// 1 / (16 h_a h_b) for each member of a Tensor, and 0 for those with a thin axis. The cell's

@@ -24,8 +24,9 @@ Routine Block::run(const FindPaths& op) {
   const std::string times = model::activation_name(beat);
   InTransit vectors;
   co_await pad(times, get(times), vectors);
+  std::array<Values, model::Paths::parameters> values;
   model::Paths::Tissue tissue;
-  for (std::size_t p = 0; p < tissue.size(); ++p) tissue[p] = stepper_->tissue(p);
+  for (int p = 0; p < std::ssize(tissue); ++p) tissue[p] = values[p] = stepper_->tissue(p);
   paths_ =
       std::make_unique<model::Paths>(*problem_, *cells_, tissue, vectors.padded.at(times), rises());
   registers_[FindPaths::weights_name] = model::weights_for_paths(get(op.weights), get(times));

@@ -1,5 +1,5 @@
-// The forward step on one slice, for any cell model. It works in place: a cell is finished after
-// the last element that reads it. N is Lanes, or Tangent<Lanes> to take the tangent along.
+// The forward step on one slice, for any cell model. It may work in place: a cell is finished
+// after the last element that reads it. N is Lanes, or Tangent<Lanes> to take the tangent along.
 #pragma once
 
 #include "model/kernel/batches.hpp"
@@ -19,26 +19,6 @@ Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, c
               change_of(after)[lane]};
   }
   return end;
-}
-
-/// A whole line at once, so that it can bypass the cache.
-ADHEX_INLINE void record(double* taped, const double* line, LaneParity& recorded) {
-  unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-    const Lanes values = held(load(line + part * lane_count));
-    recorded.add(values);
-    bypass_cache(taped + part * lane_count, values);
-  });
-}
-
-/// A lane that sleeps may hold NaN.
-ADHEX_INLINE void record_voltage(double* taped, const double* plane, const Line line,
-                                 LaneParity& recorded) {
-  unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-    const int lane = part * lane_count;
-    const Lanes values = only(lanes_of(line.cells, part), load(plane + line.at.here + lane));
-    recorded.add(values);
-    bypass_cache(taped + lane, values);
-  });
 }
 
 /// As VoltageGrain::rounded().
@@ -64,43 +44,26 @@ class AdvancedCells {
         slice_(slice),
         parameters_(arrays),
         switch_(parameters_, arrays.near.low, arrays.near.high),
-        state_(arrays.state + slice.start, arrays.stride),
-        taped_(moved(slice.tape.voltage, slice.live.begin * line_bytes)),
+        state_(slice.before.voltage, slice.before.stride),
+        to_after_((slice.after - slice.before.voltage) * std::ptrdiff_t{sizeof(double)}),
         crossings_(crossings) {}
 
   /// For each live line in turn.
-  ADHEX_INLINE void advance(const Line& listed, const N* inflows, bool taped) {
+  ADHEX_INLINE void advance(const Line& listed, const N* inflows) {
     for (int field = 1; field < states; ++field)
       prefetch(state_[field] + (&listed)[states_ahead<Model>].at.here, 0);
     const Line line = listed;
-    if (taped) {
-      record_voltage(std::exchange(taped_, taped_ + line_width), state_[0], line, recorded_);
-      if (!Parameters::rewinds) record_gates(listed);
-    }
     const std::uint8_t live = line.cells & slice_.live_lanes[line.z];
-    if (is_small<Model> || live != 0) advance_line(line, live, inflows);
-  }
-
-  ADHEX_INLINE void record_gates(const Line& line) {
-    double* const taped = slice_.tape.gates + (&line - slice_.lines) * line_width;
-    unroll<states - 1>([&](int gate) ADHEX_INLINE_LAMBDA {
-      record(taped + gate * slice_.tape.stride, state_[gate + 1] + line.at.here, recorded_);
+    if (is_small<Model> || live != 0) return advance_line(line, live, inflows);
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+      double* const voltage = state_[0] + line.at.here + part * lane_count;
+      store(moved(voltage, to_after_), load(voltage));
     });
-  }
-
-  /// Gates that are rewound are recorded after a line's last step.
-  ADHEX_INLINE void record_last_gates(Range group) {
-    if (!Parameters::rewinds) return;
-    const Range next = slice_.live_next;
-    for (int i = group.begin; i < std::min(group.end, next.begin); ++i)
-      record_gates(slice_.lines[i]);
-    for (int i = std::max(group.begin, next.end); i < group.end; ++i) record_gates(slice_.lines[i]);
   }
 
   /// Returns the end of the crossings.
   ADHEX_INLINE Crossing* finish() const {
     changes_.add_to(slice_.parities->vector);
-    recorded_.add_to(slice_.parities->tape);
     if constexpr (is_dual<N>) of_tangent_.add_to(slice_.parities->tangent);
     return crossings_;
   }
@@ -148,7 +111,7 @@ class AdvancedCells {
     std::get<0>(next) = std::get<0>(next) + inflow;
     if (slice_.grain != nullptr) round_to_grain(std::get<0>(next), *slice_.grain);
     unroll<states>([&](auto i) {
-      changes_.replace_where(live, state_[i] + at, value_of(std::get<i>(now)),
+      changes_.replace_where(live, moved(state_[i] + at, to_after_), value_of(std::get<i>(now)),
                              widen<Lanes>(value_of(std::get<i>(next))));
       if constexpr (is_dual<N>) {
         of_tangent_.replace_where(live, changes(i) + at, change_of(std::get<i>(now)),
@@ -163,10 +126,9 @@ class AdvancedCells {
   Parameters parameters_;
   Switch<Model, Parameters> switch_;
   States<Model> state_;
-  double* taped_;
+  std::ptrdiff_t to_after_;  ///< In bytes.
   Crossing* crossings_;
   LaneParity changes_;
-  LaneParity recorded_;
   LaneParity of_tangent_;
 };
 
@@ -179,7 +141,7 @@ ADHEX_INLINE void with_form(Form form, const auto& visit) {
 
 /// The live lines of a slice that no stimulus reaches. Each case is a function of its own, so that
 /// its loop tests nothing and has the registers to itself.
-template <class Model, Form form, bool taped>
+template <class Model, Form form>
 [[gnu::flatten, gnu::noinline]] Crossing* advance_in_one_loop(const Arrays& arrays,
                                                               const Slice& slice,
                                                               Progress& progress,
@@ -189,8 +151,7 @@ template <class Model, Form form, bool taped>
   conduct<Lanes, form, false, false>(
       arrays, slice, slice.live, progress,
       [&](const Line& line, const Lanes* inflows)
-          ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
-  if (taped) cells.record_last_gates(slice.live);
+          ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); });
   return cells.finish();
 }
 
@@ -199,18 +160,7 @@ template <class Model, class N, class Parameters>
                                          Crossing* crossings) {
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
-  const bool taped = slice.tape.voltage != nullptr;
-  if (taped) {
-    LaneParity recorded;
-    for (const Range rim : {low, Range{slice.live.end, slice.visited.end}}) {
-      for (std::ptrdiff_t i = rim.begin; i < rim.end; ++i) {
-        record_voltage(slice.tape.voltage + i * line_width, arrays.state + slice.start,
-                       slice.lines[i], recorded);
-      }
-    }
-    recorded.add_to(slice.parities->tape);
-  }
-  Progress progress = fetching_ahead<false>(arrays, slice);
+  Progress progress = fetching_ahead(arrays, slice);
   const bool whole = slice.portion == Portion::whole;
   const InflowKernels& kernels = arrays.inflows;
   const InflowKernel kernel = is_dual<N> ? kernels.tangent
@@ -222,9 +172,7 @@ template <class Model, class N, class Parameters>
   if constexpr (is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     if (whole && slice.forcing == nullptr) {
       with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-        crossings =
-            (taped ? advance_in_one_loop<Model, form, true>
-                   : advance_in_one_loop<Model, form, false>)(arrays, slice, progress, crossings);
+        crossings = advance_in_one_loop<Model, form>(arrays, slice, progress, crossings);
       });
       return crossings;
     }
@@ -233,8 +181,7 @@ template <class Model, class N, class Parameters>
   in_pieces<group_lines<Model>>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
     take_inflows<Model, N>(kernel, arrays, slice, group, progress,
                            [&](const Line& line, const N* inflows)
-                               ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
-    if (taped) cells.record_last_gates(group);
+                               ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); });
   });
   return cells.finish();
 }

@@ -11,7 +11,7 @@ inline namespace ADHEX_VECTORS_NAME {
 template <class Model>
 class UniformParameters {
  public:
-  static constexpr bool rewinds = HasRewindableGates<Model>;
+  static constexpr bool uniform = true;
 
   explicit UniformParameters(const Arrays& arrays)
       : values_(tuple_of<Model::parameters.size()>(
@@ -33,7 +33,7 @@ class UniformParameters {
 template <class Model>
 class VaryingParameters {
  public:
-  static constexpr bool rewinds = false;
+  static constexpr bool uniform = false;
 
   explicit VaryingParameters(const Arrays& arrays) : arrays_(arrays.parameters) {}
 

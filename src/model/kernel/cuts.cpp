@@ -29,8 +29,10 @@ std::vector<int> cut_planes(const Selection& awake, int stages, int slabs, Range
 /// stage.
 std::vector<int> cut_rows(const Selection& awake, Range planes, int stages, int most_lines,
                           int wanted) {
-  const auto [rows, longest] = awake.extent(planes);
-  if (longest == 0) return {};
+  constexpr int sparsest = 4;  // Replayed lines lie as far apart as in the block.
+  const auto [rows, listed, widest] = awake.extent(planes);
+  if (listed == 0) return {};
+  const int longest = std::max(listed, static_cast<int>(widest / sparsest));
   const int most = std::max(rows.size() / std::clamp(3 * stages, 4, 12), 1);
   const int count = std::min(std::max((longest + most_lines - 1) / most_lines, wanted), most);
   std::vector<int> cuts{rows.begin};

@@ -28,78 +28,50 @@ ADHEX_INLINE auto face_from(const auto& read, const auto&... from) {
 }
 
 template <Form form, class N>
-ADHEX_INLINE Face<N> face_at(Source<N> plane, const Corners& at, int part) {
+ADHEX_INLINE Face<N> face_at(Source<N> plane, Source<N> next, const Corners& at, int part) {
   using Z = OrZero<N>;
-  const auto cells = [&](std::ptrdiff_t line) {
-    return Z{held(plane[line + part * lane_count]), false};
+  const auto cells = [&](Source<N> from, std::ptrdiff_t line) {
+    return Z{held(from[line + part * lane_count]), false};
   };
   const auto edge_at = [&](std::ptrdiff_t line, std::ptrdiff_t next_x) {
-    const Z own = cells(line);
-    return form == Form::sheet ? Edge<Z>{own + own, {}} : edge(own, cells(next_x));
+    const Z own = cells(plane, line);
+    return form == Form::sheet ? Edge<Z>{own + own, {}} : edge(own, cells(next, next_x));
   };
   const auto [sum, x, y, xy] = face(edge_at(at.here, at.next_x), edge_at(at.next_y, at.next_xy));
   return {sum.value, x.value, y.value, xy.value};
 }
 
-/// The voltage, or in reverse its adjoint, on the lines of a slice.
+/// The voltage or its adjoint, on the lines of a slice.
 template <class N, Form form>
 class CoupledField {
  public:
-  ADHEX_INLINE CoupledField(Source<N> field, const Slice& slice)
-      : plane_(field.shifted(slice.start)), lines_(slice.lines), last_(entry(slice.live.end - 1)) {}
+  ADHEX_INLINE CoupledField(Source<N> plane, Source<N> next, const Slice& slice)
+      : plane_(plane), next_(next), lines_(slice.lines), last_(entry(slice.live.end - 1)) {}
 
-  ADHEX_INLINE Source<N> plane() const { return plane_; }
   ADHEX_INLINE const Line* entry(std::ptrdiff_t i) const { return lines_ + i; }
-  ADHEX_INLINE static const Corners& corners(const Line* line) { return line->at; }
+  ADHEX_INLINE Face<N> face(const Corners& at, int part) const {
+    return face_at<form>(plane_, next_, at, part);
+  }
 
   /// No element reaches past the last live line, so it does not matter that another thread may be
-  /// writing what the next one reads. Only the sanitizer is spared that read, since the test is
-  /// slow.
+  /// writing what the next one reads. The test is slow, and spares that read only where it must:
+  /// for the sanitizer, and in a sheet, whose Rings have no margin.
   ADHEX_INLINE const Corners& after(const Line* line) const {
-    return corners(thread_sanitizer && line == last_ ? line : line + 1);
+    return ((thread_sanitizer || form == Form::sheet) && line == last_ ? line : line + 1)->at;
   }
 
   /// What a later line reads of the row above its own.
   ADHEX_INLINE void fetch(const Line* line) const {
     const Corners& at = line[lines_ahead].at;
     prefetch_soon<form>(plane_.values + at.next_y, 0);
-    if (form != Form::sheet) prefetch_soon<form>(plane_.values + at.next_xy, 0);
+    if (form != Form::sheet) prefetch_soon<form>(next_.values + at.next_xy, 0);
   }
 
  private:
   Source<N> plane_;
+  Source<N> next_;
   const Line* lines_;
   const Line* last_;
-};
-
-template <Form form>
-class TapedVoltage {
- public:
-  ADHEX_INLINE explicit TapedVoltage(const Slice& slice)
-      : tape_(slice.tape), taped_(slice.taped), last_(entry(slice.live.end - 1)) {}
-
-  ADHEX_INLINE Source<Lanes> plane() const { return {tape_.voltage}; }
-  ADHEX_INLINE const Corners* entry(std::ptrdiff_t i) const { return taped_ + i; }
-  ADHEX_INLINE static const Corners& corners(const Corners* line) { return *line; }
-  /// What the line after the last live one reads may not be on the tape. In one loop it costs less
-  /// to mask that than to avoid it.
-  ADHEX_INLINE const Corners& after(const Corners* line) const {
-    return line[one_loop || line != last_ ? 1 : 0];
-  }
-
-  ADHEX_INLINE void fetch(const Corners* entry) const {
-    const double* line = tape_.voltage + entry[1].here;
-    prefetch_soon<form>(line, 2 * lines_ahead * line_bytes);
-    if (form == Form::sheet) return;
-    prefetch_soon<form>(
-        line, 2 * lines_ahead * line_bytes + tape_.next_x * std::ptrdiff_t{sizeof(double)});
-    prefetch_later(line, tape_.after_next_x);
-  }
-
- private:
-  TapePlace tape_;
-  const Corners* taped_;
-  const Corners* last_;
 };
 
 /// Gives the modes of a batch's elements, one vector after another. It first stores all their
@@ -115,12 +87,12 @@ class StoredModes {
     const auto* const end = field.entry(batch.end);
     for (const auto* line = field.entry(batch.begin); line != end; ++line, to += line_width) {
       field.fetch(line);
-      const Corners at = field.corners(line);
+      const Corners at = line->at;
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-        set(to + part * lane_count, face_at<form>(field.plane(), at, part));
+        set(to + part * lane_count, field.face(at, part));
       });
     }
-    set(to, face_at<form>(field.plane(), field.after(end - 1), 0));
+    set(to, field.face(field.after(end - 1), 0));
   }
 
   ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, const auto* /*line*/) {
@@ -149,11 +121,11 @@ class RunningModes {
   struct Room {};
 
   ADHEX_INLINE RunningModes(const auto& field, Range batch, Room& /*room*/)
-      : here_(face_at<form>(field.plane(), field.corners(field.entry(batch.begin)), 0)) {}
+      : here_(field.face(field.entry(batch.begin)->at, 0)) {}
 
   ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, const auto* line) {
     field.fetch(line);
-    const Face<N> after = face_at<form>(field.plane(), field.after(line), 0);
+    const Face<N> after = field.face(field.after(line), 0);
     const Face<N> here = std::exchange(here_, after);
     return modes(
         face_from<form>([](const N& own) { return own; }, here),

@@ -47,7 +47,7 @@ template <Form form, bool scales = true>
 template <Form form, bool reverse>
 void store_from_above(const Arrays& arrays, const Slice& slice) {
   if constexpr (form != Form::sheet) {
-    Progress progress = fetching_ahead<reverse>(arrays, slice);
+    Progress progress = fetching_ahead(arrays, slice);
     const auto from = [&](std::ptrdiff_t line) { return slice.from_above + line * line_width; };
     const auto [first, end] = slice.visited;
     const int above = slice.live.end;

@@ -28,17 +28,9 @@ class LaneParity {
     store(place, value);
   }
   ADHEX_INLINE void replace(double* place, Lanes value) { replace(place, load(place), value); }
-  /// The other lanes keep `old`.
+  /// The same, but the other lanes get `old`.
   ADHEX_INLINE void replace_where(LaneMask lanes, double* place, Lanes old, Lanes value) {
-#if defined(ADHEX_VECTORS_AVX512)
-    bits_ = __builtin_bit_cast(
-        Bits, _mm512_mask_ternarylogic_epi64(__builtin_bit_cast(__m512i, bits_), lanes,
-                                             _mm512_castpd_si512(old), _mm512_castpd_si512(value),
-                                             xor_of_three));
-    store_where(lanes, place, value);
-#else
     replace(place, old, blend(lanes, value, old));
-#endif
   }
 
   ADHEX_INLINE void add_to(SpreadParity& sum) const {

@@ -30,10 +30,13 @@ constexpr int line_of(Form form, int member) {
   return form != Form::sheet ? member : member == 5 ? 2 : member - 1;
 }
 
-/// An array of Tensors has a record of these lines for each line of a field.
+/// An array of Tensors has a record of these lines for each line of a list.
 constexpr int record_lines(Form form) {
   return form == Form::solid ? tensor_members : form == Form::planar ? 4 : 3;
 }
+
+/// The numbers that a block keeps of each fibre: see Conduction in tissue.hpp.
+constexpr int fibre_fields(Form form) { return form == Form::planar ? 1 : 2; }
 
 /// Where a line and its upper neighbours are, from the start of its plane. A neighbour that is not
 /// in the list is the line itself, which is also what a thin axis needs. The neighbour along z is

@@ -62,12 +62,10 @@ void List::close() {
   used_rows = rise(rows);
   if (lines.empty()) return;
   lines.resize(lines.size() + lines_ahead, lines.back());
-  taped.resize(lines.size(), taped.back());
 }
 
 void List::add_to(Guarded& guarded) const {
   guarded.add(lines);
-  guarded.add(taped);
   guarded.add(rows);
   guarded.add(std::span(&used_rows, 1));
 }
@@ -87,13 +85,11 @@ Lists link_lines(const Rows& rows, const Rates& rates) {
     List list;
     const std::size_t room = rows.lines_before(x + 1) - rows.lines_before(x) + lines_ahead;
     list.lines.reserve(room);
-    list.taped.reserve(room);
     for (int y = 0; y < rows.rows(); ++y) {
       list.rows.push_back(static_cast<int>(list.lines.size()));
       link_row(rows, rates, x, y, list.lines);
     }
     mark_lanes(rows, x, list.lines);
-    for (const Line& line : list.lines) list.taped.push_back(line.at);
     list.close();
     const bool repeats = x > 0 && lists.back()->lines == list.lines;
     lists.push_back(repeats ? lists.back() : std::make_shared<const List>(std::move(list)));

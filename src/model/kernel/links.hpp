@@ -20,19 +20,31 @@ Range rise(const auto& counts) {
 /// Some lines of a plane, by y and then z.
 struct List {
   std::vector<Line> lines;
-  /// Where each is on the tape, which packs the lists of all planes in their order.
-  std::vector<Corners> taped;
   std::vector<int> rows;  ///< Each row's first line, and the end.
   Range used_rows;        ///< From the first that has a line to the last.
 
   int size() const { return rows.back(); }
-  std::span<const Line> all() const { return {lines.data(), lines.data() + size()}; }
+  std::span<const Line> all() const { return in({0, size()}); }
+  std::span<const Line> in(Range range) const {
+    return {lines.data() + range.begin, lines.data() + range.end};
+  }
+  /// The lines of some rows, which may lie outside the plane.
+  Range lines_of(Range some) const {
+    const int last = static_cast<int>(rows.size()) - 1;
+    const int first = std::clamp(some.begin, 0, last);
+    return {rows[first], rows[std::clamp(some.end, first, last)]};
+  }
+  /// The doubles of a field from the first of these lines to the last.
+  std::ptrdiff_t stored_size(Range range) const {
+    if (range.size() == 0) return 0;
+    return lines[range.end - 1].at.here + line_width - lines[range.begin].at.here;
+  }
   /// Adds the end of the rows, and the entries that may be read past the last.
   void close();
   void add_to(Guarded& guarded) const;
 
   /// What a stepper's three lists take for each cell of their lines.
-  static constexpr std::size_t cell_bytes = 3 * (sizeof(Line) + sizeof(Corners)) / line_width;
+  static constexpr std::size_t cell_bytes = 3 * sizeof(Line) / line_width;
 };
 
 /// For each plane.

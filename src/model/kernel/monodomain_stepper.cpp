@@ -11,24 +11,13 @@
 namespace adhex::model {
 namespace {
 
-constexpr int fibre_z = 4;
-
-/// What the problem tells without its arrays. A block of a solid one may still be planar.
-Form widest_form(const Problem& problem) {
-  if (problem.grid.thin(kernel_axes(problem.grid)[0])) return Form::sheet;
-  const Parameter& across = problem.parameters[fibre_z];
-  return across.uniform == 0.0 && !across.differentiate ? Form::planar : Form::solid;
-}
-
-std::size_t tensor_fields(const Problem& problem) { return record_lines(widest_form(problem)); }
-
 std::size_t accumulator_fields(const Problem& problem) {
-  return tensor_fields(problem) + Parameters::differentiated_in_cell(problem);
+  return Conductivities::sum_fields(problem, Conductivities::widest_form(problem)) +
+         Parameters::differentiated_in_cell(problem);
 }
 
-/// The voltage before each step, and then the gates.
-std::size_t taped_fields(const EquationInfo& info, bool rewinds, const Problem& problem) {
-  return problem.round_steps + (rewinds ? 1 : problem.round_steps) * (info.states.size() - 1);
+std::size_t taped_fields(const EquationInfo& info, int steps) {
+  return (steps + taped_stride - 1) / taped_stride * info.states.size();
 }
 
 /// Makes `pages` hold `count` zeros. Memory that is already there is quicker than new memory.
@@ -38,14 +27,6 @@ void zero(Pages& pages, std::size_t count) {
   } else {
     pages = Pages(count);
   }
-}
-
-Form form_of(const Problem& problem, const Rows& rows, const TissueValues& tissue) {
-  const Form widest = widest_form(problem);
-  if (widest != Form::solid || !tissue[fibre_z].field || problem.parameters[fibre_z].differentiate)
-    return widest;
-  const std::span across(tissue[fibre_z].values, rows.cells().padded_count());
-  return std::ranges::all_of(across, [](double part) { return part == 0; }) ? Form::planar : widest;
 }
 
 }  // namespace
@@ -59,9 +40,9 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       rates_(rows_, problem.dt),
       parameters_(problem, rows_),
       stimuli_(problem, rows_),
-      forward_(vector_size() + tensor_fields(problem) * rows_.size()),
+      forward_(vector_size()),
       state_(info, cells, [this](Index cell) { return rows_.offset(rows_.local(cell)); }),
-      tape_(taped_fields(info, kernels.rewinds, problem) * rows_.size(), Tape::Use::part),
+      tape_(taped_fields(info, problem.round_steps) * rows_.size(), Tape::Use::part),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .states = states(),
               .dt = problem.dt,
@@ -70,7 +51,6 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .mean_square = mean_square(problem.quadrature),
               .state = forward_.data(),
               .distinct_rates = rates_.distinct(),
-              .coefficients = forward_.data() + vector_size(),
               .parameters = parameters_.cell().data()} {
   place(Vector::state, forward_);
   if (problem.signals)
@@ -79,21 +59,20 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
   stored_parity_ = guarded_layout().actual_parity();
 }
 
-StepperMemory MonodomainStepper::memory(const EquationInfo& info, bool rewinds,
-                                        const Problem& problem, const BlockInfo& block) {
+StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem& problem, const BlockInfo& block) {
   constexpr std::uint64_t page = 4096;
   const auto bytes = [](std::uint64_t doubles) {
     return (doubles * sizeof(double) + page - 1) / page * page;
   };
   const std::uint64_t vector = info.states.size() * block.stored;
-  const std::uint64_t with_coefficients = bytes(vector + tensor_fields(problem) * block.stored);
+  const std::uint64_t changes = record_lines(Conductivities::widest_form(problem)) * block.stored;
   const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
-  return {.forward = with_coefficients + bytes(Parameters::values_size(problem, block)) + tables +
+  return {.forward = bytes(vector) + bytes(Conductivities::most_size(problem, block)) + bytes(Parameters::values_size(problem, block)) + tables +
                      Potentials::bytes(problem, block),
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
-          .tangent = with_coefficients + bytes(Parameters::direction_size(problem, block)) +
+          .tangent = bytes(vector + changes) + bytes(Parameters::direction_size(problem, block)) +
                      Potentials::tangent_bytes(problem, block),
-          .taped_round = Tape::bytes_of_round(taped_fields(info, rewinds, problem) * block.stored),
+          .taped_round = Tape::bytes_of_round(taped_fields(info, problem.round_steps) * block.stored),
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
 }
 
@@ -122,13 +101,12 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
   parameters_.set(padded);
   stimuli_.set_regions(padded);
   change_constants([&] {
-    arrays_.form = form_of(problem_, rows_, parameters_.tissue());
+    arrays_.form = conductivities_.form_of(padded);
     arrays_.inflows = inflow_kernels(kernels_.vectors, arrays_.form);
-    elements_.set_form(arrays_.form);
+    arrays_.rings = &ring_kernels(kernels_.vectors, arrays_.form);
+    conductivities_.set(padded, arrays_.form);
+    arrays_.tissue = conductivities_.arrays();
   });
-  elements_.assemble(parameters_.tissue(), forward_.data() + vector_size());
-  coefficients_parity_ = guarded_coefficients().actual_parity();
-  parameters_.guarded_of_tissue().check();  // A forward pass's saves check only the coefficients.
 }
 
 void MonodomainStepper::set_lead_fields(std::span<const std::span<const double>> fields) {
@@ -160,10 +138,10 @@ void MonodomainStepper::complete_samples(std::span<Sample> samples) {
 }
 
 void MonodomainStepper::start_tangent(const Fields& padded_direction) {
-  zero(tangent_, vector_size() + tensors_size());
+  zero(tangent_, vector_size() + record_lines(arrays_.form) * rows_.size());
   double* changes = tangent_.data() + vector_size();
-  elements_.assemble_changes(parameters_.tissue(), parameters_.set_direction(padded_direction),
-                             changes);
+  conductivities_.write_changes(padded_direction, changes);
+  parameters_.set_direction(padded_direction);
   const auto sources = padded_direction.find(sources_name);
   stimuli_.set_direction(sources == padded_direction.end() ? Values() : sources->second);
   place(Vector::tangent, tangent_);
@@ -171,13 +149,24 @@ void MonodomainStepper::start_tangent(const Fields& padded_direction) {
   changes_parity_ = guarded_coefficient_changes().actual_parity();
   change_constants([&] {
     arrays_.tangent = tangent_.data();
-    arrays_.coefficient_changes = changes;
+    arrays_.tissue.changes = changes;
   });
 }
 
 void MonodomainStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                         std::vector<Sample>& tangents) {
   run_forward(Pass::tangent, round, &samples, &tangents);
+}
+
+Crossing* MonodomainStepper::step_slice(const auto& kernel, Slice& slice, int step,
+                                        bool with_tangent, Crossing* crossings) const {
+  stimuli_.force(slice, step, with_tangent);
+  const bool rounds = arrays_.grain.shift != 0 && rounds_voltage_after(step);
+  const VoltageGrain grain = rounds ? grain_at(arrays_.grain, *beat_, step) : VoltageGrain();
+  slice.grain = rounds ? &grain : nullptr;
+  Crossing* const end = kernel(arrays_, slice, crossings);
+  slice.grain = nullptr;
+  return end;
 }
 
 void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>* samples,
@@ -187,30 +176,31 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   // What is awake now will be recorded later.
   if (pass == Pass::forward) tape_.expect(taped_size(awake_));
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
-  const Wavefront wavefront(rows_, awake_, pass, round.steps, arrays_.form, states(),
+  const Wavefront wavefront(rows_, awake_, arrays_, pass, {0, round.steps},
                             !is_sampled(round));
   const bool finds_falls = samples != nullptr && beat_->repolarisation;
   std::vector strips(wavefront.strips(), StripCrossings(arrays_, finds_falls));
-  std::vector<Parities> parities(wavefront.strips());
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
   const bool takes_signals = potentials_ && samples != nullptr;
   if (takes_signals) potentials_->begin(round, awake_, *samples, pass == Pass::tangent);
   const Camera camera(rows_, arrays_.state, round, std::exchange(frames_, {}));
   std::optional<FallSearch> falls;
   if (finds_falls) falls = {kernel, beat_->repolarisation.value().threshold, pass == Pass::tangent};
-  wavefront.for_each([&](Slice& slice) {
+  const auto advance = [&](const Arrays& arrays, const Slice& slice, Crossing* first) {
+    return falls ? fall_kernel(kernels_.vectors)(*falls, arrays, slice, first)
+                 : kernel(arrays, slice, first);
+  };
+  const std::vector<Parities> parities = wavefront.for_each([&](Slice& slice) {
     if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
     if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
-    stimuli_.force(slice, step, pass == Pass::tangent);
-    const bool rounds = arrays_.grain.shift != 0 && rounds_voltage_after(step);
-    const VoltageGrain grain = rounds ? grain_at(arrays_.grain, *beat_, step) : VoltageGrain();
-    slice.grain = rounds ? &grain : nullptr;
-    slice.parities = &parities[slice.strip];
-    if (slot != nullptr) slice.tape = tape_place(awake_, slot->values, slice);
+    if (slot != nullptr && slice.step % taped_stride == 0) {
+      const TapedState tape = taped_state(awake_, slot->values, slice.step);
+      arrays_.rings->record(slice.lines_in(slice.visited), states(), slice.before,
+                            tape.at(awake_, slice.x, slice.visited.begin), slice.parities->tape);
+    }
     Crossing* const first = StripCrossings::room(slice);
-    Crossing* const end = falls ? fall_kernel(kernels_.vectors)(*falls, arrays_, slice, first)
-                                : kernel(arrays_, slice, first);
+    Crossing* const end = step_slice(advance, slice, step, pass == Pass::tangent, first);
     camera.note(slice, step);
     if (samples == nullptr) return;
     probes_.note(slice);
@@ -227,7 +217,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
 }
 
 void MonodomainStepper::start_adjoint() {
-  zero(reverse_, vector_size() + tensors_size() +
+  zero(reverse_, vector_size() + tissue_sums_size() +
                      Parameters::differentiated_in_cell(problem_) * rows_.size());
   accumulated_ = TileSet(rows_, false);
   stimuli_.start_adjoint();
@@ -236,9 +226,9 @@ void MonodomainStepper::start_adjoint() {
   accumulators_parity_ = accumulated_.parity();
   change_constants([&] {
     arrays_.adjoint = reverse_.data();
-    arrays_.sensitivities = reverse_.data() + vector_size();
+    arrays_.tissue.sums = reverse_.data() + vector_size();
   });
-  parameters_.set_sensitivities(arrays_.sensitivities + tensors_size());
+  parameters_.set_sensitivities(arrays_.tissue.sums + tissue_sums_size());
 }
 
 Values MonodomainStepper::adjoint_factors() const {
@@ -253,6 +243,27 @@ void MonodomainStepper::preview_seeds(std::span<const Sample> seeds) {
   if (potentials_) potentials_->start_adjoint(seeds);
 }
 
+void MonodomainStepper::run_reverse(Round round, const Tape::Slot& slot,
+                                    const Wavefront::Visit& visit) {
+  const auto replay = [&](Slice& slice) {
+    step_slice(kernels_.advance, slice, round.first_step + slice.step, false,
+               StripCrossings::room(slice));
+  };
+  Parity read = 0;
+  for (int end = round.steps; end > 0;) {
+    const Range steps{(end - 1) / taped_stride * taped_stride, end};
+    const Wavefront wavefront(rows_, awake_in_reverse_, arrays_, Pass::reverse, steps,
+                              !is_sampled(round));
+    const std::vector<Parities> parities = wavefront.for_each(
+        visit, {taped_state(awake_in_reverse_, slot.values, steps.begin), replay});
+    state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
+    accumulators_parity_ ^= total(parities, &Parities::accumulators);
+    read ^= total(parities, &Parities::tape);
+    end = steps.begin;
+  }
+  slot.check(read);
+}
+
 void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   select(awake_in_reverse_, round);
   const Tape::Slot slot = tape_.release(round);
@@ -263,23 +274,15 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   Parity& adjoint_parity = state_.parity(Vector::adjoint);
   for (int x = 0; x < rows_.planes(); ++x)
     adjoint_parity ^= filed.add(round.steps, x, {0, rows_.rows()});
-  const Wavefront wavefront(rows_, awake_in_reverse_, Pass::reverse, round.steps, arrays_.form,
-                            states(), !is_sampled(round));
-  std::vector<Parities> parities(wavefront.strips());
-  const auto enter = [&](Slice& slice) {
-    slice.parities = &parities[slice.strip];
-    slice.tape = tape_place(awake_in_reverse_, slot.values, slice);
-    return round.first_step + slice.step;
-  };
   if (is_sampled(round)) {
     potentials_->expand_seeds(round, awake_in_reverse_);
-    wavefront.for_each([&](Slice& slice) {
-      const int step = enter(slice);
+    run_reverse(round, slot, [&](Slice& slice) {
+      const int step = round.first_step + slice.step;
       if (is_sampled(step)) potentials_->conduct_seeds(arrays_, slice, step);
     });
   }
-  wavefront.for_each([&](Slice& slice) {
-    const int step = enter(slice);
+  run_reverse(round, slot, [&](Slice& slice) {
+    const int step = round.first_step + slice.step;
     if (slice.portion == Portion::elements) return arrays_.inflows.reverse_elements(arrays_, slice);
     stimuli_.gather(slice, step, arrays_.adjoint);
     kernels_.reverse(arrays_, slice);
@@ -288,9 +291,6 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
     seeded ^= probes_.seed(slice, arrays_.adjoint);
     if (is_sampled(step)) seeded ^= potentials_->seed(slice, step, arrays_.adjoint);
   });
-  adjoint_parity ^= total(parities, &Parities::vector);
-  accumulators_parity_ ^= total(parities, &Parities::accumulators);
-  slot.check(total(parities, &Parities::tape));
   filed.check();
   probes_.check_seeds();
 }
@@ -298,7 +298,7 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
 Parity MonodomainStepper::fold(Fields& padded_gradient) {
   const auto gradient = [&](std::size_t number) -> double* {
     const Parameter& parameter = problem_.parameters[number];
-    // The tensors' sensitivities serve all of the tissue's parameters, so the caller may add one.
+    // The sums serve both conductivities, so the caller may add one.
     if (!parameter.differentiate && !padded_gradient.contains(parameter.name)) return nullptr;
     Values& values = padded_gradient[parameter.name];
     values.resize(rows_.cells().padded_count());
@@ -306,10 +306,8 @@ Parity MonodomainStepper::fold(Fields& padded_gradient) {
   };
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
-  change_accumulated(
-      [&] { awake_in_reverse_.select(std::exchange(accumulated_, TileSet(rows_, false))); });
-  Elements::Folded folded =
-      elements_.fold(awake_in_reverse_, parameters_.tissue(), arrays_.sensitivities, of_tissue);
+  Conductivities::Folded folded = conductivities_.fold(accumulated_, arrays_.tissue.sums, of_tissue);
+  change_accumulated([&] { accumulated_ = TileSet(rows_, false); });
 
   for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
     double* to = gradient(first_cell_parameter + i);
@@ -323,8 +321,8 @@ Parity MonodomainStepper::fold(Fields& padded_gradient) {
       }
     });
   }
-  const std::span of_cell = sums().subspan(tensors_size());
-  accumulators_parity_ ^= folded.sensitivities ^ parity_of(std::as_bytes(of_cell));
+  const std::span of_cell = sums().subspan(tissue_sums_size());
+  accumulators_parity_ ^= folded.sums ^ parity_of(std::as_bytes(of_cell));
   std::ranges::fill(of_cell, 0);
   return folded.gradients;
 }
@@ -334,12 +332,8 @@ void MonodomainStepper::for_each_accumulator(const TileSet& tiles, const auto& v
   rows_.for_each_segment([&](const Segment& segment) {
     if (!tiles.reaches(rows_.local(segment.first))) return;
     for (std::size_t offset = segment.offset; offset < segment.offset + segment.count; ++offset) {
-      double* record = arrays_.sensitivities + tensor_offset(arrays_.form, offset);
-      for (int line = 0; line < record_lines(arrays_.form); ++line)
-        visit(record[line * line_width]);
-      for (std::size_t at = tensors_size(); at < sums().size(); at += rows_.size()) {
-        visit(arrays_.sensitivities[at + offset]);
-      }
+      for (std::size_t at = offset; at < sums().size(); at += rows_.size())
+        visit(arrays_.tissue.sums[at]);
     }
   });
 }
@@ -379,7 +373,7 @@ void MonodomainStepper::set_accumulators(const Values& values) {
 }
 
 std::span<double> MonodomainStepper::sums() const {
-  return {arrays_.sensitivities, reverse_.size() - vector_size()};
+  return {arrays_.tissue.sums, reverse_.size() - vector_size()};
 }
 
 void MonodomainStepper::select(Selection& awake, Round round) const {
@@ -387,12 +381,6 @@ void MonodomainStepper::select(Selection& awake, Round round) const {
   const int period = band::period_of(round.first_step);
   ADHEX_CHECK(mask_ == nullptr || period == band::period_of(round.first_step + round.steps - 1));
   awake.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
-}
-
-Guarded MonodomainStepper::guarded_coefficients() const {
-  Guarded coefficients{"coefficients", coefficients_parity_};
-  coefficients.add(forward_.span().subspan(vector_size(), tensors_size()));
-  return coefficients;
 }
 
 Guarded MonodomainStepper::guarded_coefficient_changes() const {
@@ -414,7 +402,7 @@ Guarded MonodomainStepper::guarded_constants() const {
   Guarded constants{"constants", constants_parity_};
   constants.add(std::span(&arrays_, 1));
   constants.add(std::span(&kernels_, 1));
-  elements_.add_to(constants);
+  conductivities_.add_to(constants);
   return constants;
 }
 
@@ -428,8 +416,8 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
   // These are shared, so another block may have repaired what this one has read.
   if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
   std::vector<Guarded> all{
-      state_.guarded(Vector::state), tape_.guarded(),   guarded_coefficients(), guarded_constants(),
-      parameters_.guarded_of_cell(), rates_.guarded(),  guarded_layout(),       awake_.guarded(),
+      state_.guarded(Vector::state), tape_.guarded(),   conductivities_.guarded_coefficients(), conductivities_.guarded_tissue(), guarded_constants(),
+      parameters_.guarded(), rates_.guarded(),  guarded_layout(),       awake_.guarded(),
       stimuli_.guarded_cells(),      probes_.guarded(), crossings_.guarded()};
   if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
   return all;
@@ -437,34 +425,25 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
 
 std::vector<Guarded> MonodomainStepper::guarded_in_tangent() const {
   return {state_.guarded(Vector::tangent), guarded_coefficient_changes(),
-          parameters_.guarded_direction(), stimuli_.guarded_direction(),
-          parameters_.guarded_of_tissue()};
+          parameters_.guarded_direction(), stimuli_.guarded_direction()};
 }
 
 std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
   Guarded accumulators{"accumulators", accumulators_parity_};
   accumulators.add(sums());
   accumulated_.add_to(accumulators);
-  return {state_.guarded(Vector::adjoint), accumulators, parameters_.guarded_of_tissue(),
+  return {state_.guarded(Vector::adjoint), accumulators,
           awake_in_reverse_.guarded(), stimuli_.guarded_sums()};
 }
 
 std::size_t MonodomainStepper::taped_size(const Selection& awake) const {
-  return taped_fields(info_, kernels_.rewinds, problem_) * Rows::staggered(awake.packed_size());
+  return taped_fields(info_, problem_.round_steps) * Rows::staggered(awake.packed_size());
 }
 
-TapePlace MonodomainStepper::tape_place(const Selection& awake, std::span<double> slot,
-                                        const Slice& slice) const {
-  double* first = slot.data() + awake.packed_start(slice.x);
+TapedState MonodomainStepper::taped_state(const Selection& awake, std::span<double> slot,
+                                          int step) const {
   const std::ptrdiff_t stride = Rows::staggered(awake.packed_size());
-  const int gates = problem_.round_steps + (kernels_.rewinds ? 0 : slice.step * (states() - 1));
-  const auto row_start = [&](int ahead) {
-    const int x = std::min(slice.x + ahead, rows_.planes() - 1);
-    return awake.packed_start(x) + awake.list(x).rows[slice.rows.begin] * line_width;
-  };
-  return {first + slice.step * stride,         first + gates * stride,
-          kernels_.rewinds ? states() - 1 : 0, stride,
-          row_start(1) - row_start(0),         row_start(2) - row_start(0)};
+  return {slot.data() + step / taped_stride * states() * stride, stride};
 }
 
 }  // namespace adhex::model

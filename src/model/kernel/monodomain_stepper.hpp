@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/pages.hpp"
+#include "model/kernel/conductivities.hpp"
 #include "model/kernel/crossings.hpp"
 #include "model/kernel/departure.hpp"
-#include "model/kernel/elements.hpp"
 #include "model/kernel/inflows.hpp"
 #include "model/kernel/parameters.hpp"
 #include "model/kernel/potentials.hpp"
@@ -22,7 +22,6 @@ struct KernelChoice {
   AdvanceKernel advance;
   AdvanceKernel advance_tangent;
   ReverseKernel reverse;
-  bool rewinds;
   Vectors vectors;
   const BuiltTables* tables;
 };
@@ -32,16 +31,13 @@ class MonodomainStepper final : public Stepper {
   MonodomainStepper(const EquationInfo& info, const KernelChoice& kernels, const Problem& problem,
                     const Cells& cells);
 
-  static StepperMemory memory(const EquationInfo& info, bool rewinds, const Problem& problem,
+  static StepperMemory memory(const EquationInfo& info, const Problem& problem,
                               const BlockInfo& block);
 
   BlockState& state() override { return state_; }
   Tape& tape() override { return tape_; }
   void set_parameters(const Fields& padded) override;
-  std::span<const double> tissue(std::size_t parameter) const override {
-    const PaddedValues& values = parameters_.tissue().at(parameter);
-    return {values.values, values.field ? rows_.cells().padded_count() : 1};
-  }
+  Values tissue(int parameter) const override { return conductivities_.values(parameter); }
   void set_lead_fields(std::span<const std::span<const double>> fields) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
   double departure(const Box& cells, double rest) const override {
@@ -77,11 +73,12 @@ class MonodomainStepper final : public Stepper {
  private:
   int states() const { return static_cast<int>(info_.states.size()); }
   std::size_t vector_size() const { return states() * rows_.size(); }
-  std::size_t tensors_size() const { return record_lines(arrays_.form) * rows_.size(); }
+  std::size_t tissue_sums_size() const {
+    return Conductivities::sum_fields(problem_, arrays_.form) * rows_.size();
+  }
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
-  Guarded guarded_coefficients() const;
   Guarded guarded_coefficient_changes() const;
   Guarded guarded_constants() const;
   Guarded guarded_layout() const;
@@ -90,7 +87,13 @@ class MonodomainStepper final : public Stepper {
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
-  TapePlace tape_place(const Selection& awake, std::span<double> slot, const Slice& slice) const;
+  /// Where a slot has the state before a step of its round.
+  TapedState taped_state(const Selection& awake, std::span<double> slot, int step) const;
+  /// Takes a slice through a step with this kernel, and returns the end of its `crossings`.
+  Crossing* step_slice(const auto& kernel, Slice& slice, int step, bool with_tangent,
+                       Crossing* crossings) const;
+  /// Visits the slices of a recorded round, from its last step to its first.
+  void run_reverse(Round round, const Tape::Slot& slot, const Wavefront::Visit& visit);
   void run_forward(Pass pass, Round round, std::vector<Sample>* samples,
                    std::vector<Sample>* tangents);
   bool is_sampled(auto step_or_round) const {
@@ -111,7 +114,7 @@ class MonodomainStepper final : public Stepper {
   Selection awake_{rows_, stored_};
   Selection awake_in_reverse_{rows_, stored_};
   TileSet accumulated_{rows_, false};  ///< Where the accumulators may not be zero.
-  Elements elements_{rows_, stored_};
+  Conductivities conductivities_{problem_, rows_};
   Parameters parameters_;
   Stimuli stimuli_;
   Probes probes_{rows_, rates_};
@@ -121,10 +124,9 @@ class MonodomainStepper final : public Stepper {
   std::span<Exposure> frames_;              ///< Of the next round.
   std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.
 
-  Pages forward_;  ///< The state, then the coefficients.
-  Pages tangent_;  ///< Their changes.
-  Pages reverse_;  ///< The adjoint, then the elements' sensitivities, then the cell parameters'.
-  Parity coefficients_parity_ = 0;
+  Pages forward_;  ///< The state.
+  Pages tangent_;  ///< Its change, then that of each cell's D.
+  Pages reverse_;  ///< The adjoint, then the tissue's sums, then the cell parameters'.
   Parity changes_parity_ = 0;
   Parity accumulators_parity_ = 0;
   BlockState state_;

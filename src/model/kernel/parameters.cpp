@@ -3,13 +3,10 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
 namespace {
-
-std::span<const Parameter> of_tissue(const Problem& problem) {
-  return std::span(problem.parameters).first(tissue_parameters);
-}
 
 std::span<const Parameter> of_cell(const Problem& problem) {
   return std::span(problem.parameters).subspan(first_cell_parameter);
@@ -19,11 +16,6 @@ PaddedValues field(const std::string& name, const Cells& cells, const Fields& pa
   const auto found = padded.find(name);
   ADHEX_CHECK(found != padded.end() && found->second.size() == cells.padded_count());
   return {found->second.data(), true};
-}
-
-PaddedValues change(const Parameter& parameter, const Cells& cells, const Fields& direction) {
-  static constexpr double none = 0;
-  return parameter.differentiate ? field(parameter.name, cells, direction) : PaddedValues{&none};
 }
 
 BlockInfo sizes(const Rows& rows) {
@@ -37,12 +29,9 @@ PaddedValues padded_values(const Parameter& parameter, const Cells& cells, const
                            : field(parameter.name, cells, padded);
 }
 
-TissueValues tissue_values(const Problem& problem, const Cells& cells, const Fields& padded) {
-  TissueValues tissue;
-  std::ranges::transform(of_tissue(problem), tissue.begin(), [&](const Parameter& parameter) {
-    return padded_values(parameter, cells, padded);
-  });
-  return tissue;
+PaddedValues padded_change(const Parameter& parameter, const Cells& cells, const Fields& direction) {
+  static constexpr double none = 0;
+  return parameter.differentiate ? field(parameter.name, cells, direction) : PaddedValues{&none};
 }
 
 Parameters::Parameters(const Problem& problem, const Rows& rows)
@@ -54,7 +43,6 @@ Parameters::Parameters(const Problem& problem, const Rows& rows)
 std::size_t Parameters::values_size(const Problem& problem, const BlockInfo& block) {
   std::size_t size = 0;
   for (const Parameter& p : of_cell(problem)) size += p.uniform ? line_width : block.stored;
-  for (const Parameter& p : of_tissue(problem)) size += p.uniform ? 0 : block.padded;
   return size;
 }
 
@@ -74,26 +62,12 @@ void Parameters::set(const Fields& padded) {
   for (std::size_t i = 0; i < cell_.size(); ++i) {
     cell_[i].value = lay_out(padded_values(of_cell(problem_)[i], cells, padded), room);
   }
-  tissue_start_ = room - values_.data();
-  tissue_ = tissue_values(problem_, cells, padded);
-  for (PaddedValues& values : tissue_) {
-    if (!values.field) continue;
-    std::copy_n(std::exchange(values.values, room), cells.padded_count(), room);
-    room += cells.padded_count();
-  }
-  cell_parity_ = guarded_of_cell().actual_parity();
-  tissue_parity_ = guarded_of_tissue().actual_parity();
+  cell_parity_ = guarded().actual_parity();
 }
 
-Guarded Parameters::guarded_of_cell() const {
+Guarded Parameters::guarded() const {
   Guarded values{"parameters", cell_parity_};
-  values.add(values_.span().first(tissue_start_));
-  return values;
-}
-
-Guarded Parameters::guarded_of_tissue() const {
-  Guarded values{"tissue", tissue_parity_};
-  values.add(values_.span().subspan(tissue_start_));
+  values.add(values_.span());
   return values;
 }
 
@@ -103,19 +77,13 @@ Guarded Parameters::guarded_direction() const {
   return values;
 }
 
-TissueValues Parameters::set_direction(const Fields& padded_direction) {
-  const auto change_of = [&](const Parameter& parameter) {
-    return change(parameter, rows_.cells(), padded_direction);
-  };
+void Parameters::set_direction(const Fields& padded_direction) {
   direction_ = Pages(direction_size(problem_, sizes(rows_)));
   double* room = direction_.data();
   for (std::size_t i = 0; i < cell_.size(); ++i) {
-    cell_[i].change = lay_out(change_of(of_cell(problem_)[i]), room);
+    cell_[i].change = lay_out(padded_change(of_cell(problem_)[i], rows_.cells(), padded_direction), room);
   }
   direction_parity_ = guarded_direction().actual_parity();
-  TissueValues direction;
-  std::ranges::transform(of_tissue(problem_), direction.begin(), change_of);
-  return direction;
 }
 
 void Parameters::set_sensitivities(double* arrays) {

@@ -1,19 +1,27 @@
-// A block's copy of the parameters: the tissue's as padded vectors, for the elements, and the cell
-// model's in the kernel's layout.
+// A block's copy of the cell model's parameters, in the kernel's layout.
 #pragma once
 
 #include <vector>
 
 #include "base/pages.hpp"
-#include "model/kernel/elements.hpp"
+#include "model/kernel/rows.hpp"
 #include "model/kernel/slice.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
 
+/// A parameter, by the place of a cell in a padded vector.
+struct PaddedValues {
+  const double* values = nullptr;
+  bool field = false;
+
+  double operator[](std::size_t index) const { return values[field ? index : 0]; }
+};
+
 /// A parameter where it lies: in the problem if it is uniform, and otherwise in `padded`.
 PaddedValues padded_values(const Parameter& parameter, const Cells& cells, const Fields& padded);
-TissueValues tissue_values(const Problem& problem, const Cells& cells, const Fields& padded);
+/// Its change along a direction, which is 0 unless it is differentiated.
+PaddedValues padded_change(const Parameter& parameter, const Cells& cells, const Fields& direction);
 
 class Parameters {
  public:
@@ -25,16 +33,13 @@ class Parameters {
   static std::size_t differentiated_in_cell(const Problem& problem);
 
   void set(const Fields& padded);
-  /// Returns the tissue's part, which points into `padded_direction`.
-  TissueValues set_direction(const Fields& padded_direction);
+  void set_direction(const Fields& padded_direction);
   /// Gives each differentiated parameter of the cell model an array, from `arrays` on.
   void set_sensitivities(double* arrays);
 
-  const TissueValues& tissue() const { return tissue_; }
   std::span<const CellParameterArrays> cell() const { return cell_; }
 
-  Guarded guarded_of_cell() const;
-  Guarded guarded_of_tissue() const;
+  Guarded guarded() const;
   Guarded guarded_direction() const;
 
  private:
@@ -43,12 +48,9 @@ class Parameters {
   const Problem& problem_;
   const Rows& rows_;
   Pages values_;
-  std::size_t tissue_start_ = 0;  ///< In values_.
   Parity cell_parity_ = 0;
-  Parity tissue_parity_ = 0;
   Pages direction_;
   Parity direction_parity_ = 0;
-  TissueValues tissue_;
   std::vector<CellParameterArrays> cell_;
 };
 

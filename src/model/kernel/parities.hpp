@@ -21,11 +21,15 @@ struct Parities {
   SpreadParity tape;  ///< What was recorded, or in reverse what was read.
 };
 
+inline Parity total(const SpreadParity& spread) {
+  Parity parity = 0;
+  for (const Parity lane : spread.lanes) parity ^= lane;
+  return parity;
+}
+
 inline Parity total(std::span<const Parities> threads, SpreadParity Parities::*which) {
   Parity parity = 0;
-  for (const Parities& own : threads) {
-    for (const Parity lane : (own.*which).lanes) parity ^= lane;
-  }
+  for (const Parities& own : threads) parity ^= total(own.*which);
   return parity;
 }
 

@@ -31,28 +31,35 @@ ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
 }
 
 /// The progress with which a slice begins, if it is to fetch its Lookahead.
-template <bool reverse>
 ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
   const Lookahead& ahead = slice.lookahead;
-  const auto at = [](const double* array, std::ptrdiff_t offset) ADHEX_INLINE_LAMBDA {
-    return moved(array, offset * std::ptrdiff_t{sizeof(double)});
+  Progress progress;
+  if (ahead.share.size() <= 0) return progress;
+  Fetches& fetches = progress.fetches;
+  fetches.next = ahead.lines + ahead.share.begin;
+  fetches.end = ahead.lines + ahead.share.end;
+  const int computed = slice.live.end - slice.visited.begin;
+  fetches.pace = computed > ahead.share.size() ? computed / ahead.share.size() : 1;
+  const auto add = [&](const double* first, int fields) ADHEX_INLINE_LAMBDA {
+    for (int field = 0; field < fields; ++field)
+      fetches.arrays[fetches.count++] = first + ahead.start + field * arrays.stride;
   };
-  const double* const fields = (reverse ? arrays.adjoint : arrays.state) + ahead.start;
-  const std::ptrdiff_t tensors = ahead.start * record_lines(arrays.form);
-  const Range share = ahead.share.size() > 0 ? ahead.share : Range{};
-  return {
-      .fetches = {.next = ahead.lines + share.begin,
-                  .end = ahead.lines + share.end,
-                  .pace = ahead.pace,
-                  // A large model fetches its gates in its own loop, which has the time to wait.
-                  .gate_count = arrays.states <= small_model_states ? arrays.states - 1 : 0,
-                  .coupled = fields,
-                  .gates = at(fields, arrays.stride),
-                  .coefficients = arrays.coefficients + tensors,
-                  .sensitivities = at(arrays.sensitivities, tensors),
-                  .taped_gates = at(slice.tape.gates, ahead.taped + share.begin * line_width),
-                  .stride = arrays.stride,
-                  .taped_stride = slice.tape.stride}};
+  // A large model fetches its gates in its own loop, which has the time to wait.
+  const int states = arrays.states <= small_model_states ? arrays.states : 1;
+  const TissueArrays& tissue = arrays.tissue;
+  if (ahead.of_tissue) {
+    add(tissue.along, 2);
+    if (!tissue.layered) add(tissue.fibres, fibre_fields(arrays.form));
+    if (ahead.taped == nullptr) add(arrays.state, states);
+    fetches.taped_count = ahead.taped == nullptr ? 0 : arrays.states;
+    fetches.taped = ahead.taped;
+    fetches.taped_stride = ahead.taped_stride;
+  }
+  if (ahead.of_adjoint) {
+    add(arrays.adjoint, states);
+    add(tissue.sums, tissue.sums_tensors ? record_lines(arrays.form) : 2);
+  }
+  return progress;
 }
 
 class Prefetcher {
@@ -63,7 +70,6 @@ class Prefetcher {
   ADHEX_INLINE void end_batch() const { left_.wait = wait_; }
 
   /// Once for each line that is computed.
-  template <Form form, bool reverse>
   ADHEX_INLINE void count_line() {
     if (--wait_ != 0) [[likely]]
       return;
@@ -72,31 +78,15 @@ class Prefetcher {
     asm volatile("" : "+r"(left));
     if (left->next == left->end) return;
     wait_ = left->pace;
-    fetch<form, reverse>(*left);
+    fetch(*left);
   }
 
  private:
-  /// All that a step needs of the next line. The coupled field is read one plane further on.
-  template <Form form, bool reverse>
   ADHEX_INLINE static void fetch(Fetches& left) {
-    const Corners& at = left.next++->at;
-    const std::ptrdiff_t here = at.here;
-    prefetch_later(left.coupled, at.next_x);
-    constexpr int lines = record_lines(form);
-    const auto record = [&](const double* tensors) ADHEX_INLINE_LAMBDA {
-      const double* const first = held(tensors + here * lines);
-      unroll<lines>([&](int n) ADHEX_INLINE_LAMBDA { prefetch_later(first, n * line_width); });
-    };
-    record(left.coefficients);
-    if (reverse) record(left.sensitivities);
-    const double* const taped = left.taped_gates;
-    if (reverse) left.taped_gates = moved(taped, line_bytes);
-#pragma GCC unroll 4
-    for (int gate = 0; gate < small_model_states - 1; ++gate) {
-      if (gate == left.gate_count) break;
-      prefetch_later(left.gates, here + gate * left.stride);
-      if (reverse) prefetch_later(taped, gate * left.taped_stride);
-    }
+    const std::ptrdiff_t here = left.next++->at.here;
+    for (int i = 0; i < left.count; ++i) prefetch_later(left.arrays[i], here);
+    const double* const taped = std::exchange(left.taped, moved(left.taped, line_bytes));
+    for (int i = 0; i < left.taped_count; ++i) prefetch_later(taped, i * left.taped_stride);
   }
 
   Fetches& left_;

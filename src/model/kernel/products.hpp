@@ -29,7 +29,7 @@ ADHEX_INLINE void fetch_tensor(const double* record) {
 }
 
 template <Form form, class N>
-ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
+ADHEX_INLINE Tensor<OrZero<N>> tensor_from(const auto& member) {
   const auto get = [&](int m) ADHEX_INLINE_LAMBDA {
     return has_member(form, m) ? OrZero<N>{member(line_of(form, m) * line_width), false}
                                : OrZero<N>{};
@@ -40,31 +40,29 @@ ADHEX_INLINE Tensor<OrZero<N>> tensor_of(const auto& member) {
 template <class N, Form form>
 using ModeReader = std::conditional_t<one_loop, RunningModes<N, form>, StoredModes<N, form>>;
 
-/// Adds to the sensitivities of a batch's elements, from the voltage on the tape.
+/// Adds to the sums of a batch's elements, from the voltage before the step.
 template <Form form>
 class Sensitivities {
  public:
   using Room = typename ModeReader<Lanes, form>::Room;
 
   ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
-      : voltage_(slice),
-        entry_(voltage_.entry(batch.begin)),
+      : voltage_({slice.before.voltage}, {slice.before.next_x}, slice),
         modes_(voltage_, batch, room),
-        sums_(held(arrays.sensitivities + slice.start * record_lines(form))),
+        sums_(held(slice.sums + std::ptrdiff_t{batch.begin} * line_width * record_lines(form))),
         q_(arrays.mean_square) {}
 
-  ADHEX_INLINE void add(std::ptrdiff_t record, LaneMask elements,
+  /// `record` counts from the batch's first.
+  ADHEX_INLINE void add(const Line* line, std::ptrdiff_t record, LaneMask elements,
                         const Modes<OrZero<Lanes>>& adjoint) {
-    auto voltage = modes_.next(voltage_, entry_);
-    entry_ += one_loop ? 1 : 0;                         // Stored modes need none.
-    if (one_loop) voltage = masked(elements, voltage);  // See TapedVoltage::after().
+    const auto voltage = masked(elements, modes_.next(voltage_, line));
     double* const sums = sums_ + record;
     Lanes lines[record_lines(form)];
     unroll<record_lines(form)>([&](int n)
                                    ADHEX_INLINE_LAMBDA { lines[n] = load(sums + n * line_width); });
     note(lines);
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
-        tensor_of<form, Lanes>([&](int place) { return lines[place / line_width]; }), adjoint,
+        tensor_from<form, Lanes>([&](int place) { return lines[place / line_width]; }), adjoint,
         voltage, q_);
     const Lanes members[]{xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
     unroll<tensor_members>([&](int m) ADHEX_INLINE_LAMBDA {
@@ -89,8 +87,7 @@ class Sensitivities {
     if (count % 2 == 1) changes_.add(lines[count - 1]);
   }
 
-  TapedVoltage<form> voltage_;
-  const Corners* entry_;
+  CoupledField<Lanes, form> voltage_;
   ModeReader<Lanes, form> modes_;
   double* sums_;
   double q_;
@@ -162,27 +159,27 @@ class Fluxes {
   using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
   struct Room {
     typename ModeReader<N, form>::Room faces;
-    typename Accumulator::Room taped_faces;
+    typename Accumulator::Room voltage_faces;
   };
 
   ADHEX_INLINE Fluxes(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
-      : field_({reverse ? arrays.adjoint : arrays.state, arrays.tangent}, slice),
+      : field_(coupled(arrays, slice)),
         reader_(field_, batch, room.faces),
-        sensitivities_(arrays, slice, batch, room.taped_faces),
-        tensors_(Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start *
-                                                                                    size)) {}
+        sensitivities_(arrays, slice, batch, room.voltage_faces),
+        tensors_(Source<N>{slice.coefficients, slice.coefficient_changes}.shifted(batch.begin *
+                                                                                  size)) {}
 
   ADHEX_INLINE Modes<OrZero<N>> next(const Line* listed, const Line& line, int part) {
     if (part == 0) {
-      const std::ptrdiff_t later = listed[lines_ahead].at.here * size;
-      fetch_tensor<form>(tensors_.values + later);
-      sensitivities_.fetch(later);
+      fetch_tensor<form>(tensors_.values + record_ + lines_ahead * size);
+      sensitivities_.fetch(record_ + lines_ahead * size);
     }
-    const std::ptrdiff_t record = line.at.here * size + part * lane_count;
+    const std::ptrdiff_t record = record_ + part * lane_count;
+    if (part + 1 == line_parts) record_ += size;
     const LaneMask elements = lanes_of(line.elements, part);
     auto modes = masked(elements, reader_.next(field_, listed));
-    sensitivities_.add(record, elements, modes);
-    const auto tensor = tensor_of<form, N>(
+    sensitivities_.add(listed, record, elements, modes);
+    const auto tensor = tensor_from<form, N>(
         [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors_[record + place]); });
     return fluxes(tensor, modes);
   }
@@ -190,12 +187,23 @@ class Fluxes {
   ADHEX_INLINE void end_batch(const Slice& slice) const { sensitivities_.end_batch(slice); }
 
  private:
-  static constexpr std::ptrdiff_t size = record_lines(form);
+  static constexpr std::ptrdiff_t size = record_lines(form) * line_width;
+
+  ADHEX_INLINE static CoupledField<N, form> coupled(const Arrays& arrays, const Slice& slice) {
+    if constexpr (reverse || is_dual<N>) {
+      const auto plane =
+          Source<N>{reverse ? arrays.adjoint : arrays.state, arrays.tangent}.shifted(slice.start);
+      return {plane, plane, slice};
+    } else {
+      return {{slice.before.voltage}, {slice.before.next_x}, slice};
+    }
+  }
 
   CoupledField<N, form> field_;
   ModeReader<N, form> reader_;
   Accumulator sensitivities_;
   Source<N> tensors_;
+  std::ptrdiff_t record_ = 0;
 };
 
 /// Calls take(a line, the inflow of each of its parts) for each line of `range`. `may_force` is
@@ -234,7 +242,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
           sums.begin(line + lead, line[lead], elements, joiner, 0);
           if (lead == 0) sums.finish(*line, joiner, 0, inflows);
           take(*line, inflows);
-          prefetcher.count_line<form, reverse>();
+          prefetcher.count_line();
         }
       }
       if (lead == 1) {
@@ -245,7 +253,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
       std::ptrdiff_t at = 0;
       for (const Line& line : slice.lines_in(batch)) {
         sums.begin(&line, line, elements, joiner, std::exchange(at, at + line_width));
-        prefetcher.count_line<form, reverse>();
+        prefetcher.count_line();
       }
       at = 0;
       for (const Line& line : slice.lines_in(batch)) {

@@ -25,11 +25,6 @@ struct Segment {
   std::size_t offset;
 };
 
-/// Where the first member for the cell at `offset` is in an array of Tensors.
-constexpr std::size_t tensor_offset(Form form, std::size_t offset) {
-  return (offset - offset % line_width) * record_lines(form) + offset % line_width;
-}
-
 class Rows {
  public:
   explicit Rows(const Cells& cells);

@@ -7,20 +7,21 @@
 namespace adhex::model {
 namespace {
 
-/// Appends a stored line. `places` has each stored line of its plane and the next.
-void append(Line line, const Selection::Place* places, List& list) {
-  const Selection::Place& here = places[line.at.here / line_width];
+/// A stored line as it is listed. `lanes` has those that are in the set, for each stored line of
+/// its plane and the next.
+Line listed(Line line, const std::uint8_t* lanes) {
+  const std::uint32_t here = line.at.here;
   const auto link = [&](std::uint32_t& at) {
-    const Selection::Place* other = places + at / line_width;
-    line.elements &= other->lanes & (other->lanes | other[1].lanes << line_width) >> 1;
-    if (other->lanes != 0) return other->taped;
-    at = line.at.here;
-    return here.taped;
+    const std::uint8_t* other = lanes + at / line_width;
+    line.elements &= other[0] & (other[0] | other[1] << line_width) >> 1;
+    if (other[0] == 0) at = here;
   };
-  line.cells &= here.lanes;
-  list.taped.push_back(
-      {link(line.at.here), link(line.at.next_x), link(line.at.next_y), link(line.at.next_xy)});
-  list.lines.push_back(line);
+  line.cells &= lanes[here / line_width];
+  link(line.at.here);
+  link(line.at.next_x);
+  link(line.at.next_y);
+  link(line.at.next_xy);
+  return line;
 }
 
 }  // namespace
@@ -75,17 +76,20 @@ bool Selection::repeats(int x) const {
          stored_[x] == stored_[x + 1] && tiles_.layer_of(x - 1) == tiles_.layer_of(x + 1);
 }
 
-void Selection::number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const {
-  std::size_t i = places.size();
-  places.resize(i + stored_[x]->size());
+/// Writes the lanes in the set of each of a plane's stored lines, over zeros. Returns how many
+/// lines have any.
+int Selection::mark_lanes(int x, std::uint8_t* lanes) const {
+  int count = 0;
   for (int y = 0; y < rows_.rows(); ++y) {
+    const std::span<const int> row = rows_.row(x, y);
     const std::uint8_t* chosen = tiles_.row(x, y);
-    for (const unsigned z : rows_.row(x, y)) {
-      const unsigned lanes = tiles_.lanes(chosen, z);
-      places[i++] = {count * line_width, lanes};
-      count += lanes != 0 ? 1 : 0;
+    for (const unsigned z : row) {
+      const unsigned own = tiles_.lanes(chosen, z);
+      *lanes++ = own;
+      count += own != 0 ? 1 : 0;
     }
   }
+  return count;
 }
 
 std::shared_ptr<const List> Selection::make_list(int x) const {
@@ -97,18 +101,14 @@ std::shared_ptr<const List> Selection::make_list(int x) const {
   const auto list = std::make_shared<List>();
   list->rows.resize(rows_.rows());
   if (has(x, 1)) {
-    std::vector<Place> places;
-    std::uint32_t count = 0;
-    number_lines(x, count, places);
-    list->lines.reserve(count + lines_ahead);
-    list->taped.reserve(count + lines_ahead);
-    if (next != x) number_lines(next, count, places);
-    places.emplace_back();
     const List& all = *stored_[x];
+    std::vector<std::uint8_t> lanes(all.size() + stored_[next]->size() + 1);
+    list->lines.reserve(mark_lanes(x, lanes.data()) + lines_ahead);
+    if (next != x) mark_lanes(next, lanes.data() + all.size());
     for (int y = 0; y < rows_.rows(); ++y) {
       list->rows[y] = static_cast<int>(list->lines.size());
       for (int i = all.rows[y]; i < all.rows[y + 1]; ++i) {
-        if (places[i].lanes != 0) append(all.lines[i], places.data(), *list);
+        if (lanes[i] != 0) list->lines.push_back(listed(all.lines[i], lanes.data()));
       }
     }
   }
@@ -130,7 +130,8 @@ Selection::Extent Selection::extent(Range planes) const {
     if (list.size() == 0) continue;
     all = {{std::min(all.rows.begin, list.used_rows.begin),
             std::max(all.rows.end, list.used_rows.end)},
-           std::max(all.longest_list, list.size())};
+           std::max(all.longest_list, list.size()),
+ std::max(all.widest_list, list.stored_size({0, list.size()}) / line_width)};
   }
   return all;
 }

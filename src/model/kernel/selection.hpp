@@ -10,12 +10,6 @@ namespace adhex::model {
 
 class Selection {
  public:
-  /// Of a stored line.
-  struct Place {
-    std::uint32_t taped;
-    unsigned lanes;  ///< A bit for each that is in the set.
-  };
-
   /// With all lines. Both must outlive it.
   Selection(const Rows& rows, const Lists& stored);
 
@@ -33,6 +27,7 @@ class Selection {
   struct Extent {
     Range rows;  ///< From the first that has a line to the last.
     int longest_list = 0;
+    std::ptrdiff_t widest_list = 0;  ///< The stored lines from its first to its last.
   };
   Extent extent(Range planes) const;
 
@@ -42,7 +37,7 @@ class Selection {
  private:
   bool repeats(int x) const;
   std::shared_ptr<const List> make_list(int x) const;
-  void number_lines(int x, std::uint32_t& count, std::vector<Place>& places) const;
+  int mark_lanes(int x, std::uint8_t* lanes) const;
   void replace_list(int x);
   void count_lines();
   Guarded with_tables(Guarded guarded) const;

@@ -25,23 +25,21 @@ struct CellParameterArrays {
 };
 
 struct Arrays;
+struct RingKernels;
 struct Slice;
 struct Range;
 
-/// What is left to fetch of a Lookahead, and where each array has its plane.
+/// What is left to fetch of a Lookahead.
 struct Fetches {
   const Line* next = nullptr;
   const Line* end = nullptr;
   int wait = 1;  ///< The lines to compute until the next is fetched.
   int pace = 1;
-  int gate_count = 0;
-  const double* coupled = nullptr;
-  const double* gates = nullptr;
-  const double* coefficients = nullptr;
-  const double* sensitivities = nullptr;
-  const double* taped_gates = nullptr;  ///< At the next line.
-  std::ptrdiff_t stride = 0;            ///< From gate to gate,
-  std::ptrdiff_t taped_stride = 0;      ///< and the same on the tape.
+  int count = 0;        ///< Of the arrays.
+  int taped_count = 0;  ///< Of the states on the tape.
+  const double* taped = nullptr;
+  std::ptrdiff_t taped_stride = 0;
+  const double* arrays[14];  ///< Where each has the plane.
 };
 
 /// What a slice's batches of lines leave for the next ones.
@@ -66,12 +64,27 @@ struct InflowKernels {
   InflowKernel at_seam;
 };
 
+/// The fields of each cell's Conduction: see tissue.hpp.
+struct TissueArrays {
+  const double* along = nullptr;    ///< And then `across`.
+  const double* fibres = nullptr;   ///< Their fibre_fields(),
+  std::ptrdiff_t fibre_stride = 0;  ///< so far apart.
+  bool layered = false;             ///< Whether those have one row, which all rows share.
+  /// Whether `sums` are by the members of each cell's D, or else see by_conductivities().
+  bool sums_tensors = false;
+  int rows_in_element = 2;
+  double scales[tensor_members]{};
+  const double* changes = nullptr;  ///< Of the members of each cell's D, along a tangent.
+  double* sums = nullptr;           ///< Over the steps that have been reversed since a fold.
+};
+
 /// A block's arrays. Field i of a vector starts at i * stride.
 struct Arrays {
   std::ptrdiff_t stride = 0;
   int states = 0;
   Form form = Form::solid;
   InflowKernels inflows{};
+  const RingKernels* rings = nullptr;
   double dt = 0;
   double threshold = 0;
   NearThreshold near{threshold, threshold};
@@ -81,9 +94,7 @@ struct Arrays {
   double* tangent = nullptr;
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
   const double* distinct_rates = nullptr;  ///< See Rates.
-  const double* coefficients = nullptr;
-  const double* coefficient_changes = nullptr;
-  double* sensitivities = nullptr;  ///< A Tensor for each element.
+  TissueArrays tissue{};
   const CellParameterArrays* parameters = nullptr;
 };
 
@@ -99,21 +110,18 @@ struct Range {
 struct Lookahead {
   const Line* lines = nullptr;
   Range share;
-  int pace = 1;              ///< The lines that are computed for each one that is fetched.
-  std::ptrdiff_t start = 0;  ///< Of that plane, in a field.
-  std::ptrdiff_t taped = 0;  ///< From the slice's plane to that one, on the tape.
+  std::ptrdiff_t start = 0;       ///< Of that plane, in a field.
+  const double* taped = nullptr;  ///< In reverse, the share's first line on the tape.
+  std::ptrdiff_t taped_stride = 0;
+  bool of_tissue = true;    ///< Whether to fetch the tissue, and the state or the tape,
+  bool of_adjoint = false;  ///< and the adjoint and the sums.
 };
 
-/// One step's place on the tape, at the slice's plane. "Gates" are all states but the voltage.
-/// Where they are rewound, the round's steps share one copy of them: it is recorded after a line's
-/// last step, and is taken back.
-struct TapePlace {
-  double* voltage = nullptr;  ///< Before the step.
-  double* gates = nullptr;
-  int rewound_gates = 0;
-  std::ptrdiff_t stride = 0;        ///< From gate to gate.
-  std::ptrdiff_t next_x = 0;        ///< From the slice's first line to its like in the next plane,
-  std::ptrdiff_t after_next_x = 0;  ///< and in the one after it.
+/// Where a plane has its states, in the block or in a ring.
+struct PlaneState {
+  double* voltage = nullptr;
+  const double* next_x = nullptr;  ///< What Corners::next_x and next_xy count from.
+  std::ptrdiff_t stride = 0;       ///< From state to state.
 };
 
 /// Where a slab meets a seam (see cuts.hpp), a slice is visited twice: first for its elements, and
@@ -128,13 +136,11 @@ struct Slice {
 
   std::ptrdiff_t start;  ///< Of the plane, in a field.
   const Line* lines;
-  const Corners* taped;
   /// Places in the list. The forward step changes only the live lines, so a ghost that it cannot
   /// compute keeps a sound value. Those before them are corners of their elements, and those after
   /// them the upper corners: no element of these is computed.
   Range visited;
   Range live;
-  Range live_next;                 ///< Those that the round's next step changes too.
   const std::uint8_t* live_lanes;  ///< By Line::z.
 
   std::uint32_t first_place;  ///< The Line::place with which x_carries and forcing begin.
@@ -148,7 +154,12 @@ struct Slice {
   double* from_above = nullptr;
 
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
-  TapePlace tape;
+  PlaneState before;
+  double* after = nullptr;  ///< The voltage that a forward step writes, with the same stride.
+  /// Each has a Tensor's record for each of the lines, by its place in the list.
+  const double* coefficients = nullptr;
+  const double* coefficient_changes = nullptr;
+  double* sums = nullptr;  ///< The derivatives by the coefficients.
   Parities* parities = nullptr;         ///< Its strip's.
   const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 
@@ -170,8 +181,8 @@ struct Crossing {
 using AdvanceKernel = Crossing* (*)(const Arrays&, const Slice&, Crossing* crossings);
 using ReverseKernel = void (*)(const Arrays&, const Slice&);
 
-/// One cell model on one instruction set. The first two need all of its parameters uniform,
-/// differentiate none, and rewind the gates if the model allows it.
+/// One cell model on one instruction set. The first two need all of its parameters uniform, and
+/// differentiate none.
 struct Kernels {
   AdvanceKernel advance_uniform;
   ReverseKernel reverse_uniform;

@@ -10,7 +10,7 @@ inline namespace ADHEX_VECTORS_NAME {
 template <class Model, class Parameters>
 class Switch {
  public:
-  static constexpr bool may_settle = Parameters::rewinds && requires(Parameters p) {
+  static constexpr bool may_settle = Parameters::uniform && requires(Parameters p) {
     Model::switch_range(p.inputs(0));
   };
 

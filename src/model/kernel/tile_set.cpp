@@ -21,6 +21,17 @@ TileSet::TileSet(const Rows& rows, const band::Mask& mask, int period) : TileSet
   });
 }
 
+Range TileSet::span_of_row(int x, int y) const {
+  const std::uint8_t* const flags = row(x, y);
+  Range tiles{0, tiles_.extent(2)};
+  while (tiles.size() > 0 && flags[tiles.begin] == 0) ++tiles.begin;
+  while (tiles.size() > 0 && flags[tiles.end - 1] == 0) --tiles.end;
+  if (tiles.size() == 0) return {};
+  const int shifted = shift_[2] != 0 ? 1 : 0;
+  return {std::max(tiles.begin - shifted, 0) * line_width,
+          std::min(tiles.end, tiles_.extent(2) - shifted) * line_width};
+}
+
 void TileSet::add(const TileSet& other) {
   std::ranges::transform(flags_, other.flags_, flags_.begin(), std::bit_or{});
 }

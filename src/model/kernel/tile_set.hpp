@@ -5,6 +5,7 @@
 
 #include "band/mask.hpp"
 #include "model/kernel/rows.hpp"
+#include "model/kernel/slice.hpp"
 
 namespace adhex::model {
 
@@ -31,6 +32,9 @@ class TileSet {
   }
   /// Whether any lane of the cell's line is.
   bool reaches(Index local) const { return lanes(row(local[0], local[1]), local[2]) != 0; }
+
+  /// Whole lines of a row, among which are all that reach the set.
+  Range span_of_row(int x, int y) const;
 
   /// One for each tile, 0 or 1.
   std::span<std::uint8_t> flags() { return flags_; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/error.hpp"
 #include "base/pipeline.hpp"
 #include "base/planted.hpp"
 #include "model/guarded.hpp"
@@ -18,77 +19,119 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
+std::size_t cache_bytes(bool reverse) {
+  static const char* const f = getenv("SPAN_F");
+  static const char* const r = getenv("SPAN_R");
+  if (const char* given = reverse ? r : f) return atoi(given) << 10;
+  return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20;
+}
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
-int fitting_lines(Pass pass, int steps, Form form, int states, int planes) {
-  const bool reverse = pass == Pass::reverse;
-  const int kept = (reverse ? 2 : 1) * (states + record_lines(form));
-  const int for_each_step = 1 + (reverse ? 3 : 0);
-  const std::size_t lines = std::min(steps + 1, planes + 1) * kept + steps * for_each_step;
-  return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
+int fitting_lines(const Arrays& arrays, int stages, bool reverse, int planes) {
+  const int in_place = std::min(stages + 2, planes + 1) * (arrays.states + (reverse ? 2 : 0));
+  const int of_tissue = std::min(3, planes + 1) * (2 + fibre_fields(arrays.form));
+  const int carries = reverse ? 2 * stages : stages;
+  const std::size_t lines =
+      Rings::spanned_lines(arrays, stages, reverse, planes) + in_place + of_tissue + carries;
+  return std::max(static_cast<int>(cache_bytes(reverse) / (lines * line_bytes)), 1);
 }
 
 bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; }
 
+Range rows_within(Range rows, const Box& box) {
+  return {std::max(rows.begin, box.lo[1]), std::min(rows.end, box.hi[1])};
+}
+
+/// The first and the end of those of `count` stages that are busy.
+Range busy_among(int count, const auto& is_busy) {
+  Range busy{0, count};
+  while (busy.size() > 0 && !is_busy(busy.begin)) ++busy.begin;
+  while (busy.size() > 0 && !is_busy(busy.end - 1)) --busy.end;
+  return busy;
+}
+
 }  // namespace
 
 // A tangent only serves `verify`, and has no kernels for seams.
-Wavefront::Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, Form form,
-                     int states, bool may_split)
+Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass,
+                     Range steps, bool may_split)
     : rows_(rows),
       awake_(awake),
+      arrays_(arrays),
       pass_(pass),
       stages_(make_stages(steps)),
-      cuts_(make_cuts(form, states, may_split && pass != Pass::tangent)) {
+      cuts_(make_cuts(may_split && pass != Pass::tangent)) {
+  ADHEX_CHECK(!reverses() || stages() <= taped_stride);
+  for (int step = steps.begin; reverses() && step + 1 < steps.end; ++step)
+    replays_.push_back(make_stage(step, false));
   if (strips() <= 1) return;
-  std::size_t size = y_carries_size() * steps * (cuts_.fronts + 1);
+  std::size_t size = handed_size() * stages() * (cuts_.fronts + 1);
   for (const int x : cuts_.planes) {
     seam_starts_.push_back(size);
-    size += awake.packed_start(x + steps) - awake.packed_start(x - steps);
+    size += (reverses() ? 1 + record_lines(arrays.form) : 1) *
+            (awake.packed_start(x + stages()) - awake.packed_start(x - stages()));
   }
   handed_ = scratch(Scratch::wavefront, size);
 }
 
-std::vector<Wavefront::Stage> Wavefront::make_stages(int steps) const {
+/// Unless it `visits_all`, the uppermost cells are only read.
+Wavefront::Stage Wavefront::make_stage(int step, bool visits_all) const {
   const Cells& cells = rows_.cells();
-  const auto box = [&](int step) {
-    return step > steps ? Box{}
-                        : rows_.local(cells.grid().pad(cells.owned(), cells.depth() - step));
+  const auto box = [&](int before) {
+    return rows_.local(cells.grid().pad(cells.owned(), cells.depth() - before));
   };
+  Stage stage{step, box(step), box(step + 1), std::vector<std::uint8_t>(rows_.width())};
+  if (!visits_all) stage.visited.hi = stage.live.hi;
+  for (int z = 0; z < rows_.width(); z += line_width) {
+    const auto below = [&](int end) { return (1U << std::clamp(end - z, 0, line_width)) - 1; };
+    stage.live_lanes[z] = below(stage.live.hi[2]) & ~below(stage.live.lo[2]);
+  }
+  return stage;
+}
+
+std::vector<Wavefront::Stage> Wavefront::make_stages(Range steps) const {
   std::vector<Stage> stages;
-  for (int n = 0; n < steps; ++n) {
-    const int step = pass_ == Pass::reverse ? steps - 1 - n : n;
-    Stage& stage = stages.emplace_back(Stage{step, box(step), box(step + 1), box(step + 2)});
-    // The uppermost cells are only read, unless they go on the tape or have an adjoint.
-    if (pass_ == Pass::forward || pass_ == Pass::tangent) stage.visited.hi = stage.live.hi;
-    stage.live_lanes.resize(rows_.width());
-    for (int z = 0; z < rows_.width(); z += line_width) {
-      const auto below = [&](int end) { return (1U << std::clamp(end - z, 0, line_width)) - 1; };
-      stage.live_lanes[z] = below(stage.live.hi[2]) & ~below(stage.live.lo[2]);
-    }
+  for (int n = 0; n < steps.size(); ++n) {
+    const int step = reverses() ? steps.end - 1 - n : steps.begin + n;
+    const bool is_taped = pass_ == Pass::taped && step % taped_stride == 0;
+    stages.push_back(make_stage(step, reverses() || is_taped));
   }
   return stages;
 }
 
-Cuts Wavefront::make_cuts(Form form, int states, bool may_split) const {
-  const std::ptrdiff_t worthwhile = awake_.packed_size() * stages() * states / least_strip_work;
+Cuts Wavefront::make_cuts(bool may_split) const {
+  const std::ptrdiff_t worthwhile =
+      awake_.packed_size() * stages() * arrays_.states / least_strip_work;
   const bool shares = worthwhile > 1 && awake_.planes().size() > 1;
   const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Pipeline::deserved()) : 1;
-  const Box& inner = (pass_ == Pass::reverse ? stages_.front() : stages_.back()).live;
-  return {awake_, stages(), fitting_lines(pass_, stages(), form, states, rows_.planes()),
+  const Box& inner = (reverses() ? stages_.front() : stages_.back()).live;
+  return {awake_, stages(), fitting_lines(arrays_, stages(), reverses(), rows_.planes()),
           static_cast<int>(threads), may_split ? Range{inner.lo[0], inner.hi[0]} : Range{}};
 }
 
-Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Strip* next) const {
-  const std::size_t places = static_cast<std::size_t>(strip.rows.size()) * rows_.width();
-  const std::size_t x_size = stages_.size() * x_carries_size(places);
-  double* room = scratch(Scratch::tile, x_size + y_carries_size());
+Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Strip* next,
+                                      TapedState tape, Parities& parities) const {
+  const std::size_t height = strip.rows.size() + (replays() > 0 ? 2 * replays() : 0);
+  const std::size_t places = height * rows_.width();
+  const std::size_t x_size = (stages() + replays()) * x_carries_size(places);
+  double* room = scratch(Scratch::tile, x_size + handed_size());
   std::fill_n(room, x_size, 0);
-  return {strip, number, next, places, {room, x_size}, room + x_size, {}};
+  const Range planes = strip.piece.planes;
+  const Rings::Reach reach{
+      .planes = {std::max(planes.begin - stages(), 0),
+                 std::min(planes.end + stages(), rows_.planes())},
+      .rows = {strip.rows.begin - (stages() - 1), strip.rows.end + replays() + 1},
+      .stages = stages(),
+      .has_tangent = pass_ == Pass::tangent,
+      .tape = tape,
+      .taped = stages_.back().visited};
+  return {strip,          number,        next,
+          places,         {room, x_size}, room + x_size,
+          Rings(rows_, awake_, arrays_, reach), tape, &parities, {}};
 }
 
-void Wavefront::for_each(const Visit& visit) const {
+std::vector<Parities> Wavefront::for_each(const Visit& visit, const Replay& replay) const {
+  std::vector<Parities> parities(strips());
   Parity carried = 0;
   int first_number = 0;
   for (const std::span<const Strip> strips :
@@ -97,92 +140,142 @@ void Wavefront::for_each(const Visit& visit) const {
     if (count == 0) break;
     Pipeline::run(count, [&](Pipeline& pipeline, int i) {
       const bool goes_on = i + 1 < count && strips[i + 1].below == i;
-      Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr);
+      Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr,
+                            replay.tape, parities[first_number + i]);
       const Range fronts = run.piece.fronts(stages());
-      for (int front = fronts.begin; front < fronts.end; ++front) {
+      for (int front = fronts.begin - 2 * replays(); front < fronts.end; ++front) {
+        replay_front(run, front, replay.step);
+        if (front < fronts.begin) continue;
         if (run.below) pipeline.follow(i, front, *run.below);
         visit_front(run, front, visit);
         pipeline.pass(i, front);
         plant_flip("flip-between-planes", run.x_carries);
       }
-      run.note(run.x_carries);
-      merge_into(carried, parity_of(std::as_bytes(std::span(run.carried.lanes))));
+      arrays_.rings->note(run.x_carries, run.carried);
+      merge_into(carried, total(run.carried) ^ run.rings.finish());
       _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
     });
     first_number += count;
   }
   check_parity("carries", carried);
+  return parities;
 }
 
-/// The stages that have a plane here share the fetching of the next one. At the strip's end, each
-/// stage fetches its share of the next strip as it visits the last plane.
-void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
-  const Piece& piece = run.piece;
-  const auto is_idle = [&](int n) { return !piece.planes_at(n).contains(front - n); };
-  Range busy{0, stages()};
-  while (is_idle(busy.begin)) ++busy.begin;
-  while (is_idle(busy.end - 1)) --busy.end;
-  const Lookahead ahead = lookahead(run, front - busy.begin + 1);
-  const bool drains = !piece.upper_cut && front + 1 >= piece.planes.end;
-  const Range sharers = drains ? Range{0, stages()} : busy;
-  const int share = (ahead.share.size() + sharers.size() - 1) / sharers.size();
-
+/// The last replay changes all corners of the first stage's elements, and each before it one more
+/// cell all round.
+void Wavefront::replay_front(Run& run, int front, const Visit& visit) const {
+  const auto margin = [&](int n) { return replays() - 1 - n; };
+  const auto plane = [&](int n) { return front + replays() - n; };
+  const Range busy = busy_among(replays(), [&](int n) {
+    const Range planes = run.piece.planes;
+    return plane(n) >= planes.begin - margin(n) - 1 && plane(n) <= planes.end + margin(n) &&
+           has_plane(replays_[n].visited, plane(n));
+  });
+  Parities unchecked;  // The Rings check what is replayed.
   for (int n = busy.begin; n < busy.end; ++n) {
-    const Box& box = stages_[n].visited;
-    const int x = front - n;
-    const Range rows{std::max(run.rows.begin - n, box.lo[1]),
-                     std::min(run.rows.end - n, box.hi[1])};
-    if (!has_plane(box, x) || rows.size() <= 0) continue;
-    const bool at_lower_cut = piece.lower_cut && x == piece.planes_at(n).begin;
-    const bool at_upper_cut = piece.upper_cut && x == piece.planes_at(n).end - 1;
-    if (piece.is_seam() && at_lower_cut)
-      pass_x_carries(run, *piece.lower_cut, slice(run, n, x - 1, rows));
-
-    Slice slice = this->slice(run, n, x, rows);
+    const int x = plane(n);
+    const int lowest = run.rows.begin - margin(n) - 1;
+    const Range rows = rows_within({lowest, run.rows.end + margin(n) + 1}, replays_[n].visited);
+    if (!has_plane(replays_[n].visited, x) || rows.size() <= 0) continue;
+    Slice slice = this->slice(run, replays_[n], stages() + n, x, rows, lowest);
     if (slice.visited.size() == 0) continue;
-    if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
-      slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
-      slice.from_above = at_seam(*piece.lower_cut, x);
-    }
-    const int first = ahead.share.begin + (n - sharers.begin) * share;
-    const int end = drains && n > busy.begin ? first : std::min(first + share, ahead.share.end);
-    slice.lookahead = {.lines = ahead.lines,
-                       .share = {first, end},
-                       .pace = std::max(slice.live.size() / std::max(share, 1), 1),
-                       .start = ahead.start,
-                       .taped = ahead.taped - awake_.packed_start(x)};
-    visit_slice(run, n, slice, visit);
-    if (!piece.is_seam() && at_upper_cut) pass_x_carries(run, *piece.upper_cut, slice);
+    const int first = awake_.list(x).rows[std::max(lowest + 1, 0)];
+    const bool only_carries = x < run.piece.planes.begin - margin(n);
+    slice.live.begin = only_carries ? slice.live.end : std::clamp(first, slice.live.begin, slice.live.end);
+    slice.parities = &unchecked;
+    slice.lookahead = lookahead(run, plane(0) + 2, rows_.thin(0) ? Range{0, replays()} : busy, n);
+    slice.lookahead.of_adjoint = false;
+    run.rings.give_coefficients(slice);
+    run.rings.make_room(n + 1, x);
+    slice.before = run.rings.state(n, x);
+    slice.after = run.rings.state(n + 1, x).voltage;
+    std::fill_n(run.y_carries, y_carries_size(), 0);
+    visit(slice);
+    run.rings.seal(n + 1, x, slice.live);
   }
 }
 
-Slice Wavefront::slice(Run& run, int n, int x, Range rows) const {
+void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
+  const Range busy =
+      busy_among(stages(), [&](int n) { return run.piece.planes_at(n).contains(front - n); });
+  for (int n = busy.begin; n < busy.end; ++n) {
+    const int x = front - n;
+    if (reverses() && n == 0 && !run.piece.is_seam()) {
+      const Range lines = awake_.list(x).lines_of(run.rows);
+      const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
+      std::fill_n(sums(run, x) + lines.begin * size, lines.size() * size, 0);
+    }
+    Lookahead ahead =
+        lookahead(run, front - busy.begin + 2, rows_.thin(0) ? Range{0, stages()} : busy, n);
+    ahead.of_tissue = replays() == 0;
+    visit_stage(run, n, x, ahead, visit);
+    if (reverses() && n + 1 < stages()) pass_sums(run, n, x);
+  }
+}
+
+void Wavefront::visit_stage(Run& run, int n, int x, const Lookahead& ahead,
+                            const Visit& visit) const {
+  const Piece& piece = run.piece;
   const Stage& stage = stages_[n];
+  const int lowest = run.rows.begin - n;
+  const Range rows = rows_within({lowest, run.rows.end - n}, stage.visited);
+  if (!has_plane(stage.visited, x) || rows.size() <= 0) return;
+  const bool at_lower_cut = piece.lower_cut && x == piece.planes_at(n).begin;
+  const bool at_upper_cut = piece.upper_cut && x == piece.planes_at(n).end - 1;
+  if (piece.is_seam() && at_lower_cut)
+    pass_x_carries(run, *piece.lower_cut, slice(run, stage, n, x - 1, rows, lowest));
+
+  Slice slice = this->slice(run, stage, n, x, rows, lowest);
+  if (slice.visited.size() == 0) return;
+  if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
+    slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
+    slice.from_above = at_seam(*piece.lower_cut, x);
+  }
+  slice.lookahead = ahead;
+  if (slice.portion != Portion::cells) run.rings.give_coefficients(slice);
+  if (reverses()) {
+    slice.before = run.rings.state(stages() - 1 - n, x);
+    slice.sums = sums(run, x);
+  } else {
+    slice.after = arrays_.state + slice.start;
+    slice.before = {slice.after, slice.after, arrays_.stride};
+  }
+  visit_slice(run, n, slice, visit);
+  if (!piece.is_seam() && at_upper_cut) pass_x_carries(run, *piece.upper_cut, slice);
+}
+
+/// It has the strip's n-th `carries`, which begin at `first_row`.
+Slice Wavefront::slice(Run& run, const Stage& stage, int carries, int x, Range rows,
+                       int first_row) const {
   const List& list = awake_.list(x);
   const auto line = [&](int y) { return list.rows[std::clamp(y, rows.begin, rows.end)]; };
   const int high = line(x < stage.live.hi[0] ? stage.live.hi[1] : 0);
-  const Box& next = stage.live_next;
-  // No carry is kept for rows below the block.
-  const int first_row = std::max(run.rows.begin - n, 0);
   return {.strip = run.number,
           .x = x,
           .step = stage.step,
           .rows = rows,
           .start = rows_.start(x),
           .lines = list.lines.data(),
-          .taped = list.taped.data(),
           .visited = {line(rows.begin), line(rows.end)},
           .live = {has_plane(stage.live, x) ? line(stage.live.lo[1]) : high, high},
-          .live_next = has_plane(next, x) ? Range{line(next.lo[1]), line(next.hi[1])} : Range{},
           .live_lanes = stage.live_lanes.data(),
-          .first_place = static_cast<std::uint32_t>(first_row) * rows_.width(),
+          // No carry is kept for rows below the block.
+          .first_place = static_cast<std::uint32_t>(std::max(first_row, 0)) * rows_.width(),
           .places = static_cast<std::uint32_t>(run.places),
-          .x_carries = run.x_carries.data() + n * x_carries_size(run.places),
+          .x_carries = run.x_carries.data() + carries * x_carries_size(run.places),
           .y_carries = run.y_carries,
-          .x_carries_parity = &run.carried};
+          .x_carries_parity = &run.carried,
+          .parities = run.parities};
 }
 
+double* Wavefront::handed(const Run& run, int n, int x) const {
+  const int front = run.fronts_before + x + n - run.piece.planes.begin;
+  return handed_ + (front * stages_.size() + n) * handed_size();
+}
+
+/// The last stage in reverse also contracts its sums, whose carries follow the step's.
 void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const {
+  const RingKernels& kernels = *arrays_.rings;
   const Box& box = stages_[n].visited;
   const std::vector<int>& starts = awake_.list(slice.x).rows;
   const auto joined_at = [&](int y) {
@@ -190,31 +283,38 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   };
   const bool takes = joined_at(slice.rows.begin);
   const bool leaves = joined_at(slice.rows.end);
-  const std::size_t size = y_carries_size();
+  const bool contracts = reverses() && n + 1 == stages() && slice.portion != Portion::elements;
   if (takes || leaves) {
-    const int front = run.fronts_before + slice.x + n - run.piece.planes.begin;
-    double* const handed = handed_ + (front * stages_.size() + n) * size;
-    slice.y_carries = handed;
+    double* const own = handed(run, n, slice.x);
+    slice.y_carries = own;
     // The next slice's carries follow, and have left the cache since the strip before wrote them.
-    for (std::size_t i = size; i < 2 * size; i += line_width) __builtin_prefetch(handed + i, 0, 2);
+    for (std::size_t i = handed_size(); i < 2 * handed_size(); i += line_width)
+      __builtin_prefetch(own + i, 0, 2);
   }
-  const std::span y_carries(static_cast<double*>(slice.y_carries), size);
+  const std::span y_carries(static_cast<double*>(slice.y_carries),
+                            contracts ? handed_size() : y_carries_size());
   if (takes) {
     plant_flip("flip-between-strips", y_carries);
-    run.note(y_carries);
+    kernels.note(y_carries, run.carried);
   } else {
     std::ranges::fill(y_carries, 0);
   }
   std::span<double> from_above;
   if (slice.portion != Portion::whole) {
-    const std::ptrdiff_t end = pass_ == Pass::reverse ? slice.visited.end : slice.live.end;
+    const std::ptrdiff_t end = reverses() ? slice.visited.end : slice.live.end;
     from_above = {slice.from_above + std::ptrdiff_t{slice.visited.begin} * line_width,
                   slice.from_above + end * line_width};
   }
   if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
   visit(slice);
-  if (!from_above.empty()) run.note(from_above);
-  if (leaves) run.note(y_carries);
+  if (contracts) {
+    kernels.contract(arrays_, slice, y_carries.data() + y_carries_size());
+    // Each line of the tape comes here once, after this strip's last use of it.
+    kernels.note_states(slice.lines_in(slice.visited), arrays_.states, slice.before,
+                        slice.parities->tape);
+  }
+  if (!from_above.empty()) kernels.note(from_above, run.carried);
+  if (leaves) kernels.note(y_carries, run.carried);
 }
 
 /// `last` is a slab's last plane. Only where that has lines can a carry be other than zero. The
@@ -228,28 +328,70 @@ void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
     std::memcpy(takes ? own : waiting, takes ? waiting : own, line_bytes);
     waiting += line_width;
   }
-  if (!takes) run.note(all);
+  if (!takes) arrays_.rings->note(all, run.carried);
 }
 
-double* Wavefront::at_seam(int cut, int x) const {
-  const int first = cuts_.planes[cut] - stages();
-  return handed_ + seam_starts_[cut] + (awake_.packed_start(x) - awake_.packed_start(first));
+double* Wavefront::at_seam(int cut, int x, int fields) const {
+  const auto start = [&](int plane) {
+    return awake_.packed_start(plane) - awake_.packed_start(cuts_.planes[cut] - stages());
+  };
+  const std::ptrdiff_t skipped = fields == 1 ? 0 : start(cuts_.planes[cut] + stages());
+  return handed_ + seam_starts_[cut] + skipped + fields * start(x);
 }
 
-/// All of the strip's lines in plane x.
-Lookahead Wavefront::lookahead(const Run& run, int x) const {
+/// The cut whose seam has a part in the plane's sums.
+std::optional<int> Wavefront::seam_of(const Piece& piece, int x) const {
+  for (const std::optional<int> cut : {piece.lower_cut, piece.upper_cut}) {
+    if (cut && std::abs(x - cuts_.planes[*cut]) < stages()) return cut;
+  }
+  return std::nullopt;
+}
+
+/// Those of a seam's planes must outlast the slabs, so all strips work on them in place.
+double* Wavefront::sums(const Run& run, int x) const {
+  const std::optional<int> cut = seam_of(run.piece, x);
+  return cut ? at_seam(*cut, x, record_lines(arrays_.form)) : run.rings.sums(x);
+}
+
+/// After the n-th stage, a strip's highest row becomes the next strip's. Its sums go with it, so an
+/// element adds all its steps in one order, whatever the cuts.
+void Wavefront::pass_sums(Run& run, int n, int x) const {
+  if (seam_of(run.piece, x)) return;
+  const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
+  for (const bool takes : {true, false}) {
+    const int end = (takes ? run.rows.begin : run.rows.end) - n;
+    const Range lines = awake_.list(x).lines_of({end - 1, end});
+    if (lines.size() == 0) continue;
+    double* const own = run.rings.sums(x) + lines.begin * size;
+    const std::span waiting(handed(run, n, x) + y_carries_size(), lines.size() * size);
+    if (takes) plant_flip("flip-in-handed-sums", waiting);
+    std::memcpy(takes ? own : waiting.data(), takes ? waiting.data() : own, waiting.size_bytes());
+  }
+}
+
+/// The n-th stage's share of the strip's lines in plane x. Beyond its end come the next strip's.
+Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) const {
   Range rows = run.rows;
-  if (x >= std::max(run.piece.planes.end, run.piece.planes_at(stages() - 1).end)) {
+  const Range planes = run.piece.planes;
+  const int end = std::min(
+      std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end) + 1, awake_.planes().end);
+  if (x >= end) {
     if (run.next == nullptr) return {};
-    x = run.piece.planes.begin;  // A sheet has no other plane.
+    x = std::min(planes.begin + (x - end) % 2, end - 1);
     rows = run.next->rows;
   }
-  const List& list = awake_.list(x);
-  const auto line = [&](int y) { return list.rows[std::clamp(y, 0, rows_.rows())]; };
+  const List& list = awake_.list(std::max(x, 0));
+  const Range all = list.lines_of({rows.begin - (stages() - 1), rows.end + replays() + 1});
+  const auto first = [&](int sharer) {
+    return all.begin + all.size() * (sharer - sharers.begin) / sharers.size();
+  };
+  const TapedLines taped = reverses() ? run.tape.at(awake_, x, first(n)) : TapedLines{};
   return {.lines = list.lines.data(),
-          .share = {line(rows.begin - (stages() - 1)), line(rows.end + 1)},
+          .share = {first(n), first(n + 1)},
           .start = rows_.start(x),
-          .taped = awake_.packed_start(x)};
+          .taped = taped.first,
+          .taped_stride = taped.stride,
+          .of_adjoint = reverses()};
 }
 
 }  // namespace adhex::model

@@ -4,12 +4,17 @@
 // row behind the step before it, and the planes between stay in the cache. Strips work in place, so
 // several threads can work on one block without any ghosts between them. What the elements on one
 // side of a cut give to the cells on the other is handed over, and is added in the usual order.
+//
+// In reverse, the tape has only the state before the earliest step. The others are replayed into
+// the strip's Rings, just ahead of the steps that need them. A replay also covers a margin of the
+// neighbouring strips and slabs, so it depends on none of them.
 #pragma once
 
 #include <functional>
 #include <vector>
 
 #include "model/kernel/cuts.hpp"
+#include "model/kernel/rings.hpp"
 
 namespace adhex::model {
 
@@ -18,26 +23,31 @@ enum class Pass : std::uint8_t { forward, taped, tangent, reverse };
 class Wavefront {
  public:
   using Visit = std::function<void(Slice&)>;
+  struct Replay {
+    TapedState tape;
+    Visit step;  ///< Takes a slice forwards.
+  };
 
-  /// Unless it `may_split`, each slice is a Portion::whole.
-  Wavefront(const Rows& rows, const Selection& awake, Pass pass, int steps, Form form, int states,
+  /// `steps` count within the round, and in reverse are at most taped_stride. Unless it
+  /// `may_split`, each slice is a Portion::whole.
+  Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass, Range steps,
             bool may_split = true);
 
   int strips() const { return static_cast<int>(cuts_.of_slabs.size() + cuts_.of_seams.size()); }
   int seams() const { return static_cast<int>(cuts_.planes.size()); }
 
   /// Visits each slice that has lines, after those that it depends on. Slices of different strips
-  /// may be visited at the same time, by this thread's helpers. Throws halo::Corrupted if a carry
-  /// has changed while it waited for the next plane, strip or seam.
-  void for_each(const Visit& visit) const;
+  /// may be visited at the same time, by this thread's helpers. Returns the Parities of each strip.
+  /// Throws halo::Corrupted if a value has changed while it waited for the next plane, strip or
+  /// seam. Only the reverse pass has a `replay`.
+  std::vector<Parities> for_each(const Visit& visit, const Replay& replay = {}) const;
 
  private:
-  /// The n-th step that the pass takes.
+  /// One step that the pass takes.
   struct Stage {
     int step;
     Box visited;
     Box live;
-    Box live_next;
     std::vector<std::uint8_t> live_lanes;
   };
 
@@ -46,40 +56,56 @@ class Wavefront {
     int number;
     const Strip* next;  ///< Null unless this thread is likely to go on with it.
     std::size_t places;
-    std::span<double> x_carries;  ///< Stage after stage.
+    std::span<double> x_carries;  ///< Stage after stage, and then the replays.
     double* y_carries;
+    Rings rings;
+    TapedState tape;
+    Parities* parities;
     SpreadParity carried;  ///< Of all carries that it has left or taken.
-
-    void note(std::span<const double> carries) {
-      carried.lanes[0] ^= parity_of(std::as_bytes(carries));
-    }
   };
 
+  bool reverses() const { return pass_ == Pass::reverse; }
   int stages() const { return static_cast<int>(stages_.size()); }
+  int replays() const { return static_cast<int>(replays_.size()); }
   std::size_t numbers() const { return pass_ == Pass::tangent ? 2 : 1; }  ///< In a cell's carry.
   std::size_t y_carries_size() const { return 4 * numbers() * rows_.width(); }
+  /// What a slice leaves for the strip above: its y carries, and in reverse a row of records.
+  std::size_t handed_size() const {
+    return y_carries_size() + (reverses() ? record_lines(arrays_.form) * rows_.width() : 0);
+  }
   std::size_t x_carries_size(std::size_t places) const {
     return rows_.thin(0) ? 0 : numbers() * places;
   }
-  std::vector<Stage> make_stages(int steps) const;
-  Cuts make_cuts(Form form, int states, bool may_split) const;
-  Run begin_strip(const Strip& strip, int number, const Strip* next) const;
+  Stage make_stage(int step, bool visits_all) const;
+  std::vector<Stage> make_stages(Range steps) const;
+  Cuts make_cuts(bool may_split) const;
+  Run begin_strip(const Strip& strip, int number, const Strip* next, TapedState tape,
+                  Parities& parities) const;
+  void replay_front(Run& run, int front, const Visit& visit) const;
   void visit_front(Run& run, int front, const Visit& visit) const;
-  Slice slice(Run& run, int n, int x, Range rows) const;
+  void visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;
+  Slice slice(Run& run, const Stage& stage, int carries, int x, Range rows, int first_row) const;
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
+  double* handed(const Run& run, int n, int x) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
-  /// Where the lines of plane x wait for the seam at a cut.
-  double* at_seam(int cut, int x) const;
-  Lookahead lookahead(const Run& run, int x) const;
+  /// Where the lines of plane x wait for the seam at a cut, with so many `fields` for each.
+  double* at_seam(int cut, int x, int fields = 1) const;
+  std::optional<int> seam_of(const Piece& piece, int x) const;
+  double* sums(const Run& run, int x) const;
+  void pass_sums(Run& run, int n, int x) const;
+  Lookahead lookahead(const Run& run, int x, Range sharers, int n) const;
 
   const Rows& rows_;
   const Selection& awake_;
+  const Arrays& arrays_;
   Pass pass_;
   std::vector<Stage> stages_;
+  std::vector<Stage> replays_;
   Cuts cuts_;
-  /// The y carries of each front and stage. One strip after another works on them in place.
+  /// What is handed on at each front and stage. One strip after another works on it in place.
   double* handed_ = nullptr;
-  std::vector<std::size_t> seam_starts_;  ///< From handed_.
+  /// From handed_. Each seam has its lines, and then in reverse their sums.
+  std::vector<std::size_t> seam_starts_;
 };
 
 }  // namespace adhex::model

@@ -124,8 +124,11 @@ std::vector<Components> Simulation::diffusivities() const {
   const auto order = tissue_order();
   std::vector<Components> all(cells_.owned_count());
   for (std::size_t i = 0; i < all.size(); ++i) {
-    const auto d = diffusivity_of([&](auto p) { return parameters(i)[order[p]]; });
-    unroll<6>([&](auto m) { all[i][m] = std::get<m>(d); });
+    const auto [along, across, x, z] = std::apply(
+        conduction_of, tuple_of<tissue_parameters>([&](int p) { return parameters(i)[order[p]]; }));
+    const auto [xx, yy, zz, xy, xz, yz] =
+        tensor_of<OrZero<double>>({{along, false}, {across, false}, {x, false}, {z, false}});
+    all[i] = {xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
   }
   return all;
 }

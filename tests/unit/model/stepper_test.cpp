@@ -264,7 +264,7 @@ INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(cardiac_equatio
 int strips_of(const Cells& cells, Pass pass) {
   const Rows rows(cells);
   const Lists stored = link_lines(rows, Rates(rows, 1));
-  return Wavefront(rows, Selection(rows, stored), pass, 4, Form::solid, 2).strips();
+  return Wavefront(rows, Selection(rows, stored), {.states = 2}, pass, {0, 4}).strips();
 }
 
 TEST(Strips, ChangeNeitherTheForwardBitsNorTheTranspose) {

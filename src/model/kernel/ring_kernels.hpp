@@ -1,0 +1,40 @@
+// The loops that fill and empty a strip's Rings. They are the same for all cell models.
+#pragma once
+
+#include "model/kernel/slice.hpp"
+#include "model/vectors.hpp"
+
+namespace adhex::model {
+
+/// Some lines of a plane, where a tape packs them.
+struct TapedLines {
+  double* first = nullptr;
+  std::ptrdiff_t stride = 0;  ///< From state to state.
+};
+
+/// For one form and one instruction set. Each adds all values that it writes to a `parity`.
+struct RingKernels {
+  /// Writes a record for each line of some whole rows, of the plane that begins at `start`. The
+  /// last row serves only as corners. `carries` has a record for each line of a row, and is zero.
+  using Expand = void (*)(const Arrays&, std::ptrdiff_t start, std::span<const Line> lines,
+                          double* records, double* carries, SpreadParity& parity);
+  Expand expand;          ///< The elements' coefficients,
+  Expand expand_changes;  ///< and their changes.
+  /// The transpose: adds the sums of a slice's elements to those of their corners.
+  void (*contract)(const Arrays&, const Slice&, double* carries);
+
+  /// Each copies so many states of a plane's lines. A lane that sleeps is recorded as 0.
+  using Copy = void (*)(std::span<const Line> lines, int states, const PlaneState& plane,
+                        TapedLines tape, SpreadParity& parity);
+  Copy record;
+  Copy play_back;
+
+  /// These two only read. `values` are whole lines.
+  void (*note_states)(std::span<const Line> lines, int states, const PlaneState& plane,
+                      SpreadParity& parity);
+  void (*note)(std::span<const double> values, SpreadParity& parity);
+};
+
+const RingKernels& ring_kernels(Vectors vectors, Form form);
+
+}  // namespace adhex::model

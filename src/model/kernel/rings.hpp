@@ -1,0 +1,103 @@
+// What a strip builds from less, and holds for only the few planes that its wavefront spans. It
+// stays in the cache, so a block neither stores nor moves it:
+//
+// - the elements' coefficients, from each cell's Conduction;
+// - in reverse, the elements' sums over the steps, until they are added to their corners';
+// - in reverse, the state before each step, from the one state that is on the tape.
+//
+// A plane takes the place of one that the wavefront has left behind. What that held is read once
+// more, so a bit that flipped meanwhile is found.
+#pragma once
+
+#include <array>
+
+#include "model/kernel/ring_kernels.hpp"
+#include "model/kernel/selection.hpp"
+
+namespace adhex::model {
+
+/// The tape has the state before every so many steps of a round.
+inline constexpr int taped_stride = 4;
+
+/// The state before some step, on all lines of a Selection in their order.
+struct TapedState {
+  double* values = nullptr;
+  std::ptrdiff_t stride = 0;  ///< From state to state.
+
+  TapedLines at(const Selection& awake, int x, int line) const {
+    return {values + awake.packed_start(x) + std::ptrdiff_t{line} * line_width, stride};
+  }
+};
+
+class Rings {
+ public:
+  /// All that the strip reads.
+  struct Reach {
+    Range planes;
+    Range rows;
+    int stages;
+    bool has_tangent;
+    TapedState tape;  ///< Only in reverse.
+    Box taped;        ///< The cells that it has.
+  };
+
+  /// It takes this thread's scratch, until the next Rings do.
+  Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, const Reach& reach);
+
+  /// The lines that a wavefront keeps here for each line of a slice.
+  static int spanned_lines(const Arrays& arrays, int stages, bool reverse, int planes);
+
+  /// Gives the slice its plane's coefficients, and their changes.
+  void give_coefficients(Slice& slice);
+  /// Where the record of plane x's first line would be. It holds anything at first.
+  double* sums(int x) const { return records(sums_, x); }
+
+  /// The state before the n-th of the steps that are replayed. Only the first is ready by itself.
+  PlaneState state(int n, int x);
+  /// These two go round a replay that writes some lines of state(n, x).
+  void make_room(int n, int x);
+  void seal(int n, int x, Range lines);
+
+  /// Is zero unless a bit has flipped.
+  Parity finish();
+
+ private:
+  struct Ring {
+    double* first = nullptr;
+    std::ptrdiff_t size = 0;  ///< Of a plane.
+    int planes = 0;
+
+    double* plane(int x) const { return first + x % planes * size; }
+  };
+  /// What has been written to one place of a ring.
+  struct Held {
+    int x = -1;
+    Range lines;
+  };
+
+  Range lines_of(int x) const { return awake_.list(x).lines_of(reach_.rows); }
+  double* records(const Ring& ring, int x) const;
+  double* voltage(int n, int x) const;
+  void expand(RingKernels::Expand kernel, const Ring& ring, int x);
+  void release_coefficients(Held& held);
+  void play_back(int x);
+  void note_state(int n, const Held& held);
+
+  const Rows& rows_;
+  const Selection& awake_;
+  const Arrays& arrays_;
+  const RingKernels& kernels_;
+  Reach reach_;
+  std::ptrdiff_t record_size_;
+  std::ptrdiff_t state_stride_ = 0;
+  Ring coefficients_;
+  Ring changes_;
+  Ring sums_;
+  std::array<Ring, taped_stride> states_;
+  double* carries_ = nullptr;
+  std::vector<Held> held_coefficients_;
+  std::array<std::array<Held, 2 * taped_stride>, taped_stride> held_states_;
+  SpreadParity parity_;
+};
+
+}  // namespace adhex::model
