@@ -108,7 +108,9 @@ Fields make_fields(const Settings& settings, const Problem& problem, const Cells
     Values& values = fields[parameter.name];
     for (std::size_t i = 0; i < cells.padded_count(); ++i) {
       const bool zero = settings.planar && parameter.name == "fibre_z";
-      values.push_back(zero ? 0 : 0.1 + 0.05 * seeded_uniform(fields.size(), i));
+      const bool repeats = settings.planar && parameter.name.starts_with("fibre");
+      const std::size_t place = repeats ? i % cells.padded().extent(2) : i;
+      values.push_back(zero ? 0 : 0.1 + 0.05 * seeded_uniform(fields.size(), place));
     }
   }
   return fields;
@@ -186,7 +188,9 @@ class Benchmark {
       b.stepper->start(0, {});
       b.stepper->tape().reserve(problem_.rounds());
       b.stepper->start_adjoint();
-      for (const auto& [name, values] : fields_) b.gradient[name].resize(values.size());
+      for (const Parameter& parameter : problem_.parameters) {
+        if (parameter.differentiate) b.gradient[parameter.name].resize(cells_.padded_count());
+      }
     });
     time(forward, blocks, [&](Block& b, int r) {
       b.stepper->advance({r * k, k}, Taped::no, &b.samples);
@@ -246,7 +250,7 @@ int main(int argc, char** argv) {
   app.add_option("--band", settings.band, "Only a travelling band is awake, this many cells wide");
   // Planar fibres need shorter tensors, so the kernel is faster. It is off to time the general
   // case. Turn it on for the Larchmont run's. See journal/row-kernel.md for the figures.
-  app.add_flag("--planar", settings.planar, "Fibres lie in the xy plane");
+  app.add_flag("--planar", settings.planar, "Fibres lie in the xy plane, and turn along z");
   app.add_option("--sharers", settings.sharers, "The threads that share each thread's blocks")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

@@ -11,6 +11,7 @@ enum class Scratch : std::uint8_t {
   wavefront,
   tile,
   rings,
+  seams,
   forcing,
   windows,
   carries,

@@ -93,6 +93,14 @@ ADHEX_INLINE Tensor<N> tensor_of(const Conduction<N>& cell) {
           .yz = along_y * z};
 }
 
+/// The same from the arguments of diffusivity(), for code without vectors.
+inline std::array<double, 6> plain_tensor_of(const std::array<double, tissue_parameters>& cell) {
+  const auto [along, across, x, z] = std::apply(conduction_of, cell);
+  const auto [xx, yy, zz, xy, xz, yz] =
+      tensor_of<OrZero<double>>({{along, false}, {across, false}, {x, false}, {z, false}});
+  return {xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
+}
+
 /// From a derivative by the members of a cell's D to those by sigma_l and sigma_t, both times the
 /// capacity and square_of_short_fibre(). The second is no difference of a trace and the first,
 /// which could be far larger.

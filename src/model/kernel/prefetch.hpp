@@ -57,7 +57,7 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
   }
   if (ahead.of_adjoint) {
     add(arrays.adjoint, states);
-    add(tissue.sums, tissue.sums_tensors ? record_lines(arrays.form) : 2);
+    add(tissue.sums, arrays.sum_fields());
   }
   return progress;
 }

@@ -140,13 +140,12 @@ template <Form form, class Cells>
 template <Form form, bool tensors>
 class CellSums {
  public:
-  ADHEX_INLINE CellSums(const Arrays& arrays, std::ptrdiff_t start)
-      : sums_(arrays.tissue.sums + start), stride_(arrays.stride), fibres_(arrays.tissue, start) {}
+  ADHEX_INLINE CellSums(const Arrays& arrays, std::ptrdiff_t start) : fibres_(arrays.tissue, start) {}
 
-  ADHEX_INLINE void add(const Line& line, std::uint32_t place, int lane, const Record<form>& by,
+  ADHEX_INLINE void add(PlaneSums sums, const Line& line, std::uint32_t place, int lane, const Record<form>& by,
                         LaneParity& changes) const {
     const auto add_to = [&](int field, Lanes part) ADHEX_INLINE_LAMBDA {
-      double* const sum = sums_ + field * stride_ + place + lane;
+      double* const sum = sums.first + field * sums.stride + place + lane;
       const Lanes old = held(load(sum));
       changes.replace(sum, old, old + part);
     };
@@ -163,18 +162,16 @@ class CellSums {
   }
 
  private:
-  double* sums_;
-  std::ptrdiff_t stride_;
   ShortFibres<form> fibres_;
 };
 
 /// The sums of an element that does not conduct are zero, so only zeros come across a gap, or go
 /// to a line that stands in for its own neighbour.
 template <Form form, bool tensors>
-[[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice,
-                                                 double* carries) {
+[[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice, PlaneSums own, double* carries) {
   constexpr int size = record_lines(form);
   const CellSums<form, tensors> cells(arrays, slice.start);
+  const PlaneSums next{arrays.tissue.sums + slice.start, arrays.stride};
   Record<form> scales;
   for_each_member<form>([&](int m, int n) ADHEX_INLINE_LAMBDA {
     scales.lines[n] = widen<Lanes>(arrays.tissue.scales[m]);
@@ -191,13 +188,13 @@ template <Form form, bool tensors>
         const int at = n * line_width + lane;
         const Lanes sum = held(load(record + at));
         changes.add(sum);
-        const Lanes own = sum * scales.lines[n];
-        const Lanes edge = own + predecessors(std::exchange(previous.lines[n], own), own);
+        const Lanes scaled = sum * scales.lines[n];
+        const Lanes edge = scaled + predecessors(std::exchange(previous.lines[n], scaled), scaled);
         faces.lines[n] = edge + load(carry + at);
         store(carry + at, edge);
       });
-      cells.add(line, line.at.here, lane, faces, changes);
-      if (form != Form::sheet) cells.add(line, line.at.next_x, lane, faces, changes);
+      cells.add(own, line, line.at.here, lane, faces, changes);
+      if (form != Form::sheet) cells.add(next, line, line.at.next_x, lane, faces, changes);
     });
     record += size * line_width;
   }
@@ -205,9 +202,8 @@ template <Form form, bool tensors>
 }
 
 template <Form form>
-void contract(const Arrays& arrays, const Slice& slice, double* carries) {
-  (arrays.tissue.sums_tensors ? contract_to<form, true> : contract_to<form, false>)(arrays, slice,
-                                                                                    carries);
+void contract(const Arrays& arrays, const Slice& slice, PlaneSums own, double* carries) {
+  (arrays.tissue.sums_tensors ? contract_to<form, true> : contract_to<form, false>)(arrays, slice, own, carries);
 }
 
 /// Calls move(a line, its vector in the plane, its place on a tape, the vector's number).

@@ -12,6 +12,12 @@ struct TapedLines {
   std::ptrdiff_t stride = 0;  ///< From state to state.
 };
 
+/// One plane of the fields of TissueArrays::sums, or of a stand-in for them.
+struct PlaneSums {
+  double* first = nullptr;
+  std::ptrdiff_t stride = 0;
+};
+
 /// For one form and one instruction set. Each adds all values that it writes to a `parity`.
 struct RingKernels {
   /// Writes a record for each line of some whole rows, of the plane that begins at `start`. The
@@ -20,8 +26,9 @@ struct RingKernels {
                           double* records, double* carries, SpreadParity& parity);
   Expand expand;          ///< The elements' coefficients,
   Expand expand_changes;  ///< and their changes.
-  /// The transpose: adds the sums of a slice's elements to those of their corners.
-  void (*contract)(const Arrays&, const Slice&, double* carries);
+  /// The transpose: adds the sums of a slice's elements to those of their corners. The corners in
+  /// the slice's own plane have theirs in `own`.
+  void (*contract)(const Arrays&, const Slice&, PlaneSums own, double* carries);
 
   /// Each copies so many states of a plane's lines. A lane that sleeps is recorded as 0.
   using Copy = void (*)(std::span<const Line> lines, int states, const PlaneState& plane,

@@ -96,6 +96,8 @@ struct Arrays {
   const double* distinct_rates = nullptr;  ///< See Rates.
   TissueArrays tissue{};
   const CellParameterArrays* parameters = nullptr;
+
+  [[gnu::always_inline]] int sum_fields() const { return tissue.sums_tensors ? record_lines(form) : 2; }
 };
 
 struct Range {

@@ -60,18 +60,12 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arr
       arrays_(arrays),
       pass_(pass),
       stages_(make_stages(steps)),
-      cuts_(make_cuts(may_split && pass != Pass::tangent)) {
+      cuts_(make_cuts(may_split && pass != Pass::tangent)),
+      seams_(rows, awake, arrays, cuts_.planes, stages(), reverses()) {
   ADHEX_CHECK(!reverses() || stages() <= taped_stride);
   for (int step = steps.begin; reverses() && step + 1 < steps.end; ++step)
     replays_.push_back(make_stage(step, false));
-  if (strips() <= 1) return;
-  std::size_t size = handed_size() * stages() * (cuts_.fronts + 1);
-  for (const int x : cuts_.planes) {
-    seam_starts_.push_back(size);
-    size += (reverses() ? 1 + record_lines(arrays.form) : 1) *
-            (awake.packed_start(x + stages()) - awake.packed_start(x - stages()));
-  }
-  handed_ = scratch(Scratch::wavefront, size);
+  if (strips() > 1) handed_ = scratch(Scratch::wavefront, handed_size() * stages() * (cuts_.fronts + 1));
 }
 
 /// Unless it `visits_all`, the uppermost cells are only read.
@@ -157,6 +151,7 @@ std::vector<Parities> Wavefront::for_each(const Visit& visit, const Replay& repl
     });
     first_number += count;
   }
+  if (reverses() && strips() > 0) parities[0].accumulators.lanes[0] ^= seams_.add_waiting_sums();
   check_parity("carries", carried);
   return parities;
 }
@@ -229,7 +224,7 @@ void Wavefront::visit_stage(Run& run, int n, int x, const Lookahead& ahead,
   if (slice.visited.size() == 0) return;
   if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
     slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
-    slice.from_above = at_seam(*piece.lower_cut, x);
+    slice.from_above = seams_.lines(*piece.lower_cut, x);
   }
   slice.lookahead = ahead;
   if (slice.portion != Portion::cells) run.rings.give_coefficients(slice);
@@ -308,7 +303,7 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
   visit(slice);
   if (contracts) {
-    kernels.contract(arrays_, slice, y_carries.data() + y_carries_size());
+    kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x), y_carries.data() + y_carries_size());
     // Each line of the tape comes here once, after this strip's last use of it.
     kernels.note_states(slice.lines_in(slice.visited), arrays_.states, slice.before,
                         slice.parities->tape);
@@ -320,7 +315,7 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
 /// `last` is a slab's last plane. Only where that has lines can a carry be other than zero. The
 /// seam notes the carries that it takes as it overwrites them.
 void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
-  double* waiting = at_seam(cut, last.x) + std::ptrdiff_t{last.visited.begin} * line_width;
+  double* waiting = seams_.lines(cut, last.x) + std::ptrdiff_t{last.visited.begin} * line_width;
   const std::span all(waiting, std::size_t{line_width} * last.visited.size());
   const bool takes = run.piece.is_seam();
   for (const Line& line : last.lines_in(last.visited)) {
@@ -331,32 +326,15 @@ void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
   if (!takes) arrays_.rings->note(all, run.carried);
 }
 
-double* Wavefront::at_seam(int cut, int x, int fields) const {
-  const auto start = [&](int plane) {
-    return awake_.packed_start(plane) - awake_.packed_start(cuts_.planes[cut] - stages());
-  };
-  const std::ptrdiff_t skipped = fields == 1 ? 0 : start(cuts_.planes[cut] + stages());
-  return handed_ + seam_starts_[cut] + skipped + fields * start(x);
-}
-
-/// The cut whose seam has a part in the plane's sums.
-std::optional<int> Wavefront::seam_of(const Piece& piece, int x) const {
-  for (const std::optional<int> cut : {piece.lower_cut, piece.upper_cut}) {
-    if (cut && std::abs(x - cuts_.planes[*cut]) < stages()) return cut;
-  }
-  return std::nullopt;
-}
-
-/// Those of a seam's planes must outlast the slabs, so all strips work on them in place.
 double* Wavefront::sums(const Run& run, int x) const {
-  const std::optional<int> cut = seam_of(run.piece, x);
-  return cut ? at_seam(*cut, x, record_lines(arrays_.form)) : run.rings.sums(x);
+  double* const at_seam = seams_.element_sums(run.piece, x);
+  return at_seam != nullptr ? at_seam : run.rings.sums(x);
 }
 
 /// After the n-th stage, a strip's highest row becomes the next strip's. Its sums go with it, so an
 /// element adds all its steps in one order, whatever the cuts.
 void Wavefront::pass_sums(Run& run, int n, int x) const {
-  if (seam_of(run.piece, x)) return;
+  if (seams_.element_sums(run.piece, x) != nullptr) return;
   const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
   for (const bool takes : {true, false}) {
     const int end = (takes ? run.rows.begin : run.rows.end) - n;

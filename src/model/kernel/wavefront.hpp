@@ -15,6 +15,7 @@
 
 #include "model/kernel/cuts.hpp"
 #include "model/kernel/rings.hpp"
+#include "model/kernel/seams.hpp"
 
 namespace adhex::model {
 
@@ -34,7 +35,6 @@ class Wavefront {
             bool may_split = true);
 
   int strips() const { return static_cast<int>(cuts_.of_slabs.size() + cuts_.of_seams.size()); }
-  int seams() const { return static_cast<int>(cuts_.planes.size()); }
 
   /// Visits each slice that has lines, after those that it depends on. Slices of different strips
   /// may be visited at the same time, by this thread's helpers. Returns the Parities of each strip.
@@ -88,9 +88,6 @@ class Wavefront {
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
   double* handed(const Run& run, int n, int x) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
-  /// Where the lines of plane x wait for the seam at a cut, with so many `fields` for each.
-  double* at_seam(int cut, int x, int fields = 1) const;
-  std::optional<int> seam_of(const Piece& piece, int x) const;
   double* sums(const Run& run, int x) const;
   void pass_sums(Run& run, int n, int x) const;
   Lookahead lookahead(const Run& run, int x, Range sharers, int n) const;
@@ -102,10 +99,9 @@ class Wavefront {
   std::vector<Stage> stages_;
   std::vector<Stage> replays_;
   Cuts cuts_;
+  Seams seams_;
   /// What is handed on at each front and stage. One strip after another works on it in place.
   double* handed_ = nullptr;
-  /// From handed_. Each seam has its lines, and then in reverse their sums.
-  std::vector<std::size_t> seam_starts_;
 };
 
 }  // namespace adhex::model

@@ -124,11 +124,9 @@ std::vector<Components> Simulation::diffusivities() const {
   const auto order = tissue_order();
   std::vector<Components> all(cells_.owned_count());
   for (std::size_t i = 0; i < all.size(); ++i) {
-    const auto [along, across, x, z] = std::apply(
-        conduction_of, tuple_of<tissue_parameters>([&](int p) { return parameters(i)[order[p]]; }));
-    const auto [xx, yy, zz, xy, xz, yz] =
-        tensor_of<OrZero<double>>({{along, false}, {across, false}, {x, false}, {z, false}});
-    all[i] = {xx.value, yy.value, zz.value, xy.value, xz.value, yz.value};
+    std::array<double, tissue_parameters> cell{};
+    std::ranges::transform(order, cell.begin(), [&](int p) { return parameters(i)[p]; });
+    all[i] = plain_tensor_of(cell);
   }
   return all;
 }

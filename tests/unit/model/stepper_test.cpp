@@ -408,17 +408,17 @@ TEST(Accumulators, LeaveOutTilesThatHaveNotBeenAwake) {
   EXPECT_EQ(blocks.trace().size(), 4 * 4 * 4 + 6 * 8 * 8 * 8);
 }
 
-TEST(Rewinding, GatesTooFastToRunBackwardsGoOnTheTape) {
+TEST(Replays, NeedOneStateForFourStepsHoweverFastAGateIs) {
   TissueCase given(3);
-  const BlockInfo block{.stored = 1};
-  const auto taped_round = [&] { return given.equation->memory(given.problem, block).taped_round; };
-  ASSERT_EQ(given.problem.round_steps, 4);
-  EXPECT_EQ(taped_round(), 5 * sizeof(double));
   // This step forgets the gate's old value altogether.
   std::ranges::find(given.problem.parameters, "tau_open", &Parameter::name)->uniform =
       given.problem.dt;
-  EXPECT_EQ(taped_round(), 8 * sizeof(double));
-  EXPECT_GT(expect_transposes(given), 0);
+  for (const auto& [steps, states] : {std::pair{1, 1}, {4, 1}, {5, 2}, {8, 2}}) {
+    given.problem.round_steps = steps;
+    EXPECT_EQ(given.equation->memory(given.problem, {.stored = 1}).taped_round,
+              states * 2 * sizeof(double));
+    EXPECT_GT(expect_transposes(given), 0);
+  }
 }
 
 TEST(Vectors, EveryWidthGivesTheKnownGradient) {

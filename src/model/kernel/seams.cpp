@@ -1,0 +1,61 @@
+#include "model/kernel/seams.hpp"
+
+#include "model/scratch.hpp"
+
+namespace adhex::model {
+
+Seams::Seams(const Rows& rows, const Selection& awake, const Arrays& arrays,
+             std::span<const int> cuts, int stages, bool reverse)
+    : rows_(rows), awake_(awake), arrays_(arrays), cuts_(cuts), stages_(stages) {
+  if (cuts.empty()) return;
+  const int records = reverse ? record_lines(arrays.form) : 0;
+  const auto packed = [&](int cut) { return packed_before(cut, cuts[cut] + stages); };
+  const auto above = [&](int cut) {
+    const int x = cuts[cut] + stages;
+    return reverse && x < rows.planes() ? rows.start(x + 1) - rows.start(x) : 0;
+  };
+  std::size_t size = 0;
+  for (int cut = 0; cut < std::ssize(cuts); ++cut)
+    size += (1 + records) * packed(cut) + arrays.sum_fields() * above(cut);
+  double* next = scratch(Scratch::seams, size);
+  for (int cut = 0; cut < std::ssize(cuts); ++cut) {
+    double* const waiting = next + (1 + records) * packed(cut);
+    rooms_.push_back({next, next + packed(cut), {waiting, above(cut)}});
+    next = std::fill_n(waiting, arrays.sum_fields() * above(cut), 0);
+  }
+}
+
+double* Seams::element_sums(const Piece& piece, int x) const {
+  for (const std::optional<int> cut : {piece.lower_cut, piece.upper_cut}) {
+    if (cut && std::abs(x - cuts_[*cut]) < stages_)
+      return rooms_[*cut].element_sums + record_lines(arrays_.form) * packed_before(*cut, x);
+  }
+  return nullptr;
+}
+
+PlaneSums Seams::cell_sums(const Piece& piece, int x) const {
+  const bool waits = piece.lower_cut && x == cuts_[*piece.lower_cut] + stages_;
+  return waits ? rooms_[*piece.lower_cut].waiting : own_sums(x);
+}
+
+Parity Seams::add_waiting_sums() const {
+  Parity changes = 0;
+  for (std::size_t cut = 0; cut < cuts_.size(); ++cut) {
+    const PlaneSums waiting = rooms_[cut].waiting;
+    if (waiting.stride == 0) continue;
+    const int x = cuts_[cut] + stages_;
+    for (int field = 0; field < arrays_.sum_fields(); ++field) {
+      const double* const parts = waiting.first + field * waiting.stride;
+      double* const sums = own_sums(x).first + field * arrays_.stride;
+      for (const Line& line : awake_.list(x).all()) {
+        for (std::size_t at = line.at.here; at < line.at.here + line_width; ++at) {
+          changes ^= std::bit_cast<Parity>(parts[at]);
+          replace(sums[at], sums[at] + parts[at], changes);
+        }
+      }
+    }
+  }
+  return changes;
+}
+
+}  // namespace adhex::model
