@@ -29,6 +29,7 @@ struct Settings {
   double wall = 0;
   int band = 0;
   bool planar = false;
+  bool lean = false;
   int sharers = 1;
 
   /// The grid has two tiles more on each side that has ghosts.
@@ -183,6 +184,7 @@ class Benchmark {
   void gradient(std::vector<Block>& blocks) {
     const int k = settings_.depth;
     time(prepare, blocks, [&](Block& b, int) {
+      b.stepper->set_lean(settings_.lean);
       b.stepper->set_parameters(fields_);
       b.stepper->set_mask(settings_.band > 0 ? &mask_ : nullptr);
       b.stepper->start(0, {});
@@ -251,6 +253,8 @@ int main(int argc, char** argv) {
   // Planar fibres need shorter tensors, so the kernel is faster. It is off to time the general
   // case. Turn it on for the Larchmont run's. See journal/row-kernel.md for the figures.
   app.add_flag("--planar", settings.planar, "Fibres lie in the xy plane, and turn along z");
+  // It is off as in a job with ample memory. See Stepper::set_lean() and journal/lean-kernel.md.
+  app.add_flag("--lean", settings.lean, "Hold less and compute more");
   app.add_option("--sharers", settings.sharers, "The threads that share each thread's blocks")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "model/kernel/advance.hpp"
+#include "model/kernel/gates.hpp"
 #include "model/kernel/reverse.hpp"
 
 namespace adhex::model {
@@ -16,8 +17,10 @@ template <class Model>
 inline constexpr Kernels compiled_kernels{
     advance_slice<Model, Lanes, UniformParameters<Model>>,
     reverse_slice<Model, UniformParameters<Model>>,
+    gate_kernel<Model, UniformParameters<Model>>(),
     advance_slice<Model, Lanes, VaryingParameters<Model>>,
     reverse_slice<Model, VaryingParameters<Model>>,
+    gate_kernel<Model, VaryingParameters<Model>>(),
     advance_slice<Model, Tangent<Lanes>, VaryingParameters<Model>>};
 
 }  // namespace ADHEX_VECTORS_NAME

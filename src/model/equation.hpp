@@ -90,6 +90,9 @@ struct StepperMemory {
   std::uint64_t tangent = 0;       ///< More, from start_tangent() on.
   std::uint64_t taped_round = 0;   ///< More, for each round of its Tape.
   std::uint64_t accumulators = 0;  ///< The size of accumulators().
+  /// What `forward` and `taped_round` are after Stepper::set_lean().
+  std::uint64_t lean_forward = forward;
+  std::uint64_t lean_taped_round = taped_round;
 };
 
 /// What limits the time step. The two rates may peak in different blocks, so each is gathered over

@@ -28,6 +28,11 @@ class Stepper {
   virtual BlockState& state() = 0;
   virtual Tape& tape() = 0;
 
+  /// Whether to hold less and compute more, which changes no bit. It is off at first, since on a
+  /// few threads a lean gradient takes 1.4 times as long: see journal/lean-kernel.md. Turn it on
+  /// where memory is short. A change is also a tape().reserve(0).
+  virtual void set_lean(bool /*lean*/) {}
+
   /// `padded` has each parameter that is a field, and each stimulus's region.
   virtual void set_parameters(const Fields& padded) = 0;
   /// For a problem that sleeps: a parameter of the tissue, by its place and within rounding. It is

@@ -51,6 +51,11 @@ void Tape::leave_pool() {
   rounds_ = 0;
 }
 
+void Tape::set_slot_size(std::size_t slot_size) {
+  leave_pool();
+  slot_size_ = slot_size;
+}
+
 void Tape::draw_on(std::shared_ptr<TapePool> pool) {
   ADHEX_CHECK(use_ == Use::part);
   if (pool == pool_) return;

@@ -37,6 +37,8 @@ class Tape {
   /// The most that a round takes.
   static std::uint64_t bytes_of_round(std::size_t slot_size);
 
+  /// This is also a reserve(0).
+  void set_slot_size(std::size_t slot_size);
   /// At first it has a pool of its own. A change of pools is also a reserve(0).
   void draw_on(std::shared_ptr<TapePool> pool);
   /// Forgets what was recorded, and makes room for this many rounds at a time.

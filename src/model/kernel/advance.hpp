@@ -46,13 +46,15 @@ class AdvancedCells {
         switch_(parameters_, arrays.near.low, arrays.near.high),
         state_(slice.before.voltage, slice.before.stride),
         to_after_((slice.after - slice.before.voltage) * std::ptrdiff_t{sizeof(double)}),
+        taped_(moved(slice.taped, slice.live.begin * line_bytes)),
         crossings_(crossings) {}
 
   /// For each live line in turn.
-  ADHEX_INLINE void advance(const Line& listed, const N* inflows) {
+  ADHEX_INLINE void advance(const Line& listed, const N* inflows, bool taped) {
     for (int field = 1; field < states; ++field)
       prefetch(state_[field] + (&listed)[states_ahead<Model>].at.here, 0);
     const Line line = listed;
+    if (taped) record_voltage(line);
     const std::uint8_t live = line.cells & slice_.live_lanes[line.z];
     if (is_small<Model> || live != 0) return advance_line(line, live, inflows);
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
@@ -64,12 +66,23 @@ class AdvancedCells {
   /// Returns the end of the crossings.
   ADHEX_INLINE Crossing* finish() const {
     changes_.add_to(slice_.parities->vector);
+    recorded_.add_to(slice_.parities->tape);
     if constexpr (is_dual<N>) of_tangent_.add_to(slice_.parities->tangent);
     return crossings_;
   }
 
  private:
   static constexpr int states = Model::states.size();
+
+  /// A whole line at once, so that it can bypass the cache.
+  ADHEX_INLINE void record_voltage(const Line& line) {
+    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
+      const Lanes values = held(load(state_[0] + line.at.here + part * lane_count));
+      recorded_.add(values);
+      bypass_cache(taped_ + part * lane_count, values);
+    });
+    taped_ += line_width;
+  }
 
   ADHEX_INLINE void advance_line(const Line& line, std::uint8_t live, const N* inflows) {
     for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
@@ -127,8 +140,10 @@ class AdvancedCells {
   Switch<Model, Parameters> switch_;
   States<Model> state_;
   std::ptrdiff_t to_after_;  ///< In bytes.
+  double* taped_;
   Crossing* crossings_;
   LaneParity changes_;
+  LaneParity recorded_;
   LaneParity of_tangent_;
 };
 
@@ -141,7 +156,7 @@ ADHEX_INLINE void with_form(Form form, const auto& visit) {
 
 /// The live lines of a slice that no stimulus reaches. Each case is a function of its own, so that
 /// its loop tests nothing and has the registers to itself.
-template <class Model, Form form>
+template <class Model, Form form, bool taped>
 [[gnu::flatten, gnu::noinline]] Crossing* advance_in_one_loop(const Arrays& arrays,
                                                               const Slice& slice,
                                                               Progress& progress,
@@ -151,7 +166,7 @@ template <class Model, Form form>
   conduct<Lanes, form, false, false>(
       arrays, slice, slice.live, progress,
       [&](const Line& line, const Lanes* inflows)
-          ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); });
+          ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
   return cells.finish();
 }
 
@@ -160,6 +175,7 @@ template <class Model, class N, class Parameters>
                                          Crossing* crossings) {
   // The lines below the live ones only leave their carries.
   const Range low{slice.visited.begin, slice.live.begin};
+  const bool taped = slice.taped != nullptr;
   Progress progress = fetching_ahead(arrays, slice);
   const bool whole = slice.portion == Portion::whole;
   const InflowKernels& kernels = arrays.inflows;
@@ -172,7 +188,7 @@ template <class Model, class N, class Parameters>
   if constexpr (is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     if (whole && slice.forcing == nullptr) {
       with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-        crossings = advance_in_one_loop<Model, form>(arrays, slice, progress, crossings);
+        crossings = (taped ? advance_in_one_loop<Model, form, true> : advance_in_one_loop<Model, form, false>)(arrays, slice, progress, crossings);
       });
       return crossings;
     }
@@ -181,7 +197,7 @@ template <class Model, class N, class Parameters>
   in_pieces<group_lines<Model>>(slice.live, [&](Range group) ADHEX_INLINE_LAMBDA {
     take_inflows<Model, N>(kernel, arrays, slice, group, progress,
                            [&](const Line& line, const N* inflows)
-                               ADHEX_INLINE_LAMBDA { cells.advance(line, inflows); });
+                               ADHEX_INLINE_LAMBDA { cells.advance(line, inflows, taped); });
   });
   return cells.finish();
 }

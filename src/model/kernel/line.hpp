@@ -62,6 +62,9 @@ struct Line {
   bool operator==(const Line&) const = default;
 };
 
+/// The tape has the whole state before every so many steps of a round.
+inline constexpr int taped_stride = 4;
+
 /// A list can be read this far past its end.
 inline constexpr int lines_ahead = 12;
 

@@ -6,7 +6,10 @@
 #include "model/grain.hpp"
 #include "model/kernel/camera.hpp"
 #include "model/kernel/falls.hpp"
+#include "model/kernel/planes.hpp"
 #include "model/kernel/seeds.hpp"
+#include "model/kernel/source.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 namespace {
@@ -16,8 +19,14 @@ std::size_t accumulator_fields(const Problem& problem) {
          Parameters::differentiated_in_cell(problem);
 }
 
-std::size_t taped_fields(const EquationInfo& info, int steps) {
-  return (steps + taped_stride - 1) / taped_stride * info.states.size();
+bool tapes_voltages(const EquationInfo& info, bool lean) {
+  return !lean && info.states.size() <= small_model_states;
+}
+
+/// Those of a round's first `steps`.
+std::size_t taped_fields(const EquationInfo& info, bool lean, int steps) {
+  const int whole = (steps + taped_stride - 1) / taped_stride;
+  return whole * info.states.size() + (tapes_voltages(info, lean) ? steps - whole : 0);
 }
 
 /// Makes `pages` hold `count` zeros. Memory that is already there is quicker than new memory.
@@ -42,7 +51,7 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
       stimuli_(problem, rows_),
       forward_(vector_size()),
       state_(info, cells, [this](Index cell) { return rows_.offset(rows_.local(cell)); }),
-      tape_(taped_fields(info, problem.round_steps) * rows_.size(), Tape::Use::part),
+      tape_(taped_fields(info, lean_, problem.round_steps) * rows_.size(), Tape::Use::part),
       arrays_{.stride = static_cast<std::ptrdiff_t>(rows_.size()),
               .states = states(),
               .dt = problem.dt,
@@ -65,15 +74,22 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem&
     return (doubles * sizeof(double) + page - 1) / page * page;
   };
   const std::uint64_t vector = info.states.size() * block.stored;
-  const std::uint64_t changes = record_lines(Conductivities::widest_form(problem)) * block.stored;
+  const std::uint64_t tensors = record_lines(Conductivities::widest_form(problem)) * block.stored;
   const std::uint64_t tables = page + (List::cell_bytes + 2) * block.stored;  // And rates and bits.
-  return {.forward = bytes(vector) + bytes(Conductivities::most_size(problem, block)) + bytes(Parameters::values_size(problem, block)) + tables +
-                     Potentials::bytes(problem, block),
+  const std::uint64_t lean = bytes(vector) + bytes(Conductivities::most_size(problem, block)) +
+                             bytes(Parameters::values_size(problem, block)) + tables +
+                             Potentials::bytes(problem, block);
+  const auto taped_round = [&](bool is_lean) {
+    return Tape::bytes_of_round(taped_fields(info, is_lean, problem.round_steps) * block.stored);
+  };
+  return {.forward = lean + bytes(tensors),
           .reverse = bytes(vector + accumulator_fields(problem) * block.stored),
-          .tangent = bytes(vector + changes) + bytes(Parameters::direction_size(problem, block)) +
+          .tangent = bytes(vector + tensors) + bytes(Parameters::direction_size(problem, block)) +
                      Potentials::tangent_bytes(problem, block),
-          .taped_round = Tape::bytes_of_round(taped_fields(info, problem.round_steps) * block.stored),
-          .accumulators = accumulator_fields(problem) * block.padded * sizeof(double)};
+          .taped_round = taped_round(false),
+          .accumulators = accumulator_fields(problem) * block.padded * sizeof(double),
+          .lean_forward = lean,
+          .lean_taped_round = taped_round(true)};
 }
 
 /// A parity that was wrong stays so.
@@ -106,6 +122,34 @@ void MonodomainStepper::set_parameters(const Fields& padded) {
     arrays_.rings = &ring_kernels(kernels_.vectors, arrays_.form);
     conductivities_.set(padded, arrays_.form);
     arrays_.tissue = conductivities_.arrays();
+  });
+  build_coefficients();
+}
+
+void MonodomainStepper::set_lean(bool lean) {
+  if (lean == lean_) return;
+  change_constants([&] { lean_ = lean; });
+  tape_.set_slot_size(taped_fields(info_, lean_, problem_.round_steps) * rows_.size());
+  if (arrays_.rings != nullptr) build_coefficients();
+}
+
+void MonodomainStepper::build_coefficients() {
+  const int record = record_lines(arrays_.form);
+  const std::size_t size = lean_ ? 0 : record * rows_.size();
+  if (coefficients_.size() != size) {
+    coefficients_ = Pages();
+    coefficients_ = Pages(size);
+  }
+  change_constants([&] { arrays_.coefficients = coefficients_.data(); });
+  coefficients_parity_ = 0;
+  if (lean_) return;
+  share_planes({0, rows_.planes()}, rows_.size() / line_width, [&](int x) {
+    double* const carries = scratch(Scratch::carries, record * rows_.width());
+    std::fill_n(carries, record * rows_.width(), 0);
+    SpreadParity written;
+    arrays_.rings->expand(arrays_, rows_.start(x), stored_[x]->all(),
+                          coefficients_.data() + record * rows_.start(x), carries, written);
+    merge_into(coefficients_parity_, total(written));
   });
 }
 
@@ -169,6 +213,22 @@ Crossing* MonodomainStepper::step_slice(const auto& kernel, Slice& slice, int st
   return end;
 }
 
+/// A step that needs only its voltage on the tape records that of its live lines itself.
+void MonodomainStepper::record(Slice& slice, std::span<double> slot) const {
+  TapedSteps tape = taped_steps(awake_, slot, slice.step);
+  const auto copy = [&](Range lines, int count) {
+    arrays_.rings->record(slice.lines_in(lines), count, slice.before,
+                          tape.at(awake_, slice.x, lines.begin), slice.parities->tape);
+  };
+  const int later = slice.step % taped_stride;
+  if (later == 0) return copy(slice.visited, states());
+  if (tape.gates == nullptr) return;
+  tape.values += (states() + later - 1) * tape.stride;
+  copy({slice.visited.begin, slice.live.begin}, 1);
+  copy({slice.live.end, slice.visited.end}, 1);
+  slice.taped = tape.at(awake_, slice.x, 0).first;
+}
+
 void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>* samples,
                                     std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
@@ -176,8 +236,8 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   // What is awake now will be recorded later.
   if (pass == Pass::forward) tape_.expect(taped_size(awake_));
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
-  const Wavefront wavefront(rows_, awake_, arrays_, pass, {0, round.steps},
-                            !is_sampled(round));
+  const Wavefront wavefront(rows_, awake_, arrays_, pass, {0, round.steps}, !is_sampled(round),
+ slot != nullptr ? taped_steps(awake_, slot->values, 0) : TapedSteps{});
   const bool finds_falls = samples != nullptr && beat_->repolarisation;
   std::vector strips(wavefront.strips(), StripCrossings(arrays_, finds_falls));
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
@@ -194,11 +254,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
     if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
     if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
-    if (slot != nullptr && slice.step % taped_stride == 0) {
-      const TapedState tape = taped_state(awake_, slot->values, slice.step);
-      arrays_.rings->record(slice.lines_in(slice.visited), states(), slice.before,
-                            tape.at(awake_, slice.x, slice.visited.begin), slice.parities->tape);
-    }
+    if (slot != nullptr) record(slice, slot->values);
     Crossing* const first = StripCrossings::room(slice);
     Crossing* const end = step_slice(advance, slice, step, pass == Pass::tangent, first);
     camera.note(slice, step);
@@ -253,9 +309,8 @@ void MonodomainStepper::run_reverse(Round round, const Tape::Slot& slot,
   for (int end = round.steps; end > 0;) {
     const Range steps{(end - 1) / taped_stride * taped_stride, end};
     const Wavefront wavefront(rows_, awake_in_reverse_, arrays_, Pass::reverse, steps,
-                              !is_sampled(round));
-    const std::vector<Parities> parities = wavefront.for_each(
-        visit, {taped_state(awake_in_reverse_, slot.values, steps.begin), replay});
+                              !is_sampled(round), taped_steps(awake_in_reverse_, slot.values, steps.begin));
+    const std::vector<Parities> parities = wavefront.for_each(visit, replay);
     state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
     accumulators_parity_ ^= total(parities, &Parities::accumulators);
     read ^= total(parities, &Parities::tape);
@@ -383,6 +438,12 @@ void MonodomainStepper::select(Selection& awake, Round round) const {
   awake.select(mask_ == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask_, period));
 }
 
+Guarded MonodomainStepper::guarded_coefficients() const {
+  Guarded coefficients{"coefficients", coefficients_parity_};
+  coefficients.add(coefficients_.span());
+  return coefficients;
+}
+
 Guarded MonodomainStepper::guarded_coefficient_changes() const {
   Guarded changes{"direction", changes_parity_};
   changes.add(tangent_.span().subspan(vector_size()));
@@ -402,6 +463,7 @@ Guarded MonodomainStepper::guarded_constants() const {
   Guarded constants{"constants", constants_parity_};
   constants.add(std::span(&arrays_, 1));
   constants.add(std::span(&kernels_, 1));
+  constants.add(std::span(&lean_, 1));
   conductivities_.add_to(constants);
   return constants;
 }
@@ -416,7 +478,7 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
   // These are shared, so another block may have repaired what this one has read.
   if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
   std::vector<Guarded> all{
-      state_.guarded(Vector::state), tape_.guarded(),   conductivities_.guarded_coefficients(), conductivities_.guarded_tissue(), guarded_constants(),
+      state_.guarded(Vector::state), tape_.guarded(),   conductivities_.guarded_coefficients(), guarded_coefficients(), conductivities_.guarded_tissue(), guarded_constants(),
       parameters_.guarded(), rates_.guarded(),  guarded_layout(),       awake_.guarded(),
       stimuli_.guarded_cells(),      probes_.guarded(), crossings_.guarded()};
   if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
@@ -437,13 +499,14 @@ std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
 }
 
 std::size_t MonodomainStepper::taped_size(const Selection& awake) const {
-  return taped_fields(info_, problem_.round_steps) * Rows::staggered(awake.packed_size());
+  return taped_fields(info_, lean_, problem_.round_steps) * Rows::staggered(awake.packed_size());
 }
 
-TapedState MonodomainStepper::taped_state(const Selection& awake, std::span<double> slot,
+TapedSteps MonodomainStepper::taped_steps(const Selection& awake, std::span<double> slot,
                                           int step) const {
   const std::ptrdiff_t stride = Rows::staggered(awake.packed_size());
-  return {slot.data() + step / taped_stride * states() * stride, stride};
+  return {slot.data() + taped_fields(info_, lean_, step - step % taped_stride) * stride, stride,
+ tapes_voltages(info_, lean_) ? kernels_.gates : nullptr};
 }
 
 }  // namespace adhex::model

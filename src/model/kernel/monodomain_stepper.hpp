@@ -22,6 +22,7 @@ struct KernelChoice {
   AdvanceKernel advance;
   AdvanceKernel advance_tangent;
   ReverseKernel reverse;
+  GateKernel gates;
   Vectors vectors;
   const BuiltTables* tables;
 };
@@ -36,6 +37,7 @@ class MonodomainStepper final : public Stepper {
 
   BlockState& state() override { return state_; }
   Tape& tape() override { return tape_; }
+  void set_lean(bool lean) override;
   void set_parameters(const Fields& padded) override;
   Values tissue(int parameter) const override { return conductivities_.values(parameter); }
   void set_lead_fields(std::span<const std::span<const double>> fields) override;
@@ -79,6 +81,7 @@ class MonodomainStepper final : public Stepper {
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
   void select(Selection& awake, Round round) const;
+  Guarded guarded_coefficients() const;
   Guarded guarded_coefficient_changes() const;
   Guarded guarded_constants() const;
   Guarded guarded_layout() const;
@@ -87,8 +90,10 @@ class MonodomainStepper final : public Stepper {
   void place(Vector vector, Pages& pages);
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
-  /// Where a slot has the state before a step of its round.
-  TapedState taped_state(const Selection& awake, std::span<double> slot, int step) const;
+  /// The part of a slot that has this step of its round.
+  TapedSteps taped_steps(const Selection& awake, std::span<double> slot, int step) const;
+  void record(Slice& slice, std::span<double> slot) const;
+  void build_coefficients();
   /// Takes a slice through a step with this kernel, and returns the end of its `crossings`.
   Crossing* step_slice(const auto& kernel, Slice& slice, int step, bool with_tangent,
                        Crossing* crossings) const;
@@ -105,6 +110,7 @@ class MonodomainStepper final : public Stepper {
   KernelChoice kernels_;
   std::uint64_t earlier_repairs_ = repair(*kernels_.tables);
   const Problem& problem_;
+  bool lean_ = false;
   Rows rows_;
   Rates rates_;
   Lists stored_ = link_lines(rows_, rates_);
@@ -125,6 +131,8 @@ class MonodomainStepper final : public Stepper {
   std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.
 
   Pages forward_;  ///< The state.
+  Pages coefficients_;  ///< Empty if it is lean.
+  Parity coefficients_parity_ = 0;
   Pages tangent_;  ///< Its change, then that of each cell's D.
   Pages reverse_;  ///< The adjoint, then the tissue's sums, then the cell parameters'.
   Parity changes_parity_ = 0;

@@ -48,10 +48,13 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
   const int states = arrays.states <= small_model_states ? arrays.states : 1;
   const TissueArrays& tissue = arrays.tissue;
   if (ahead.of_tissue) {
-    add(tissue.along, 2);
-    if (!tissue.layered) add(tissue.fibres, fibre_fields(arrays.form));
+    const bool is_lean = arrays.coefficients == nullptr;
+    if (is_lean) add(tissue.along, 2);
+    if (!tissue.layered && (is_lean || ahead.of_adjoint)) add(tissue.fibres, fibre_fields(arrays.form));
+    fetches.record_lines = is_lean ? 0 : record_lines(arrays.form);
+    fetches.coefficients = arrays.coefficients + ahead.start * fetches.record_lines;
     if (ahead.taped == nullptr) add(arrays.state, states);
-    fetches.taped_count = ahead.taped == nullptr ? 0 : arrays.states;
+    fetches.taped_count = ahead.taped_fields;
     fetches.taped = ahead.taped;
     fetches.taped_stride = ahead.taped_stride;
   }
@@ -85,6 +88,8 @@ class Prefetcher {
   ADHEX_INLINE static void fetch(Fetches& left) {
     const std::ptrdiff_t here = left.next++->at.here;
     for (int i = 0; i < left.count; ++i) prefetch_later(left.arrays[i], here);
+    const double* const record = left.coefficients + here * left.record_lines;
+    for (int i = 0; i < left.record_lines; ++i) prefetch_later(record, i * line_width);
     const double* const taped = std::exchange(left.taped, moved(left.taped, line_bytes));
     for (int i = 0; i < left.taped_count; ++i) prefetch_later(taped, i * left.taped_stride);
   }

@@ -52,11 +52,13 @@ class Sensitivities {
         sums_(held(slice.sums + std::ptrdiff_t{batch.begin} * line_width * record_lines(form))),
         q_(arrays.mean_square) {}
 
-  /// `record` counts from the batch's first.
-  ADHEX_INLINE void add(const Line* line, std::ptrdiff_t record, LaneMask elements,
-                        const Modes<OrZero<Lanes>>& adjoint) {
-    const auto voltage = masked(elements, modes_.next(voltage_, line));
-    double* const sums = sums_ + record;
+  /// For each part of each line in turn. An element that does not conduct may get any sum.
+  ADHEX_INLINE void add(const Line* line, int part, const Modes<OrZero<Lanes>>& adjoint) {
+    constexpr std::ptrdiff_t size = record_lines(form) * line_width;
+    if (part == 0) fetch_tensor<form>(sums_ + lines_ahead * size);
+    const auto voltage = modes_.next(voltage_, line);
+    double* const sums = sums_ + part * lane_count;
+    if (part + 1 == line_parts) sums_ += size;
     Lanes lines[record_lines(form)];
     unroll<record_lines(form)>([&](int n)
                                    ADHEX_INLINE_LAMBDA { lines[n] = load(sums + n * line_width); });
@@ -75,8 +77,6 @@ class Sensitivities {
   ADHEX_INLINE void end_batch(const Slice& slice) const {
     changes_.add_to(slice.parities->accumulators);
   }
-
-  ADHEX_INLINE void fetch(std::ptrdiff_t record) const { fetch_tensor<form>(sums_ + record); }
 
  private:
   /// The old values are noted apart from the new ones, so that none of them has to be kept.
@@ -100,7 +100,6 @@ struct NoSensitivities {
   ADHEX_INLINE explicit NoSensitivities(const auto&... /*unused*/) {}
   ADHEX_INLINE void add(const auto&... /*unused*/) {}
   ADHEX_INLINE void end_batch(const Slice& /*slice*/) const {}
-  ADHEX_INLINE void fetch(std::ptrdiff_t /*record*/) const {}
 };
 
 /// Takes lines from their fluxes to their inflows. It holds copies, which no store can alias.
@@ -166,19 +165,14 @@ class Fluxes {
       : field_(coupled(arrays, slice)),
         reader_(field_, batch, room.faces),
         sensitivities_(arrays, slice, batch, room.voltage_faces),
-        tensors_(Source<N>{slice.coefficients, slice.coefficient_changes}.shifted(batch.begin *
-                                                                                  size)) {}
+        tensors_(Source<N>{slice.coefficients, slice.coefficient_changes}.shifted(0)) {}
 
   ADHEX_INLINE Modes<OrZero<N>> next(const Line* listed, const Line& line, int part) {
-    if (part == 0) {
-      fetch_tensor<form>(tensors_.values + record_ + lines_ahead * size);
-      sensitivities_.fetch(record_ + lines_ahead * size);
-    }
-    const std::ptrdiff_t record = record_ + part * lane_count;
-    if (part + 1 == line_parts) record_ += size;
+    if (part == 0) fetch_tensor<form>(tensors_.values + listed[lines_ahead].at.here * size);
+    const std::ptrdiff_t record = line.at.here * size + part * lane_count;
     const LaneMask elements = lanes_of(line.elements, part);
     auto modes = masked(elements, reader_.next(field_, listed));
-    sensitivities_.add(listed, record, elements, modes);
+    sensitivities_.add(listed, part, modes);
     const auto tensor = tensor_from<form, N>(
         [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors_[record + place]); });
     return fluxes(tensor, modes);
@@ -187,7 +181,7 @@ class Fluxes {
   ADHEX_INLINE void end_batch(const Slice& slice) const { sensitivities_.end_batch(slice); }
 
  private:
-  static constexpr std::ptrdiff_t size = record_lines(form) * line_width;
+  static constexpr std::ptrdiff_t size = record_lines(form);
 
   ADHEX_INLINE static CoupledField<N, form> coupled(const Arrays& arrays, const Slice& slice) {
     if constexpr (reverse || is_dual<N>) {
@@ -203,7 +197,6 @@ class Fluxes {
   ModeReader<N, form> reader_;
   Accumulator sensitivities_;
   Source<N> tensors_;
-  std::ptrdiff_t record_ = 0;
 };
 
 /// Calls take(a line, the inflow of each of its parts) for each line of `range`. `may_force` is

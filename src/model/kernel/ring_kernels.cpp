@@ -1,7 +1,7 @@
 // This file is compiled once for each instruction set.
 #include "model/kernel/ring_kernels.hpp"
 
-#include "model/kernel/source.hpp"
+#include "model/kernel/prefetch.hpp"
 #include "model/numbers/or_zero.hpp"
 #include "model/tissue.hpp"
 
@@ -112,10 +112,9 @@ template <Form form, class Cells>
   });
   Record<form> following{};
   LaneParity written;
-  double* record = records + lines.size() * size * line_width;
   for (const Line* listed = lines.data() + lines.size(); listed != lines.data();) {
     const Line line = *--listed;
-    record -= size * line_width;
+    double* const record = records + std::size_t{line.at.here} * size;
     double* const carry = carries + std::size_t{line.z} * size;
     unroll<line_parts>([&](int done) ADHEX_INLINE_LAMBDA {
       const int lane = (line_parts - 1 - done) * lane_count;
@@ -165,7 +164,7 @@ class CellSums {
   ShortFibres<form> fibres_;
 };
 
-/// The sums of an element that does not conduct are zero, so only zeros come across a gap, or go
+/// The sums of an element that does not conduct count as zero, so only zeros come across a gap, or go
 /// to a line that stands in for its own neighbour.
 template <Form form, bool tensors>
 [[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice, PlaneSums own, double* carries) {
@@ -183,12 +182,13 @@ template <Form form, bool tensors>
     double* const carry = carries + std::size_t{line.z} * size;
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const int lane = part * lane_count;
+      const LaneMask elements = lanes_of(line.elements, part);
       Record<form> faces;
       unroll<size>([&](int n) ADHEX_INLINE_LAMBDA {
         const int at = n * line_width + lane;
         const Lanes sum = held(load(record + at));
         changes.add(sum);
-        const Lanes scaled = sum * scales.lines[n];
+        const Lanes scaled = only(elements, sum) * scales.lines[n];
         const Lanes edge = scaled + predecessors(std::exchange(previous.lines[n], scaled), scaled);
         faces.lines[n] = edge + load(carry + at);
         store(carry + at, edge);
@@ -206,49 +206,73 @@ void contract(const Arrays& arrays, const Slice& slice, PlaneSums own, double* c
   (arrays.tissue.sums_tensors ? contract_to<form, true> : contract_to<form, false>)(arrays, slice, own, carries);
 }
 
-/// Calls move(a line, its vector in the plane, its place on a tape, the vector's number).
-ADHEX_INLINE void move_states(std::span<const Line> lines, int states, const PlaneState& plane,
-                              TapedLines tape, SpreadParity& parity, const auto& move) {
-  LaneParity moved;
-  for (int state = 0; state < states; ++state) {
-    double* const field = plane.voltage + state * plane.stride;
-    std::ptrdiff_t taped = state * tape.stride;
-    for (const Line line : lines) {
+/// Calls move(a vector in the plane, its place on a tape), which returns its value.
+template <int states>
+ADHEX_INLINE void move_some(std::span<const Line> lines, double* first, std::ptrdiff_t stride,
+                            TapedLines tape, LaneParity& values, const auto& move) {
+  for (const Line& line : lines) {
+    double* const here = first + line.at.here;
+    unroll<states>([&](int state) ADHEX_INLINE_LAMBDA {
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
         const int lane = part * lane_count;
-        moved.add(move(line, field + line.at.here + lane, taped + lane, part));
+        values.add(move(here + state * stride + lane,
+                       moved(tape.first, (state * tape.stride + lane) * sizeof(double))));
       });
-      taped += line_width;
+    });
+    tape.first = moved(tape.first, line_bytes);
+  }
+}
+
+ADHEX_INLINE void move_states(std::span<const Line> lines, int states, const PlaneState& plane,
+                              TapedLines tape, SpreadParity& parity, const auto& move) {
+  LaneParity values;
+  for (int state = 0; state < states; state += 2) {
+    double* const first = plane.voltage + state * plane.stride;
+    const TapedLines taped{tape.first + state * tape.stride, tape.stride};
+    if (state + 1 < states) {
+      move_some<2>(lines, first, plane.stride, taped, values, move);
+    } else {
+      move_some<1>(lines, first, plane.stride, taped, values, move);
     }
   }
-  moved.add_to(parity);
+  values.add_to(parity);
 }
 
 [[gnu::flatten]] void record_states(std::span<const Line> lines, int states,
                                     const PlaneState& plane, TapedLines tape,
                                     SpreadParity& parity) {
-  move_states(lines, states, plane, tape, parity,
-              [&](const Line& line, const double* from, std::ptrdiff_t to, int part) {
-                const Lanes values = only(lanes_of(line.cells, part), load(from));
-                bypass_cache(tape.first + to, values);
-                return values;
-              });
+  move_states(lines, states, plane, tape, parity, [](const double* from, double* to) {
+    const Lanes values = load(from);
+    bypass_cache(to, values);
+    return values;
+  });
 }
 
 [[gnu::flatten]] void play_back(std::span<const Line> lines, int states, const PlaneState& plane,
                                 TapedLines tape, SpreadParity& parity) {
-  move_states(lines, states, plane, tape, parity,
-              [&](const Line& /*line*/, double* to, std::ptrdiff_t from, int /*part*/) {
-                const Lanes values = load(tape.first + from);
-                store(to, values);
-                return values;
-              });
+  move_states(lines, states, plane, tape, parity, [](double* to, const double* from) {
+    const Lanes values = load(from);
+    store(to, values);
+    return values;
+  });
 }
 
 [[gnu::flatten]] void note_states(std::span<const Line> lines, int states, const PlaneState& plane,
                                   SpreadParity& parity) {
   move_states(lines, states, plane, {}, parity,
-              [](const Line& /*line*/, const double* at, auto... /*unused*/) { return load(at); });
+              [](const double* at, const double* /*taped*/) { return load(at); });
+}
+
+template <Form form>
+[[gnu::flatten]] void note_records(std::span<const Line> lines, const double* records,
+                                   SpreadParity& parity) {
+  LaneParity parts[line_parts];
+  for (const Line& line : lines) {
+    const double* const record = records + std::size_t{line.at.here} * record_lines(form);
+    unroll<record_lines(form) * line_parts>(
+        [&](int n) { parts[n % line_parts].add(load(record + n * lane_count)); });
+  }
+  for (const LaneParity& part : parts) part.add_to(parity);
 }
 
 [[gnu::flatten]] void note_lines(std::span<const double> values, SpreadParity& parity) {
@@ -267,7 +291,7 @@ constexpr RingKernels ring_kernels_of{.expand = expand<form, CellTensors<form>>,
                                       .record = record_states,
                                       .play_back = play_back,
                                       .note_states = note_states,
-                                      .note = note_lines};
+                                      .note_records = note_records<form>, .note = note_lines};
 
 }  // namespace
 

@@ -6,12 +6,6 @@
 
 namespace adhex::model {
 
-/// Some lines of a plane, where a tape packs them.
-struct TapedLines {
-  double* first = nullptr;
-  std::ptrdiff_t stride = 0;  ///< From state to state.
-};
-
 /// One plane of the fields of TissueArrays::sums, or of a stand-in for them.
 struct PlaneSums {
   double* first = nullptr;
@@ -20,8 +14,8 @@ struct PlaneSums {
 
 /// For one form and one instruction set. Each adds all values that it writes to a `parity`.
 struct RingKernels {
-  /// Writes a record for each line of some whole rows, of the plane that begins at `start`. The
-  /// last row serves only as corners. `carries` has a record for each line of a row, and is zero.
+  /// Writes a record for each line of some whole rows, of the plane that begins at `start`. They
+  /// lie as the lines do in a field. The last row serves only as corners. `carries` has a record for each line of a row, and is zero.
   using Expand = void (*)(const Arrays&, std::ptrdiff_t start, std::span<const Line> lines,
                           double* records, double* carries, SpreadParity& parity);
   Expand expand;          ///< The elements' coefficients,
@@ -30,15 +24,16 @@ struct RingKernels {
   /// the slice's own plane have theirs in `own`.
   void (*contract)(const Arrays&, const Slice&, PlaneSums own, double* carries);
 
-  /// Each copies so many states of a plane's lines. A lane that sleeps is recorded as 0.
+  /// Each copies so many states of a plane's lines.
   using Copy = void (*)(std::span<const Line> lines, int states, const PlaneState& plane,
                         TapedLines tape, SpreadParity& parity);
   Copy record;
   Copy play_back;
 
-  /// These two only read. `values` are whole lines.
+  /// These only read. `values` are whole lines.
   void (*note_states)(std::span<const Line> lines, int states, const PlaneState& plane,
                       SpreadParity& parity);
+  void (*note_records)(std::span<const Line> lines, const double* records, SpreadParity& parity);
   void (*note)(std::span<const double> values, SpreadParity& parity);
 };
 

@@ -1,9 +1,9 @@
 // What a strip builds from less, and holds for only the few planes that its wavefront spans. It
 // stays in the cache, so a block neither stores nor moves it:
 //
-// - the elements' coefficients, from each cell's Conduction;
+// - in a lean block, the elements' coefficients, from each cell's Conduction;
 // - in reverse, the elements' sums over the steps, until they are added to their corners';
-// - in reverse, the state before each step, from the one state that is on the tape.
+// - in reverse, the state before each step, from what is on the tape.
 //
 // A plane takes the place of one that the wavefront has left behind. What that held is read once
 // more, so a bit that flipped meanwhile is found.
@@ -16,13 +16,12 @@
 
 namespace adhex::model {
 
-/// The tape has the state before every so many steps of a round.
-inline constexpr int taped_stride = 4;
-
-/// The state before some step, on all lines of a Selection in their order.
-struct TapedState {
+/// What the tape has of up to taped_stride steps, on all lines of a Selection in their order: the
+/// state before the first, and perhaps the voltage before each other one.
+struct TapedSteps {
   double* values = nullptr;
-  std::ptrdiff_t stride = 0;  ///< From state to state.
+  std::ptrdiff_t stride = 0;   ///< From field to field.
+  GateKernel gates = nullptr;  ///< Null unless it has those voltages.
 
   TapedLines at(const Selection& awake, int x, int line) const {
     return {values + awake.packed_start(x) + std::ptrdiff_t{line} * line_width, stride};
@@ -37,7 +36,7 @@ class Rings {
     Range rows;
     int stages;
     bool has_tangent;
-    TapedState tape;  ///< Only in reverse.
+    TapedSteps tape;  ///< Only in reverse.
     Box taped;        ///< The cells that it has.
   };
 
@@ -45,14 +44,14 @@ class Rings {
   Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, const Reach& reach);
 
   /// The lines that a wavefront keeps here for each line of a slice.
-  static int spanned_lines(const Arrays& arrays, int stages, bool reverse, int planes);
+  static int spanned_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int planes);
 
   /// Gives the slice its plane's coefficients, and their changes.
   void give_coefficients(Slice& slice);
   /// Where the record of plane x's first line would be. It holds anything at first.
-  double* sums(int x) const { return records(sums_, x); }
+  double* sums(int x) const { return sums_.plane(x) - lines_of(x).begin * record_size_; }
 
-  /// The state before the n-th of the steps that are replayed. Only the first is ready by itself.
+  /// The state before the n-th step. Unless the tape has its voltage, a replay must write it.
   PlaneState state(int n, int x);
   /// These two go round a replay that writes some lines of state(n, x).
   void make_room(int n, int x);
@@ -76,11 +75,13 @@ class Rings {
   };
 
   Range lines_of(int x) const { return awake_.list(x).lines_of(reach_.rows); }
-  double* records(const Ring& ring, int x) const;
-  double* voltage(int n, int x) const;
+  /// Where plane x would begin in a ring whose lines lie as far apart as in the block.
+  double* origin(const Ring& ring, int x, int fields = 1) const;
+  double* records(const Ring& ring, int x) const { return origin(ring, x, record_lines(arrays_.form)); }
+  PlaneState own_plane(int n, int x) const { return {origin(states_[n], x), nullptr, state_stride_}; }
   void expand(RingKernels::Expand kernel, const Ring& ring, int x);
   void release_coefficients(Held& held);
-  void play_back(int x);
+  void play_back(int n, int x);
   void note_state(int n, const Held& held);
 
   const Rows& rows_;

@@ -39,6 +39,8 @@ struct Fetches {
   int taped_count = 0;  ///< Of the states on the tape.
   const double* taped = nullptr;
   std::ptrdiff_t taped_stride = 0;
+  int record_lines = 0;  ///< Of the coefficients.
+  const double* coefficients = nullptr;
   const double* arrays[14];  ///< Where each has the plane.
 };
 
@@ -95,6 +97,8 @@ struct Arrays {
   double* adjoint = nullptr;  ///< Times each cell's rate, which makes the step's K symmetric again.
   const double* distinct_rates = nullptr;  ///< See Rates.
   TissueArrays tissue{};
+  /// A record for each line. Null if the block is lean, and its Rings build them.
+  const double* coefficients = nullptr;
   const CellParameterArrays* parameters = nullptr;
 
   [[gnu::always_inline]] int sum_fields() const { return tissue.sums_tensors ? record_lines(form) : 2; }
@@ -115,6 +119,7 @@ struct Lookahead {
   std::ptrdiff_t start = 0;       ///< Of that plane, in a field.
   const double* taped = nullptr;  ///< In reverse, the share's first line on the tape.
   std::ptrdiff_t taped_stride = 0;
+  int taped_fields = 0;
   bool of_tissue = true;    ///< Whether to fetch the tissue, and the state or the tape,
   bool of_adjoint = false;  ///< and the adjoint and the sums.
 };
@@ -124,6 +129,12 @@ struct PlaneState {
   double* voltage = nullptr;
   const double* next_x = nullptr;  ///< What Corners::next_x and next_xy count from.
   std::ptrdiff_t stride = 0;       ///< From state to state.
+};
+
+/// Some lines of a plane, where a tape packs them.
+struct TapedLines {
+  double* first = nullptr;
+  std::ptrdiff_t stride = 0;  ///< From field to field.
 };
 
 /// Where a slab meets a seam (see cuts.hpp), a slice is visited twice: first for its elements, and
@@ -158,10 +169,11 @@ struct Slice {
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   PlaneState before;
   double* after = nullptr;  ///< The voltage that a forward step writes, with the same stride.
-  /// Each has a Tensor's record for each of the lines, by its place in the list.
+  double* taped = nullptr;  ///< If it records the voltage before it: where, by the place in the list.
+  /// These two have a Tensor's record for each line, by its place in a field,
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
-  double* sums = nullptr;  ///< The derivatives by the coefficients.
+  double* sums = nullptr;  ///< and the derivatives by them by its place in the list.
   Parities* parities = nullptr;         ///< Its strip's.
   const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 
@@ -182,14 +194,21 @@ struct Crossing {
 /// Writes the crossings from `crossings` on, and returns their end.
 using AdvanceKernel = Crossing* (*)(const Arrays&, const Slice&, Crossing* crossings);
 using ReverseKernel = void (*)(const Arrays&, const Slice&);
+/// Writes the state before each of a few steps, from the first one's and the others' voltages. It
+/// adds all that it writes to the `parity`. `start` is that of the lines' plane.
+using GateKernel = void (*)(const Arrays&, std::ptrdiff_t start, std::span<const Line> lines,
+                            TapedLines tape, std::span<const PlaneState> states,
+                            SpreadParity& parity);
 
-/// One cell model on one instruction set. The first two need all of its parameters uniform, and
+/// One cell model on one instruction set. The first three need all of its parameters uniform, and
 /// differentiate none.
 struct Kernels {
   AdvanceKernel advance_uniform;
   ReverseKernel reverse_uniform;
+  GateKernel gates_uniform;
   AdvanceKernel advance;
   ReverseKernel reverse;
+  GateKernel gates;  ///< Both are null for a large model, whose voltage is cheap beside its gates.
   AdvanceKernel advance_tangent;
 };
 

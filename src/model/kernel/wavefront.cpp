@@ -27,12 +27,13 @@ std::size_t cache_bytes(bool reverse) {
 }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
-int fitting_lines(const Arrays& arrays, int stages, bool reverse, int planes) {
+int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int planes) {
+  const bool reverse = tape.values != nullptr;
   const int in_place = std::min(stages + 2, planes + 1) * (arrays.states + (reverse ? 2 : 0));
   const int of_tissue = std::min(3, planes + 1) * (2 + fibre_fields(arrays.form));
   const int carries = reverse ? 2 * stages : stages;
   const std::size_t lines =
-      Rings::spanned_lines(arrays, stages, reverse, planes) + in_place + of_tissue + carries;
+      Rings::spanned_lines(arrays, stages, tape, planes) + in_place + of_tissue + carries;
   return std::max(static_cast<int>(cache_bytes(reverse) / (lines * line_bytes)), 1);
 }
 
@@ -54,16 +55,17 @@ Range busy_among(int count, const auto& is_busy) {
 
 // A tangent only serves `verify`, and has no kernels for seams.
 Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass,
-                     Range steps, bool may_split)
+                     Range steps, bool may_split, const TapedSteps& tape)
     : rows_(rows),
       awake_(awake),
       arrays_(arrays),
       pass_(pass),
+      tape_(tape),
       stages_(make_stages(steps)),
       cuts_(make_cuts(may_split && pass != Pass::tangent)),
       seams_(rows, awake, arrays, cuts_.planes, stages(), reverses()) {
   ADHEX_CHECK(!reverses() || stages() <= taped_stride);
-  for (int step = steps.begin; reverses() && step + 1 < steps.end; ++step)
+  for (int step = steps.begin; reverses() && tape.gates == nullptr && step + 1 < steps.end; ++step)
     replays_.push_back(make_stage(step, false));
   if (strips() > 1) handed_ = scratch(Scratch::wavefront, handed_size() * stages() * (cuts_.fronts + 1));
 }
@@ -87,7 +89,7 @@ std::vector<Wavefront::Stage> Wavefront::make_stages(Range steps) const {
   std::vector<Stage> stages;
   for (int n = 0; n < steps.size(); ++n) {
     const int step = reverses() ? steps.end - 1 - n : steps.begin + n;
-    const bool is_taped = pass_ == Pass::taped && step % taped_stride == 0;
+    const bool is_taped = pass_ == Pass::taped && (tape_.gates != nullptr || step % taped_stride == 0);
     stages.push_back(make_stage(step, reverses() || is_taped));
   }
   return stages;
@@ -99,12 +101,12 @@ Cuts Wavefront::make_cuts(bool may_split) const {
   const bool shares = worthwhile > 1 && awake_.planes().size() > 1;
   const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Pipeline::deserved()) : 1;
   const Box& inner = (reverses() ? stages_.front() : stages_.back()).live;
-  return {awake_, stages(), fitting_lines(arrays_, stages(), reverses(), rows_.planes()),
+  return {awake_, stages(), fitting_lines(arrays_, stages(), reverses() ? tape_ : TapedSteps{}, rows_.planes()),
           static_cast<int>(threads), may_split ? Range{inner.lo[0], inner.hi[0]} : Range{}};
 }
 
 Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Strip* next,
-                                      TapedState tape, Parities& parities) const {
+                                      Parities& parities) const {
   const std::size_t height = strip.rows.size() + (replays() > 0 ? 2 * replays() : 0);
   const std::size_t places = height * rows_.width();
   const std::size_t x_size = (stages() + replays()) * x_carries_size(places);
@@ -117,14 +119,14 @@ Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Stri
       .rows = {strip.rows.begin - (stages() - 1), strip.rows.end + replays() + 1},
       .stages = stages(),
       .has_tangent = pass_ == Pass::tangent,
-      .tape = tape,
+      .tape = reverses() ? tape_ : TapedSteps{},
       .taped = stages_.back().visited};
   return {strip,          number,        next,
           places,         {room, x_size}, room + x_size,
-          Rings(rows_, awake_, arrays_, reach), tape, &parities, {}};
+          Rings(rows_, awake_, arrays_, reach), &parities, {}};
 }
 
-std::vector<Parities> Wavefront::for_each(const Visit& visit, const Replay& replay) const {
+std::vector<Parities> Wavefront::for_each(const Visit& visit, const Visit& replay) const {
   std::vector<Parities> parities(strips());
   Parity carried = 0;
   int first_number = 0;
@@ -135,10 +137,10 @@ std::vector<Parities> Wavefront::for_each(const Visit& visit, const Replay& repl
     Pipeline::run(count, [&](Pipeline& pipeline, int i) {
       const bool goes_on = i + 1 < count && strips[i + 1].below == i;
       Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr,
-                            replay.tape, parities[first_number + i]);
+                            parities[first_number + i]);
       const Range fronts = run.piece.fronts(stages());
       for (int front = fronts.begin - 2 * replays(); front < fronts.end; ++front) {
-        replay_front(run, front, replay.step);
+        replay_front(run, front, replay);
         if (front < fronts.begin) continue;
         if (run.below) pipeline.follow(i, front, *run.below);
         visit_front(run, front, visit);
@@ -304,9 +306,11 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   visit(slice);
   if (contracts) {
     kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x), y_carries.data() + y_carries_size());
+  }
+  if (reverses() && slice.portion != Portion::elements) {
     // Each line of the tape comes here once, after this strip's last use of it.
-    kernels.note_states(slice.lines_in(slice.visited), arrays_.states, slice.before,
-                        slice.parities->tape);
+    const int taped = contracts ? arrays_.states : tape_.gates != nullptr ? 1 : 0;
+    kernels.note_states(slice.lines_in(slice.visited), taped, slice.before, slice.parities->tape);
   }
   if (!from_above.empty()) kernels.note(from_above, run.carried);
   if (leaves) kernels.note(y_carries, run.carried);
@@ -363,12 +367,13 @@ Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) cons
   const auto first = [&](int sharer) {
     return all.begin + all.size() * (sharer - sharers.begin) / sharers.size();
   };
-  const TapedLines taped = reverses() ? run.tape.at(awake_, x, first(n)) : TapedLines{};
+  const TapedLines taped = reverses() ? tape_.at(awake_, x, first(n)) : TapedLines{};
   return {.lines = list.lines.data(),
           .share = {first(n), first(n + 1)},
           .start = rows_.start(x),
           .taped = taped.first,
           .taped_stride = taped.stride,
+          .taped_fields = !reverses() ? 0 : arrays_.states + (tape_.gates != nullptr ? stages() - 1 : 0),
           .of_adjoint = reverses()};
 }
 

@@ -5,7 +5,7 @@
 // several threads can work on one block without any ghosts between them. What the elements on one
 // side of a cut give to the cells on the other is handed over, and is added in the usual order.
 //
-// In reverse, the tape has only the state before the earliest step. The others are replayed into
+// In reverse, a lean tape has only the state before the earliest step. The others are replayed into
 // the strip's Rings, just ahead of the steps that need them. A replay also covers a margin of the
 // neighbouring strips and slabs, so it depends on none of them.
 #pragma once
@@ -24,23 +24,20 @@ enum class Pass : std::uint8_t { forward, taped, tangent, reverse };
 class Wavefront {
  public:
   using Visit = std::function<void(Slice&)>;
-  struct Replay {
-    TapedState tape;
-    Visit step;  ///< Takes a slice forwards.
-  };
 
   /// `steps` count within the round, and in reverse are at most taped_stride. Unless it
-  /// `may_split`, each slice is a Portion::whole.
+  /// `may_split`, each slice is a Portion::whole. A Pass::taped visits every line of the steps
+  /// that the `tape` is to have.
   Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass, Range steps,
-            bool may_split = true);
+            bool may_split = true, const TapedSteps& tape = {});
 
   int strips() const { return static_cast<int>(cuts_.of_slabs.size() + cuts_.of_seams.size()); }
 
   /// Visits each slice that has lines, after those that it depends on. Slices of different strips
   /// may be visited at the same time, by this thread's helpers. Returns the Parities of each strip.
   /// Throws halo::Corrupted if a value has changed while it waited for the next plane, strip or
-  /// seam. Only the reverse pass has a `replay`.
-  std::vector<Parities> for_each(const Visit& visit, const Replay& replay = {}) const;
+  /// seam. `replay` takes a slice forwards, for the reverse pass.
+  std::vector<Parities> for_each(const Visit& visit, const Visit& replay = {}) const;
 
  private:
   /// One step that the pass takes.
@@ -59,7 +56,6 @@ class Wavefront {
     std::span<double> x_carries;  ///< Stage after stage, and then the replays.
     double* y_carries;
     Rings rings;
-    TapedState tape;
     Parities* parities;
     SpreadParity carried;  ///< Of all carries that it has left or taken.
   };
@@ -79,8 +75,7 @@ class Wavefront {
   Stage make_stage(int step, bool visits_all) const;
   std::vector<Stage> make_stages(Range steps) const;
   Cuts make_cuts(bool may_split) const;
-  Run begin_strip(const Strip& strip, int number, const Strip* next, TapedState tape,
-                  Parities& parities) const;
+  Run begin_strip(const Strip& strip, int number, const Strip* next, Parities& parities) const;
   void replay_front(Run& run, int front, const Visit& visit) const;
   void visit_front(Run& run, int front, const Visit& visit) const;
   void visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;
@@ -96,6 +91,7 @@ class Wavefront {
   const Selection& awake_;
   const Arrays& arrays_;
   Pass pass_;
+  TapedSteps tape_;
   std::vector<Stage> stages_;
   std::vector<Stage> replays_;
   Cuts cuts_;

@@ -415,7 +415,7 @@ TEST(Replays, NeedOneStateForFourStepsHoweverFastAGateIs) {
       given.problem.dt;
   for (const auto& [steps, states] : {std::pair{1, 1}, {4, 1}, {5, 2}, {8, 2}}) {
     given.problem.round_steps = steps;
-    EXPECT_EQ(given.equation->memory(given.problem, {.stored = 1}).taped_round,
+    EXPECT_EQ(given.equation->memory(given.problem, {.stored = 1}).lean_taped_round,
               states * 2 * sizeof(double));
     EXPECT_GT(expect_transposes(given), 0);
   }
