@@ -17,10 +17,6 @@
 // doubles, vectors and duals, each number with a type of its own, so it declares them `auto`.
 // stiffness() bounds how fast the voltage decays by itself, in 1/ms, for the stability limit.
 //
-// If every other state is a gate, whose step is affine in itself and depends only on itself and the
-// voltage, add fastest_gate(parameter): a bound on their rates, in 1/ms. The reverse pass then runs
-// slow gates backwards through a round instead of reading them from the tape.
-//
 // A built-in model with one smooth switch may add switch_range(parameter), and a step() that takes
 // the switch's value as a fourth argument. That value must be exactly 0 at voltages below the
 // range, and 1 above it. Plug-ins should not: model/claims can't check it, and a mistake gives
@@ -94,11 +90,6 @@ ADHEX_INLINE auto rush_larsen(const auto& gate, const auto& limit, const auto& r
   return fma(gate - limit, exp(-dt * rate), limit);
 }
 
-template <class Model>
-concept HasRewindableGates = requires(std::array<double, Model::parameters.size()> values) {
-  Model::fastest_gate(values);
-};
-
 /// The sum over the outputs i of weights[i] times their derivative by input `number`: one entry of
 /// the transposed Jacobian's product. Outputs that do not depend on the input cost nothing.
 template <int number, class N, class... Outputs>
@@ -124,8 +115,6 @@ struct ScalarCell {
   void (*reverse)(const double* state, const double* parameters, double dt, double* adjoint,
                   double* gradient);
   double (*stiffness)(const double* parameters);
-  /// Null unless the gates are rewindable.
-  double (*fastest_gate)(const double* parameters);
   std::optional<CellBand> (*band)(const double* parameters, double threshold);
   RoughGradients rough_gradients = RoughGradients::none;
 };
@@ -169,13 +158,7 @@ struct OnScalars {
   }
 
   static constexpr ScalarCell cell() {
-    ScalarCell scalar{step, reverse, stiffness, nullptr, band, Model::summary.rough_gradients};
-    if constexpr (HasRewindableGates<Model>) {
-      scalar.fastest_gate = [](const double* parameter) -> double {
-        return Model::fastest_gate(plain<parameters>(parameter));
-      };
-    }
-    return scalar;
+    return {step, reverse, stiffness, band, Model::summary.rough_gradients};
   }
 };
 

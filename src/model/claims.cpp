@@ -140,43 +140,9 @@ void check_radius(const ScalarStencil& model, int radius) {
   }
 }
 
-/// The reverse pass undoes a gate's step by one division, which magnifies rounding by its rate.
-void check_gate(const StepTrial& trial, const ScalarCell& cell, Place place, std::size_t gate) {
-  const auto slope_at = [&](double value) {
-    place.inputs[gate] = value;
-    return trial.slopes(place, gate)[gate];
-  };
-  const double slope = slope_at(0.5);
-  if (!std::isfinite(slope)) return;
-  for (const double value : {0.03, 0.97}) {
-    if (agree(slope, slope_at(value))) continue;
-    bad_input(
-        "it has fastest_gate(), but the step of {0} is not affine in {0}: its slope is {1:.7g} at "
-        "0.5 and {2:.7g} at {3}; remove fastest_gate()",
-        trial.name(gate), slope, slope_at(value), value);
-  }
-  const double claimed = cell.fastest_gate(place.inputs.data() + trial.states());
-  const double rate = std::abs(1 - slope) / place.dt;
-  if (rate > 4 * claimed) {
-    bad_input(
-        "fastest_gate() gives {:.4g} per ms, but {} changes at a rate of {:.4g} at {} = {:.4g}",
-        claimed, trial.name(gate), rate, trial.name(0), place.inputs[0]);
-  }
-}
-
-void check_gates(const StepTrial& trial, const ScalarCell& cell) {
-  for (const Place& place : trial.usual_places()) {
-    for (std::size_t gate = 1; gate < trial.states(); ++gate) check_gate(trial, cell, place, gate);
-  }
-}
-
 void check_step(const Equation& equation, const StepTrial& trial) {
   check_slopes(trial);
-  if (const ScalarCell* cell = equation.scalar_cell()) {
-    if (cell->fastest_gate != nullptr) check_gates(trial, *cell);
-  } else if (equation.scalar_stencil()->linear) {
-    check_linear(trial);
-  }
+  if (equation.scalar_cell() == nullptr && equation.scalar_stencil()->linear) check_linear(trial);
 }
 
 /// A caller goes on to other values of what it differentiates. The sign stays.
@@ -184,15 +150,6 @@ void widen(StepTrial::Range& range) {
   constexpr double share = 0.1;
   range = {range.least - share * std::abs(range.least),
            range.most + share * (range.most == 0 ? 1 : std::abs(range.most))};
-}
-
-bool has_finite_slopes(const StepTrial& trial, const Place& place) {
-  for (std::size_t s = 0; s < trial.states(); ++s) {
-    const Values slopes = trial.slopes(place, s);
-    const auto by_states = std::span(slopes).first(trial.states());
-    if (!std::ranges::all_of(by_states, [](double x) { return std::isfinite(x); })) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -212,25 +169,6 @@ void check_claims(const Problem& problem, std::vector<StepTrial::Range> ranges) 
       check_homogeneous_at(*trial, trial->resting_place(seed), problem);
     }
   }
-}
-
-bool bears_rewinding(const Equation& equation, std::vector<StepTrial::Range> ranges) {
-  constexpr double rounding = 1e-15;
-  const ScalarCell* cell = equation.scalar_cell();
-  if (cell == nullptr || cell->fastest_gate == nullptr) return true;
-  const StepTrial trial(equation, std::move(ranges));
-  for (const Place& usual : trial.usual_places()) {
-    for (std::size_t gate = 1; gate < trial.states(); ++gate) {
-      Place place = usual;
-      for (const double edge : {0.0, 1.0, equation.info().states[gate].initial}) {
-        for (const double error : {-rounding, rounding}) {
-          place.inputs[gate] = edge + error * std::max(std::abs(edge), 1.0);
-          if (!has_finite_slopes(trial, place)) return false;
-        }
-      }
-    }
-  }
-  return true;
 }
 
 void check_claims(const Equation& equation) {

@@ -55,7 +55,7 @@ std::unique_ptr<Stepper> Monodomain::stepper(const Problem& problem, const Cells
   const KernelChoice choice{uniform ? kernels.advance_uniform : kernels.advance,
                             kernels.advance_tangent,
                             uniform ? kernels.reverse_uniform : kernels.reverse,
- uniform ? kernels.gates_uniform : kernels.gates,
+                            uniform ? kernels.gates_uniform : kernels.gates,
                             vectors,
                             cell_.tables};
   return std::make_unique<MonodomainStepper>(info_, choice, problem, cells);

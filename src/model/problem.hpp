@@ -350,7 +350,7 @@ struct Problem {
   /// Whether a stencil model computes even the cells outside its cones: see stencil/cones.hpp.
   bool dense = false;
   Quadrature quadrature = Quadrature::gauss;  ///< Of a cardiac model.
-  bool tapes_gates = false;  ///< Whether rewindable gates are taped all the same: see claims.hpp.
+  bool tapes_gates = false;  ///< Nothing reads it. Stored jobs have it in this place.
   std::optional<Signals> signals;
   /// Whether tiles would sleep, but for `time.dense`. The blocks and k are then as if they did.
   /// Those order a gradient's sums, so it has the bits of the sleeping job's dense rerun.

@@ -55,7 +55,8 @@ def test_claims_are_tried_at_a_jobs_own_values(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("basal", ["", " + (gain - 2) * (gain - 2)"])
-def test_gates_are_taped_if_rounding_would_take_them_out_of_range(basal, tmp_path, monkeypatch):
+def test_a_gate_at_the_edge_of_its_range_has_a_gradient(basal, tmp_path, monkeypatch):
+    """The model still declares `fastest_gate`, which nothing needs."""
     install(GATED.replace("pow(w,", f"pow(w{basal},"), tmp_path, monkeypatch)
     stimulus = {"lo": [-1, -1, -1], "hi": [1.5, 2, 1], "duration": 2, "amplitude": 0.5}
     job = {

@@ -30,7 +30,6 @@ auto square(const X& x, double error) {
 }
 
 struct"""
-FASTEST_GATE = "static double fastest_gate(const auto&) { return %g; }"
 
 
 def test_an_installed_package_builds_the_same_file(
@@ -92,10 +91,8 @@ def test_a_false_claim_to_be_linear_fails_verify(
         ("heat", "loss * u +", "loss * clamp(u, -1e4, 1e4) +", "says that it is linear"),
         ("heat", "{-2, 1}", "{-2.5, 4.0 / 3, -1.0 / 12}", "reach 2 cells"),
         ("fitzhugh", "v * (v - a)", "(square(v, 1.01) - a * v)", "chain()"),
-        ("fitzhugh", "(v - w)};\n  }", "(v - w * w)};\n  }" + FASTEST_GATE % 1, "not affine"),
-        ("fitzhugh", "(v - w)};\n  }", "(v - w)};\n  }" + FASTEST_GATE % 1e-4, "rate of 0.01"),
     ],
-    ids=["linear", "clamp", "radius", "slope", "affine", "rate"],
+    ids=["linear", "clamp", "radius", "slope"],
 )
 def test_a_false_claim_does_not_build(
     name: str, true: str, false: str, message: str, tmp_path: Path

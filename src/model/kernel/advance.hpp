@@ -188,7 +188,9 @@ template <class Model, class N, class Parameters>
   if constexpr (is_small<Model> && std::same_as<Parameters, UniformParameters<Model>>) {
     if (whole && slice.forcing == nullptr) {
       with_form(arrays.form, [&](auto form) ADHEX_INLINE_LAMBDA {
-        crossings = (taped ? advance_in_one_loop<Model, form, true> : advance_in_one_loop<Model, form, false>)(arrays, slice, progress, crossings);
+        crossings =
+            (taped ? advance_in_one_loop<Model, form, true>
+                   : advance_in_one_loop<Model, form, false>)(arrays, slice, progress, crossings);
       });
       return crossings;
     }

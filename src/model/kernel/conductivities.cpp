@@ -77,8 +77,8 @@ Form Conductivities::form_of(const Fields& padded) const {
 }
 
 std::size_t Conductivities::most_size(const Problem& problem, const BlockInfo& block) {
-  const std::size_t row = problem.grid.shape[kernel_axes(problem.grid)[2]] +
-                          2 * (problem.round_steps + line_width);
+  const std::size_t row =
+      problem.grid.shape[kernel_axes(problem.grid)[2]] + 2 * (problem.round_steps + line_width);
   const std::size_t fibre = has_uniform_fibres(problem) ? row : std::max(row, block.stored);
   return 2 * block.stored + fibre_fields(widest_form(problem)) * fibre +
          copies(problem) * block.padded;
@@ -201,8 +201,9 @@ void Conductivities::write_changes(const Fields& padded_direction, double* chang
   for (int x = 0; x < rows_.planes(); ++x) {
     for_each_cell(x, nullptr, [&](const Place& place) {
       const Cell values = cell(place);
-      const auto tensor = diffusivity_of(
-          [&](int p) { return Tangent<double>{values[p], {{direction[p][place.index]}}}; });
+      const auto tensor = diffusivity_of([&](int p) {
+        return Tangent<double>{values[p], {{direction[p][place.index]}}};
+      });
       unroll<tensor_members>([&](auto m) {
         if (!has_member(form_, m)) return;
         changes[line_of(form_, m) * rows_.size() + place.offset] =

@@ -62,7 +62,9 @@ double largest_eigenvalue(const Problem& problem, const Cells& cells, const Fiel
     for (const Line& line : list.all()) {
       for (unsigned lanes = line.elements; lanes != 0; lanes &= lanes - 1) {
         // The coefficients are half of D[a][b] / (h_a h_b).
-        const auto get = [&](int m) { return 2 * record[m * line_width + std::countr_zero(lanes)]; };
+        const auto get = [&](int m) {
+          return 2 * record[m * line_width + std::countr_zero(lanes)];
+        };
         bound = raised_to_modes(bound, {get(0), get(1), get(2), get(3), get(4), get(5)},
                                 problem.quadrature);
       }

@@ -88,9 +88,8 @@ class StoredModes {
     for (const auto* line = field.entry(batch.begin); line != end; ++line, to += line_width) {
       field.fetch(line);
       const Corners at = line->at;
-      unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-        set(to + part * lane_count, field.face(at, part));
-      });
+      unroll<line_parts>(
+          [&](int part) ADHEX_INLINE_LAMBDA { set(to + part * lane_count, field.face(at, part)); });
     }
     set(to, field.face(field.after(end - 1), 0));
   }

@@ -68,7 +68,8 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
   stored_parity_ = guarded_layout().actual_parity();
 }
 
-StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem& problem, const BlockInfo& block) {
+StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem& problem,
+                                        const BlockInfo& block) {
   constexpr std::uint64_t page = 4096;
   const auto bytes = [](std::uint64_t doubles) {
     return (doubles * sizeof(double) + page - 1) / page * page;
@@ -237,7 +238,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
   if (pass == Pass::forward) tape_.expect(taped_size(awake_));
   Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
   const Wavefront wavefront(rows_, awake_, arrays_, pass, {0, round.steps}, !is_sampled(round),
- slot != nullptr ? taped_steps(awake_, slot->values, 0) : TapedSteps{});
+                            slot != nullptr ? taped_steps(awake_, slot->values, 0) : TapedSteps{});
   const bool finds_falls = samples != nullptr && beat_->repolarisation;
   std::vector strips(wavefront.strips(), StripCrossings(arrays_, finds_falls));
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
@@ -309,7 +310,8 @@ void MonodomainStepper::run_reverse(Round round, const Tape::Slot& slot,
   for (int end = round.steps; end > 0;) {
     const Range steps{(end - 1) / taped_stride * taped_stride, end};
     const Wavefront wavefront(rows_, awake_in_reverse_, arrays_, Pass::reverse, steps,
-                              !is_sampled(round), taped_steps(awake_in_reverse_, slot.values, steps.begin));
+                              !is_sampled(round),
+                              taped_steps(awake_in_reverse_, slot.values, steps.begin));
     const std::vector<Parities> parities = wavefront.for_each(visit, replay);
     state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
     accumulators_parity_ ^= total(parities, &Parities::accumulators);
@@ -361,7 +363,8 @@ Parity MonodomainStepper::fold(Fields& padded_gradient) {
   };
   TissueGradients of_tissue;
   for (int i = 0; i < tissue_parameters; ++i) of_tissue[i] = gradient(i);
-  Conductivities::Folded folded = conductivities_.fold(accumulated_, arrays_.tissue.sums, of_tissue);
+  Conductivities::Folded folded =
+      conductivities_.fold(accumulated_, arrays_.tissue.sums, of_tissue);
   change_accumulated([&] { accumulated_ = TileSet(rows_, false); });
 
   for (std::size_t i = 0; i < parameters_.cell().size(); ++i) {
@@ -477,10 +480,19 @@ Guarded MonodomainStepper::guarded_layout() const {
 std::vector<Guarded> MonodomainStepper::guarded() const {
   // These are shared, so another block may have repaired what this one has read.
   if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
-  std::vector<Guarded> all{
-      state_.guarded(Vector::state), tape_.guarded(),   conductivities_.guarded_coefficients(), guarded_coefficients(), conductivities_.guarded_tissue(), guarded_constants(),
-      parameters_.guarded(), rates_.guarded(),  guarded_layout(),       awake_.guarded(),
-      stimuli_.guarded_cells(),      probes_.guarded(), crossings_.guarded()};
+  std::vector<Guarded> all{state_.guarded(Vector::state),
+                           tape_.guarded(),
+                           conductivities_.guarded_coefficients(),
+                           guarded_coefficients(),
+                           conductivities_.guarded_tissue(),
+                           guarded_constants(),
+                           parameters_.guarded(),
+                           rates_.guarded(),
+                           guarded_layout(),
+                           awake_.guarded(),
+                           stimuli_.guarded_cells(),
+                           probes_.guarded(),
+                           crossings_.guarded()};
   if (potentials_) std::ranges::move(potentials_->guarded(), std::back_inserter(all));
   return all;
 }
@@ -494,8 +506,8 @@ std::vector<Guarded> MonodomainStepper::guarded_in_reverse() const {
   Guarded accumulators{"accumulators", accumulators_parity_};
   accumulators.add(sums());
   accumulated_.add_to(accumulators);
-  return {state_.guarded(Vector::adjoint), accumulators,
-          awake_in_reverse_.guarded(), stimuli_.guarded_sums()};
+  return {state_.guarded(Vector::adjoint), accumulators, awake_in_reverse_.guarded(),
+          stimuli_.guarded_sums()};
 }
 
 std::size_t MonodomainStepper::taped_size(const Selection& awake) const {
@@ -506,7 +518,7 @@ TapedSteps MonodomainStepper::taped_steps(const Selection& awake, std::span<doub
                                           int step) const {
   const std::ptrdiff_t stride = Rows::staggered(awake.packed_size());
   return {slot.data() + taped_fields(info_, lean_, step - step % taped_stride) * stride, stride,
- tapes_voltages(info_, lean_) ? kernels_.gates : nullptr};
+          tapes_voltages(info_, lean_) ? kernels_.gates : nullptr};
 }
 
 }  // namespace adhex::model

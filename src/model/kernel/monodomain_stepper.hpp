@@ -130,7 +130,7 @@ class MonodomainStepper final : public Stepper {
   std::span<Exposure> frames_;              ///< Of the next round.
   std::unique_ptr<Potentials> potentials_;  ///< If the problem has signals.
 
-  Pages forward_;  ///< The state.
+  Pages forward_;       ///< The state.
   Pages coefficients_;  ///< Empty if it is lean.
   Parity coefficients_parity_ = 0;
   Pages tangent_;  ///< Its change, then that of each cell's D.

@@ -29,7 +29,8 @@ PaddedValues padded_values(const Parameter& parameter, const Cells& cells, const
                            : field(parameter.name, cells, padded);
 }
 
-PaddedValues padded_change(const Parameter& parameter, const Cells& cells, const Fields& direction) {
+PaddedValues padded_change(const Parameter& parameter, const Cells& cells,
+                           const Fields& direction) {
   static constexpr double none = 0;
   return parameter.differentiate ? field(parameter.name, cells, direction) : PaddedValues{&none};
 }
@@ -81,7 +82,8 @@ void Parameters::set_direction(const Fields& padded_direction) {
   direction_ = Pages(direction_size(problem_, sizes(rows_)));
   double* room = direction_.data();
   for (std::size_t i = 0; i < cell_.size(); ++i) {
-    cell_[i].change = lay_out(padded_change(of_cell(problem_)[i], rows_.cells(), padded_direction), room);
+    cell_[i].change =
+        lay_out(padded_change(of_cell(problem_)[i], rows_.cells(), padded_direction), room);
   }
   direction_parity_ = guarded_direction().actual_parity();
 }

@@ -50,7 +50,8 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
   if (ahead.of_tissue) {
     const bool is_lean = arrays.coefficients == nullptr;
     if (is_lean) add(tissue.along, 2);
-    if (!tissue.layered && (is_lean || ahead.of_adjoint)) add(tissue.fibres, fibre_fields(arrays.form));
+    if (!tissue.layered && (is_lean || ahead.of_adjoint))
+      add(tissue.fibres, fibre_fields(arrays.form));
     fetches.record_lines = is_lean ? 0 : record_lines(arrays.form);
     fetches.coefficients = arrays.coefficients + ahead.start * fetches.record_lines;
     if (ahead.taped == nullptr) add(arrays.state, states);

@@ -139,10 +139,11 @@ template <Form form, class Cells>
 template <Form form, bool tensors>
 class CellSums {
  public:
-  ADHEX_INLINE CellSums(const Arrays& arrays, std::ptrdiff_t start) : fibres_(arrays.tissue, start) {}
+  ADHEX_INLINE CellSums(const Arrays& arrays, std::ptrdiff_t start)
+      : fibres_(arrays.tissue, start) {}
 
-  ADHEX_INLINE void add(PlaneSums sums, const Line& line, std::uint32_t place, int lane, const Record<form>& by,
-                        LaneParity& changes) const {
+  ADHEX_INLINE void add(PlaneSums sums, const Line& line, std::uint32_t place, int lane,
+                        const Record<form>& by, LaneParity& changes) const {
     const auto add_to = [&](int field, Lanes part) ADHEX_INLINE_LAMBDA {
       double* const sum = sums.first + field * sums.stride + place + lane;
       const Lanes old = held(load(sum));
@@ -164,10 +165,11 @@ class CellSums {
   ShortFibres<form> fibres_;
 };
 
-/// The sums of an element that does not conduct count as zero, so only zeros come across a gap, or go
-/// to a line that stands in for its own neighbour.
+/// The sums of an element that does not conduct count as zero, so only zeros come across a gap, or
+/// go to a line that stands in for its own neighbour.
 template <Form form, bool tensors>
-[[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice, PlaneSums own, double* carries) {
+[[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice,
+                                                 PlaneSums own, double* carries) {
   constexpr int size = record_lines(form);
   const CellSums<form, tensors> cells(arrays, slice.start);
   const PlaneSums next{arrays.tissue.sums + slice.start, arrays.stride};
@@ -203,7 +205,8 @@ template <Form form, bool tensors>
 
 template <Form form>
 void contract(const Arrays& arrays, const Slice& slice, PlaneSums own, double* carries) {
-  (arrays.tissue.sums_tensors ? contract_to<form, true> : contract_to<form, false>)(arrays, slice, own, carries);
+  (arrays.tissue.sums_tensors ? contract_to<form, true> : contract_to<form, false>)(arrays, slice,
+                                                                                    own, carries);
 }
 
 /// Calls move(a vector in the plane, its place on a tape), which returns its value.
@@ -216,7 +219,7 @@ ADHEX_INLINE void move_some(std::span<const Line> lines, double* first, std::ptr
       unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
         const int lane = part * lane_count;
         values.add(move(here + state * stride + lane,
-                       moved(tape.first, (state * tape.stride + lane) * sizeof(double))));
+                        moved(tape.first, (state * tape.stride + lane) * sizeof(double))));
       });
     });
     tape.first = moved(tape.first, line_bytes);
@@ -291,7 +294,8 @@ constexpr RingKernels ring_kernels_of{.expand = expand<form, CellTensors<form>>,
                                       .record = record_states,
                                       .play_back = play_back,
                                       .note_states = note_states,
-                                      .note_records = note_records<form>, .note = note_lines};
+                                      .note_records = note_records<form>,
+                                      .note = note_lines};
 
 }  // namespace
 

@@ -15,7 +15,8 @@ struct PlaneSums {
 /// For one form and one instruction set. Each adds all values that it writes to a `parity`.
 struct RingKernels {
   /// Writes a record for each line of some whole rows, of the plane that begins at `start`. They
-  /// lie as the lines do in a field. The last row serves only as corners. `carries` has a record for each line of a row, and is zero.
+  /// lie as the lines do in a field. The last row serves only as corners. `carries` has a record
+  /// for each line of a row, and is zero.
   using Expand = void (*)(const Arrays&, std::ptrdiff_t start, std::span<const Line> lines,
                           double* records, double* carries, SpreadParity& parity);
   Expand expand;          ///< The elements' coefficients,

@@ -95,7 +95,8 @@ void Rings::give_coefficients(Slice& slice) {
 
 void Rings::expand(RingKernels::Expand kernel, const Ring& ring, int x) {
   std::fill_n(carries_, record_lines(arrays_.form) * rows_.width(), 0);
-  kernel(arrays_, rows_.start(x), awake_.list(x).in(lines_of(x)), records(ring, x), carries_, parity_);
+  kernel(arrays_, rows_.start(x), awake_.list(x).in(lines_of(x)), records(ring, x), carries_,
+         parity_);
 }
 
 void Rings::release_coefficients(Held& held) {
@@ -138,8 +139,11 @@ void Rings::play_back(int n, int x) {
 void Rings::make_room(int n, int x) {
   const Held held = std::exchange(held_states_[n][x % states_[n].planes], {});
   if (held.lines.size() == 0) return;
-  double* const first = own_plane(n, held.x).voltage + awake_.list(held.x).lines[held.lines.begin].at.here;
-  if (n > 0) plant_flip("flip-in-a-replayed-state", {first + state_stride_ * (arrays_.states - 1), line_width});
+  double* const first =
+      own_plane(n, held.x).voltage + awake_.list(held.x).lines[held.lines.begin].at.here;
+  if (n > 0)
+    plant_flip("flip-in-a-replayed-state",
+               {first + state_stride_ * (arrays_.states - 1), line_width});
   note_state(n, held);
 }
 
@@ -149,7 +153,8 @@ void Rings::seal(int n, int x, Range lines) {
 
 void Rings::note_state(int n, const Held& held) {
   if (held.lines.size() == 0) return;
-  kernels_.note_states(awake_.list(held.x).in(held.lines), arrays_.states, own_plane(n, held.x), parity_);
+  kernels_.note_states(awake_.list(held.x).in(held.lines), arrays_.states, own_plane(n, held.x),
+                       parity_);
 }
 
 Parity Rings::finish() {

@@ -77,8 +77,12 @@ class Rings {
   Range lines_of(int x) const { return awake_.list(x).lines_of(reach_.rows); }
   /// Where plane x would begin in a ring whose lines lie as far apart as in the block.
   double* origin(const Ring& ring, int x, int fields = 1) const;
-  double* records(const Ring& ring, int x) const { return origin(ring, x, record_lines(arrays_.form)); }
-  PlaneState own_plane(int n, int x) const { return {origin(states_[n], x), nullptr, state_stride_}; }
+  double* records(const Ring& ring, int x) const {
+    return origin(ring, x, record_lines(arrays_.form));
+  }
+  PlaneState own_plane(int n, int x) const {
+    return {origin(states_[n], x), nullptr, state_stride_};
+  }
   void expand(RingKernels::Expand kernel, const Ring& ring, int x);
   void release_coefficients(Held& held);
   void play_back(int n, int x);

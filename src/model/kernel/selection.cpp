@@ -131,7 +131,7 @@ Selection::Extent Selection::extent(Range planes) const {
     all = {{std::min(all.rows.begin, list.used_rows.begin),
             std::max(all.rows.end, list.used_rows.end)},
            std::max(all.longest_list, list.size()),
- std::max(all.widest_list, list.stored_size({0, list.size()}) / line_width)};
+           std::max(all.widest_list, list.stored_size({0, list.size()}) / line_width)};
   }
   return all;
 }

@@ -101,7 +101,9 @@ struct Arrays {
   const double* coefficients = nullptr;
   const CellParameterArrays* parameters = nullptr;
 
-  [[gnu::always_inline]] int sum_fields() const { return tissue.sums_tensors ? record_lines(form) : 2; }
+  [[gnu::always_inline]] int sum_fields() const {
+    return tissue.sums_tensors ? record_lines(form) : 2;
+  }
 };
 
 struct Range {
@@ -169,11 +171,12 @@ struct Slice {
   const double* forcing = nullptr;  ///< Null if all is zero. With a tangent, its changes follow it.
   PlaneState before;
   double* after = nullptr;  ///< The voltage that a forward step writes, with the same stride.
-  double* taped = nullptr;  ///< If it records the voltage before it: where, by the place in the list.
+  double* taped =
+      nullptr;  ///< If it records the voltage before it: where, by the place in the list.
   /// These two have a Tensor's record for each line, by its place in a field,
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
-  double* sums = nullptr;  ///< and the derivatives by them by its place in the list.
+  double* sums = nullptr;               ///< and the derivatives by them by its place in the list.
   Parities* parities = nullptr;         ///< Its strip's.
   const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 

@@ -67,7 +67,8 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arr
   ADHEX_CHECK(!reverses() || stages() <= taped_stride);
   for (int step = steps.begin; reverses() && tape.gates == nullptr && step + 1 < steps.end; ++step)
     replays_.push_back(make_stage(step, false));
-  if (strips() > 1) handed_ = scratch(Scratch::wavefront, handed_size() * stages() * (cuts_.fronts + 1));
+  if (strips() > 1)
+    handed_ = scratch(Scratch::wavefront, handed_size() * stages() * (cuts_.fronts + 1));
 }
 
 /// Unless it `visits_all`, the uppermost cells are only read.
@@ -89,7 +90,8 @@ std::vector<Wavefront::Stage> Wavefront::make_stages(Range steps) const {
   std::vector<Stage> stages;
   for (int n = 0; n < steps.size(); ++n) {
     const int step = reverses() ? steps.end - 1 - n : steps.begin + n;
-    const bool is_taped = pass_ == Pass::taped && (tape_.gates != nullptr || step % taped_stride == 0);
+    const bool is_taped =
+        pass_ == Pass::taped && (tape_.gates != nullptr || step % taped_stride == 0);
     stages.push_back(make_stage(step, reverses() || is_taped));
   }
   return stages;
@@ -101,7 +103,8 @@ Cuts Wavefront::make_cuts(bool may_split) const {
   const bool shares = worthwhile > 1 && awake_.planes().size() > 1;
   const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Pipeline::deserved()) : 1;
   const Box& inner = (reverses() ? stages_.front() : stages_.back()).live;
-  return {awake_, stages(), fitting_lines(arrays_, stages(), reverses() ? tape_ : TapedSteps{}, rows_.planes()),
+  return {awake_, stages(),
+          fitting_lines(arrays_, stages(), reverses() ? tape_ : TapedSteps{}, rows_.planes()),
           static_cast<int>(threads), may_split ? Range{inner.lo[0], inner.hi[0]} : Range{}};
 }
 
@@ -121,9 +124,15 @@ Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Stri
       .has_tangent = pass_ == Pass::tangent,
       .tape = reverses() ? tape_ : TapedSteps{},
       .taped = stages_.back().visited};
-  return {strip,          number,        next,
-          places,         {room, x_size}, room + x_size,
-          Rings(rows_, awake_, arrays_, reach), &parities, {}};
+  return {strip,
+          number,
+          next,
+          places,
+          {room, x_size},
+          room + x_size,
+          Rings(rows_, awake_, arrays_, reach),
+          &parities,
+          {}};
 }
 
 std::vector<Parities> Wavefront::for_each(const Visit& visit, const Visit& replay) const {
@@ -178,7 +187,8 @@ void Wavefront::replay_front(Run& run, int front, const Visit& visit) const {
     if (slice.visited.size() == 0) continue;
     const int first = awake_.list(x).rows[std::max(lowest + 1, 0)];
     const bool only_carries = x < run.piece.planes.begin - margin(n);
-    slice.live.begin = only_carries ? slice.live.end : std::clamp(first, slice.live.begin, slice.live.end);
+    slice.live.begin =
+        only_carries ? slice.live.end : std::clamp(first, slice.live.begin, slice.live.end);
     slice.parities = &unchecked;
     slice.lookahead = lookahead(run, plane(0) + 2, rows_.thin(0) ? Range{0, replays()} : busy, n);
     slice.lookahead.of_adjoint = false;
@@ -305,7 +315,8 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
   visit(slice);
   if (contracts) {
-    kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x), y_carries.data() + y_carries_size());
+    kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x),
+                     y_carries.data() + y_carries_size());
   }
   if (reverses() && slice.portion != Portion::elements) {
     // Each line of the tape comes here once, after this strip's last use of it.
@@ -355,8 +366,9 @@ void Wavefront::pass_sums(Run& run, int n, int x) const {
 Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) const {
   Range rows = run.rows;
   const Range planes = run.piece.planes;
-  const int end = std::min(
-      std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end) + 1, awake_.planes().end);
+  const int end =
+      std::min(std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end) + 1,
+               awake_.planes().end);
   if (x >= end) {
     if (run.next == nullptr) return {};
     x = std::min(planes.begin + (x - end) % 2, end - 1);
@@ -373,7 +385,8 @@ Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) cons
           .start = rows_.start(x),
           .taped = taped.first,
           .taped_stride = taped.stride,
-          .taped_fields = !reverses() ? 0 : arrays_.states + (tape_.gates != nullptr ? stages() - 1 : 0),
+          .taped_fields =
+              !reverses() ? 0 : arrays_.states + (tape_.gates != nullptr ? stages() - 1 : 0),
           .of_adjoint = reverses()};
 }
 

@@ -359,7 +359,7 @@ Spread ParameterCutter::spread(const std::string& parameter) const {
 }
 
 void ParameterCutter::check_claims() {
-  model::Problem& problem = job_.problem;
+  const model::Problem& problem = job_.problem;
   if (model::is_built_in(problem.model)) return;
   std::vector<model::StepTrial::Range> ranges;
   for (const model::Parameter& parameter : problem.parameters) {
@@ -373,7 +373,6 @@ void ParameterCutter::check_claims() {
   }
   blaming(fmt::format("the model {} is unsound at this job's parameters", problem.model),
           [&] { model::check_claims(problem, ranges); });
-  problem.tapes_gates = !model::bears_rewinding(model::equation_of(problem), std::move(ranges));
 }
 
 Notes ParameterCutter::notes() const {

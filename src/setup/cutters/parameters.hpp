@@ -31,7 +31,6 @@ class ParameterCutter {
   /// Tells each of the fit's unknowns which way quickens a front.
   void orient_unknowns();
   /// Refuses a plug-in whose claims fail at the job's values, or within the fit's bounds.
-  /// Sets Problem::tapes_gates.
   void check_claims();
   /// Empty for a name that the equation lacks.
   Spread spread(const std::string& parameter) const;

@@ -78,7 +78,8 @@ TEST(FlippedBits, AreFoundInTheValuesOfEveryCellModelAndInstructionSet) {
     for (const std::string_view vectors : vectors_names) {
       if (equation->scalar_cell() == nullptr) continue;
       const CapVectors cap(vectors);
-      const TissueCase given = masked_case(equation->info().name, random() % 2 == 0);
+      TissueCase given = masked_case(equation->info().name, random() % 2 == 0);
+      given.lean = vectors == "avx2";
       SCOPED_TRACE(equation->info().name + " on " + std::string(vectors));
       for (const std::string name : {"state", "coefficients", "parameters"})
         EXPECT_THAT(failure_after_flip(given, name, false, random), HasSubstr(name));
@@ -111,7 +112,9 @@ TEST(FlippedBits, OnTheTapeAreFoundIfTheyChangeTheGradient) {
                                         {"mitchell-schaeffer", true},
                                         {"ten-tusscher", false}}) {
       const CapVectors cap(vectors);
-      SteppedBlocks blocks(masked_case(model, varies));
+      TissueCase given = masked_case(model, varies);
+      given.lean = varies == (vectors == "avx2");
+      SteppedBlocks blocks(given);
       const Fields sound = blocks.gradient(blocks.forward(true));
       blocks.after_round = [&](bool reverse, int round, const Arrays& arrays) {
         if (!reverse && round == 4) flip(arrays, "tape", random, any_bit(random));
@@ -174,6 +177,22 @@ TEST(FlippedBits, AreFoundInWhatOneStripLeavesForTheNext) {
   EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("carries"));
   const PlantBug again("flip-between-strips");
   EXPECT_THAT(failure_of([&] { blocks.tangents(given.direction()); }), HasSubstr("carries"));
+  const Samples samples = blocks.forward(true);
+  const PlantBug in_reverse("flip-in-handed-sums");
+  EXPECT_THAT(failure_of([&] { blocks.gradient(samples); }), HasSubstr("accumulators"));
+}
+
+TEST(FlippedBits, AreFoundInWhatAStripBuildsInTheCache) {
+  for (const auto& [bug, lean] : {std::pair{"flip-in-an-elements-coefficient", true},
+                                  {"flip-in-a-replayed-state", true},
+                                  {"flip-in-a-replayed-state", false}}) {
+    TissueCase given = masked_case("mitchell-schaeffer", false);
+    given.lean = lean;
+    SteppedBlocks blocks(given);
+    const Samples samples = blocks.forward(true);
+    const PlantBug plant(bug);
+    EXPECT_THAT(failure_of([&] { blocks.gradient(samples); }), HasSubstr("carries")) << bug;
+  }
 }
 
 TEST(FlippedBits, AreFoundInARoundsCopyOfTheReceiversSeeds) {

@@ -67,7 +67,8 @@ class PlainLoops {
       if (!given_.awake(cell, step)) return {};
       const auto p = [&](int i) { return given_.value(i, cell); };
       v[c] = states_[grid_.global_index(cell)][0];
-      d[c] = plain_tensor_of({p(0), p(1), p(2 + axes_[0]), p(2 + axes_[1]), p(2 + axes_[2]), p(5), p(6)});
+      d[c] = plain_tensor_of(
+          {p(0), p(1), p(2 + axes_[0]), p(2 + axes_[1]), p(2 + axes_[2]), p(5), p(6)});
     }
     std::array<double, 6> sum = coefficient_scales(grid_);
     for (int m = 0; m < 6; ++m) {

@@ -14,6 +14,7 @@ SteppedBlocks::SteppedBlocks(const TissueCase& given) : case_(given) {
     block.stepper = case_.equation->stepper(case_.problem, block.cells);
     block.stepper->set_mask(case_.mask ? &*case_.mask : nullptr);
     block.stepper->set_parameters(padded(block, case_.fields));
+    block.stepper->set_lean(case_.lean);
   });
 }
 

@@ -254,6 +254,42 @@ std::vector<const Equation*> cardiac_equations() {
   return all;
 }
 
+TEST_P(EachModel, ALeanBlockHasTheSameBits) {
+  for_each_case(12, [](TissueCase& given) {
+    if (given.seed % 4 == 0) given.fix_fibres(given.seed % 8 == 0);
+    if (given.seed % 3 == 0) given.problem.round_steps = given.seed % 2 == 0 ? 8 : 4;
+    const auto all_bits = [&](bool lean) {
+      given.lean = lean;
+      SteppedBlocks blocks(given);
+      Bits bits = gradient_bits(blocks);
+      append(bits, blocks.trace());
+      append(bits, blocks.tangents(given.direction()));
+      return bits;
+    };
+    EXPECT_TRUE(all_bits(true) == all_bits(false));
+  });
+}
+
+TEST(TwoSums, GiveTheConductivitiesGradientsAsTensorsDo) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TissueCase given = seed % 4 < 2 ? TissueCase(seed) : TissueCase::masked(seed);
+    given.fix_fibres(seed % 2 == 0);
+    expect_transposes(given);
+    SteppedBlocks blocks(given);
+    const Fields found = blocks.gradient(blocks.forward(true));
+    given.problem.parameters[2].differentiate = true;
+    SteppedBlocks general(given);
+    const Fields truth = general.gradient(general.forward(true));
+    for (const auto& [name, values] : found) {
+      double largest = 0;
+      for (const double value : truth.at(name)) largest = std::max(largest, std::abs(value));
+      EXPECT_THAT(values,
+                  ::testing::Pointwise(::testing::DoubleNear(1e-14 * largest), truth.at(name)));
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Stepper, EachModel, ::testing::ValuesIn(cardiac_equations()),
                          [](const auto& test) {
                            std::string name = test.param->info().name;
@@ -308,6 +344,8 @@ TEST(Strips, GiveTheSameBitsOnThreadsOfTheirOwn) {
     given.problem.round_steps = 4;
     given.problem.steps = 23;
     if (seed >= 2) given.scatter_lives();
+    if (seed % 2 == 0) given.fix_fibres(false);
+    given.lean = seed == 1 || seed == 2;
     const auto all_bits = [&] {
       SteppedBlocks blocks(given);
       Bits bits = gradient_bits(blocks);
@@ -353,6 +391,7 @@ TEST(Slabs, ChangeNoBit) {
     TissueCase given = case_for_slabs(seed);
     if (seed == 2) given.vary_all();
     if (seed >= 4) given.scatter_lives();
+    if (seed % 3 != 2) given.fix_fibres(seed == 0);
     const CapVectors cap(seed % 4 < 2 ? "avx2" : "avx512");
     const auto all_bits = [&] {
       SteppedBlocks blocks(given);
@@ -362,7 +401,10 @@ TEST(Slabs, ChangeNoBit) {
     };
     const Bits alone = all_bits();
     const AbsentHelpers helpers(static_cast<int>(1 + seed));
-    EXPECT_TRUE(all_bits() == alone);
+    for (const bool lean : {false, true}) {
+      given.lean = lean;
+      EXPECT_TRUE(all_bits() == alone) << lean;
+    }
   }
 }
 
@@ -415,6 +457,7 @@ TEST(Replays, NeedOneStateForFourStepsHoweverFastAGateIs) {
       given.problem.dt;
   for (const auto& [steps, states] : {std::pair{1, 1}, {4, 1}, {5, 2}, {8, 2}}) {
     given.problem.round_steps = steps;
+    given.lean = true;
     EXPECT_EQ(given.equation->memory(given.problem, {.stored = 1}).lean_taped_round,
               states * 2 * sizeof(double));
     EXPECT_GT(expect_transposes(given), 0);

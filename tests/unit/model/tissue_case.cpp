@@ -121,6 +121,15 @@ void TissueCase::vary_all() {
   }
 }
 
+void TissueCase::fix_fibres(bool layers) {
+  for (const int fibre : {2, 3, 4}) {
+    problem.parameters[fibre].differentiate = false;
+    Values& values = fields.at(problem.parameters[fibre].name);
+    for (std::size_t i = 0; layers && i < values.size(); ++i)
+      values[i] = values[i % problem.grid.shape[2]];
+  }
+}
+
 double TissueCase::value(std::size_t parameter, Index cell) const {
   const Parameter& p = problem.parameters[parameter];
   return p.uniform ? *p.uniform : fields.at(p.name)[problem.grid.global_index(cell)];

@@ -28,6 +28,8 @@ struct TissueCase {
   /// Makes the parameter a differentiated field that varies by a tenth around `middle`.
   void vary(std::size_t parameter, double middle);
   void vary_all();
+  /// Stops differentiating them. They are then in `layers` along z, or as they were.
+  void fix_fibres(bool layers);
 
   double value(std::size_t parameter, Index cell) const;
   /// A seeded change of each differentiated parameter, in proportion to its values.
@@ -40,6 +42,7 @@ struct TissueCase {
   testing::Tissue tissue;
   Fields fields;
   std::optional<band::Mask> mask;
+  bool lean = seed % 3 == 2;
 };
 
 }  // namespace adhex::model
