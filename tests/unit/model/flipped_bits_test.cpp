@@ -170,7 +170,7 @@ TEST(FlippedBits, AreFoundInWhatOneStripLeavesForTheNext) {
   given.tissue = [](Index /*cell*/) { return true; };
   given.problem.round_steps = 4;
   given.problem.steps = 8;
-  given.problem.beats[0].stimuli = {{.radius = 100, .end_step = 8, .amplitude = 1}};
+  given.problem.beats[0].stimuli = {{.radius = 100, .end_step = 8, .amplitude = 5}};
   given.vary_all();
   SteppedBlocks blocks(given);
   const PlantBug plant("flip-between-strips");
