@@ -148,8 +148,7 @@ void Conductivities::set(const Fields& padded, Form form) {
     kept_[p].values = room;
     room = std::copy_n(given[p].values, cells.padded_count(), room);
   }
-  coefficients_parity_ = guarded_coefficients().actual_parity();
-  tissue_parity_ = guarded_tissue().actual_parity();
+  parity_ = guarded({}).actual_parity();
 }
 
 TissueArrays Conductivities::arrays() const {
@@ -270,16 +269,10 @@ void Conductivities::add_to(Guarded& guarded) const {
   guarded.add(std::span(&layered_, 1));
 }
 
-Guarded Conductivities::guarded_coefficients() const {
-  Guarded coefficients{"coefficients", coefficients_parity_};
-  coefficients.add(numbers_.span().first(std::min(2 * rows_.size(), numbers_.size())));
-  return coefficients;
-}
-
-Guarded Conductivities::guarded_tissue() const {
-  Guarded tissue{"tissue", tissue_parity_};
-  tissue.add(numbers_.span().subspan(std::min(2 * rows_.size(), numbers_.size())));
-  return tissue;
+Guarded Conductivities::guarded(std::string_view name) const {
+  Guarded numbers{name, parity_};
+  numbers.add(numbers_.span());
+  return numbers;
 }
 
 }  // namespace adhex::model

@@ -48,9 +48,7 @@ class Conductivities {
 
   /// Its constants.
   void add_to(Guarded& guarded) const;
-  Guarded guarded_coefficients() const;
-  /// The fibres, and the parameters that it has kept.
-  Guarded guarded_tissue() const;
+  Guarded guarded(std::string_view name) const;
 
  private:
   using Cell = std::array<double, tissue_parameters>;  ///< The arguments of diffusivity().
@@ -80,8 +78,7 @@ class Conductivities {
   Pages numbers_;
   /// In diffusivity()'s order. A field is null if the Conductions tell enough of it.
   std::array<PaddedValues, tissue_parameters> kept_{};
-  Parity coefficients_parity_ = 0;
-  Parity tissue_parity_ = 0;
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::model

@@ -482,9 +482,8 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
   if (repair(*kernels_.tables) != earlier_repairs_) throw_corrupted("tables of rates");
   std::vector<Guarded> all{state_.guarded(Vector::state),
                            tape_.guarded(),
-                           conductivities_.guarded_coefficients(),
                            guarded_coefficients(),
-                           conductivities_.guarded_tissue(),
+                           conductivities_.guarded(lean_ ? "coefficients" : "tissue"),
                            guarded_constants(),
                            parameters_.guarded(),
                            rates_.guarded(),

@@ -83,8 +83,10 @@ TEST(FlippedBits, AreFoundInTheValuesOfEveryCellModelAndInstructionSet) {
       SCOPED_TRACE(equation->info().name + " on " + std::string(vectors));
       for (const std::string name : {"state", "coefficients", "parameters"})
         EXPECT_THAT(failure_after_flip(given, name, false, random), HasSubstr(name));
-      for (const std::string name : {"adjoint", "accumulators", "coefficients", "tissue"})
+      for (const std::string name : {"adjoint", "accumulators", "coefficients", "tissue"}) {
+        if (given.lean && name == "tissue") continue;  // It serves as the coefficients.
         EXPECT_THAT(failure_after_flip(given, name, true, random), HasSubstr(name));
+      }
     }
   }
 }
