@@ -101,9 +101,9 @@ class CellChanges {
 /// The sums of tissue.hpp, from the last line to the first. As in products.hpp, whatever comes
 /// across a gap reaches only elements that do not conduct.
 template <Form form, class Cells>
-[[gnu::flatten]] void expand(const Arrays& arrays, std::ptrdiff_t start,
-                             std::span<const Line> lines, double* records, double* carries,
-                             SpreadParity& parity) {
+[[gnu::flatten]] void sum_corners(const Arrays& arrays, std::ptrdiff_t start,
+                                  std::span<const Line> lines, double* records, double* carries,
+                                  SpreadParity& parity) {
   constexpr int size = record_lines(form);
   const Cells cells(arrays, start);
   Record<form> scales;
@@ -288,8 +288,8 @@ template <Form form>
 }
 
 template <Form form>
-constexpr RingKernels ring_kernels_of{.expand = expand<form, CellTensors<form>>,
-                                      .expand_changes = expand<form, CellChanges<form>>,
+constexpr RingKernels ring_kernels_of{.expand = sum_corners<form, CellTensors<form>>,
+                                      .expand_changes = sum_corners<form, CellChanges<form>>,
                                       .contract = contract<form>,
                                       .record = record_states,
                                       .play_back = play_back,
