@@ -6,6 +6,7 @@
 #include "fit/starts.hpp"
 #include "fit/trust.hpp"
 #include "promises/rig.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -125,8 +126,10 @@ TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {
   Rig rig(fit_with_rival_searches(), 2);
   std::vector<std::string> names;
   std::vector<double> firsts;
+  bool is_behind_its_save = false;
   rig.run([&] {
     const Standing now = rig.standing();
+    is_behind_its_save |= now.saved && saves::comes_before(now.position, *now.saved);
     if (now.fit_phase.empty() || (!names.empty() && names.back() == now.fit_phase)) return false;
     names.push_back(now.fit_phase);
     firsts.push_back(now.fraction_done);
@@ -137,6 +140,7 @@ TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {
                                  "error bars", "frames", "result"));
   EXPECT_EQ(std::ranges::adjacent_find(firsts, std::greater_equal()), firsts.end());
   EXPECT_EQ(firsts.back(), 1);
+  EXPECT_FALSE(is_behind_its_save);
 }
 
 TEST(Phases, TheTrialOfTheSignalsBeginsWithTheFieldsOfTheBestStartAndNotOfTheLast) {

@@ -73,9 +73,7 @@ sweep::Names Fit::fitted_registers() const {
   return names;
 }
 
-double Fit::if_evaluating(double run) const {
-  return runner.stages.position.evaluation == runner.state.evaluations ? run : 0;
-}
+double Fit::if_evaluating(double run) const { return runner.state.evaluation.prepared ? run : 0; }
 
 void add_all(const fit::AnyOps& more, Ops& ops) {
   for (const fit::AnyOp& op : more)

@@ -84,6 +84,9 @@ Routine FitLoop::save() {
     std::ranges::move(search->kept_registers(), std::back_inserter(kept));
   if (fit_.settings.planted) kept.emplace_back(sweep::Plant::recorded_name);
   fit_.ops.emplace_back(runner.saves.keep(kept, point()));
+  // The save is of the next evaluation, and a job is never shown behind its save.
+  if (Position& at = runner.stages.position; at.evaluation < runner.state.evaluations)
+    at = {runner.state.evaluations, 0, Phase::forward};
 }
 
 Progress FitLoop::point() const {
