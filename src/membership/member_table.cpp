@@ -170,7 +170,10 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   if (is_new && nodes_.size() - count(Member::State::left) >= limits::nodes) {
     fail("{} can't join: the cluster has {} nodes, which is the limit", name, limits::nodes);
   }
-  if (is_new) nodes_.emplace(name, MemberEntry{{.slot = take_slot()}});
+  if (is_new) {
+    const auto slot = take_slot();
+    nodes_[name].record.slot = slot;
+  }
   MemberEntry& node = nodes_.at(name);
   control::NodeRecord& record = node.record;
   node.challenges = 0;
