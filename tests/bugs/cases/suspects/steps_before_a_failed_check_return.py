@@ -1,19 +1,21 @@
 """A check fails while the job's archive is away. The leader is killed, the archive returns, and
 then all machines are lost. The next run must not resume from a step that was saved before the
-check. Two bits are flipped, since a check that shows only one spares the saves. The control spares
-the leader. It needs the right to trace its own nodes."""
+check. Two bits of a table of cells are flipped, since a check that shows only one spares the saves.
+The control spares the leader. It needs the right to trace its own nodes."""
 
 import json
+import re
 import signal
+import struct
 import time
 
-import numpy as np
+from cases.cellars.heap import places_of
 from cases.harness import jobs
 from cases.harness.cluster import cluster
-from cases.harness.memory import flip, places_anywhere, stopped
+from cases.harness.memory import flip, stopped
 from cases.suspects.kit import CONTROL, archived_run, has_saved_beat, until, verdict
 
-SIGMA_T = 0.1234567
+ROWS = b"".join(struct.pack("iiQ", 0, 32, row * 32) for row in range(500, 600))
 
 
 def archived_steps():
@@ -22,15 +24,12 @@ def archived_steps():
 
 with cluster() as c:
     archive, job = c.root / "archive", c.root / "job.json"
-    sigma_t = np.full((96, 96, 32), 0.12)
-    sigma_t[16::32, 24::48, 16] = SIGMA_T  # One cell of each block.
-    np.save(c.root / "sigma_t.npy", sigma_t)
     keys = {
         "kind": "forward",
         "accept": ["all"],
         "grid": {"shape": [96, 96, 32], "spacing": 0.25, "blocks": [3, 2, 1]},
         "time": {"dt": 0.01, "steps": 200_000, "dense": True},
-        "tissue": {"sigma_l": 0.28, "sigma_t": "sigma_t.npy"},
+        "tissue": {"sigma_l": 0.28, "sigma_t": 0.12},
         "beat": [{"stimulus": [jobs.ball([1, 1, 1])]}],
         "resources": {"save_every": 400},
     }
@@ -43,10 +42,9 @@ with cluster() as c:
     archive.touch()
     pid = c.pids(next(node for node in status["nodes"] if node != leader))[0]
     with stopped(pid):
-        places = list(places_anywhere(SIGMA_T, pid))
-        print(len(places), "places")
-        for place in places:
-            flip(place, pid, bits=3)
+        # Byte 8 has the low bits of a row's offset. They differ by table, lest the flips cancel.
+        for number, place in enumerate(places_of(pid, re.escape(ROWS))):
+            flip(place + 3, pid, bits=3 << number % 4)
     status = c.until(id, lambda said: said["recoveries"], 30)
     print(status["recoveries"], status["archive"]["warnings"])
     if not CONTROL:
