@@ -24,7 +24,7 @@ with cluster(7, "40MiB") as c:
     ana, bob = user(c, "ana"), user(c, "bob")
     path = write(c.root / "first", dense_gradient([64, 64, 48], [4, 3, 1], 300_000))
     c.until(first := c.one("submit", path, *ana)["id"], lambda s: s["step"])
-    job = dense_gradient(SHAPE, [4, 3, 1], 400)
+    job = dense_gradient(SHAPE, [4, 3, 1], 300_000) | {"resources": {"save_every": 0}}
     job["tissue"]["sigma_l"] = np.random.default_rng(1).uniform(0.25, 0.3, SHAPE)
     hers = c.one("submit", write(c.root / "hers", job), *ana)["id"]
     time.sleep(10)
