@@ -1,6 +1,6 @@
 """Gradients an hour, while several users each keep one Larchmont job on a running cluster.
 
-    python3 bench/many_users.py CLUSTER_FILE [--users 4] [--seconds 600] [ARGUMENT...]
+    python3 bench/many_users.py CLUSTER_FILE [--users 8] [--seconds 600] [ARGUMENT...]
 
 The file is the operator's. Further arguments go to `adhex bench larchmont`, in place of 512 x 512 x
 256 cells in 4 x 4 x 4 blocks. No job is submitted after so many seconds, and the time counts until
@@ -89,7 +89,7 @@ def summary(results: list[Any], seconds: float) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("cluster", type=lambda text: Path(text).resolve())
-    parser.add_argument("--users", type=int, default=4)
+    parser.add_argument("--users", type=int, default=8)
     parser.add_argument("--seconds", type=float, default=600)
     parser.add_argument("--seeds", type=int, default=4)
     parser.add_argument("--results", type=argparse.FileType("w"), help="gets each job's result")

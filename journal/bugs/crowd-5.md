@@ -19,3 +19,5 @@ Now a small job is exempt only if it fits in the memory that large jobs leave fo
 
 **Still open.** The case failed in both runs after the second fix. In the trace of one, the third fit did wait for the givers. Meanwhile the second gradient became the next to get memory, so one giver got none back and the other gave it up again. The third fit, which was before that gradient in the line, then started in this room.
 All three fits had about their least memory, and an evaluation took 80 s in place of a few. A cure must keep a long job from starting where it leaves earlier ones at their least, which `make_room` and `holds_out` don't weigh.
+
+**Ended** by [units](../units.md). No job is left with its least memory any more: it has its machines, or waits for its turn. The two tests above went with the code. `Turns.FitsThatMadeWayForAShortJobGoOnAtFullSpeedBeforeALaterFitStarts` has the story, and the case holds.

@@ -103,7 +103,13 @@ void Scheduler::go_on() {
   }
   const auto waits = [](const auto& live) { return !live.second.run.active; };
   for (LiveJob& live : job_table_.started()) {
-    if (live.run.active) follow_turn(live, host_.now());
+    if (!live.run.active) continue;
+    follow_turn(live, host_.now());
+    // One that was left to end keeps its turn if the other no longer needs it.
+    if (!live.turn.given_to || live.move.is_ordered()) continue;
+    const auto heir = job_table_.live().find(*std::exchange(live.turn.given_to, std::nullopt));
+    if (heir != job_table_.live().end() && heir->second.waiting.want == Want::machines)
+      end_turn(live, heir->second);
   }
   if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return pass_.reset();
   Occupancy occupancy(members_, job_table_.live(), host_.name());
@@ -114,8 +120,7 @@ void Scheduler::go_on() {
     pass_->allotment = std::move(allotment);
     for (const JobId id : pass_->withdrawn) pass_->allotment.withdraw(id);
   } else {
-    const double fair = fair_share(job_table_.live(), occupancy);
-    pass_ = {std::move(occupancy), std::move(allotment), fair};
+    pass_ = {std::move(occupancy), std::move(allotment)};
   }
   const Slice slice;
   if (resume_all(*pass_, slice) && admit_all(*pass_, slice)) {
@@ -344,8 +349,9 @@ bool Scheduler::admit(LiveJob& live, Want wanted, Pass& pass) {
   avoid_all_it_can(live);
   if (wanted == Want::nodes && lacks_nodes(live, pass)) return true;
   if (!is_small(live)) return admit_large(live, wanted, pass);
-  if (!is_due(live, pass)) {
-    live.waiting.reason = fmt::format("its turn: {} holds a fair share of the threads", live.user);
+  if (!is_free(live, pass.occupancy) && pass.occupancy.candidates(live.job, Scope::idle).empty()) {
+    live.waiting.reason =
+        fmt::format("its turn: {} runs many small jobs, and no thread is idle", live.user);
     return false;
   }
   if (std::optional<Plan> plan = placer_.beside_others(live, pass.occupancy, INFINITY)) {
@@ -354,12 +360,6 @@ bool Scheduler::admit(LiveJob& live, Want wanted, Pass& pass) {
     make_room(live, false, pass);
   }
   return true;
-}
-
-bool Scheduler::is_due(const LiveJob& small, const Pass& pass) const {
-  const double wanted = std::min<double>(small.demand.blocks.size(), pass.fair);
-  return is_free(small, pass.occupancy) || pass.occupancy.idle_threads() > 0 ||
-         pass.fair - pass.occupancy.holdings()[small.user] >= wanted / 2;
 }
 
 /// A job starts on machines of its own, or waits for some that others are to give back. If none
@@ -382,7 +382,10 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   std::optional<Plan> plan;
   if (room >= needed && may_pass)
     plan = placer_.on_its_own(live, occupancy, pass.allotment.size_of(live, occupancy));
-  if (plan) return begin(live, std::move(*plan), pass), true;
+  if (plan) {
+    begin(live, std::move(*plan), pass);
+    return true;
+  }
 
   const auto is_users = [&](const auto& job) {
     return job.second->user == live.user && !is_small(*job.second) && !job.second->paused();
@@ -429,9 +432,7 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
 bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
   const bool small = is_small(live);
-  live.waiting.reason = small || occupancy.free_threads() >= unit_of(live, occupancy).least
-                            ? "memory that other jobs hold"
-                            : "its turn: other jobs hold the machines";
+  live.waiting.reason = "memory or threads that other jobs hold";
   live.waiting.want = Want::machines;
   JobId& first = small ? pass.first_small : pass.first_large;
   const double least = std::min(unit_of(live, occupancy).least, occupancy.threads());
@@ -467,7 +468,7 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
   if (!gets_room) {
     for (const LiveJob* job : turns_to_end(live, occupancy, host_.now(), can_share, is_enough)) {
       end_turn(job_table_.live().at(job->id), live);
-      gets_room = true;
+      gets_room = wanted_again_ = true;
     }
   }
   if (!gets_room) {
@@ -483,7 +484,6 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
 void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
   live.turn.given_to = heir.id;
   live.turn.was_idle = stands_idle(live, host_.now());
-  wanted_again_ = true;
   if (!live.run.active || is_about_to_end(live, host_.now())) return;
   const std::string cause = fmt::format("it gave its turn to job {}", heir.id);
   if (live.turn.was_idle) {
@@ -502,15 +502,14 @@ void Scheduler::resize_jobs(Pass& pass) {
     epochs_.yield(live, cause);
   };
   double lacking = pass.allotment.lacking(occupancy);
+  // The first in line may lack only their memory.
+  if (pass.first_large != 0 && !pass.promised.empty()) lacking = std::max(lacking, 1.0);
   double free = occupancy.free_threads();
   const bool others_wait =
       pass.first_large != 0 || !pass.stopped.empty() || !pass.passed_over.empty();
   for (const auto& [id, job] : occupancy.jobs()) {
     LiveJob& live = job_table_.live().at(id);
-    if (live.turn.given_to && job_table_.live().contains(*live.turn.given_to)) {
-      lacking -= occupancy.held_by(live);
-      if (live.can_yield()) end_turn(live, job_table_.live().at(*live.turn.given_to));
-    }
+    if (live.turn.given_to) lacking -= occupancy.held_by(live);
     if (!others_wait || !pass.allotment.can_grow(live, occupancy, free)) continue;
     free -= pass.allotment.shortfall(live, occupancy);
     resize(live, "it gets more machines");

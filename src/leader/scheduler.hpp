@@ -33,7 +33,6 @@ class Scheduler {
   struct Pass {
     placement::Occupancy occupancy;  ///< It is made anew for each slice, as is the allotment.
     placement::Allotment allotment;
-    double fair = 0;
     JobId first_large = 0;  ///< The first large job that waits for other jobs' machines.
     JobId first_small = 0;
     /// What is to be reserved on the nodes that are being cleared for one of those.
@@ -66,7 +65,6 @@ class Scheduler {
   bool awaits_reading(placement::LiveJob& live, Pass& pass);
   bool awaits_disks(placement::LiveJob& live, Pass& pass);
   bool admit_large(placement::LiveJob& live, placement::Waiting::Want wanted, Pass& pass);
-  bool is_due(const placement::LiveJob& small, const Pass& pass) const;
   bool make_room(placement::LiveJob& live, bool can_share, Pass& pass);
   void end_turn(placement::LiveJob& live, const placement::LiveJob& heir);
   void resize_jobs(Pass& pass);

@@ -1,7 +1,6 @@
 #include "placement/disk_room.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/sizes.hpp"
 #include "protocol/work_meter.hpp"
@@ -45,22 +44,25 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
     std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
     for (const auto& [id, taken] : capacity.checkpoints)
       bytes += without_saves_of.contains(id) * taken;
-    // The largest one's share of the third copies can be given up by the others in its place.
-    all += bytes + (when == When::now ? capacity.yieldable : 0);
+    // The largest one's share of the third copies can be given up by the others in its place. But
+    // each of two zones needs a copy of all, and gains only by its own.
+    const std::uint64_t yieldable = when == When::now ? capacity.yieldable : 0;
+    all += bytes + yieldable;
     machines[offer->machine] += bytes;
-    zones[zone_of_machine.try_emplace(offer->machine, offer->zone).first->second] += bytes;
+    zones[zone_of_machine.try_emplace(offer->machine, offer->zone).first->second] +=
+        bytes + (zones_in_use.size() == 2 ? yieldable : 0);
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
   if (machines.size() == 1) return all;
   const bool by_zone = zones.size() > 1 && zones_in_use.size() > 1;
   std::uint64_t most = all / 2;
-  for (const auto& [name, bytes] : by_zone ? zones : machines) {
-    most = std::min(most, all - bytes);
-    // The only machine of one of two zones needs a copy of all, and has no third one to give up.
-    if (by_zone && zones.size() == 2 &&
-        std::ranges::count(std::views::values(zone_of_machine), name) == 1)
-      most = std::min(most, bytes);
-  }
+  for (const auto& [name, bytes] : by_zone ? zones : machines) most = std::min(most, all - bytes);
+  if (!by_zone || zones.size() != 2) return most;
+  // The only machine of one of two zones has no third copy to give up.
+  std::map<std::string_view, int> members;
+  for (const auto& [machine, zone] : zone_of_machine) ++members[zone];
+  for (const auto& [machine, zone] : zone_of_machine)
+    most = members[zone] == 1 ? std::min(most, machines.at(machine)) : most;
   return most;
 }
 

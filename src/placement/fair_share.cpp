@@ -14,13 +14,6 @@ double threads_it_can_use(const control::Demand& demand, double threads) {
 
 }  // namespace
 
-double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy) {
-  count_walk(live_jobs);
-  std::set<std::string_view> users;
-  for (const auto& [id, live] : live_jobs) users.insert(live.user);
-  return occupancy.threads() / std::max<double>(users.size(), 1);
-}
-
 std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::map<std::string, double> holdings = occupancy.holdings();
   const double threads = occupancy.threads();

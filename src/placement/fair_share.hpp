@@ -9,9 +9,6 @@
 
 namespace adhex::placement {
 
-/// The threads that are due to each user who has a job.
-double fair_share(const LiveJobs& live_jobs, const Occupancy& occupancy);
-
 /// The jobs that have never had nodes, or have given up their turn.
 std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy);
 

@@ -205,37 +205,6 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
   return candidates;
 }
 
-/// A job goes at the pace of its most crowded node, and so do all its threads. The harm is the
-/// threads' worth of time that they would lose. One job's nodes sort together, since a second of
-/// them costs it nothing more.
-std::vector<NodeName> Occupancy::least_harmed(std::size_t blocks) const {
-  struct JobPace {
-    double pace = 1;
-    int busy = 0;
-  };
-  std::map<JobId, JobPace> paces;
-  for (const auto& [name, use] : uses_) {
-    for (const auto& [id, job_use] : use.jobs) {
-      paces[id] = {std::min(paces[id].pace, use.pace()), paces[id].busy + job_use.busy};
-    }
-  }
-  std::vector<std::tuple<double, int, JobId, NodeName>> order;
-  for (const auto& [name, use] : uses_) {
-    const double pace = use.pace(std::min(static_cast<int>(blocks), use.capacity().threads));
-    double harm = 0;
-    for (const auto& [id, job_use] : use.jobs) {
-      harm += paces[id].busy * std::max(paces[id].pace - pace, 0.0);
-    }
-    if (use.sound())
-      order.emplace_back(harm, use.busy, use.jobs.empty() ? 0 : use.jobs.begin()->first, name);
-  }
-  std::ranges::sort(order);
-  std::vector<NodeName> nodes;
-  nodes.reserve(order.size());
-  for (const auto& [harm, busy, job, name] : order) nodes.push_back(name);
-  return nodes;
-}
-
 /// An even part of the free disk, or more for a job that is larger than the node's others. Saves
 /// grow about as the memory that a job needs. The copies of jobs that run elsewhere count as free,
 /// since a plan leaves half of its share for such. So do the saves of jobs that have ended.
@@ -305,14 +274,6 @@ double Occupancy::threads() const {
   double threads = 0;
   for (const auto& [name, use] : uses_) threads += use.sound() ? use.capacity().threads : 0;
   return threads;
-}
-
-double Occupancy::idle_threads() const {
-  double idle = 0;
-  for (const auto& [name, use] : uses_) {
-    if (use.sound()) idle += std::max(use.capacity().threads - use.busy, 0);
-  }
-  return idle;
 }
 
 double Occupancy::free_threads() const {

@@ -37,8 +37,6 @@ class Occupancy {
     empty,  ///< Every node that has not left, with no job on it.
   };
   std::vector<Candidate> candidates(const Job& job, Scope scope) const;
-  /// The sound nodes, in the order in which a job of `blocks` blocks would slow the others least.
-  std::vector<NodeName> least_harmed(std::size_t blocks) const;
   /// What the nodes give to a plan.
   std::vector<Share> shares(const LiveJob& live, const Plan& plan) const;
 
@@ -51,7 +49,6 @@ class Occupancy {
   /// Those that it counts.
   const std::map<JobId, const LiveJob*>& jobs() const { return jobs_; }
   double threads() const;
-  double idle_threads() const;
   double free_threads() const;
   /// The threads that a job has taken on nodes that are up.
   double held_by(const LiveJob& live) const;
@@ -82,9 +79,7 @@ class Occupancy {
 
     const Capacity& capacity() const { return node->record.offer.capacity; }
     /// The part of the time that a job gets, of what it would alone.
-    double pace(int more_busy = 0) const {
-      return 1.0 * capacity().threads / std::max(capacity().threads, busy + more_busy);
-    }
+    double pace() const { return 1.0 * capacity().threads / std::max(capacity().threads, busy); }
     int free_threads() const { return sound() ? std::max(capacity().threads - taken, 0) : 0; }
     /// The memory that large jobs leave for small ones.
     std::uint64_t headroom() const;

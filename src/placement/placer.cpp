@@ -187,20 +187,19 @@ std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& 
   }
   if (!has_partner && !apart.empty()) return std::nullopt;
   const auto is_apart = [&](const auto& job) { return apart.contains(job.first); };
-  std::map<NodeName, Candidate> up;
-  for (Candidate& node : fit_for(live, others.candidates(live.job, Occupancy::Scope::up))) {
-    if (std::ranges::none_of(others.of(node.name).jobs, is_apart)) up.emplace(node.name, node);
-  }
-  if (up.empty()) return std::nullopt;
-  std::vector<Candidate> nodes;
-  for (const NodeName& name : others.least_harmed(live.demand.blocks.size())) {
-    if (const auto node = up.extract(name)) nodes.push_back(node.mapped());
-  }
-  for (const auto& [name, node] : up) nodes.push_back(node);
+  std::vector<Candidate> nodes = fit_for(live, others.candidates(live.job, Occupancy::Scope::up));
+  std::erase_if(nodes, [&](const Candidate& node) {
+    return std::ranges::any_of(others.of(node.name).jobs, is_apart);
+  });
   control::Weight all;
   for (const control::Weight& block : live.demand.blocks) all += block;
-  std::ranges::stable_sort(nodes, std::greater(),
-                           [&](const Candidate& node) { return std::min(node.memory, all.ample); });
+  // All of a job's nodes wait for its most crowded, so one job bears all that it can.
+  std::ranges::stable_sort(nodes, {}, [&](const Candidate& node) {
+    const Occupancy::Use& use = others.of(node.name);
+    const LiveJob* host = use.jobs.empty() ? &live : use.jobs.begin()->second.live;
+    return std::tuple(!use.sound(), all.ample - std::min(node.memory, all.ample),
+                      1.0 * use.busy / use.capacity().threads, others.held_by(*host), host->id);
+  });
   const double machines = std::ceil(threads / others.typical_machine().threads);
   const auto most = static_cast<std::size_t>(std::min<double>(machines, nodes.size()));
   std::vector<Candidate> some;

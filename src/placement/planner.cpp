@@ -321,16 +321,6 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
   return plan;
 }
 
-bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
-          std::uint64_t (*need)(const Weight&)) {
-  std::map<std::string_view, std::uint64_t> memory;
-  for (const Candidate& node : candidates) memory[node.name] = node.memory;
-  for (std::size_t node = 0; node < plan.weights.size(); ++node) {
-    if (need(plan.weights[node]) > memory.at(plan.placement.nodes[node])) return false;
-  }
-  return true;
-}
-
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement) {
   const Demand all = as_placed(demand, placement);
   std::vector<Weight> weights(placement.nodes.size());

@@ -45,8 +45,4 @@ std::optional<Plan> plan_as(const control::Demand& demand, const std::vector<Can
 double seconds_of(const control::Demand& demand, const std::vector<Candidate>& candidates,
                   const Placement& placement);
 
-/// Whether each node of a plan made from `candidates` has the memory that its blocks `need`.
-bool fits(const Plan& plan, const std::vector<Candidate>& candidates,
-          std::uint64_t (*need)(const control::Weight&));
-
 }  // namespace adhex::placement

@@ -14,6 +14,10 @@ namespace {
 
 constexpr std::size_t looks_per_tick = 8;
 constexpr Duration least_pause = 500ms;
+/// A node above this pace is mostly in a spell of starvation, which passes. A move for its sake is
+/// taken to cost at least so many seconds.
+constexpr double mild_pace = 0.55;
+constexpr double price_of_mild_moves = 8;
 
 /// The stragglers from which `plan` takes blocks, by their places in the job's placement.
 std::set<std::uint32_t> relieved_by(const Plan& plan, const LiveJob& live,
@@ -86,7 +90,6 @@ void Rebalancer::follow_jobs() {
 /// may outlast a notice, so they do leave a node that drains.
 int Rebalancer::look_around() {
   std::vector<LiveJob*> movable;
-  memory_is_wanted_ = false;
   count_walk(live_jobs_, 3);
   const auto drains = [this](const NodeName& node) {
     return members_.find(node)->state() == Member::State::draining;
@@ -95,7 +98,6 @@ int Rebalancer::look_around() {
     if (live.can_yield() && !live.move.is_asked() &&
         (!is_small(live) || std::ranges::any_of(live.run.placement.nodes, drains)))
       movable.push_back(&live);
-    memory_is_wanted_ |= live.waiting.want == Waiting::Want::machines;
   }
   if (movable.empty()) return 0;
   Occupancy occupancy(members_, host_.name());
@@ -119,14 +121,6 @@ int Rebalancer::look_around() {
     if (live->move.is_asked() || slice.is_over()) break;
   }
   return blocks;
-}
-
-/// The factor by which the job would be quicker for what it recomputes. Memory that has become free
-/// is first for the jobs that wait for some, but for what a fault took from this one.
-double Rebalancer::gain_by_memory(const LiveJob& live, const Plan& plan,
-                                  const Occupancy& occupancy) const {
-  const double factor = occupancy.slowdown(live) / occupancy.slowdown(live, plan);
-  return memory_is_wanted_ && !live.waiting.cramped ? std::min(factor, 1.0) : factor;
 }
 
 /// A job that must leave may go to nodes that it avoids, as it would if its own were lost. The
@@ -222,7 +216,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
   if (!plan) return void(watch.policy.advises({}));
   const double present_seconds = seconds_of(live.demand, nodes, live.run.placement);
   const double quicker = present_seconds / plan->seconds;
-  const double roomier = gain_by_memory(live, *plan, occupancy);
+  const double roomier = 1 / cramping(*plan, live, occupancy);
   // It may get nowhere as it is, so the policy would never see it make progress.
   if (live.waiting.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
     return move(live, "it gets more memory", settle(live, std::move(*plan), occupancy),
@@ -234,6 +228,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
                                                       plan->placement.nodes.size());
   const std::set<std::uint32_t> slow = relieved_by(*plan, live, occupancy);
   bool at_once = false;
+  double price = loading_seconds(*plan);
   if (!slow.empty()) {
     // What more memory wins does not depend on who waits for whom.
     const double waiting = is_mostly_starved(live) ? 1 : share_spent_waiting(live, slow, occupancy);
@@ -244,13 +239,15 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
     const auto speed_of = [&](std::uint32_t node) { return occupancy.of(names[node]).speed; };
     const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
     cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
+    if (members_.pace(*members_.find(slowest)) > mild_pace && quicker > roomier)
+      price = std::max(price, price_of_mild_moves);
     // A save would have to cross a slow link. And going back to a recent save may cost less than
     // crawling on to the next. If the node is to keep some blocks, the wait tells how many.
     const bool leaves = std::ranges::count(plan->placement.nodes, slowest) == 0;
     const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
     at_once = members_.find(slowest)->slow_link || (leaves && redoing < gain * cost::per_save);
   }
-  if (watch.policy.advises({gain, !slow.empty(), loading_seconds(*plan)})) {
+  if (watch.policy.advises({gain, !slow.empty(), price})) {
     move(live, cause, settle(live, std::move(*plan), occupancy),
          at_once ? moves_.now : moves_.at_a_save);
   } else if (watch.policy.is_nearly_sure()) {

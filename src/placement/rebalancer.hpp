@@ -43,7 +43,6 @@ class Rebalancer {
   void follow_jobs();
   /// Looks at the next few jobs, and returns how many blocks they have.
   int look_around();
-  double gain_by_memory(const LiveJob& live, const Plan& plan, const Occupancy& occupancy) const;
   std::optional<Plan> way_out(LiveJob& live, const Occupancy& occupancy, bool must_leave) const;
   bool leave_unfit_node(LiveJob& live, const Occupancy& occupancy);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
@@ -60,7 +59,6 @@ class Rebalancer {
   Moves moves_;
   const Placer& placer_;
   std::map<JobId, Watch> watches_;
-  bool memory_is_wanted_ = false;  ///< By a job that waits.
   JobId last_looked_at_ = 0;
   Lifetime lifetime_;
 };

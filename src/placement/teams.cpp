@@ -18,9 +18,9 @@ int most_teams(const LiveJob& live, double threads, std::optional<double> unit, 
   return std::max(std::min(live.demand.beats - begun, most), 1);
 }
 
-/// A job can't be made to give up the least that it needs, so teams must leave room for others.
-bool leaves_room(const Plan& plan, const std::vector<Candidate>& candidates) {
-  return fits(plan, candidates, [](const control::Weight& weight) { return 2 * weight.least(); });
+/// Teams that are no units leave room for other jobs.
+bool has_room(const control::Weight& weight, const Candidate& node) {
+  return 2 * weight.least() <= node.memory;
 }
 
 }  // namespace
@@ -49,7 +49,8 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
     const bool saves_a_turn = teams == 1 || live.demand.turns(teams) < live.demand.turns(teams - 1);
     if (teams == present || !saves_a_turn) continue;
     std::optional<Plan> plan = plan_for(teams);
-    if (!plan || (teams > 1 && !unit && !leaves_room(*plan, candidates))) continue;
+    if (!plan || (teams > 1 && !unit && !std::ranges::equal(plan->weights, plan->nodes, has_room)))
+      continue;
     const double margin = unit && present == 0 ? cost::worth_another_plan : cost::worth_other_teams;
     if (!best || price_of(*plan) * margin <= price_of(*best)) best = std::move(plan);
   }

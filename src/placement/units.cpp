@@ -43,8 +43,7 @@ std::size_t machines_of(const control::Demand& demand, Share machine) {
 /// One user's large jobs.
 struct Party {
   std::deque<const LiveJob*> waiting;
-  std::vector<JobId> growing;
-  std::vector<JobId> brief;  ///< They grow last.
+  std::vector<std::pair<bool, JobId>> growing;  ///< Each with whether it is brief.
   double threads = 0;
   Duration since = Duration::max();
 };
@@ -86,7 +85,7 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   const auto add = [&](const LiveJob& live, double threads, Party& party) {
     dues_[live.id] = {&live, threads};
     if (live.job.resources.save_every != 0 || !holds_nodes(live))
-      (is_long(live, threads) ? party.growing : party.brief).push_back(live.id);
+      party.growing.emplace_back(!is_long(live, threads), live.id);
     party.threads += threads;
     left -= threads;
   };
@@ -103,32 +102,28 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   }
   beyond_units_ = left;
 
-  using Turn = std::tuple<double, Duration, JobId, Party*>;
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
+  using Place = std::tuple<bool, double, Duration, JobId, Party*>;
+  std::priority_queue<Place, std::vector<Place>, std::greater<>> turns;
   const auto enter = [&](Party& party) {
     if (party.waiting.empty() && party.growing.empty()) return;
-    const JobId id = party.waiting.empty() ? party.growing.front() : party.waiting.front()->id;
-    turns.emplace(party.threads, party.since, id, &party);
+    const auto [is_brief, id] = party.waiting.empty() ? std::ranges::min(party.growing)
+                                                      : std::pair(false, party.waiting[0]->id);
+    turns.emplace(is_brief, party.threads, party.since, id, &party);
   };
   for (auto& [user, party] : parties) enter(party);
-  const auto threads_of = [this](JobId id) { return dues_.at(id).threads; };
-  const auto enter_brief_jobs = [&] {
-    for (auto& [user, party] : parties) {
-      party.growing = std::exchange(party.brief, {});
-      enter(party);
-    }
-    return !turns.empty();
-  };
-  while (left > 0 && (!turns.empty() || enter_brief_jobs())) {
+  const auto rank = [this](auto job) { return std::pair(job.first, dues_.at(job.second).threads); };
+  while (left > 0 && !turns.empty()) {
     Party& party = *std::get<Party*>(turns.top());
     turns.pop();
     count_work(200ns + party.growing.size() * 20ns);
     if (!party.waiting.empty() && least_of(*party.waiting.front()) <= left) {
       add(*party.waiting.front(), least_of(*party.waiting.front()), party);
       party.waiting.pop_front();
-    } else if (party.waiting.clear(); !party.growing.empty()) {
-      const auto smallest = std::ranges::min_element(party.growing, {}, threads_of);
-      Due& due = dues_.at(*smallest);
+    } else if (!party.waiting.empty()) {
+      party.waiting.clear();
+    } else {
+      const auto smallest = std::ranges::min_element(party.growing, {}, rank);
+      Due& due = dues_.at(smallest->second);
       const Unit& unit = unit_of(*due.live, occupancy);
       const double more =
           std::clamp<double>(std::min(unit.most - due.threads, left), 0, unit.machine.threads);
@@ -141,8 +136,8 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   }
   for (auto& [id, due] : dues_) {
     const double owed = all / parties.size() - parties.at(due.live->user).threads;
-    if (is_long(*due.live, least_of(*due.live)))
-      due.eventually = std::min(due.threads + owed, unit_of(*due.live, occupancy).most);
+    const double more = is_long(*due.live, least_of(*due.live)) ? std::max(owed, 0.0) : 0;
+    due.goal = std::max(std::min(due.threads + more, due.live->unit.value().most), due.threads);
   }
 }
 
@@ -152,18 +147,17 @@ double Allotment::due(const LiveJob& live) const {
 }
 
 double Allotment::shortfall(const LiveJob& live, const Occupancy& occupancy) const {
-  const double held = occupancy.held_by(live);
   if (!occupancy.jobs().contains(live.id)) return due(live);
+  const double held = occupancy.held_by(live);
   if (held >= due(live) || live.seconds_left() < seconds_worth_growing) return 0;
-  const double goal = std::max(due(live), dues_.at(live.id).eventually);
-  return live.waiting.cramped || held < enough_of_due * goal ? due(live) - held : 0;
+  return live.waiting.cramped || held < enough_of_due * dues_.at(live.id).goal ? due(live) - held
+                                                                               : 0;
 }
 
 bool Allotment::can_grow(const LiveJob& live, const Occupancy& occupancy, double free) const {
   const double more = std::min(shortfall(live, occupancy), free);
   const double held = occupancy.held_by(live);
-  return more > 0 &&
-         held + more >= std::min(2 * held, std::max(due(live), dues_.at(live.id).eventually));
+  return more > 0 && held + more >= std::min(2 * held, dues_.at(live.id).goal);
 }
 
 double Allotment::unclaimed(const LiveJob& live, const Occupancy& occupancy) const {

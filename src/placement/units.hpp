@@ -54,8 +54,7 @@ class Allotment {
   struct Due {
     const LiveJob* live;
     double threads;
-    double eventually =
-        0;  ///< For a long job: once other users' jobs beyond their shares have ended.
+    double goal = 0;  ///< Its due once other users' jobs beyond their shares have ended.
   };
   std::map<JobId, Due> dues_;
   double beyond_units_ = 0;

@@ -11,7 +11,8 @@ from registry import promise
 # Every cause of a recovery but a failure of the job's own checks.
 FAULT_OR_MOVE = re.compile(
     "was silent|was restarted|heard nothing|can't reach each other|no node that answers"
-    "|runs faster|memory for job|more memory|of its speed|has a slow|more tiles are awake"
+    "|gave its turn|gave back machines|gets more machines"
+    "|runs faster|more memory|of its speed|has a slow|more tiles are awake"
     "|is being drained"
 )
 # Nodes that the leader can't hear may go on for long after its last word of them.

@@ -1,0 +1,177 @@
+// Large jobs get machines of their own. See placement/units.hpp.
+#include <gmock/gmock.h>
+
+#include "saves/checkpoint_plan.hpp"
+#include "unit/node/fake_cluster.hpp"
+
+namespace adhex::node {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Ge;
+using ::testing::Le;
+
+/// A dense gradient of about a minute on its unit.
+Job large_job() { return job_taking(20, {4, 4, 4}); }
+
+/// With which five machines are the job's unit.
+std::uint64_t memory_for_five(const Job& job) {
+  const control::Demand demand = placement::demand_of(job);
+  std::uint64_t memory = std::uint64_t{64} << 20;
+  while (demand.planner().fewest_machines({memory, 1ULL << 40, 4}, 1).value_or(99) > 5)
+    memory += memory / 50;
+  return memory;
+}
+
+class Units : public ::testing::Test, public FakeCluster {
+ protected:
+  explicit Units(int nodes = 17)
+      : FakeCluster({.nodes = nodes, .threads = 4, .memory = memory_for_five(large_job())}) {}
+
+  JobId submit_in_turn(int users, int jobs) {
+    JobId last = 0;
+    for (int job = 0; job < jobs; ++job) last = submit({std::to_string(job % users)}, large_job());
+    return last;
+  }
+  /// The nodes that are up and have no job. None may have two.
+  int idle_nodes() {
+    int idle = 0;
+    for (const NodeStatus& node : ask(admin, jobs::GetCluster{}).nodes) {
+      EXPECT_LE(node.jobs.size(), 1U) << node.member.name;
+      idle += node.member.state == Member::State::up && node.jobs.empty() ? 1 : 0;
+    }
+    return idle;
+  }
+  std::size_t epochs() {
+    std::size_t count = 0;
+    for (const auto& [id, starts] : stage.starts) count += starts.size();
+    return count;
+  }
+  std::size_t restarts() {
+    std::size_t count = 0;
+    for (const auto& [id, starts] : stage.starts) count += starts.empty() ? 0 : starts.size() - 1;
+    return count;
+  }
+  static bool recomputes_once(const Stage::Start& start) {
+    return !saves::CheckpointPlan(start.assignment).whole().work.advances_again;
+  }
+};
+
+TEST_F(Units, FortyUsersTakeTurnsOnMachinesOfTheirOwnAndLeaveNoneIdle) {
+  const JobId last = submit_in_turn(40, 44);
+  world.run_for(5s);
+  int looks = 0;
+  int idle = 0;
+  for (; stage.starts[last].empty(); ++looks) {
+    ASSERT_LT(looks, 1000);
+    idle += idle_nodes();
+    world.run_for(5s);
+  }
+  EXPECT_LT(idle, looks * 17 / 100);
+  for (JobId id = 4; id < last; ++id) {
+    ASSERT_EQ(stage.starts[id].size(), 1U) << id;
+    const Stage::Start& start = stage.starts[id].front();
+    EXPECT_THAT(start.assignment.shares.size(), AllOf(Ge(5U), Le(7U))) << id;
+    EXPECT_TRUE(recomputes_once(start)) << id;
+    if (id <= 40) EXPECT_GE(start.time, stage.starts[id - 1].front().time) << id;
+  }
+}
+
+TEST_F(Units, ADeathTouchesOneJob) {
+  submit_in_turn(8, 16);
+  for (const JobId id : {2, 7}) {
+    start_of(id, 1, 10min);
+    world.run_for(10s);
+    const std::size_t before = restarts();
+    const std::size_t own = stage.starts[id].size();
+    const std::vector<NodeName> nodes = status(id).nodes;
+    const NodeName lost = *std::ranges::max_element(nodes);
+    kill(lost);
+    EXPECT_THAT(start_of(id, own + 1, 3s).assignment.placement.nodes, ::testing::IsSubsetOf(nodes));
+    world.run_for(20s);
+    EXPECT_EQ(restarts(), before + 1);
+    EXPECT_EQ(idle_nodes(), 0);
+    start_of(submit(alice, job_taking(0.5, {1, 1, 1})), 1, 100ms);
+    restart(lost);
+  }
+}
+
+TEST_F(Units, ALoneJobGivesMachinesBackAtASaveAndTakesThemAgain) {
+  const JobId fit = submit(alice, as_fit(large_job(), 50));
+  EXPECT_GE(start_of(fit).assignment.shares.size(), 16U);
+  world.run_for(10s);
+  const JobId id = submit(bob, large_job());
+  EXPECT_GE(start_of(id, 1, 3s).assignment.shares.size(), 5U);
+  EXPECT_TRUE(start_of(fit, 2, 1s).assignment.progress);
+  EXPECT_EQ(idle_nodes(), 0);
+  wait(id);
+  EXPECT_GE(start_of(fit, 3).assignment.shares.size(), 16U);
+}
+
+TEST_F(Units, OfOneUsersSweepGoToAnotherUserNext) {
+  submit_in_turn(1, 9);
+  start_of(6, 1, 5min);
+  const std::size_t before = epochs();
+  start_of(submit(alice, large_job()), 1, 5min);
+  EXPECT_LE(epochs(), before + 3);
+  EXPECT_TRUE(stage.starts[9].empty());
+}
+
+TEST_F(Units, FitsOfHoursTakeTurns) {
+  for (int user = 0; user < 6; ++user) submit({std::to_string(user)}, as_fit(large_job(), 200));
+  for (int minute = 0; minute < 12; ++minute) {
+    world.run_for(1min);
+    idle_nodes();
+  }
+  for (JobId id = 1; id <= 6; ++id) EXPECT_GT(status(id).standing.fraction_done, 0.002) << id;
+  EXPECT_LT(epochs(), 12U);
+}
+
+TEST_F(Units, SurviveANewLeaderWhileAJobWaitsForItsNextTurn) {
+  for (int user = 0; user < 4; ++user) submit({std::to_string(user)}, as_fit(large_job(), 200));
+  start_of(3, 1, 6min);
+  world.run_for(5min + 10s);
+  restart(leader());
+  for (int look = 0; look < 6; ++look) {
+    world.run_for(10s);
+    idle_nodes();
+  }
+  for (JobId id = 1; id <= 4; ++id) {
+    if (status(id).nodes.empty()) start_of(id, stage.starts[id].size() + 1, 11min);
+  }
+}
+
+TEST_F(Units, EachBeatOfALoneJobGetsOne) {
+  Job job = large_job();
+  job.problem.beats.resize(3);
+  const Placement placement = start_of(submit(alice, job)).assignment.placement;
+  ASSERT_EQ(placement.teams(64), 3);
+  EXPECT_GE(placement.nodes.size(), 15U);
+}
+
+TEST(AThousandNodes, RunFortyUsersJobsSideBySideThroughDeaths) {
+  const Job job = job_taking(20, {8, 8, 4});
+  control::Weight all;
+  const control::Demand demand = placement::demand_of(job);
+  for (const control::Weight& block : demand.blocks) all += block;
+  FakeCluster cluster({.nodes = 1000, .memory = all.ample / 100});
+  cluster.stage.save_every = 5s;
+  for (int user = 0; user < 40; ++user) cluster.submit({std::to_string(user)}, job);
+  for (int node = 100; cluster.stage.starts[40].empty(); node += 10) {
+    ASSERT_LT(node, 500);
+    cluster.world.run_for(10s);
+    int idle = 0;
+    for (const NodeStatus& status : cluster.ask(admin, jobs::GetCluster{}).nodes) {
+      EXPECT_LE(status.jobs.size(), 1U);
+      idle += status.jobs.empty() ? 1 : 0;
+    }
+    int running = 0;
+    for (const auto& [id, starts] : cluster.stage.starts) running += starts.size();
+    fmt::print("t {} idle {} epochs {} jobs {}\n", seconds(cluster.world.now()), idle, running, cluster.stage.starts.size());
+    cluster.kill(cluster.name(node));
+  }
+  EXPECT_LT(cluster.world.longest_turn(), 500ms);
+}
+
+}  // namespace
+}  // namespace adhex::node
