@@ -38,31 +38,33 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   std::map<std::string_view, std::uint64_t> machines;
   std::map<std::string_view, std::uint64_t> zones;
   std::map<std::string_view, std::string_view> zone_of_machine;  // Its first node's.
+  std::map<std::string_view, std::uint64_t> thirds;  // By zone, of the pieces with three copies.
   std::uint64_t all = 0;
+  std::uint64_t yieldable = 0;
   for (const control::Offer* offer : offers) {
     const Capacity& capacity = offer->capacity;
     std::uint64_t bytes = share_of(capacity, sharers.at(capacity.volume), when);
     for (const auto& [id, taken] : capacity.checkpoints)
       bytes += without_saves_of.contains(id) * taken;
-    // The largest one's share of the third copies can be given up by the others in its place. But
-    // each of two zones needs a copy of all, and gains only by its own.
-    const std::uint64_t yieldable = when == When::now ? capacity.yieldable : 0;
-    all += bytes + yieldable;
+    const std::string_view zone =
+        zone_of_machine.try_emplace(offer->machine, offer->zone).first->second;
+    all += bytes;
     machines[offer->machine] += bytes;
-    zones[zone_of_machine.try_emplace(offer->machine, offer->zone).first->second] +=
-        bytes + (zones_in_use.size() == 2 ? yieldable : 0);
+    zones[zone] += bytes;
+    thirds[zone] += when == When::now ? capacity.yieldable : 0;
+    yieldable += when == When::now ? capacity.yieldable : 0;
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
+  // The largest one's share of the third copies can be given up by the others in its place.
+  all += yieldable;
   if (machines.size() == 1) return all;
   const bool by_zone = zones.size() > 1 && zones_in_use.size() > 1;
   std::uint64_t most = all / 2;
   for (const auto& [name, bytes] : by_zone ? zones : machines) most = std::min(most, all - bytes);
   if (!by_zone || zones.size() != 2) return most;
-  // The only machine of one of two zones has no third copy to give up.
-  std::map<std::string_view, int> members;
-  for (const auto& [machine, zone] : zone_of_machine) ++members[zone];
-  for (const auto& [machine, zone] : zone_of_machine)
-    most = members[zone] == 1 ? std::min(most, machines.at(machine)) : most;
+  // Each of two zones keeps one copy of those pieces, and can give up only the rest.
+  for (const auto& [zone, bytes] : zones)
+    most = std::min(most, bytes + std::max(3 * thirds.at(zone), yieldable) - yieldable);
   return most;
 }
 

@@ -215,7 +215,8 @@ TEST(Disks, OfOneOfTwoZonesGainNothingFromTheOthersThirdCopies) {
   FakeCluster cluster({.nodes = 4});
   cluster.zones = {{"n0", "a"}, {"n1", "a"}, {"n2", "b"}, {"n3", "b"}};
   for (const char* node : {"n0", "n1", "n2", "n3"}) cluster.restart(node);
-  for (const char* node : {"n0", "n1"}) cluster.services(node).yieldable = 20 * mebibyte;
+  for (const char* node : {"n0", "n1"}) cluster.services(node).yieldable = 40 * mebibyte;
+  for (const char* node : {"n2", "n3"}) cluster.services(node).yieldable = 20 * mebibyte;
   set_disks(cluster, {200, 200, 60, 60}, {100, 100, 10, 10});
   const JobId id = cluster.submit(alice, with_result_of(40));
   EXPECT_THAT(cluster.wait(id, 20s).waits_for, HasSubstr("room on the disks"));

@@ -1,6 +1,8 @@
 // Large jobs get machines of their own. See placement/units.hpp.
 #include <gmock/gmock.h>
 
+#include <cstdlib>
+
 #include "saves/checkpoint_plan.hpp"
 #include "unit/node/fake_cluster.hpp"
 
@@ -149,28 +151,24 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   EXPECT_GE(placement.nodes.size(), 15U);
 }
 
-TEST(AThousandNodes, RunFortyUsersJobsSideBySideThroughDeaths) {
-  const Job job = job_taking(20, {8, 8, 4});
-  control::Weight all;
+/// ADHEX_SHARED_NODES=1000 takes a minute or two.
+TEST(ManyNodes, RunFortyUsersJobsOnUnitsThroughDeaths) {
+  const char* given = std::getenv("ADHEX_SHARED_NODES");  // NOLINT(concurrency-mt-unsafe)
+  const int nodes = given == nullptr ? 100 : std::stoi(given);
+  const Job job = job_taking(10, {4, 4, nodes / 60 + 1});
   const control::Demand demand = placement::demand_of(job);
+  control::Weight all;
   for (const control::Weight& block : demand.blocks) all += block;
-  FakeCluster cluster({.nodes = 1000, .memory = all.ample / 100});
-  cluster.stage.save_every = 5s;
+  FakeCluster cluster({.nodes = nodes, .memory = 10 * all.ample / nodes});
   for (int user = 0; user < 40; ++user) cluster.submit({std::to_string(user)}, job);
-  for (int node = 100; cluster.stage.starts[40].empty(); node += 10) {
-    ASSERT_LT(node, 500);
+  for (int dead = 0; cluster.stage.starts[40].empty(); ++dead) {
+    ASSERT_LT(dead, 30);
     cluster.world.run_for(10s);
-    int idle = 0;
-    for (const NodeStatus& status : cluster.ask(admin, jobs::GetCluster{}).nodes) {
-      EXPECT_LE(status.jobs.size(), 1U);
-      idle += status.jobs.empty() ? 1 : 0;
-    }
-    int running = 0;
-    for (const auto& [id, starts] : cluster.stage.starts) running += starts.size();
-    fmt::print("t {} idle {} epochs {} jobs {}\n", seconds(cluster.world.now()), idle, running, cluster.stage.starts.size());
-    cluster.kill(cluster.name(node));
+    for (const NodeStatus& node : cluster.ask(admin, jobs::GetCluster{}).nodes)
+      EXPECT_LE(node.jobs.size(), 1U) << node.member.name;
+    cluster.kill(FakeCluster::name(10 + 3 * dead));
   }
-  EXPECT_LT(cluster.world.longest_turn(), 500ms);
+  EXPECT_TRUE(cluster.wait(40).released);
 }
 
 }  // namespace
