@@ -535,26 +535,6 @@ TEST(LittleMemory, AJobWaitsForANodeWithoutWhichItWouldRecomputeForHours) {
   EXPECT_LT(recomputations_of(cluster.start_of(id).assignment), 3);
 }
 
-TEST(Probe, Sizes) {
-  for (std::uint64_t disk : {1ULL << 40, 6500ULL << 20})
-    for (int n = 3; n <= 8; ++n) {
-      FakeCluster cluster({.nodes = n, .threads = 4, .memory = std::uint64_t{12800} << 20});
-      for (int i = 0; i < n; ++i) cluster.services(cluster.name(i)).free_disk = disk;
-      cluster.world.run_for(12s);
-      const Job job = larchmont_gradient({512, 512, 256}, {4, 4, 4});
-      const auto d = placement::demand_of(job);
-      const auto p = d.planner().plan_on(n, {std::uint64_t{12800} << 20, disk, 4});
-      try {
-        const JobId id = cluster.submit(alice, job);
-        cluster.submit(bob, job);
-        fmt::print("disk {} n {} round-robin {} real {} core {}\n", disk >> 20, n,
-                   p ? p->recomputations : -1, recomputations_of(cluster.start_of(id).assignment),
-                   d.core_seconds);
-      } catch (...) {
-      }
-    }
-}
-
 TEST(Sharing, WideJobsInAQueueAllHaveAmpleMemory) {
   FakeCluster cluster({.nodes = 130});
   const Job job = larchmont_gradient({1024, 512, 256}, {8, 8, 4});

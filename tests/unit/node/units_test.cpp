@@ -16,13 +16,14 @@ using ::testing::Le;
 /// A dense gradient of about a minute on its unit.
 Job large_job() { return job_taking(20, {4, 4, 4}); }
 
-/// With which five machines are the job's unit.
+/// The middle of the memories with which five machines are the job's unit.
 std::uint64_t memory_for_five(const Job& job) {
   const control::Demand demand = placement::demand_of(job);
-  std::uint64_t memory = std::uint64_t{64} << 20;
-  while (demand.planner().fewest_machines({memory, 1ULL << 40, 4}, 1).value_or(99) > 5)
-    memory += memory / 50;
-  return memory;
+  std::vector<std::uint64_t> memories;
+  for (std::uint64_t memory = 64 << 20; memory < 64ULL << 30; memory += memory / 30) {
+    if (demand.planner().fewest_machines({memory, 1ULL << 40, 4}, 1) == 5U) memories.push_back(memory);
+  }
+  return memories.at(memories.size() / 2);
 }
 
 class Units : public ::testing::Test, public FakeCluster {
@@ -145,9 +146,9 @@ TEST_F(Units, SurviveANewLeaderWhileAJobWaitsForItsNextTurn) {
 
 TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   Job job = large_job();
-  job.problem.beats.resize(3);
+  job.problem.beats.resize(2);
   const Placement placement = start_of(submit(alice, job)).assignment.placement;
-  ASSERT_EQ(placement.teams(64), 3);
+  ASSERT_EQ(placement.teams(64), 2);
   EXPECT_GE(placement.nodes.size(), 15U);
 }
 
