@@ -286,7 +286,7 @@ TEST(Turns, AUserGetsAShareOfMachinesThatAnothersLongJobsHold) {
 
 TEST(Sharing, ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore) {
   const Job job = job_taking(1000, {4, 1, 1});
-  FakeCluster cluster({.nodes = 4, .memory = room_for(3.3, job)});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(3.5, job)});
   cluster.start_of(cluster.submit(alice, job));
   const JobId wide = cluster.submit(bob, job_taking(1000, {12, 1, 1}));
   cluster.world.run_for(5s);
