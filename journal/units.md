@@ -22,10 +22,10 @@ Jobs still share a machine where that is harmless or can't be helped: two jobs o
 ## What was measured
 **No throughput was measured for this entry.** The gain is that of few machines, which only real ones show. Pretended jobs show the order of events.
 
-| in the simulator | before | now |
+| in the simulator | [before](sharing.md), on a longer day | now |
 |---|---|---|
-| a lab's day: cores busy while work waits, % | 94 | 94 |
-| the same, if jobs on several machines wait a third of the time | 94 | **82** |
+| a lab's day: cores busy while work waits, % | 95 | 94 |
+| the same, if jobs on several machines wait a third of the time | 95 | **82** |
 | 99% of light users' small jobs start within, s | 0.008 | 0.008 |
 | 40 users on 17 machines with units of 5 | | three jobs at a time; under 1% of the machines' time idle; no job after the third restarts |
 | 40 users on 1,000 machines, with a death every 10 s | | eight jobs at a time; at most 5 live machines idle at any look |
@@ -46,7 +46,7 @@ The unit is counted with the blocks dealt in turn, and the real deal is compact.
 - **Planning every waiting user's job on shared nodes in every pass** made the lab's day five times as slow to simulate. Only a job that has a possible partner is planned so.
 
 ## Slow machines
-Most runs on 8 and 17 real machines had moved once for a node at 57 to 65% of its speed, and none was visibly quicker for it. On a unit there is seldom a spare, so such a move only crowds the other nodes' memory.
+Eight of 12 runs on 8 and 17 real machines had moved once. The two whose cause was read did so for a node at 57 to 65% of its speed, and the runs were too noisy to show a gain or a loss. On a unit there is seldom a spare, so such a move only crowds the other nodes' memory.
 A move for a node above 55% is now priced at 8 s or more, so a spell must last about half a minute. Its gain was not measured.
 
 ## Not built
