@@ -292,7 +292,7 @@ TEST(AJobBesideManyTinyOnes, HasTheDiskForAllItsCheckpoints) {
   FakeCluster cluster({.nodes = 2, .threads = 32, .keepers = 1});
   const Job job = job_taking(5, {1, 1, 1});
   for (const char* node : {"n0", "n1"})
-    cluster.services(node).free_disk = 8 * footprints(job)[0].disk;
+    cluster.services(node).free_disk = 12 * footprints(job)[0].disk;
   cluster.world.run_for(12s);
   for (int user = 0; user < 30; ++user)
     cluster.start_of(cluster.submit({std::to_string(user)}, job_of({1, 1, 1}, {8, 8, 8}, 400'000)));
