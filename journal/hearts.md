@@ -31,11 +31,35 @@ On the mean ventricles of Schuler and others (2021), at 1 mm:
 |---|---|---|---|
 | 0.5, 0.75, 0.35, 0.4, 0.45, as Durrer's text reads | 0.85 | 98 ms | negative, with a positive aVR |
 | 0.6, 0.8, 0.55, 0.55, 0.6 | 0.95 | 75 ms | positive |
-| 0.65, 0.8, 0.6, 0.6, 0.65: chosen | the base | 83 ms | positive, and V1 to V6 turn from negative to positive at V3 |
+| 0.65, 0.8, 0.6, 0.6, 0.65 | the base | 83 ms | positive, and V1 to V6 turn from negative to positive at V3 |
+| 0.75, 0.8, 0.7, 0.7, 0.75, with the last 20 degrees further forward: chosen | the base | 92 ms | the same, and almost twice as large |
 
 So the heights were chosen on one heart, for a normal QRS. They are no measurement.
 
-The limb leads' root mean square is 0.56 and 0.61 of the chest leads' in two real records. With the limbs' electrodes at the shoulders and the hip it was about 0.12 here, and at half those distances it is 0.25. A fit needs a gain for each group of leads, or a torso.
+The limb leads' root mean square is 0.56 and 0.61 of the chest leads' in two real records. With the limbs' electrodes at the shoulders and the hip it was about 0.12 here, and at half those distances it is 0.25. The missing torso was blamed, wrongly. These are that ratio for the third row's activation map, with the signals summed anew in NumPy:
+
+| sources | infinite bath | uniform torso, solved on 7 mm cells |
+|---|---|---|
+| as in the job | 0.21 | 0.27 |
+| the fast layer weighed as muscle | 0.31 | 0.33 |
+| one dipole along the long axis | 0.54 | |
+
+So the cause was the beat. Fronts that run up and down from sites at middle height cancel far away, while the chest's electrodes still see the nearest ones. Six other sets of sites gave 0.17 to 0.46, and the last of these is the fourth row.
+It was chosen on the mean heart. Six hearts that were made from it gave 0.41 to 0.54, and a heart of ellipsoids, whose shape had no part in the choice, 0.49. The dilated heart now takes 119 ms.
+
+## A second model's attempts to break it
+| input | what came out, with exit code 0 | now |
+|---|---|---|
+| thick slices under an sform of ones, with or without the true pixdim | a heart of a ninth of the volume | The header's two sizes must agree, and the cavity must be deeper than half a ball |
+| an sform and a qform that are mirror images | the sform's handedness | refused |
+| the labels of the wall, the left and the right blood taken in a cycle | a wall made of the right blood | refused, as too flat |
+| `--lv` and `--rv` swapped on walls that are as thick | sites and septal fibres of the wrong side | The left cavity is the rounder: 0.66 to 0.88 against 0.51 to 0.63, as the mean cosine between the lining's normal and the way to its centre |
+| nine stray voxels of the right blood | They got a wall, which moved the sites by up to 10 mm. Far away, they got the heart refused for its size | Islands are left out first |
+| slices that end before the apex | The cut counted as epicardium: 39 to 46 degrees at the 99th percentile | It is a cut: 8 to 11 |
+
+The worst fibres of an ellipsoid lay under the base's cut and round the apex. In three orientations, the worst of a tenth of the cells was 7.3 to 9.5 degrees off, as a whole angle.
+Continuing the sides from a patch of 30 points gave 6.4 to 8.2. With 40 points, and the wall's normal smoothed over three cells for two, it is 5.2 to 5.4. Weighing the long axis's rings by area gained nothing.
+Over all cells beyond 8 mm from the axis, 5 to 27 of 56,000 helix angles are still over 5 degrees off, and the worst is 6.3.
 
 ## Times
 Each is one run of the whole command on three shared cores, with 1.3 s of imports.
@@ -48,5 +72,5 @@ Each is one run of the whole command on three shared cores, with 1.3 s of import
 | the same as 512 x 512 x 363 oblique voxels | 139,692 | 11; 23 before fine voxels were skipped | 0.63 GB | 85 ms |
 | the same at a quarter of the size | 69,195 | 5.8 | 0.36 GB | 12 ms |
 
-The stimuli were later doubled, which took 1 ms off the first two. The last three were made from the mask. No patient's own segmentation was tried.
+These had the third row's sites; today's take about 9 ms longer. The last three were made from the mask. No patient's own segmentation was tried.
 A wall that was 12 mm thicker, a heart 1.45 times as wide, shifted slices with no apex, and specks of wrong labels also gave jobs that ran unedited, in 81 to 111 ms.

@@ -33,3 +33,17 @@ The other sample records of wfdb-python, mostly from bedside monitors, found thr
 
 Each time is one run on three shared cores, and about 1.5 s of it is imports. In all three plots the onset lay at the foot of the complex; no annotation was compared.
 With one noisy lead, 9% of the beats were left out as unlike the others, which costs a median nothing.
+
+## A second model's attempts to break it
+| strip | what came out, with exit code 0 | now |
+|---|---|---|
+| aVR, aVL or aVF inverted, or two of them exchanged | those leads as they were, since only I + III = II was checked | All limb leads must be sums of two, to a fifth of a typical one |
+| a heading `V1 (x0.5)` or `V1 (inverted)` | The brackets were dropped | refused, unless all leads have the same |
+| volts with no unit; or 20 times too large | a beat of 0.004 or of 82 mV | refused |
+| a lead that is 0 for two thirds of the strip | a median of 0 in that lead | One value for over 2 s is a gap |
+| clipped peaks | the clipped beat, 10% off | The lead is left out |
+| hum with 120 and 180 Hz | an onset 14 ms late | Harmonics are notched too: 1 ms |
+| a complex of 220 ms that is steepest at its end | an onset on its level top, 145 ms late | A quiet stretch must also be near the beat's median: 5 to 10 ms |
+
+That last rule needs a beat that is mostly at rest, so it is used only below about 90 beats a minute. It moved no onset under an ST elevation of half the complex, or with low voltages and tall T waves. The real records' onsets moved by at most 1 ms.
+Left: a pacemaker's spike behind a low-pass of 40 or 150 Hz is too blunt to be bridged. It becomes the onset, and was 9 to 19% of the beat.

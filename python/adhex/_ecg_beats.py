@@ -20,6 +20,7 @@ _Times = NDArray[np.int64]
 _SPIKE_MS = 4
 _STEEPEST_MV_PER_MS = 0.5
 _MOST_SPIKES = 0.15  # Of the samples.
+_MAINS_HZ = sorted({base * multiple for base in (50, 60) for multiple in range(1, 6)})
 _LEAST_MAINS = 30  # Times the power beside that line.
 _REFRACTORY_MS = 250
 _LATEST_T_MS = 400
@@ -31,7 +32,11 @@ _MOST_SHIFT_MS = 30
 _MOST_DIFFERENCE = 0.35  # Between complexes of one shape, against their size.
 _MOST_TEMPLATES = 40
 _BEFORE_MS, _AFTER_MS = 200, 600  # Of a beat, from the middle of its complex.
-_QUIET_MS = 12
+_EARLIEST_MS = 300  # Before that middle, since a wide complex may be steepest at its end.
+_AT_REST = 0.2  # Of a complex's size.
+_MOSTLY_AT_REST_MS = 450  # After the middle. The median of a shorter beat may be no level of rest.
+_SIZES_MV = (0.03, 20)  # Of a complex, in its largest lead.
+_QUIET_MS, _SEARCHED_MS = 12, 140
 _LEVEL_MS = np.arange(-24, -4)  # From the onset. It is a period of 50 Hz.
 
 
@@ -65,23 +70,27 @@ def median_beat(values: Array, rate: float, like: float | None, lead_in: int) ->
         """The next complex, and all that follows it, is no part of a beat."""
         following = np.append(found, len(leads) + _BEFORE_MS)[np.searchsorted(found, beats + 100)]
         ends = np.minimum(np.maximum(following - _BEFORE_MS, beats + 150), len(leads))
-        at = beats[:, None] + np.arange(-_BEFORE_MS, min(_AFTER_MS, int(np.median(ends - beats))))
-        is_own = (at < ends[:, None]) & ~is_gap[np.minimum(at, len(leads) - 1)]
+        at = beats[:, None] + np.arange(-_EARLIEST_MS, min(_AFTER_MS, int(np.median(ends - beats))))
+        is_own = (at < ends[:, None]) & ~is_gap.take(at, mode="clip")
+        is_own[:, :_EARLIEST_MS] = True
         at = at[:, : np.append(is_own.any(axis=0), False).argmin()]
-        samples = leads[np.minimum(at, len(leads) - 1)]
+        samples = leads.take(at, axis=0, mode="clip")
         return np.asarray(
             np.nanmedian(np.where(is_own[:, : at.shape[1], None], samples, np.nan), 0)
         )
 
-    onset = _onset_in(median(_filtered(leads, 0.5, "highpass"))) - _BEFORE_MS
+    onset = _onset_in(median(_filtered(leads, 0.5, "highpass"))) - _EARLIEST_MS
     leads = leads - _baseline(leads, beats + onset)
     typical = median(leads)
-    complexes = leads[beats[:, None] + _COMPARED_MS] - typical[_BEFORE_MS + _COMPARED_MS]
-    if lead_in > _BEFORE_MS + onset:
-        raise BadInputError(f"the lead-in can be at most {_BEFORE_MS + onset} ms")
+    complexes = leads[beats[:, None] + _COMPARED_MS] - typical[_EARLIEST_MS + _COMPARED_MS]
+    size = np.ptp(typical[_EARLIEST_MS + _COMPARED_MS], axis=0).max()
+    if not _SIZES_MV[0] < size < _SIZES_MV[1]:
+        raise BadInputError(f"its complexes would be {size:.2g} mV; check their unit and gain")
+    if lead_in > _EARLIEST_MS + onset:
+        raise BadInputError(f"the lead-in can be at most {_EARLIEST_MS + onset} ms")
     others = found[abs(found[:, None] - beats).min(axis=1) > 2 * _MOST_SHIFT_MS]
     return MedianBeat(
-        typical[_BEFORE_MS + onset - lead_in :],
+        typical[_EARLIEST_MS + onset - lead_in :],
         (beats + onset) / RATE_HZ,
         others / RATE_HZ,
         float(np.median(np.sqrt((complexes**2).mean(axis=(1, 2))))),
@@ -129,7 +138,7 @@ def _without_mains(leads: Array) -> Array:
     """A narrow notch, and only where the spectrum has such a line."""
     hz, power = signal.welch(leads, RATE_HZ, nperseg=min(len(leads), 2 * RATE_HZ), axis=0)
     power = power.sum(axis=1)
-    for mains in 50, 60:
+    for mains in _MAINS_HZ:
         line, around = (power[abs(hz - mains) <= reach] for reach in (1, 6))
         if len(line) and line.max() > _LEAST_MAINS * np.median(around):
             leads = signal.filtfilt(
@@ -191,20 +200,33 @@ def _of_one_shape(sharp: Array, times: _Times, all_times: _Times, like: float | 
 
 
 def _onset_in(beat: Array) -> int:
-    """The end of the last quiet stretch before the complex's first steep slope."""
+    """The end of the last quiet stretch before the complex's first steep slope.
+
+    A wide complex may have a level top before that slope, which is quiet but far from rest.
+    """
     slopes = np.linalg.norm(signal.savgol_filter(beat, 9, 2, deriv=1, axis=0), axis=1)
-    first, last = _BEFORE_MS - 120, _BEFORE_MS + 60
+    first, last = _EARLIEST_MS - 120, _EARLIEST_MS + 60
     steepest = slopes[first:last].max()
     steep = first + int((slopes[first:] > 0.4 * steepest).argmax())
-    restless = ndimage.maximum_filter1d(slopes, _QUIET_MS, origin=(_QUIET_MS - 1) // 2)[:steep]
-    restless[: -_LEVEL_MS[0]] = np.inf
-    threshold = 1.5 * np.quantile(restless[-_LEVEL_MS[0] :], 0.25) + 0.02 * steepest
-    return int(np.flatnonzero(restless <= threshold)[-1])
+    restless = ndimage.maximum_filter1d(slopes, _QUIET_MS, origin=(_QUIET_MS - 1) // 2)
+
+    def last_quiet(end: int) -> int:
+        start = max(end - _SEARCHED_MS, -int(_LEVEL_MS[0]))
+        threshold = 1.5 * np.quantile(restless[start:end], 0.25) + 0.02 * steepest
+        return start + int(np.flatnonzero(restless[start:end] <= threshold)[-1])
+
+    onset = last_quiet(steep)
+    if len(beat) < _EARLIEST_MS + _MOSTLY_AT_REST_MS:
+        return onset
+    heights = np.linalg.norm(beat - np.median(beat, axis=0), axis=1)
+    at_rest = np.flatnonzero(heights[: onset + 1] < _AT_REST * heights[first:last].max())
+    is_on_top = len(at_rest) and -_LEVEL_MS[0] < at_rest[-1] < onset
+    return last_quiet(int(at_rest[-1])) if is_on_top else onset
 
 
 def _baseline(leads: Array, onsets: _Times) -> Array:
     """A spline through the level just before each complex, when the ventricles are at rest."""
-    levels = leads[onsets[:, None] + _LEVEL_MS].mean(axis=1)
+    levels = leads.take(onsets[:, None] + _LEVEL_MS, axis=0, mode="clip").mean(axis=1)
     if len(onsets) == 1:
         return np.asarray(levels)
     spline = interpolate.CubicSpline(onsets + _LEVEL_MS.mean(), levels, bc_type="natural")

@@ -2,45 +2,23 @@
 
 import re
 from argparse import Namespace
-from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from . import _core
+from ._ecg_leads import Strip, lead_called, standard_leads
 from ._errors import BadInputError
 from ._result import Array
 from ._tool import decoding
 
 LONGEST_SECONDS = 600
-_RATES_HZ = (100, 50_000)
 _MV_PER_UNIT = {"v": 1e3, "mv": 1.0, "uv": 1e-3, "\u00b5v": 1e-3, "\u03bcv": 1e-3, "nv": 1e-6}
-_LEADS = [
-    *("I", "II", "III", "aVR", "aVL", "aVF"),
-    *(f"V{number}" for number in range(1, 10)),
-    *("V3R", "V4R", "V5R", "V6R", "VX", "VY", "VZ"),
-]
-_LEAD = re.compile(r"(?:(?:ecg|lead)[ _])?(-?)(\w+?)(?:_[mu]v)?(?:\s*[(\[].*[)\]])?")
 # DICOM codes a lead by its number in SCP-ECG, whatever language its text is in.
 _CODED_LEADS = {1: "I", 2: "II", 61: "III", 62: "aVR", 63: "aVL", 64: "aVF"} | {
     number + 2: f"V{number}" for number in range(1, 7)
 }
-_NOISY_MV, _NOISY_RATIO = 0.05, 8  # A lead's usual step from sample to sample must exceed both.
-_MOST_LIMB_MISFIT = 0.5
-
-
-@dataclass(frozen=True)
-class Strip:
-    names: list[str]
-    values: Array
-    """In mV, with a row for each sample, and NaN where there is none."""
-    rate: float
-    start: float = 0
-    """Seconds from the record's beginning."""
-    low_pass: float | None = None
-    """In Hz, if the record states it."""
-    notes: list[str] = field(default_factory=list)
 
 
 def read_strip(options: Namespace) -> Strip:
@@ -49,11 +27,11 @@ def read_strip(options: Namespace) -> Strip:
     header = file.with_suffix(".hea") if file.suffix == ".dat" else Path(f"{file}.hea")
     header = file if file.suffix == ".hea" else header
     if re.search(r"\.(csv|tsv|txt)(:\w+=[^:/]+)*$", file.name, re.IGNORECASE):
-        return _standard_leads(_read_table(file, options))
+        return standard_leads(_read_table(file, options))
     if options.rate or options.unit or options.gain:
         raise BadInputError("--rate, --unit and --gain are for a table; other records state them")
     is_wfdb = header.is_file() or file.suffix in {".hea", ".dat"}
-    return _standard_leads(_read_wfdb(header, options) if is_wfdb else _read_dicom(file, options))
+    return standard_leads(_read_wfdb(header, options) if is_wfdb else _read_dicom(file, options))
 
 
 def _samples_in(window: list[float] | None, count: int, rate: float) -> slice:
@@ -70,7 +48,7 @@ def _samples_in(window: list[float] | None, count: int, rate: float) -> slice:
 def _in_mv(names: list[str], values: Array, units: list[str]) -> Array:
     factors = [_MV_PER_UNIT.get(unit.lower(), np.nan) for unit in units]
     for name, unit, factor, own in zip(names, units, factors, values.T, strict=True):
-        if _lead_called(name) and np.isnan(factor) and not np.isnan(own).all():
+        if lead_called(name) and np.isnan(factor) and not np.isnan(own).all():
             raise BadInputError(f'its lead {name} has the unit "{unit}", which is no voltage')
     return np.asarray(values * factors)
 
@@ -97,7 +75,7 @@ def _read_wfdb(header: Path, options: Namespace) -> Strip:
         record = wfdb.read_record(path, layout="expanded", start=part.start, stop=part.stop)
     # A frame may hold several samples of a lead, and fewer of other channels.
     channels = list(zip(record.metadata.signals, record.signals.values, strict=True))
-    count = max((len(own) for one, own in channels if _lead_called(one.name or "")), default=0)
+    count = max((len(own) for one, own in channels if lead_called(one.name or "")), default=0)
     names = [one.name or "" for one, _ in channels]
     values = np.transpose(
         [own if len(own) == count else np.full(count, np.nan) for _, own in channels]
@@ -139,43 +117,3 @@ def _read_dicom(file: Path, options: Namespace) -> Strip:
 def _coded_lead(source: Any) -> str:
     code = re.fullmatch(r"(?:5\.6\.3-9-|2:)(\d+)", source.get("CodeValue", ""))
     return _CODED_LEADS.get(int(code[1]) if code else 0, str(source.CodeMeaning))
-
-
-def _lead_called(name: str) -> tuple[str, int] | None:
-    """With its sign, as Cabrera's "-aVR" has one."""
-    parts = _LEAD.fullmatch(name.strip().lower()[:100])
-    lead = next((one for one in _LEADS if parts and one.lower() == parts[2]), None)
-    return (lead, -1 if parts[1] else 1) if parts and lead else None
-
-
-def _standard_leads(strip: Strip) -> Strip:
-    leads, notes = dict[str, Array](), list(strip.notes)
-    for name, values in zip(strip.names, strip.values.T, strict=True):
-        recorded = values[np.isfinite(values)]
-        if not (called := _lead_called(name)):
-            notes.append(f'"{name}" is no standard lead, and is left out')
-        elif 2 * len(recorded) <= len(values) or np.ptp(recorded) == 0:
-            notes.append(f'"{name}" is flat or mostly missing, and is left out')
-        elif called[0] in leads:
-            raise BadInputError(f"it has the lead {called[0]} twice")
-        else:
-            leads[called[0]] = called[1] * np.where(np.isfinite(values), values, np.nan)
-    if not leads:
-        raise BadInputError(f"none of {strip.names[:16]} is a recorded lead such as II or V1")
-    if not _RATES_HZ[0] <= strip.rate <= _RATES_HZ[1]:
-        raise BadInputError(f"it has {strip.rate:g} samples a second, and an ECG 100 to 50000")
-    noises = {name: np.median(abs(np.diff(lead[~np.isnan(lead)]))) for name, lead in leads.items()}
-    most_noise = max(_NOISY_MV, _NOISY_RATIO * float(np.median([*noises.values()])))
-    for name in [name for name, noise in noises.items() if noise > most_noise]:
-        notes.append(f'"{name}" is far noisier than the others, and is left out')
-        del leads[name]
-    names = [lead for lead in _LEADS if lead in leads]
-    if {"I", "II", "III"} <= leads.keys():
-        limbs = np.nan_to_num(np.diff([leads["I"], leads["II"], leads["III"]]))
-        misfit = np.linalg.norm(limbs[0] + limbs[2] - limbs[1]) / np.linalg.norm(limbs[1])
-        if misfit > _MOST_LIMB_MISFIT:
-            raise BadInputError(
-                "its lead II is not the sum of I and III, so they have the wrong names or gains, "
-                "or were not recorded together"
-            )
-    return replace(strip, names=names, values=np.transpose([leads[n] for n in names]), notes=notes)

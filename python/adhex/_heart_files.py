@@ -31,6 +31,8 @@ from ._tool import decoding
 _MARGIN_CELLS = 3
 _MOST_LABELS = 256
 _LEAST_NOTED = 0.001
+_MOST_SIZE_MISFIT = 0.02
+_WIDEST_GAP_VOXELS = 2
 _LEAST_COVER = 0.6  # A septum alone covers about a third of the right ventricle's blood.
 _UNITS_OF_NIFTI = {"meter": "m", "micron": "um"}
 
@@ -85,6 +87,7 @@ class LabelImage:
     def read(cls, options: Namespace) -> "LabelImage":
         labels, affine = _read_nifti(options.segmentation, options.unit)
         classes = _classes_of(labels, options)
+        classes[~_joined_part(classes > 0)] = 0
         box = ndimage.find_objects(np.minimum(classes, 1))[0]
         sizes = np.linalg.norm(affine[:3, :3], axis=0)
         # Voxels that are much finer than the cells add nothing but time.
@@ -145,7 +148,25 @@ def _read_nifti(file: Path, unit: str | None) -> tuple[NDArray[Any], Array]:
     affine = np.diag([*[MM_PER_UNIT[unit or own_unit]] * 3, 1]) @ image.affine
     if not np.isfinite(affine).all() or np.linalg.matrix_rank(affine) < 4:
         raise BadInputError(f"{file} has an affine that places no volume")
+    _require_one_geometry(file, image)
     return labels, affine
+
+
+def _require_one_geometry(file: Path, image: Any) -> None:
+    """A header states the voxels' sizes and their handedness twice. Tools differ in which they
+    believe, and some public data sets have an sform of ones."""
+    sizes, stated = np.linalg.norm(image.affine[:3, :3], axis=0), image.header.get_zooms()[:3]
+    is_unset = stated == (1, 1, 1) and not image.header["qform_code"]
+    if not is_unset and not np.allclose(sizes, stated, rtol=_MOST_SIZE_MISFIT, atol=0):
+        raise BadInputError(
+            f"{file} has voxels of {_listed(sizes.round(3))} by its sform, and of "
+            f"{_listed(np.round(stated, 3))} by its pixdim; save it with the true ones in both"
+        )
+    if image.header["qform_code"] and np.linalg.det(image.affine) * image.header["pixdim"][0] < 0:
+        raise BadInputError(
+            f"{file} has an sform and a qform that are mirror images, so its fibres might wind "
+            "the wrong way; save it with the true one in both"
+        )
 
 
 def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
@@ -171,6 +192,17 @@ def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
     classes = np.zeros(labels.shape, np.uint8)
     classes[labels != 0] = sum(n * np.isin(whole, group) for n, group in enumerate(groups, 1))
     return classes
+
+
+def _joined_part(labelled: Mask) -> Mask:
+    """Without the islands that a network leaves elsewhere in the chest."""
+    box = ndimage.find_objects(labelled.view(np.uint8))[0]
+    joined = np.zeros_like(labelled)
+    grown = ndimage.maximum_filter(labelled[box], _WIDEST_GAP_VOXELS + 1)
+    joined[box] = labelled[box] & largest_part(grown)
+    if (lost := 1 - joined.sum() / labelled.sum()) > _LEAST_NOTED:
+        print(f"{lost:.1%} of the labelled voxels lie apart from the heart, and are left out")
+    return joined
 
 
 def _level_of(inside: Mask, sizes: Array) -> Array:

@@ -7,7 +7,7 @@ belongs to the left ventricle. The sites follow Durrer et al. (1970).
 from dataclasses import dataclass
 
 import numpy as np
-from scipy import ndimage
+from scipy import ndimage, spatial
 from scipy.spatial.transform import Rotation
 
 from ._errors import BadInputError
@@ -15,11 +15,13 @@ from ._heart_shape import Side, Ventricles, long_axis, nearest_of, unit
 from ._mesh_grid import Mask
 from ._result import Array
 
-_SMOOTHING_CELLS = 2
+_SMOOTHING_CELLS = 3
+_PATCH_POINTS = 40
 _ROUNDED_CELLS = 2
 _FARTHEST_WALL = 1.8  # From a lone cavity, in usual thicknesses.
 _MOST_STRAY = 0.04
 _SWAPPED_RATIO = 1.5
+_SWAPPED_ROUNDNESS = 0.1  # The left cavity is usually the rounder by 0.13 to 0.35.
 _MOST_TURN_DEGREES = 50
 
 # A typical adult's, in LPS: towards the left, the back and the head.
@@ -54,13 +56,13 @@ class Site:
     """In ms."""
 
 
-# Sites nearer the apex would turn the QRS of leads I and II upside down: see journal/hearts.md.
+# Sites nearer the apex would shrink the limb leads, or invert them: see journal/hearts.md.
 _SITES = [
-    Site("left septum", Side.LV, True, 0.65, 0, 0),
+    Site("left septum", Side.LV, True, 0.75, 0, 0),
     Site("left anterior wall", Side.LV, True, 0.8, 70, 0),
-    Site("left posterior wall", Side.LV, True, 0.6, -70, 0),
-    Site("right septum", Side.RV, True, 0.6, 0, 5),
-    Site("right free wall", Side.RV, False, 0.65, 10, 5),
+    Site("left posterior wall", Side.LV, True, 0.7, -70, 0),
+    Site("right septum", Side.RV, True, 0.7, 0, 5),
+    Site("right free wall", Side.RV, False, 0.75, 30, 5),
 ]
 
 
@@ -105,6 +107,10 @@ class Anatomy:
                 f"the left ventricle's wall is {np.median(of_lv):.2g} mm thick and the right one's "
                 f"{np.median(of_rv):.2g}, so --lv and --rv look swapped"
             )
+        if self.has_rv and heart.roundness(Side.RV) > heart.roundness(Side.LV) + _SWAPPED_ROUNDNESS:
+            raise BadInputError(
+                "the septum bulges into the left ventricle, so --lv and --rv look swapped"
+            )
         if not self.has_rv and (to_lv > _FARTHEST_WALL * np.median(thickness)).mean() > _MOST_STRAY:
             raise BadInputError(
                 "much of the wall lies far from the left ventricle's cavity; give --rv, or leave "
@@ -127,12 +133,17 @@ class Anatomy:
         if is_flat.any():
             points, normals = points[is_flat], normals[is_flat]
         distances, numbers = nearest_of(points, self.places)
-        nearest, normals = points[numbers], normals[numbers]
-        to_plane = np.maximum(((nearest - self.places) * normals).sum(axis=1), 0)
+        nearest, facing = points[numbers], normals[numbers]
+        # One point's normal is too rough to be continued that far.
+        at_cut, count = self._to_cut < 2 * margin, min(_PATCH_POINTS, len(points))
+        patches = spatial.KDTree(points).query(nearest[at_cut], range(1, count + 1))[1]
+        nearest[at_cut] = points[patches].mean(axis=1)
+        facing[at_cut] = unit(normals[patches].sum(axis=1))
+        to_plane = np.maximum(((nearest - self.places) * facing).sum(axis=1), 0)
         # Close to the side, the gaps between its points would count as well.
-        is_near = (distances < 2 * self._spacing) | (self._to_cut < 2 * margin)
+        is_near = (distances < 2 * self._spacing) | at_cut
         is_beside = is_near & (distances**2 - to_plane**2 < (2 * margin) ** 2)
-        nearest[is_beside] = (self.places + to_plane[:, None] * normals)[is_beside]
+        nearest[is_beside] = (self.places + to_plane[:, None] * facing)[is_beside]
         return np.where(is_beside, to_plane, distances), nearest
 
     def _smoothed(self, vectors: Array) -> Array:

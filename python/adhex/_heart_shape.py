@@ -18,8 +18,9 @@ from ._mesh_grid import Grid, Mask, simulated
 from ._result import Array
 
 _SMOOTHING_CELLS = 1.0
-_LEAST_OPENING = 0.01  # Of the endocardium's area.
+_LEAST_OPENING, _MOST_OPENING = 0.01, 0.33  # Of the endocardium's area.
 _BASAL_HEIGHT = 0.6
+_APICAL_CELLS = 1.5
 _BASAL_COSINE = 0.8
 _SEEN_IN_CAVITY = 16  # Of 26 directions. Beside a flat wall, 9 to 13 meet it.
 _SEEN_DEEP_DOWN = (18, 20, 22)
@@ -73,6 +74,11 @@ class Ventricles:
     def points(self, side: Side) -> Array:
         return np.asarray(self.surface.points[self.sides == side])
 
+    def roundness(self, side: Side) -> float:
+        """1 if all of a cavity's lining faces its centre. The septum bulges into the right one."""
+        points, normals = self.points(side), self.surface.normals[self.sides == side]
+        return float((unit(points.mean(axis=0) - points) * normals).sum(axis=1).mean())
+
 
 def unit(vectors: Any) -> Array:
     return np.asarray(vectors / np.maximum(np.linalg.norm(vectors, axis=-1, keepdims=True), 1e-12))
@@ -93,6 +99,11 @@ def long_axis(surface: Surface, of_lv: Mask) -> Array:
         raise BadInputError(
             "the left ventricle's cavity has no opening, so its base can't be told from its apex; "
             "leave the valves out of the wall, or cut the heart at its base"
+        )
+    if np.linalg.norm(opening) > _MOST_OPENING * len(points):
+        raise BadInputError(
+            "the left ventricle's cavity is flatter than half a ball; check the labels, and the "
+            "slices' distance in the file"
         )
     axis = unit(opening)
     for _ in range(12):
@@ -128,7 +139,12 @@ def cut_of(surface: Surface, sides: NDArray[Any], spacing: float) -> Mask:
     away = (unit(surface.points - lining[nearest]) * surface.normals).sum(axis=1)
     is_rim = distances < 2 * spacing
     is_cut = upward > np.where(is_rim, 0.5, np.clip(away, 0.3, _BASAL_COSINE))
-    return np.asarray(is_basal & (is_cut | (is_rim & (away < 0) & (sides == Side.EPICARDIUM))))
+    at_base = is_basal & (is_cut | (is_rim & (away < 0) & (sides == Side.EPICARDIUM)))
+    # A stack of slices may also end before the apex, and leave the cavity open there.
+    is_lowest = heights < heights[sides == Side.LV].min() + _APICAL_CELLS * spacing
+    is_open = heights[sides == Side.LV].min() < heights.min() + _APICAL_CELLS * spacing
+    at_apex = is_lowest & (-surface.normals @ axis > np.clip(away, 0.3, _BASAL_COSINE))
+    return np.asarray(at_base | (at_apex & is_open))
 
 
 def with_rv_wall(heart: Ventricles, lv: Mask, rv: Mask, thickness: float) -> Ventricles:
@@ -140,7 +156,7 @@ def with_rv_wall(heart: Ventricles, lv: Mask, rv: Mask, thickness: float) -> Ven
     away = -unit(np.transpose([slope[grown] for slope in slopes]))
     heights, of_blood = grid.positions(grown) @ axis, grid.positions(rv) @ axis
     grown[grown] = (away @ axis < _BASAL_COSINE) | (heights < np.quantile(of_blood, _BASAL_HEIGHT))
-    return between_pools(grid, heart.wall | simulated(heart.wall | grown), lv, rv)
+    return between_pools(grid, largest_part(heart.wall | simulated(heart.wall | grown)), lv, rv)
 
 
 def cavities_of(wall: Mask) -> tuple[Mask, Mask]:

@@ -101,9 +101,10 @@ def test_bigeminy_gives_the_sinus_beat_unless_the_other_is_chosen(kinds):
 def test_hum_spikes_and_a_noisy_lead_do_not_move_the_onset(capsys):
     table, onsets = strip()
     hum = table.add(0.3 * np.sin(2 * np.pi * 60 * table.index / RATE), axis=0)
+    buzz = hum.add(0.08 * np.sin(2 * np.pi * 180 * table.index / RATE), axis=0)
     paced = table.copy()
     paced.iloc[np.round(onsets / 2).astype(int) - 2] += np.linspace(-5, 5, 8)
-    for harmed in hum, paced:
+    for harmed in hum, buzz, paced:
         late, error = compare(of_table(harmed))
         assert 0 <= late < 8 and error < 0.05
     noise = np.random.default_rng(0).normal(size=len(table))
@@ -118,6 +119,20 @@ def test_a_tall_t_wave_is_no_beat(capsys):
     median = of_table(strip("N" * 11, shape=shape)[0])
     assert compare(median, ms=150)[1] < 0.04 and len(median) > 500
     assert "left out" not in capsys.readouterr().out
+
+
+def test_a_wide_complex_may_be_steepest_at_its_end(capsys):
+    def shape(ms, kind):
+        waves = [(0, 220, [1, -1] * 4), (150, 60, [2, 2, -2, -2] * 2), (260, 200, [-0.3, 0.3] * 4)]
+        return sum(
+            np.outer(np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5, sizes)
+            for start, length, sizes in waves
+        )
+
+    table, onsets = strip("N" * 11, shape=shape)
+    of_table(table)
+    first = re.search(r"begin at ([\d.]+)", capsys.readouterr().out)[1]
+    assert 0 < 1000 * float(first) - onsets[0] < 20
 
 
 def test_wfdb_may_have_several_samples_of_a_lead_in_a_frame():
@@ -204,6 +219,11 @@ def test_gaps_and_dead_leads_are_left_out(capsys):
     assert "median of 8 beats" in capsys.readouterr().out
     assert list(of_table(table.assign(V6=0.0))) == EIGHT[:-1]
     assert "is flat" in capsys.readouterr().out
+    fallen_off = table.V6.where(table.index < 1800, 0)
+    clipped = table.V6.clip(*table.V6.quantile([0.03, 0.97]))
+    for lead, note in (fallen_off, "mostly missing"), (clipped, "clipped peaks"):
+        assert list(of_table(table.assign(V6=lead))) == EIGHT[:-1]
+        assert note in capsys.readouterr().out
     part = of_table(table, "--window 3.5 6.9 --lead-in 20")
     assert "median of 4 beats, which begin at 3.8" in capsys.readouterr().out
     assert compare(part[20:])[1] < 0.08
@@ -218,6 +238,10 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         "noise": noise,
         "short": table[:100],
         "swapped": table.rename(columns={"I": "II", "II": "I"}),
+        "cabrera": table.assign(aVR=-table.aVR),
+        "exchanged": table.rename(columns={"aVL": "aVF", "aVF": "aVL"}),
+        "halved": table.rename(columns={"V2": "V2 (x0.5)"}),
+        "tiny": table / 1000,
         "numbered": table.set_axis([f"ch{i}" for i in range(12)], axis=1),
         "timed": table.assign(time=2 * table.index),
     }
@@ -239,6 +263,10 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         ("noise.csv --rate 500", "no whole beat"),
         ("short.csv --rate 500", "too short"),
         ("swapped.csv --rate 500", "not the sum"),
+        ("cabrera.csv --rate 500", "aVR is not the sum"),
+        ("exchanged.csv --rate 500", "not the sum"),
+        ("halved.csv --rate 500", "differ in their brackets"),
+        ("tiny.csv --rate 500", "unit and gain"),
         ("numbered.csv --rate 500", "such as II or V1"),
         ("record.hea", "can't be read as WFDB"),
         ("cut.dcm", "can't be read as DICOM"),

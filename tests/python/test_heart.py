@@ -90,13 +90,36 @@ MIRRORED = 0.7 * np.array([[0, 1, 0], [1, 0, 0], [0, 0, 1]])
 OBLIQUE = 0.7 * Rotation.from_euler("xy", [20, 35], degrees=True).as_matrix()
 
 
+def test_islands_change_nothing_and_a_missing_apex_little(capsys):
+    write_image("cine.nii", np.diag([1.5, 1.5, 8]), rv_wall=False)
+    image = nibabel.load("cine.nii")
+    labels = np.pad(image.dataobj, [(0, 200), (0, 0), (0, 0)])
+    labels[2:6, 2:6, 1] = labels[-4:, -4:, 4] = RV
+    nibabel.Nifti1Image(labels, image.affine).to_filename("islands.nii")
+    heart(f"cine.nii {LABELS} --out clean")
+    heart(f"islands.nii {LABELS} --out islands")
+    assert "lie apart" in capsys.readouterr().out
+    assert (read("clean", "fibres")[0] == read("islands", "fibres")[0]).all()
+
+    write_image("short.nii", rv=False, change=lambda labels: labels * (np.arange(116) > 47))
+    heart(f"short.nii --wall {WALL} --lv {LV} --out short")
+    assert np.quantile(errors_of_helix("short"), 0.99) < 12
+
+
+def test_swapped_ventricles_are_refused_though_their_walls_are_as_thick(monkeypatch, capsys):
+    monkeypatch.setitem(globals(), "OUTER", INNER + 4)
+    write_image("thin.nii")
+    heart(f"thin.nii --wall {WALL} --lv {RV} --rv {LV} --out case", 2)
+    assert "septum bulges" in capsys.readouterr().err
+
+
 @pytest.mark.parametrize(("axes", "helix"), [(MIRRORED, (60, -60)), (OBLIQUE, (40, -50))])
 def test_an_ellipsoid_has_the_rules_fibres(axes, helix):
     write_image("lv.nii", axes, rv=False)
     heart(f"lv.nii --wall {WALL} --lv {LV} --helix {helix[0]} {helix[1]} --out case")
     errors = errors_of_helix("case", helix)
-    assert np.quantile(errors, 0.99) < 5
-    assert errors.mean() < 2 and errors.max() < 10
+    assert np.quantile(errors, 0.99) < 4.5
+    assert errors.mean() < 1.5 and errors.max() < 6
     assert len(sites("case")) == 3
 
 
@@ -139,7 +162,9 @@ def test_each_form_of_a_heart_gives_the_same_case(capsys):
     # The front wall is at +y, and the right ventricle at +x.
     septum, front, back, right_septum, right_wall = sites("labels")
     assert front[1] > 10 > -10 > back[1]
-    assert 15 < septum[0] < 19 < 24 < right_septum[0] < 29 < 38 < right_wall[0]
+    assert 15 < septum[0] < 19 < 24 < right_septum[0] < 29
+    assert 1 < size_in(right_wall, [29, 23, 33], [15, 0, 0]) < 1.07
+    assert 25 < np.degrees(np.arctan2(right_wall[1], right_wall[0])) < 35
 
 
 def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
@@ -179,6 +204,13 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
     write_image("frames.nii", coarse, change=lambda labels: np.stack([labels] * 2, axis=-1))
     image = nibabel.load("labels.nii")
     nibabel.Nifti1Image(image.dataobj, None).to_filename("nowhere.nii")
+    write_image("cine.nii", np.diag([1.5, 1.5, 8]), rv_wall=False)
+    cine = nibabel.load("cine.nii")
+    nibabel.Nifti1Image(cine.dataobj, np.eye(4)).to_filename("flat.nii")
+    for name, sform in ("ones.nii", np.eye(4)), ("mirror.nii", cine.affine * [[-1], [1], [1], [1]]):
+        cine.header.set_qform(cine.affine, 1)
+        cine.header.set_sform(sform, 1)
+        nibabel.Nifti1Image(cine.dataobj, None, cine.header).to_filename(name)
     Path("cut.nii").write_bytes(Path("labels.nii").read_bytes()[:9000])
     write_surface("heart.vtp")
     for command, cause in [
@@ -190,6 +222,10 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         (f"labels.nii {LABELS} --unit m", "mm across"),
         (f"labels.nii {LABELS} --spacing 3", "lower --spacing"),
         (f"nowhere.nii {LABELS}", "may be mirrored"),
+        (f"flat.nii {LABELS}", "slices' distance"),
+        (f"ones.nii {LABELS}", "1.5, 1.5, 8 by its pixdim"),
+        (f"mirror.nii {LABELS}", "mirror images"),
+        ("cine.nii --wall 1 --lv 2 --rv 3", "check the labels"),
         (f"cut.nii {LABELS}", "can't be read as NIfTI"),
         (f"frames.nii {LABELS}", "one volume"),
         ("labels.nii --wall 2 --lv 3", "give --rv"),
