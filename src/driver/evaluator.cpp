@@ -171,8 +171,9 @@ Routine Evaluator::prepare(Request& request) {
     ops[team].emplace_back(op);
     ops[team].emplace_back(sweep::Settle{team == 0 && linearised_ == nullptr});
   }
-  // The jumps of a narrower band would spoil a finite difference.
-  const bool gauges = problem_.sleeps && !request.trial_tolerance && request.shift == 0;
+  // The jumps of a narrower band would spoil a finite difference. Signals have only one band.
+  const bool gauges =
+      problem_.sleeps && (problem_.signals || (!request.trial_tolerance && request.shift == 0));
   if (gauges) add_tissue_gauges(problem_, ops.front());
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals, saves_.first_tick());
@@ -180,9 +181,9 @@ Routine Evaluator::prepare(Request& request) {
 
   tissue_ = gauges ? gauged_tissue(problem_, totals) : model::TissueSizes();
   width_ = gauges ? model::width_for(problem_, tissue_) : model::BandWidth();
-  if (problem_.sleeps && request.trial_tolerance)
+  if (problem_.sleeps && !gauges && request.trial_tolerance)
     width_ = model::width_for_trials(problem_, *request.trial_tolerance);
-  if (request.care != model::Care::least) width_.far_step = 0;
+  if (request.care != model::Care::least) width_.far = {};
   follows_paths_ = gauges && request.care && model::may_hide_paths(problem_, tissue_);
 }
 
@@ -194,10 +195,9 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   TeamOps forward = forward_ops(now, reverse);
-  const int far_tick = width_.far_step / problem_.round_steps;
-  if (tick < far_tick) co_await find_far_beats(now, forward);
-  co_await stages_.run_sharing(std::move(forward), measured, std::max(tick, far_tick),
-                               turning_tick);
+  int reached = tick;
+  co_await find_far_beats(now, forward, reached);
+  co_await stages_.run_sharing(std::move(forward), measured, reached, turning_tick);
   frame_digests_[now.first] = measured.digests;
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   const bool pauses =
@@ -275,7 +275,7 @@ Routine Evaluator::run_linearised_beat(bool reverse) {
   pass.beat = now.first;
   pass.dense = own.outcome.ran_densely;
   pass.width = linearised_->width;
-  pass.width.is_far = own.passage.is_far;
+  pass.width.set_far_from(own.passage.far_step);
   sweep::Totals totals;
   if (reverse) {
     Ops forward{pass};
@@ -311,15 +311,14 @@ Awake Evaluator::awake_in_bands() const {
 
 /// Notes the beats in which a premise of the band's rule has failed, or that are too near a fit.
 bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
-                                  std::span<const model::Passage> passages) {
+                                  std::span<model::Passage> passages) {
   saves::EvaluationState& evaluation = state_.evaluation;
   const std::uint32_t before = evaluation.dense_reruns;
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem_.beats[batch.first + team];
     const double residual = final_residual(beat, sums_of(measured, team));
     const bool fails = measured.bands.at(team).failures > 0 ||
-                       std::isinf(passages[team].amplification) ||
-                       model::is_too_near_a_fit(problem_, passages[team], residual);
+                       model::must_run_densely(problem_, width_, passages[team], residual);
     if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
   }
   return evaluation.dense_reruns > before;
@@ -351,24 +350,37 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
   return ops;
 }
 
-Routine Evaluator::find_far_beats(const Batch& batch, TeamOps& ops) {
+Routine Evaluator::find_far_beats(const Batch& batch, TeamOps& ops, int& tick) {
   const auto beat_of = [&](int team) -> const model::Beat& {
     return problem_.beats[batch.first + batch.follows(team)];
   };
+  const auto is_settled = [](const Ops& own) {
+    const auto& pass = std::get<sweep::Forward>(own.front());
+    return pass.dense || pass.width.is_far;
+  };
   constexpr std::size_t count = model::Arrivals::sum_count;
-  TeamOps openings;
-  for (int team = 0; team < plan_.teams(); ++team) {
-    auto opening = std::get<sweep::Forward>(ops[team].front());
-    opening.part = sweep::Forward::Part::opening;
-    openings.push_back({opening, sweep::SortArrivals{given_offset(beat_of(team)), team * count}});
-  }
-  sweep::Totals totals;
-  co_await stages_.run(std::move(openings), totals, saves_.first_tick());
-  for (int team = 0; team < plan_.teams(); ++team) {
-    auto& rest = std::get<sweep::Forward>(ops[team].front());
-    rest.part = sweep::Forward::Part::rest;
-    rest.width.is_far = model::is_far_from_a_fit(
-        problem_, beat_of(team), std::span(totals.sums).subspan(team * count, count));
+  const std::vector<int> looks = model::looks_at_residuals(problem_, width_);
+  for (const int step : looks) {
+    if (step / problem_.round_steps <= tick || std::ranges::all_of(ops, is_settled)) continue;
+    TeamOps parts;
+    for (int team = 0; team < plan_.teams(); ++team) {
+      auto part = std::get<sweep::Forward>(ops[team].front());
+      part.stops_at = step;
+      parts.push_back({part, sweep::SortArrivals{given_offset(beat_of(team)), team * count}});
+    }
+    sweep::Totals totals;
+    co_await stages_.run(std::move(parts), totals, tick);
+    tick = step / problem_.round_steps;
+    for (int team = 0; team < plan_.teams(); ++team) {
+      auto& rest = std::get<sweep::Forward>(ops[team].front());
+      rest.goes_on = true;
+      rest.width.set_far_from(totals.bands.at(team).far_step);  // A save may have had one.
+      const auto sums = std::span(totals.sums).subspan(team * count, count);
+      const double amplification = totals.bands.at(team).amplification;
+      if (!rest.width.is_far &&
+          model::is_far_from_a_fit(problem_, beat_of(team), sums, amplification))
+        rest.width.set_far_from(step);
+    }
   }
 }
 
@@ -406,12 +418,12 @@ bool Evaluator::keeps_remainders() const {
          linearised_ == nullptr && equation_of(problem_).info().wide_adjoint;
 }
 
-/// It is 0 unless the beat slept and its gradient is handed out.
+/// It is 0 unless the beat may lack the dense run's bits, and its gradient is handed out.
 double Evaluator::reach_of_kinks(int beat, const sweep::BandTotals& band) const {
   if (!problem_.sleeps || assignment_.job.kind == JobKind::fit ||
-      state_.evaluation.dense.contains(beat))
+      state_.evaluation.dense.contains(beat) || band.risk <= model::bearable_risk)
     return 0;
-  return model::reach_of_kinks(problem_, band.is_far, band.amplification);
+  return model::reach_of_kinks(problem_, band.far_step > 0, band.amplification);
 }
 
 /// What a team has left to do of its beat, once the forward pass has been `measured`.
@@ -481,7 +493,8 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
         std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
     const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
     passages[team] = model::passage_of(problem_, sums, shift);
-    passages[team].is_far = measured.bands.at(team).is_far;
+    passages[team].far_step = measured.bands.at(team).far_step;
+    passages[team].is_far = passages[team].far_step > 0;
   }
   const bool is_bounded = assignment_.job.kind != JobKind::fit || !reverse;
   for (int team = 0; is_bounded && team < batch.beats; ++team) {

@@ -83,8 +83,9 @@ class Evaluator {
   Routine run_batch(bool reverse, bool screens);
   Routine run_linearised_beat(bool reverse);
   TeamOps forward_ops(const Batch& batch, bool reverse);
-  /// Runs the opening of these forward passes, and leaves their rest in `ops`.
-  Routine find_far_beats(const Batch& batch, TeamOps& ops);
+  /// Runs these forward passes from look to look until all are far from a fit, and leaves their
+  /// rest in `ops`. `tick` is how far they have come.
+  Routine find_far_beats(const Batch& batch, TeamOps& ops, int& tick);
   Routine end_batch(const Batch& batch, bool reverse);
   Routine pause(sweep::Totals& measured);
   bool has_plain_adjoint() const;
@@ -94,7 +95,7 @@ class Evaluator {
   Ops hand_in(const Batch& batch, bool reverse) const;
 
   bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
-                         std::span<const model::Passage> passages);
+                         std::span<model::Passage> passages);
   /// Whether the beat's forward pass is followed by a SortArrivals.
   bool sorts_arrivals(int beat, bool reverse) const;
   std::size_t first_arrival_sum(int team) const;

@@ -32,7 +32,8 @@ Routine follow_paths(Stages& stages, TeamOps ops, int tick, std::vector<model::P
   co_await stages.run(gauging, totals, tick);
   for (std::size_t team = 0; team < gauging.size(); ++team) {
     if (gauging[team].empty()) continue;
-    sizes[team].squared_delays = totals.sums[team].value();
+    sizes[team].delays = totals.sums[team * sweep::GaugePaths::sums].value();
+    sizes[team].squared_delays = totals.sums[team * sweep::GaugePaths::sums + 1].value();
     const auto maxima = std::span(totals.maxima).subspan(team * sweep::GaugePaths::maxima);
     constexpr std::size_t kinds = model::PathSizes::kinds;
     std::ranges::copy(maxima.first(kinds), sizes[team].largest_delay.begin());

@@ -21,6 +21,18 @@ double voltage_range(const Problem& problem) {
   return 2 * std::abs(threshold - equation_of(problem).info().states[0].initial);
 }
 
+bool has_faint_signals(const Problem& problem) {
+  constexpr double least_share = 0.1;  // Of the voltage's range.
+  const auto is_strong = [&](const Stimulus& stimulus) {
+    const int steps = std::min(stimulus.end_step, problem.steps) - std::max(stimulus.first_step, 0);
+    const double time = std::min(steps * problem.dt, band_of(problem).value().wait);
+    return stimulus.amplitude * time >= least_share * voltage_range(problem);
+  };
+  return problem.signals && std::ranges::any_of(problem.beats, [&](const Beat& beat) {
+           return std::ranges::none_of(beat.stimuli, is_strong);
+         });
+}
+
 VoltageGrain voltage_grain(const Problem& problem, double factor) {
   constexpr double of_range = 0x1p-58;
   constexpr double of_floor = 0x1p-11;
@@ -32,7 +44,7 @@ VoltageGrain voltage_grain(const Problem& problem, double factor) {
   constexpr double usual_step = 0.04;
   const bool rounds = problem.sleeps || problem.kept_awake;
   const std::optional<CellBand> band = rounds ? band_of(problem) : std::nullopt;
-  if (!band) return {};
+  if (!band || has_faint_signals(problem)) return {};
   const double most = factor * std::min(of_range * voltage_range(problem), of_floor * band->floor);
   if (!std::isnormal(most)) return {};
   const double shift = shift_for(most);
@@ -40,7 +52,7 @@ VoltageGrain voltage_grain(const Problem& problem, double factor) {
     return {.shift = shift, .plateau_shift = shift};
   const double shortness = std::min(problem.dt / upstroke_of(problem) / usual_step, 1.0);
   return {.shift = shift,
-          .plateau = start_of_plateau * *band->peak,
+          .plateau = problem.signals ? INFINITY : start_of_plateau * *band->peak,
           .plateau_shift = std::max(shift, shift_for(grain_on_plateau * *band->peak)),
           .cut = power_of_two_under(shortness * largest_cut * *band->peak)};
 }

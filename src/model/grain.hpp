@@ -13,9 +13,14 @@ namespace adhex::model {
 /// Twice the way from the initial voltage to the threshold.
 double voltage_range(const Problem& problem);
 
+/// Whether a beat's voltages may stay so small that a grain would show in its signals. Such a
+/// problem rounds nothing, and computes all cells.
+bool has_faint_signals(const Problem& problem);
+
 /// The grain is 2^-58 of the voltage's range, or less if the model's band has a very low floor,
 /// times BandWidth::grain, which is the `factor`. Only a model that rests at 0 has a cut, since any
-/// other's own last bit does the same.
+/// other's own last bit does the same. With signals no tile freezes, so the plateau's is no
+/// coarser.
 VoltageGrain voltage_grain(const Problem& problem, double factor = 1);
 
 /// That grain at one step. It has no cut while a stimulus is still to come, which may fire cells in
@@ -24,7 +29,7 @@ VoltageGrain grain_at(VoltageGrain grain, const Beat& beat, int step);
 
 /// Only recorded times give the adjoint a scale that is known to be safe.
 inline bool may_round_adjoint(const Problem& problem, const Beat& beat) {
-  return problem.sleeps &&
+  return problem.sleeps && !problem.signals &&
          (beat.observation == Observation::map || beat.observation == Observation::electrodes);
 }
 

@@ -79,6 +79,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
   const BandWidth width =
       sleep ? width_for(problem, tissue_sizes(problem, cells, inputs)) : BandWidth();
+  const auto looks = care == Care::least ? looks_at_residuals(problem, width) : std::vector<int>();
   ReferenceResult result;
   reference::Electrodes electrodes(problem, cells, inputs);
   passages.assign(problem.beats.size(), {});
@@ -91,15 +92,17 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                     arrivals, run.repolarisation(problem.dt * problem.steps));
     };
     const auto look_at_residuals = [&](int step) {
-      if (care != Care::least || step == 0 || step != width.far_step) return;
+      if (!std::ranges::binary_search(looks, step) || sleep.value().rule().width().is_far) return;
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
       misfit(&arrivals);
-      sleep.value().rule().set_far(
-          is_far_from_a_fit(problem, problem.beats[beat], arrivals.sums()));
+      if (is_far_from_a_fit(problem, problem.beats[beat], arrivals.sums(),
+                            sleep.value().rule().amplification()))
+        sleep.value().rule().set_far_from(step);
     };
     if (sleep) sleep->rule().start(beat, width);
     bool held = !dense && run.forward(pass, sleep ? &*sleep : nullptr, look_at_residuals);
-    if (held && sleep) held = std::isfinite(sleep->rule().amplification());
+    if (held && sleep && pass != ReferencePass::gradient)
+      held = std::isfinite(sleep->rule().amplification());
     if (held && sleep && pass == ReferencePass::gradient) {
       Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
       const double residual = misfit(&arrivals).summary.rms;
@@ -110,7 +113,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
         passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
       passages[beat].amplification = sleep->rule().amplification();
       passages[beat].is_far = sleep->rule().width().is_far;
-      held = !is_too_near_a_fit(problem, passages[beat], residual);
+      held = !must_run_densely(problem, width, passages[beat], residual);
     }
     if (!held) run.forward(pass, nullptr);
     if (!held && !dense) ++result.reruns;
@@ -121,7 +124,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     run.count_cells(summary);
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
-      if (held && sleep) {
+      if (held && sleep && !passages[beat].has_dense_bits) {
         Passage& passage = passages[beat];
         passage.kinks = find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()), run.rises(),
                                    found.by_time, problem.dt,

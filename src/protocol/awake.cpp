@@ -31,8 +31,8 @@ class Margins {
     const double wider = foot > 0 ? foot / usual_foot : 1;
     const double tile = band::tile_side * std::ranges::max(problem_.grid.spacing);
     const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
-    const bool takes_trials =
-        job.kind == JobKind::fit && job.fit.trial_tolerance(problem_.tolerance);
+    const bool takes_trials = job.kind == JobKind::fit && !problem_.signals &&
+                              job.fit.trial_tolerance(problem_.tolerance);
     lead_ = (takes_trials ? 16 : 30) * wider + across_tile;
     lag_ = (takes_trials ? 11 : 18) * std::sqrt(wider);
     slack_ = across_tile;
@@ -48,6 +48,7 @@ class Margins {
   /// A plateau damps less as it ages. If it ends within the run and the horizon, the tile never
   /// freezes.
   double lag(double arrival) const {
+    if (problem_.signals) return INFINITY;
     if (!band_) return lag_;
     if (band_->least_speed) return std::max(lag_, band_->wait) + slack_;
     const double period = band::period_steps * problem_.dt;

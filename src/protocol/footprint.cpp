@@ -254,7 +254,8 @@ void Footprint::operator+=(const Footprint& block) {
 /// freeze, since its plateau ends. A verification runs densely too.
 double checkpoint_share(const Job& job) {
   const double ms = job.problem.steps * job.problem.dt;
-  return job.problem.sleeps && job.kind != JobKind::verify && ms >= 80 && ms <= 160 ? 0.4 : 1;
+  const bool freezes = job.problem.sleeps && !job.problem.signals;
+  return freezes && job.kind != JobKind::verify && ms >= 80 && ms <= 160 ? 0.4 : 1;
 }
 
 int save_every_rounds(const Job& job) {

@@ -117,8 +117,7 @@ class Preparation {
   }
 
   bool needs_all_cells() const {
-    return leads_ || has_end_states(file_) ||
-           std::ranges::any_of(file_.beats, [](const BeatSpec& beat) {
+    return has_end_states(file_) || std::ranges::any_of(file_.beats, [](const BeatSpec& beat) {
              return beat.repolarisation || !std::holds_alternative<std::monostate>(beat.receivers);
            });
   }

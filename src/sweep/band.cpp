@@ -41,8 +41,8 @@ void Band::start(int beat, bool dense, const model::BandWidth& width) {
   stepper_.choose_beat(beat);
 }
 
-void Band::set_far(bool is_far) {
-  if (mask_ != nullptr) rule_.value().set_far(is_far);
+void Band::set_far_from(int step) {
+  if (mask_ != nullptr) rule_.value().set_far_from(step);
 }
 
 std::uint64_t Band::awake_cells(int step) const {

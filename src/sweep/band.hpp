@@ -17,8 +17,8 @@ class Band {
   void set_parameters(const Fields& padded);
   void start(int beat, bool dense, const model::BandWidth& width);
   /// As in a model::BandRule.
-  void set_far(bool is_far);
-  bool is_far() const { return mask_ != nullptr && rule_.value().width().is_far; }
+  void set_far_from(int step);
+  int far_step() const { return mask_ == nullptr ? 0 : rule_.value().width().far_step; }
 
   bool changes_at(int step) const { return mask_ != nullptr && step % band::period_steps == 0; }
   halo::Selection awake_at(int step) const {

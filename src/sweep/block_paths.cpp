@@ -58,7 +58,8 @@ Routine Block::run(const GaugePaths& /*op*/) {
   const model::PathSizes sizes = std::exchange(paths_, nullptr)->sizes(get(flow_name));
   registers_.erase(flow_name);
   registers_.erase(FindPaths::weights_name);
-  totals_.sums.pad_to(context_.team.number);
+  totals_.sums.pad_to(context_.team.number * GaugePaths::sums);
+  totals_.sums.push_back(ExactSum(sizes.delays));
   totals_.sums.push_back(ExactSum(sizes.squared_delays));
   totals_.maxima.resize(context_.team.number * GaugePaths::maxima);
   std::ranges::copy(sizes.largest_delay, std::back_inserter(totals_.maxima));

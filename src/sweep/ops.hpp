@@ -87,14 +87,14 @@ struct Forward {
   bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
   bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
   model::BandWidth width;
-  /// A pass may stop at the width's far step, with the readout so far. The next Forward is then its
-  /// rest, and tells only whether the beat `is_far`.
-  enum class Part : std::uint8_t { whole, opening, rest };
-  Part part = Part::whole;
+  /// Unless it is 0, the pass stops at this step, with the readout so far. The next Forward then
+  /// `goes_on` with it, and tells only where that stops, and whether the beat has become far.
+  int stops_at = 0;
+  bool goes_on = false;
   bool films = false;  ///< Whether it writes the beat's frames, and hands over their digest.
   Names reused;        ///< Earlier beats' registers that a save has, so they must not have changed.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, width, part, films, reused)
+               shown, width, stops_at, goes_on, films, reused)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -407,8 +407,9 @@ struct CarryWeights {
   ADHEX_FIELDS()
 };
 
-/// Sum and maxima, likewise: the model::PathSizes. It drops the paths.
+/// Sums and maxima, likewise: the model::PathSizes. It drops the paths.
 struct GaugePaths {
+  static constexpr std::size_t sums = 2;
   static constexpr std::size_t maxima = 6;
   ADHEX_FIELDS()
 };
@@ -445,11 +446,11 @@ struct BandTotals {
   double resistivity = 0;
   double amplification = 1;      ///< The largest model::BandRule::amplification().
   model::Risk risk = 0;          ///< The sum of model::BandRule::risk().
-  bool is_far = false;           ///< As in its model::BandWidth.
+  int far_step = 0;              ///< As in its model::BandWidth.
   bool lacks_midpoints = false;  ///< Some block has not kept them.
   model::Kinks kinks;            ///< A Reverse gives these, and nothing else.
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               risk, is_far, lacks_midpoints, kinks)
+               risk, far_step, lacks_midpoints, kinks)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -461,7 +462,7 @@ struct BandTotals {
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);
     risk += other.risk;
-    is_far = is_far || other.is_far;
+    far_step = std::max(far_step, other.far_step);
     kinks.add(other.kinks);
     shares.insert(other.shares.begin(), other.shares.end());
   }

@@ -67,7 +67,7 @@ BandTotals Passes::band_totals(BlockId block) const {
                     .blown_up = blew_up_ ? 1U : 0U,
                     .amplification = band_.amplification(),
                     .risk = band_.risk(),
-                    .is_far = band_.is_far(),
+                    .far_step = band_.far_step(),
                     .lacks_midpoints = !midpoints_.are_wanted()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
@@ -83,16 +83,16 @@ BandTotals Passes::band_totals(BlockId block) const {
 }
 
 Routine Passes::forward(Forward op) {
-  const int far_round = op.width.far_step / problem_.round_steps;
-  if (op.part == Forward::Part::rest) {
-    band_.set_far(op.width.is_far);
-    co_await first_sweep(far_round, problem_.rounds());
+  const int end = op.stops_at > 0 ? op.stops_at / problem_.round_steps : problem_.rounds();
+  if (op.goes_on) {
+    const int first = std::exchange(op_.stops_at, op.stops_at) / problem_.round_steps;
+    if (op.width.is_far) band_.set_far_from(op.width.far_step);
+    co_await first_sweep(first, end);
     co_return;
   }
   start_beat(std::move(op));
   if (op_.from.tick > 0) co_await saver_.restore_samples();
   if (op_.from.tick > problem_.rounds()) ends_.restore(std::exchange(beat_.final_states, {}));
-  const int end = op_.part == Forward::Part::opening ? far_round : problem_.rounds();
   if (op_.from.tick < end) co_await first_sweep(op_.from.tick, end);
 }
 

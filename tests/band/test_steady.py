@@ -1,4 +1,4 @@
-"""In whole, even tissue the band is narrower, and more so far from a fit.
+"""The band is narrower far from a fit.
 
 ADHEX_STEADY=FIRST-LAST asks for other seeds.
 """
@@ -36,13 +36,34 @@ def test_only_large_residuals_narrow_it_further_and_the_gradient_stays_exact(tmp
     command("verify", tmp_path, far)
 
 
-def test_one_hole_keeps_the_usual_band(tmp_path):
-    mask = np.ones(sheet()["grid"]["shape"])
-    mask[-5, 8] = 0
-    np.save(tmp_path / "mask.npy", mask)
-    holed = sheet() | {"grid": sheet()["grid"] | {"mask": "mask.npy"}}
-    far = near_dense(tmp_path, recorded(tmp_path, holed, lambda times: times / 5))
-    assert far.share == Run(tmp_path, holed).share
+def holed(folder, scar=1):
+    x, y, _ = np.indices(sheet()["grid"]["shape"])
+    np.save(folder / "mask.npy", np.hypot(x - 60, y - 8) > 4)
+    np.save(folder / "sigma_t.npy", np.where(np.hypot(x - 120, y) < 10, 0.1 * scar, 0.1))
+    job = sheet()
+    job["grid"] |= {"mask": "mask.npy"}
+    job["tissue"] |= {"sigma_t": "sigma_t.npy"}
+    return job
+
+
+@pytest.mark.parametrize(("scar", "narrows"), [(1, True), (0.3, True), (0.05, False)])
+def test_so_they_do_with_a_mask_unless_a_scar_is_dense(scar, narrows, tmp_path):
+    job = holed(tmp_path, scar)
+    usual = Run(tmp_path, job).share
+    job = recorded(tmp_path, job, lambda times: times / 5)
+    run = near_dense(tmp_path, job)
+    assert run.info["reruns"] == 0
+    assert run.share == Run(tmp_path, job, "--reference").share
+    assert run.share < 0.9 * usual if narrows else run.share == usual
+
+
+def test_residuals_that_begin_later_narrow_it_from_a_later_look(tmp_path):
+    early = Run(tmp_path, recorded(tmp_path, sheet(), lambda times: times / 5)).share
+    job = recorded(tmp_path, sheet(), lambda times: np.maximum(times - 25, 0))
+    run = near_dense(tmp_path, job, "--nodes", 2, "--threads", 1)
+    assert early < run.share == Run(tmp_path, job, "--reference").share
+    assert run.share < Run(tmp_path, sheet()).share
+    command("verify", tmp_path, job)
 
 
 def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):

@@ -287,22 +287,26 @@ TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
   }
 }
 
+/// Its parameter is the ms from which the beats seem far from a fit.
+class FarBeats : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Band, FarBeats, ::testing::Values(1, 23));
+
 // The two beats may pause side by side while their residuals are looked at.
-TEST(Band, ASaveKeepsTheEdgesOfABeatThatIsFarFromAFit) {
+TEST_P(FarBeats, KeepTheirEdgesInASave) {
   const Scene scene{.grid = {{157, 16, 3}, {0.25, 0.27, 0.23}},
                     .blocks = {5, 1, 1},
                     .round_steps = 4,
-                    .steps = 1500,
+                    .steps = GetParam() > 1 ? 1900 : 1500,
                     .beats = 2,
                     .resources = {.save_every = 60},
                     .sleeps = true};
   const auto seeming = [&](bool is_far) {
-    const PlantBug plant("beat-seems-far", is_far ? 1 : 0);
+    const PlantBug plant("beat-seems-far", is_far ? GetParam() : 0);
     return outcome_of(scene);
   };
   const Outcome first = seeming(true);
   EXPECT_LT(first.computed_share(), 0.97 * seeming(false).computed_share());
-  const PlantBug plant("beat-seems-far", 1);
+  const PlantBug plant("beat-seems-far", GetParam());
   for (const int teams : {1, 2}) {
     Rig rig(cut(scene), 4);
     rig.teams = teams;

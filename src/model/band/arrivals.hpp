@@ -64,11 +64,12 @@ struct Passage {
   double pull = 0;
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
   double amplification = 1;     ///< The largest BandRule::amplification(). Any beat has it.
-  bool is_far = false;          ///< As in its BandWidth.
+  bool is_far = false;          ///< As in its BandWidth,
+  int far_step = 0;             ///< and so is this.
   bool has_dense_bits = false;  ///< See equal_bits.hpp. Any beat that slept has it.
   Kinks kinks;                  ///< Any beat has them, once its reverse pass has ended.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification, is_far, kinks, has_dense_bits)
+               residual, pull, paths, amplification, is_far, kinks, has_dense_bits, far_step)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

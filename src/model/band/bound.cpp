@@ -90,6 +90,17 @@ double error_of_times(const Problem& problem, const Gauges& gauges, const Passag
                          margin_of_peak * passage.largest_delay / size.weighed_peak);
 }
 
+PathSizes::Kind kind_of(const std::string& array) {
+  if (!is_conductivity(array)) return PathSizes::plain;
+  return array == "sigma_l" ? PathSizes::by_sigma_l : PathSizes::by_sigma_t;
+}
+
+/// The array's largest entry, in the unit of the paths of its kind.
+double peak_of(const Gauges& gauges, const std::string& array) {
+  const bool is_weighed = kind_of(array) == PathSizes::plain && gauges.tissue.contains(array);
+  return gauges.gradients.at(array).peak * (is_weighed ? gauges.tissue.at(array).least : 1);
+}
+
 /// The relative error that the drift of a band's far edges gives to an array. It adds a smooth
 /// residual. The adjoint also drifts, by as much for every e-fold by which the voltage falls ahead
 /// of the front, since a front that came later would be further from the edge.
@@ -98,10 +109,19 @@ double error_of_drift(const Problem& problem, const Gauges& gauges, const Passag
   constexpr double folds_in_an_upstroke = 0.4;
   if (!passage.is_far) return 0;
   const GradientSize& size = gauges.gradients.at(array);
-  const double lead = far_delay * (upstroke_of(problem) + folds_in_an_upstroke * passage.residual);
-  return lead * part_of_delays(gauges, array) *
-         std::max(drift_in_sum * passage.delays / size.weighed_sum,
-                  drift_in_peak * passage.largest_delay / size.weighed_peak);
+  // A front that waits somewhere is as sensitive as if it had travelled for longer.
+  const double sensitivity =
+      passage.amplification * std::max(passage.paths.delays / (problem.steps * problem.dt), 1.0);
+  const double lead = sensitivity * share_of_far_delay(problem, gauges.tissue) * far_delay *
+                      (upstroke_of(problem) + folds_in_an_upstroke * passage.residual);
+  const double in_bins = part_of_delays(gauges, array) *
+                         std::max(drift_in_sum * passage.delays / size.weighed_sum,
+                                  drift_in_peak * passage.largest_delay / size.weighed_peak);
+  const double on_paths =
+      array == sources_name
+          ? 0
+          : drift_in_peak * passage.paths.largest_delay[kind_of(array)] / peak_of(gauges, array);
+  return lead * std::max(in_bins, on_paths);
 }
 
 /// ms by which a band's edges may move a time, at the least tolerance.
@@ -136,16 +156,6 @@ double error_of_slowest(const Problem& problem, const Kinks& kinks, const Gradie
 
 bool has_gaps(const Problem& problem) { return tissue_cells(problem) < problem.grid.box().size(); }
 
-/// By how much the slowest cell's diffusivity may be under the mean, or the fastest one's over it.
-double contrast_of(const TissueSizes& tissue) {
-  const auto below = [&](const char* name) { return tissue.at(name).mean / tissue.at(name).least; };
-  const auto above = [&](const char* name) {
-    return tissue.at(name).largest / tissue.at(name).mean;
-  };
-  return std::max(above("chi") * above("cm") * std::max(below("sigma_l"), below("sigma_t")),
-                  below("chi") * below("cm") * std::max(above("sigma_l"), above("sigma_t")));
-}
-
 /// ms. A front that comes later by a share of this has slopes that differ by that share.
 double time_of_slopes(const Problem& problem) { return 25 * upstroke_of(problem); }
 
@@ -178,12 +188,8 @@ double error_on_paths(const Problem& problem, const Gauges& gauges, const Sleepi
                       const std::string& array) {
   const PathSizes& paths = beat.passage.paths;
   if (paths.squared_delays == 0) return 0;
-  const auto kind = !is_conductivity(array) ? PathSizes::plain
-                    : array == "sigma_l"    ? PathSizes::by_sigma_l
-                                            : PathSizes::by_sigma_t;
-  double peak = gauges.gradients.at(array).peak;
-  if (kind == PathSizes::plain && gauges.tissue.contains(array))
-    peak *= gauges.tissue.at(array).least;
+  const PathSizes::Kind kind = kind_of(array);
+  const double peak = peak_of(gauges, array);
   const bool is_recorded = has_passage(problem.beats[beat.number]);
   const double pull = (is_recorded ? beat.passage.residual : 1) / time_of_slopes(problem);
   const double lead = margin_of_lead * walk(problem, paths.squared_delays);
@@ -199,6 +205,25 @@ bool fails_on_paths(const Problem& problem, const Passage& passage, double allow
   const PathSizes& paths = passage.paths;
   const double most = passage.residual * paths.largest_delay[PathSizes::plain] / 2;
   return most > 0 && peak_on_paths(problem, paths, PathSizes::plain) > allowed * most;
+}
+
+/// Whether the loss could pass its bound, or the gradient will more likely than not.
+bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
+  // A dense run at once costs less than a sleeping one first if that fails over half the time.
+  constexpr double likely_over = 1.5;
+  if (!(residual > 0) || passage.delays == 0 || passage.has_dense_bits) return false;
+  const double allowed =
+      problem.tolerance / slack_of(problem) * std::max(least_residual / residual, 1.0);
+  const double lead =
+      passage.amplification * std::hypot(walk(problem, passage.squared_delays), flips(passage));
+  const double on_paths = margin_of_lead * walk(problem, passage.paths.squared_delays);
+  if (std::max(margin_of_loss * lead, on_paths) > allowed * residual) return true;
+  if (fails_on_paths(problem, passage, allowed)) return true;
+  const double of_noise =
+      1.5 * passage.residual * std::sqrt(passage.squared_weights) * passage.delays;
+  const double expected = std::max(of_noise, passage.pull / 2);
+  const double error = margin_of_sum * lead * passage.delays;
+  return expected > 0 && error > likely_over * allowed * expected;
 }
 
 /// What the slopes of the beat's times add to the error's weighed sum. Each is off at random, so
@@ -252,6 +277,10 @@ Values beats_paced_alike(const Problem& problem) {
 double share_of_bound(const Problem& problem, const Gauges& gauges) {
   const Values alike = beats_paced_alike(problem);
   const double slack = slack_of(problem);
+  const auto has_failed = [](const SleepingBeat& beat) {
+    return std::isinf(beat.passage.amplification);
+  };
+  if (std::ranges::any_of(gauges.beats, has_failed)) return INFINITY;
   double worst = slack * error_of_summed_times(gauges);
   for (const auto& [array, size] : gauges.gradients) {
     if (size.weighed_sum == 0) continue;
@@ -346,6 +375,15 @@ CellWidths cell_widths(const Problem& problem, const TissueSizes& tissue) {
   return widths;
 }
 
+double contrast_of(const TissueSizes& tissue) {
+  const auto below = [&](const char* name) { return tissue.at(name).mean / tissue.at(name).least; };
+  const auto above = [&](const char* name) {
+    return tissue.at(name).largest / tissue.at(name).mean;
+  };
+  return std::max(above("chi") * above("cm") * std::max(below("sigma_l"), below("sigma_t")),
+                  below("chi") * below("cm") * std::max(above("sigma_l"), above("sigma_t")));
+}
+
 bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
   constexpr double least_scar = 3;
   constexpr double most_widths = 3;  // At a wider cell the front waits.
@@ -353,22 +391,17 @@ bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
          cell_widths(problem, tissue).coarsest > most_widths;
 }
 
-bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual) {
-  // A dense run at once costs less than a sleeping one first if that fails over half the time.
-  constexpr double likely_over = 1.5;
-  if (!(residual > 0) || passage.delays == 0 || passage.has_dense_bits) return false;
-  const double allowed =
-      problem.tolerance / slack_of(problem) * std::max(least_residual / residual, 1.0);
-  const double lead =
-      passage.amplification * std::hypot(walk(problem, passage.squared_delays), flips(passage));
-  const double on_paths = margin_of_lead * walk(problem, passage.paths.squared_delays);
-  if (std::max(margin_of_loss * lead, on_paths) > allowed * residual) return true;
-  if (fails_on_paths(problem, passage, allowed)) return true;
-  const double of_noise =
-      1.5 * passage.residual * std::sqrt(passage.squared_weights) * passage.delays;
-  const double expected = std::max(of_noise, passage.pull / 2);
-  const double error = margin_of_sum * lead * passage.delays;
-  return expected > 0 && error > likely_over * allowed * expected;
+double share_of_far_delay(const Problem& problem, const TissueSizes& tissue) {
+  return may_hide_paths(problem, tissue) ? 0.25 : 1;
+}
+
+bool must_run_densely(const Problem& problem, const BandWidth& width, Passage& passage,
+                      double residual) {
+  if (std::isfinite(passage.amplification) && !is_too_near_a_fit(problem, passage, residual))
+    return false;
+  if (!passage.is_far || width.resting_rim == 0) return true;
+  passage.amplification = INFINITY;
+  return false;
 }
 
 const Parameter* second_conductivity(const Problem& problem) {
@@ -391,6 +424,7 @@ Care care_needed(const Problem& problem, Gauges gauges) {
     if (!beat.passage.is_far) continue;
     beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
     beat.passage.has_dense_bits = gauges.aims_at_equal_bits;
+    if (std::isinf(beat.passage.amplification)) beat.passage.amplification = 1;
     beat.passage.is_far = false;
   }
   return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;

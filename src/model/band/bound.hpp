@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "model/band/arrivals.hpp"
+#include "model/band/width.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::model {
@@ -62,12 +63,21 @@ struct CellWidths {
 };
 CellWidths cell_widths(const Problem& problem, const TissueSizes& tissue);
 
+/// By how much the slowest cell's diffusivity may be under the mean, or the fastest one's over it.
+double contrast_of(const TissueSizes& tissue);
+
 /// Whether it has gaps, scars or coarse cells, so that its beats need their Paths.
 bool may_hide_paths(const Problem& problem, const TissueSizes& tissue);
 
-/// After a forward pass that slept: whether the loss could pass its bound, or the gradient will
-/// more likely than not. `residual` is the RMS over all points, in ms.
-bool is_too_near_a_fit(const Problem& problem, const Passage& passage, double residual);
+/// The part of far_delay that the far edges are set for. The estimates are cruder on hidden paths.
+double share_of_far_delay(const Problem& problem, const TissueSizes& tissue);
+
+/// After a forward pass that slept: whether the map or the loss could pass its bound, or the
+/// gradient will more likely than not. `residual` is the RMS over all points, in ms. If the usual
+/// band would mend that, the passage gets an infinite amplification instead, which care_needed()
+/// acts on.
+bool must_run_densely(const Problem& problem, const BandWidth& width, Passage& passage,
+                      double residual);
 
 /// Of the magnitudes of one array's entries.
 struct GradientSize {

@@ -9,6 +9,7 @@
 #include "model/band/equal_bits.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
+#include "model/grain.hpp"
 #include "model/numbers/math.hpp"
 #include "model/tissue.hpp"
 
@@ -95,15 +96,19 @@ class SteadyFront {
   double rate_;
 };
 
-std::optional<SteadyFront> steady_front(const Problem& problem, const TissueSizes& tissue) {
+/// Whether no front can lose its pace.
+bool is_even(const Problem& problem, const TissueSizes& tissue) {
   // A front hesitates where it turns from across the fibres to along them.
   constexpr double greatest_step_in_width = 4;
-  const CellBand band = band_of(problem).value();
-  if (!band.speed || band.irregular || !band.peak || may_hide_paths(problem, tissue))
-    return std::nullopt;
-  if (problem.dt > longest_step * upstroke_of(problem)) return std::nullopt;
   const CellWidths cells = cell_widths(problem, tissue);
-  if (!(cells.finest <= cells.coarsest && cells.coarsest <= greatest_step_in_width * cells.finest))
+  return !may_hide_paths(problem, tissue) &&
+         cells.coarsest <= greatest_step_in_width * cells.finest;
+}
+
+std::optional<SteadyFront> steady_front(const Problem& problem, const CellWidths& cells) {
+  const CellBand band = band_of(problem).value();
+  if (!band.speed || band.irregular || !band.peak) return std::nullopt;
+  if (problem.dt > longest_step * upstroke_of(problem) || !(cells.finest <= cells.coarsest))
     return std::nullopt;
   const double steps = settled_age * upstroke_of(problem) / problem.dt;
   if (steps > problem.steps) return std::nullopt;
@@ -117,17 +122,6 @@ int first_step_of(const Problem& problem, const Beat& beat) {
   int first = problem.steps;
   for (const Stimulus& stimulus : beat.stimuli) first = std::min(first, stimulus.first_step);
   return first;
-}
-
-/// It is the same for all beats, so that it does not matter which run side by side.
-int far_step_of(const Problem& problem) {
-  if (!std::ranges::all_of(problem.beats, has_passage)) return 0;
-  int begun = 0;
-  for (const Beat& beat : problem.beats) begun = std::max(begun, first_step_of(problem, beat));
-  const double upstroke = upstroke_of(problem) / problem.dt;
-  const double step = begun + settled_age * upstroke;
-  if (step + shortest_far_stretch * upstroke > problem.steps) return 0;
-  return band::period_of(static_cast<int>(step)) * band::period_steps;
 }
 
 /// ms until a plateau nears its end, or the run does. It is 0 if a stimulus may find tissue that an
@@ -147,12 +141,19 @@ double undisturbed_plateau(const Problem& problem) {
   return static_cast<double>(steps) * problem.dt;
 }
 
+/// Of the fastest steady front.
+double cells_in_a_period(const Problem& problem, const TissueSizes& tissue) {
+  const std::optional<double> speed = band_of(problem).value().speed;
+  if (!speed) return band::tile_side;
+  return *speed * band::period_steps * problem.dt /
+         (cell_widths(problem, tissue).finest * std::sqrt(upstroke_of(problem)));
+}
+
 /// Ordinary tissue keeps this pace, and a scar is slow.
 Pace pace_of(const Problem& problem, const TissueSizes& tissue, const Screen& screen) {
   constexpr double slack = 1.05;
   constexpr double most_widths = 3;  // At a wider cell the front waits.
   constexpr double most_below_mean = 1.5;
-  const CellWidths all = cell_widths(problem, tissue);
   TissueSizes ordinary = tissue;
   for (const char* name : {"sigma_l", "sigma_t"}) {
     ParameterSize& size = ordinary.at(name);
@@ -163,8 +164,30 @@ Pace pace_of(const Problem& problem, const TissueSizes& tissue, const Screen& sc
   const double upstroke = upstroke_of(problem);
   return {.fold_time = slack * slowing_of(width) * screen.fold_time(),
           .slowest_cell = slack * width * width * upstroke,
-          .cells_in_a_period = band_of(problem).value().speed.value() * band::period_steps *
-                               problem.dt / (all.finest * std::sqrt(upstroke))};
+          .cells_in_a_period = cells_in_a_period(problem, tissue)};
+}
+
+/// Wakes each tile while the `rim` cells beside it still rest exactly.
+void wake_at_rest(const Problem& problem, const TissueSizes& tissue, int rim, BandWidth& width) {
+  width.floor = 0;
+  width.resting_rim = rim;
+  // Near the longest stable step, a stimulus's tail runs further before tiles can wake each other.
+  const double finest = cell_widths(problem, tissue).finest;
+  width.margin = std::clamp(problem.dt / upstroke_of(problem) / (finest * finest) / 0.3, 1.0, 1.6);
+}
+
+/// It leaves out only cells that rest exactly, whatever the tolerance.
+BandWidth width_for_signals(const Problem& problem, const TissueSizes& tissue) {
+  // A sample between two roundings reads what has spread by three cells, and their neighbours.
+  constexpr int rim = 4;
+  // Beyond a denser scar the voltage may rest, though its slope by the scar's conductivity doesn't.
+  constexpr double greatest_contrast = 300;
+  constexpr double margin_for_all_tiles = 300;
+  BandWidth width{.pace = {.cells_in_a_period = cells_in_a_period(problem, tissue)}};
+  wake_at_rest(problem, tissue, rim, width);
+  if (!(contrast_of(tissue) <= greatest_contrast) || has_faint_signals(problem))
+    width.margin = margin_for_all_tiles;
+  return width;
 }
 
 /// Widens the band so that it keeps the dense run's bits, if the cell model allows that.
@@ -180,13 +203,9 @@ void aim_at_equal_bits(const Problem& problem, const TissueSizes& tissue, BandWi
     width.usual = {
         .wait = *folds * width.pace.fold_time, .is_wary = true, .lengths = lengths_at_a_stall};
   }
-  width.floor = 0;
   // Between two roundings a voltage spreads by three cells, and comes back from one of them. An
   // irregular model's gates would notice it.
-  width.resting_rim = band.irregular ? 3 : 2;
-  // Near the longest stable step, a stimulus's tail runs further before tiles can wake each other.
-  const double finest = cell_widths(problem, tissue).finest;
-  width.margin = std::clamp(problem.dt / upstroke_of(problem) / (finest * finest) / 0.3, 1.0, 1.6);
+  wake_at_rest(problem, tissue, band.irregular ? 3 : 2, width);
 }
 
 }  // namespace
@@ -200,7 +219,9 @@ std::optional<double> horizon_of(const Problem& problem) {
 }
 
 BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
+  constexpr double densest_scar = 8;  // In a denser one, the estimates for far edges often fail.
   constexpr double greatest_exponent = 1.4;  // Of the floor, in the drift.
+  if (problem.signals) return width_for_signals(problem, tissue);
   const double slack = slack_of(problem);
   const double lengths = band_of(problem).value().lengths;
   BandWidth width{.floor = power_of(slack, 1 / greatest_exponent),
@@ -208,13 +229,37 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
                   .grain = slack};
   width.horizon = horizon_of(problem).value_or(width.horizon);
   if (slack == 1) aim_at_equal_bits(problem, tissue, width);
-  const std::optional<SteadyFront> front = steady_front(problem, tissue);
+  const std::optional<SteadyFront> front = steady_front(problem, cell_widths(problem, tissue));
   if (!front) return width;
   const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
-  if (width.resting_rim == 0) width.usual = front->edges(slack * unseen_delay / run);
-  width.far = front->edges(slack * far_delay / run);
-  width.far_step = far_step_of(problem);
+  if (is_even(problem, tissue)) {
+    if (width.resting_rim == 0) width.usual = front->edges(slack * unseen_delay / run);
+    width.far = front->edges(slack * far_delay / run);
+  } else if (width.usual.is_wary && contrast_of(tissue) <= densest_scar) {
+    // A front that is slow or stalls lies further from its tail's end, so the floor's law holds.
+    // That of the wait does not, so the tail is the yardstick, as in the usual band.
+    constexpr double folds = 24;
+    const double floor = front->edges(share_of_far_delay(problem, tissue) * far_delay / run).floor;
+    width.far = {.floor = std::min(floor, band_of(problem).value().peak.value() * exp(-folds)),
+                 .wait = folds * width.pace.fold_time,
+                 .is_wary = true};
+  }
   return width;
+}
+
+std::vector<int> looks_at_residuals(const Problem& problem, const BandWidth& width) {
+  constexpr double growth = 1.5;
+  constexpr double least_share_left = 0.4;
+  std::vector<int> looks;
+  if (!width.far.has_wait() || !std::ranges::all_of(problem.beats, has_passage)) return looks;
+  int begun = 0;
+  for (const Beat& beat : problem.beats) begun = std::max(begun, first_step_of(problem, beat));
+  const double upstroke = upstroke_of(problem) / problem.dt;
+  const double left =
+      std::max(shortest_far_stretch * upstroke, least_share_left * (problem.steps - begun));
+  for (double age = settled_age * upstroke; begun + age + left <= problem.steps; age *= growth)
+    looks.push_back(band::period_of(static_cast<int>(begun + age)) * band::period_steps);
+  return looks;
 }
 
 BandWidth width_for_trials(const Problem& problem, double tolerance) {
@@ -233,15 +278,19 @@ BandWidth width_for_trials(const Problem& problem, double tolerance) {
   return width;
 }
 
-bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums) {
+bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums,
+                       double amplification) {
   constexpr double least_upstrokes = 2;
+  constexpr double most_amplification = 4;  // An ordinary stimulus has up to 3.
   constexpr double most_noise = 2.5;  // Times the residual that adds up along the front's way.
   constexpr double deviations = 3;  // By which that must exceed what a noise would give by chance.
-  if (planted("beat-seems-far")) return planted_place() != 0;
   const Passage passage = passage_so_far(problem, sums, beat.fit_offset);
+  if (planted("beat-seems-far"))
+    return planted_place() != 0 && passage.latest >= planted_place() - 1;
   const double of_noise =
       passage.residual * std::max(1 / most_noise, deviations * std::sqrt(passage.squared_weights));
-  return passage.pull > passage.delays * std::max(least_upstrokes * upstroke_of(problem), of_noise);
+  return amplification <= most_amplification &&
+         passage.pull > passage.delays * std::max(least_upstrokes * upstroke_of(problem), of_noise);
 }
 
 }  // namespace adhex::model

@@ -1,9 +1,9 @@
 // Chooses the narrowest band that a job can bear.
 //
-// What the band cuts off changes the front's speed by a small share, its drift. A cell model
-// declares a band that is wide enough even where a front stalls. But in whole, even tissue the
-// front is steady, and its drift follows from the band's edges by known laws. Those are then set
-// for a drift that is lost in the rounding, or for a larger one if the residuals are large too.
+// A cell model declares a band that is wide enough even where a front stalls. The usual one keeps
+// the dense run's very bits instead, if the model and the tolerance allow: see equal_bits.hpp.
+// What a narrower band cuts off changes the front's speed by a small share, its drift, which
+// follows from the band's edges by known laws. A beat whose residuals are large can bear some.
 #pragma once
 
 #include "model/band/bound.hpp"
@@ -21,8 +21,13 @@ std::optional<double> horizon_of(const Problem& problem);
 /// dense_bound() widens it.
 BandWidth width_for_trials(const Problem& problem, double tolerance);
 
-/// Whether a beat that has come to its BandWidth::far_step can bear the far edges. `sums` are the
-/// Arrivals' so far.
-bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums);
+/// The steps at which a beat that has not got the far edges yet is asked whether it can bear them.
+/// They are the same for all beats, so that it does not matter which run side by side.
+std::vector<int> looks_at_residuals(const Problem& problem, const BandWidth& width);
+
+/// Whether a beat that has come to such a step can bear the far edges. `sums` are the
+/// Arrivals' so far, and `amplification` is the rule's.
+bool is_far_from_a_fit(const Problem& problem, const Beat& beat, std::span<const ExactSum> sums,
+                       double amplification);
 
 }  // namespace adhex::model

@@ -18,6 +18,8 @@ constexpr double folds_to_a_flip = 28.5;
 constexpr double spare_folds = 9.2;
 /// Of the tail. They screen a front that stalls as well as the declared lengths do.
 constexpr double least_folds = 30;
+/// With these, a frozen tile moves a voltage by no more than the far edges' drift does.
+constexpr double folds_to_the_drift = 23;
 /// The share of the way from a front to the frozen tiles that must have the coarse grain.
 constexpr double coarse_share = 0.6;
 /// In upstrokes. No plateau is followed for longer.
@@ -70,14 +72,22 @@ std::optional<double> Screen::folds_for_equal_bits() const {
   return folds;
 }
 
+double Screen::screening(const Pace& pace, double wait, double late) const {
+  const double folds = wait / pace.fold_time;
+  const double on_the_move = gain_on_the_move(wait / 2) * (folds - late / pace.fold_time);
+  const double standing = folds * std::sqrt(damping_at(late + wait / 2)) / tail_;
+  return std::max(on_the_move, standing);
+}
+
+bool Screen::keeps_drift(const BandWidth& width, double late) const {
+  return screening(width.pace, width.far.wait, late) >= folds_to_the_drift;
+}
+
 Risk Screen::risk(const BandWidth& width, double late, bool is_slow) const {
   const double wait = width.usual.wait;
   if (late + coarse_share * wait > coarse_until_) return certain_risk;
   if (is_slow) return 0;
-  const double folds = wait / width.pace.fold_time;
-  const double on_the_move = gain_on_the_move(wait / 2) * (folds - late / width.pace.fold_time);
-  const double standing = folds * std::sqrt(damping_at(late + wait / 2)) / tail_;
-  const double chance = exp(std::min(folds_to_a_flip - std::max(on_the_move, standing), 0.0));
+  const double chance = exp(std::min(folds_to_a_flip - screening(width.pace, wait, late), 0.0));
   return static_cast<Risk>(std::ceil(chance * certain_risk));
 }
 

@@ -39,6 +39,8 @@ class Screen {
 
   /// Of a crossing that came `late` ms after its deadline. No tile froze near a slow one.
   Risk risk(const BandWidth& width, double late, bool is_slow) const;
+  /// Whether the far edges have screened such a crossing well enough for their drift.
+  bool keeps_drift(const BandWidth& width, double late) const;
 
   ADHEX_FIELDS(period_, speed_, height_, cut_, grain_, tail_, cells_, plateau_.damping,
                coarse_until_)
@@ -47,6 +49,8 @@ class Screen {
   double damping_at(double age) const;
   /// The plateau's e-folds for each of the tail's, behind a front that moves on.
   double gain_on_the_move(double age) const;
+  /// The plateau's e-folds between a crossing and the tiles that froze after this wait.
+  double screening(const Pace& pace, double wait, double late) const;
 
   double period_;
   double speed_;

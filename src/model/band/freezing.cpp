@@ -97,15 +97,15 @@ void Freezing::check_tissue() const {
 }
 
 void Freezing::set_parameters(const Fields& padded) {
-  if (problem_.rough) return;
+  if (problem_.rough || problem_.signals) return;
   if (band_.peak || band_.least_speed) screening_.emplace(problem_, cells_, padded);
 }
 
 void Freezing::start(const Beat& beat, TileTable& tiles) {
-  // A negative stimulus can end a plateau early.
+  // A negative stimulus can end a plateau early, and signals come from the plateau too.
   const auto excites = [](const Stimulus& stimulus) { return stimulus.amplitude >= 0; };
-  const bool freezes =
-      (band_.peak || band_.least_speed) && std::ranges::all_of(beat.stimuli, excites);
+  const bool freezes = (band_.peak || band_.least_speed) && !problem_.signals &&
+                       std::ranges::all_of(beat.stimuli, excites);
   thicknesses_.assign(freezes ? tiles.owned.size() : 0, std::nullopt);
   thicknesses_parity_ = 0;
   if (!freezes || problem_.rough) return;

@@ -182,6 +182,7 @@ PathSizes Paths::sizes(const Values& flow) const {
   for (std::size_t i = 0; i < flow.size(); ++i) {
     const Transit& transit = transits_[i];
     const double delay = flow[i] * transit.delay;
+    sizes.delays += delay;
     sizes.squared_delays += square_of(delay);
     const std::array parts{delay, delay * transit.by_sigma[0], delay * transit.by_sigma[1]};
     for (std::size_t kind = 0; kind < parts.size(); ++kind) {

@@ -20,10 +20,11 @@ namespace adhex::model {
 struct PathSizes {
   /// A gradient's entry is half a delay: as it is, or a conductivity's part over that conductivity.
   enum Kind : std::uint8_t { plain, by_sigma_l, by_sigma_t, kinds };
-  double squared_delays = 0;  ///< Their sum.
+  double delays = 0;          ///< Their sum,
+  double squared_delays = 0;  ///< and that of their squares.
   std::array<double, kinds> largest_delay{};
   std::array<double, kinds> largest_product{};  ///< Of a delay and the ms that its cell rounds.
-  ADHEX_FIELDS(squared_delays, largest_delay, largest_product)
+  ADHEX_FIELDS(squared_delays, largest_delay, largest_product, delays)
 };
 
 /// The magnitudes of owned weights or cotangents, with 0 where no front came.

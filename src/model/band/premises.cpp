@@ -21,7 +21,8 @@ std::optional<CellBand> band_of(const Problem& problem) {
     return band;
   }
   // A front that must go round a gap takes long to reach the cells just beyond it.
-  if (band && tissue_cells(problem) != problem.grid.box().size()) band->least_speed.reset();
+  if (band && (problem.signals || tissue_cells(problem) != problem.grid.box().size()))
+    band->least_speed.reset();
   return band;
 }
 
@@ -34,7 +35,7 @@ bool may_sleep(const Problem& problem) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
   const auto needs_all_cells = [](const Beat& beat) {
-    return beat.has_waveforms() || beat.repolarisation || beat.states;
+    return beat.traced() || beat.repolarisation || beat.states;
   };
   return band_of(problem) && std::ranges::none_of(problem.beats, needs_all_cells);
 }

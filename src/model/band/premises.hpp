@@ -8,7 +8,7 @@
 
 namespace adhex::model {
 
-/// What the problem's cell model declares, without a least speed if the tissue has gaps.
+/// What the problem's cell model declares, without a least speed if it has gaps or signals.
 /// A rough problem's floor is higher, and its wait longer. Nothing if the model's parameters or the
 /// threshold vary in space.
 std::optional<CellBand> band_of(const Problem& problem);
@@ -17,7 +17,8 @@ std::optional<CellBand> band_of(const Problem& problem);
 double upstroke_of(const Problem& problem);
 
 /// Whether the band has been shown to give a dense run's results for this grid, model and
-/// parameters. No beat may have receivers, and the blocks must suit the tiles too.
+/// parameters. No beat may have receivers, and the blocks must suit the tiles too. With signals,
+/// tiles sleep only ahead of the front.
 bool may_sleep(const Problem& problem);
 
 }  // namespace adhex::model

@@ -81,8 +81,8 @@ struct Saved {
   bool holds = false;
   double amplification = 1;
   Risk risk = 0;
-  bool is_far = false;
-  ADHEX_FIELDS(records, lives, holds, amplification, risk, is_far)
+  int far_step = 0;
+  ADHEX_FIELDS(records, lives, holds, amplification, risk, far_step)
 };
 
 }  // namespace
@@ -104,7 +104,7 @@ struct BandRule::State {
   }
   double ms_of(int periods) const { return periods * (band::period_steps * problem.dt); }
   bool aims_at_equal_bits(int period) const {
-    return width.resting_rim > 0 && &width.edges_at(period * band::period_steps) == &width.usual;
+    return width.resting_rim > 0 && !width.is_far_at(period * band::period_steps);
   }
 
   Calm calm(int period) {
@@ -137,6 +137,7 @@ struct BandRule::State {
     if (aims_at_equal_bits(period)) {
       if (within(width.resting_rim) == 0) return;
       add_risk(certain_risk);
+      if (problem.signals) holds = false;  // No estimate guards those.
     }
     if (!(within(1) <= most_floors * std::max(floor_in(period), width.resting_rim > 0 ? floor : 0)))
       holds = false;
@@ -151,8 +152,14 @@ struct BandRule::State {
     const bool counts = period < band::period_of(problem.steps - 1);
     if (counts && is_past_horizon(tile, period)) holds = false;
     const int late = note_crossing(tile, cell, period);
-    if (counts && late > 0 && freezing.may_freeze_any() && aims_at_equal_bits(period))
-      add_risk(screen.value().risk(width, ms_of(late), tile.timing.is_slow != 0));
+    if (!counts || late == 0 || !freezing.may_freeze_any()) return;
+    const bool is_slow = tile.timing.is_slow != 0;
+    const Edges& edges = width.edges_at(period * band::period_steps);
+    if (aims_at_equal_bits(period)) {
+      add_risk(screen.value().risk(width, ms_of(late), is_slow));
+    } else if (edges.is_wary && !is_slow && !screen.value().keeps_drift(width, ms_of(late))) {
+      tiles.amplification = INFINITY;
+    }
   }
 
   /// Of a crossing. Its tile left rest before any that is near enough to matter had one. It may
@@ -245,9 +252,9 @@ void BandRule::start(int beat, const BandWidth& width) {
   s.seal();
 }
 
-void BandRule::set_far(bool is_far) {
+void BandRule::set_far_from(int step) {
   BandWidth changed = width();
-  changed.is_far = is_far;
+  changed.set_far_from(step);
   state_->set_width(changed);
 }
 
@@ -257,10 +264,13 @@ const band::Mask& BandRule::mask() const { return state_->tiles.mask; }
 
 std::span<const double> BandRule::rest(int period) const { return state_->resting.at(period); }
 
-void BandRule::note(std::span<const Sample> crossings) {
+void BandRule::note(std::span<const Sample> samples) {
   state_->open();
-  for (const Sample& crossing : crossings)
-    state_->note(state_->cells.owned().cell(crossing.cell), band::period_of(crossing.step));
+  const Box& owned = state_->cells.owned();
+  for (const Sample& sample : samples) {
+    if (sample.cell < owned.size())
+      state_->note(owned.cell(sample.cell), band::period_of(sample.step));
+  }
 }
 
 NearThreshold BandRule::near_threshold() const {
@@ -342,11 +352,11 @@ Bytes BandRule::save() {
   state_->seal();
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
-                      tiles.amplification, tiles.risk, width().is_far});
+                      tiles.amplification, tiles.risk, width().far_step});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds, amplification, risk, is_far] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification, risk, far_step] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
               lives.size() == std::span(tiles.mask.lives).size_bytes());
@@ -355,7 +365,7 @@ void BandRule::restore(const Bytes& saved) {
   state_->holds = holds;
   tiles.amplification = amplification;
   tiles.risk = risk;
-  set_far(is_far);
+  set_far_from(far_step);
   state_->seal();
 }
 

@@ -42,8 +42,8 @@ class BandRule {
   void set_parameters(const Fields& padded);
   /// Puts every tile to sleep until the beat's stimuli wake it.
   void start(int beat, const BandWidth& width = {});
-  /// At the width's far step: sets its `is_far`, which a save then keeps.
-  void set_far(bool is_far);
+  /// Gives the beat its far edges from this step on, which a save then keeps.
+  void set_far_from(int step);
   const BandWidth& width() const;
 
   /// It stays in place while the rule lives.
@@ -51,8 +51,8 @@ class BandRule {
   /// The state of a cell that nothing has reached, before the first step of `period`.
   std::span<const double> rest(int period) const;
 
-  /// The owned cells' first crossings since the last call.
-  void note(std::span<const Sample> crossings);
+  /// The owned cells' first crossings since the last call. It skips the samples of signals.
+  void note(std::span<const Sample> samples);
   /// See grazes.hpp. That no owned cell grazes the threshold is a premise.
   NearThreshold near_threshold() const;
   void note_graze();
@@ -70,7 +70,8 @@ class BandRule {
   /// densely.
   bool holds() const;
   /// By how much cells that lingered may have multiplied the usual difference from a dense run. It
-  /// is infinite if even the map could pass its bound. See lingering.hpp.
+  /// is infinite if even the map could pass its bound. See lingering.hpp. So it is if a front has
+  /// stalled for too long within the far edges.
   double amplification() const;
   /// That an owned cell has crossed with other bits than the dense run's: see equal_bits.hpp.
   Risk risk() const;

@@ -49,7 +49,6 @@ struct BandWidth {
   Pace pace;
   Edges usual;
   /// A beat that is far from a fit has narrower edges from `far_step` on, at which a period begins.
-  /// That step is 0 if no beat may have them.
   bool is_far = false;
   int far_step = 0;
   Edges far;
@@ -60,7 +59,13 @@ struct BandWidth {
   ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, usual, is_far, far_step, far,
                horizon, checks_horizon, resting_rim, pace)
 
-  const Edges& edges_at(int step) const { return is_far && step >= far_step ? far : usual; }
+  /// With 0 it keeps the usual ones.
+  void set_far_from(int step) {
+    is_far = step > 0;
+    far_step = step;
+  }
+  bool is_far_at(int step) const { return is_far && step >= far_step; }
+  const Edges& edges_at(int step) const { return is_far_at(step) ? far : usual; }
 };
 
 }  // namespace adhex::model
