@@ -48,6 +48,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [`verify` looks for a jump first, and only then takes a wide difference](jumping-rates.md)
 - [CellML files become plug-ins through a graph of terms](cellml.md)
 - [Gradients that ran twice for no reason](needless-reruns.md)
+- [The band keeps the dense run's bits](equal-bits.md)
+- [Fewer cells for hearts far from a fit, and for signals](fewer-cells.md)
 
 ## Ghosts, checkpoints and saves
 

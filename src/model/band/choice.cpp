@@ -228,7 +228,7 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
                   .lengths = std::fmax(1 - log(slack) / lengths, 0.25),
                   .grain = slack};
   width.horizon = horizon_of(problem).value_or(width.horizon);
-  if (slack == 1) aim_at_equal_bits(problem, tissue, width);
+  if (slack == 1 && !problem.rough) aim_at_equal_bits(problem, tissue, width);
   const std::optional<SteadyFront> front = steady_front(problem, cell_widths(problem, tissue));
   if (!front) return width;
   const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
