@@ -10,7 +10,7 @@ from test_sleeping import SEEDS, SIZE, Run, command, dense, error, paced, strip
 
 
 def with_signals(folder, job, random):
-    """The gradient of recordings that differ from its own signals by next to nothing, or by much."""
+    """Its recordings differ from its own signals by next to nothing, or by much."""
     spacing = np.array(job["grid"]["spacing"]) * job["grid"]["shape"]
     job = job | {"signals": {"positions": (spacing * random.uniform(-0.5, 1.5, (3, 3))).tolist()}}
     job["time"] = job["time"] | {"trace_interval": job["time"]["dt"] * int(random.integers(5, 30))}

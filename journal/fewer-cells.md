@@ -1,0 +1,36 @@
+# Fewer cells for hearts far from a fit, and for signals
+
+## The problem
+[The far edges](band-width.md) were only for whole, even tissue, so a real heart never had them. And a job with signals computed every cell. All figures are a model's counts.
+
+## Far edges with a mask
+The floor's law holds for a front that slows or stalls too, since such a front lies further from its tail's end. The wait's law does not. So masked and scarred tissue takes the floor, and freezes by [the tail's deadlines](equal-bits.md#how-far-behind), after 24 e-folds.
+A front that then stalls for about 80 ms sends the gradient back to the usual band. The drift's estimate gained the paths' delays and the factor for lingering cells, and the edges are set for a quarter of the drift, to leave room for those.
+
+**One look at the residuals was not enough.** The benchmark's scar lies 7 mm from its site, so after 18 ms its residuals are still 0. They are now looked at again whenever the beat has grown half as old again, while two fifths of the run are left.
+
+| gradient | usual band | now | far from | estimate, of the bound | error |
+|---|---|---|---|---|---|
+| ventricles at 0.25 mm, against a scarred map | 0.213 | **0.180** | 40 ms | 0.36 | not measured |
+| at 0.5 mm, recorded 10% late | 0.345 | **0.277** | 18 ms | 0.12 | 4e-16 |
+| with a scar of 0.15, recorded 0.7 ms late | 0.370 | **0.301** | 18 ms | 0.23 | 4e-16 |
+| against a map whose scar the front meets after 70 ms | 0.345 | 0.345 | never | | |
+
+That is 1.2 times fewer cells, where a slab's edges had promised 1.5. A wait of 22 ms would add a tenth at 0.5 mm, and 3% at 0.25 mm, but no run could then bear a stall.
+The errors are 300 times under the estimates, which take the worst drift of a plane front. Only a band that measured its own drift could use that.
+
+**The first version reran too often.** Of 149 hard seeds that took the far edges, 70 ran again, and about half of those densely. Their worst error was 0.04 of its bound. Three things changed.
+
+- Tissue with a contrast of over 8 keeps the usual band. Its estimates fail for rounding alone, which equal bits would have spared it.
+- So does a beat whose stimulus only just captured.
+- A far beat that fails after its forward pass goes back to the usual band, and not to a dense run.
+
+## Signals
+Tissue that rests exactly adds exactly nothing to a signal, so it sleeps. Nothing freezes, since the plateau adds to the signals. A sample between two roundings reads voltages that have spread by three cells, so four cells beside a waking tile must rest.
+If they don't, the beat runs densely, since no estimate guards a signal. The band is the same for any tolerance and for a fit's trials. The plateau keeps the fine grain.
+
+Two kinds of job wake every tile. Beyond a scar of 1e-20 the voltage rests, though its slope by that conductivity is large. And a stimulus of 1e-9 would be lost in the grain, so such a job also rounds nothing. Both were found by reading, and have tests.
+
+## What lost on paper
+A reverse pass in a narrower band than the forward pass would save about a fifth near a fit. It needs two layouts of the tape and of the exchange, and its gradient would not be the exact one of what was run.
+A wide forward pass for the times, followed by a whole gradient in the far band, computes no fewer cells than one wide gradient.
