@@ -63,10 +63,13 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The order of a node's tasks does not matter](task-order.md)
 - [What lies between two rounds](rounds.md)
 - [Relaying edges and corners](relaying.md)
+- [Fewer packets](packets.md)
+- [Cores that stay awake](awake-cores.md)
 - [The recomputation is work for idle time](recomputing-while-waiting.md)
 - [The checkpoint schedule](checkpoint-schedule.md)
 - [What a save weighs, and planning for it](save-bytes.md)
 - [Saves that write only what has changed](saving-changes.md)
+- [Rarer saves, where they are dear](rarer-saves.md)
 - [One pool for a node's tapes, planned by the band](tape-pool.md)
 - [Every recovery is a new epoch, and no saved item's name is used twice](epochs-and-saves.md)
 - [The process's own memory comes out of the spare part of the limit](memory-overhead.md)

@@ -1,5 +1,5 @@
 // Gathers the ghosts of a node's blocks, so that a peer gets those of a round together. Most
-// messages are short, and on a small machine a packet costs as much as 15 KB do.
+// messages are short, and on a small machine a packet costs as much as 20 KB do.
 //
 // A message waits only while another block here is *due*: it has all its ghosts, and will next send
 // the same exchange, or an earlier one, to the same peer. Such a block needs nothing but a thread,
