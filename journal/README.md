@@ -163,6 +163,9 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Fits of repolarisation: a recording moves only what it can show](fits-of-repolarisation.md)
 - [The clock and the sign of recorded signals](signal-offset.md)
 - [Rival explanations: fits that were wrong and yet trusted](rival-explanations.md)
+- [The simulation passes through the recorder's filter](recorders-filter.md)
+- [A window is fitted, where few points lie at the edge](window-trial.md)
+- [One beat can't rule an anisotropy out](anisotropy-standing.md)
 
 ## Files, the command and Python
 

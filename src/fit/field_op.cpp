@@ -7,7 +7,6 @@
 #include "base/numerics.hpp"
 #include "fit/bearings.hpp"
 #include "fit/fibre.hpp"
-#include "fit/low_pass.hpp"
 #include "fit/memory.hpp"
 #include "fit/neighbours.hpp"
 #include "fit/registers.hpp"
@@ -277,7 +276,9 @@ class Block {
     return sum_bearings(op, padded_.at(op.times), cells_, registers_);
   }
 
-  Sums operator()(const TryFilters& op) const { return try_filters(op, registers_); }
+  Sums operator()(const RegressOnBearings& op) const {
+    return regress_on_bearings(op, padded_.at(op.times), cells_, registers_);
+  }
 
   Sums operator()(const SquareLeadSlopes& op) {
     Values& squares = write(op.into);
@@ -423,6 +424,7 @@ std::vector<std::string> reads_ghosts_of(const FieldOp& op) {
   if (std::holds_alternative<Sweep>(op)) return {solution_name};
   if (const auto* signatures = std::get_if<AddSignatures>(&op)) return {signatures->times};
   if (const auto* bearings = std::get_if<SumBearings>(&op)) return {bearings->times};
+  if (const auto* regression = std::get_if<RegressOnBearings>(&op)) return {regression->times};
   if (const auto* lead = std::get_if<SquareLeadSlopes>(&op); lead != nullptr && lead->field)
     return {*lead->field};
   if (const auto* slopes = std::get_if<TakeSlopes>(&op)) return {slopes->name};

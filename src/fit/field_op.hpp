@@ -325,18 +325,14 @@ struct SumBearings {
   ADHEX_FIELDS(times, field, fibres, bin)
 };
 
-/// Sums how each of several low-pass filters changes the match of two tables that one block holds.
-/// See low_pass.hpp.
-struct TryFilters {
-  std::string simulated;
-  std::string recorded;
-  double gain = 1;
-  std::vector<int> rows;
-  int columns = 0;
-  double delay = 0;      ///< Of the simulation. This and the next two are in columns.
-  double smoothing = 0;  ///< That of the loss.
-  Values widths;
-  ADHEX_FIELDS(simulated, recorded, gain, rows, columns, delay, smoothing, widths)
+/// Sums the normal equations of one beat's residuals on the delays that an anisotropy would give.
+struct RegressOnBearings {
+  std::string times;
+  std::vector<std::string> fibres;
+  std::string weights;  ///< These two are each cell's share of the recorded points'.
+  std::string weighted_residuals;
+  double start = 0;  ///< ms. That of the beat's first front.
+  ADHEX_FIELDS(times, fibres, weights, weighted_residuals, start)
 };
 
 using FieldOp =
@@ -344,7 +340,7 @@ using FieldOp =
                  Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
                  StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
                  Appraise, Write, SumEntries, Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes,
-                 ListKnown, KeepWithin, ShiftLevels, SumBearings, TryFilters>;
+                 ListKnown, KeepWithin, ShiftLevels, SumBearings, RegressOnBearings>;
 
 /// The registers whose ghosts the op reads.
 std::vector<std::string> reads_ghosts_of(const FieldOp& op);

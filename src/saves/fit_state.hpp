@@ -18,7 +18,10 @@ using fit::BeatState;
 struct SignalReading {
   bool frees_offsets = false;  ///< Whether it fits those that are in doubt.
   std::set<int> mirrored;      ///< The beats whose sites begin on the grid's other side.
-  ADHEX_FIELDS(frees_offsets, mirrored)
+  bool frees_filters = false;  ///< As `frees_offsets`.
+  ADHEX_FIELDS(frees_offsets, mirrored, frees_filters)
+
+  bool operator==(const SignalReading&) const = default;
 };
 
 /// What a search has found.
@@ -35,8 +38,11 @@ struct Ending {
   bool was_held_back = false;  ///< As its fit::Optimiser said.
   bool has_weak_site = false;  ///< If so, nothing has any trust.
   bool has_rival = false;      ///< Whether stronger stimuli fit about as well, or better.
+  /// By how many variances of the noise its signals would fit better with a filter that it lacks.
+  double filter_saving = 0;
+  bool may_be_window = false;  ///< Whether too few points lie at a sheet's walls to show them.
   ADHEX_FIELDS(history, verdict, beats, set_aside, reading, radius, loss, ended_early, shows_level,
-               was_held_back, has_weak_site, has_rival)
+               was_held_back, has_weak_site, has_rival, filter_saving, may_be_window)
 };
 
 /// One of a beat's several stimuli, which failed or nearly so in an evaluation.
@@ -79,13 +85,14 @@ struct Searching {
 
 /// Searches again with another reading of the signals.
 struct TryingSignals {
-  enum class Doubt : std::uint8_t { offsets, direction };
+  enum class Doubt : std::uint8_t { offsets, direction, filter };
   OwnSearch search;
   Doubt doubt = Doubt::offsets;  ///< What this search puts to the test.
   SignalReading reading;
   Ending best;
   int replaced = 0;  ///< How often a search has beaten the best. It names that one's registers.
-  ADHEX_FIELDS(search, doubt, reading, best, replaced)
+  std::vector<SignalReading> tried;  ///< Those whose searches have run to their ends.
+  ADHEX_FIELDS(search, doubt, reading, best, replaced, tried)
 };
 
 /// Decides which stimuli need a trial.
@@ -123,6 +130,12 @@ struct Checking {
   ADHEX_FIELDS(checks)
 };
 
+/// Searches again, as if the recorded tissue went on beyond the walls.
+struct TryingWindow {
+  Bytes optimiser;
+  ADHEX_FIELDS(optimiser)
+};
+
 /// Makes up a truth and its recordings, for the error bars.
 struct PlantingMember {
   Ensemble ensemble;
@@ -147,9 +160,9 @@ struct Finishing {
   ADHEX_FIELDS(has_error_bars)
 };
 
-using FitPhase =
-    std::variant<Starting, Searching, TryingSignals, SuspectingSites, HalvingSites, DoublingSites,
-                 Probing, Rating, Checking, PlantingMember, FittingMember, Filming, Finishing>;
+using FitPhase = std::variant<Starting, Searching, TryingSignals, SuspectingSites, HalvingSites,
+                              DoublingSites, Probing, Rating, Checking, TryingWindow,
+                              PlantingMember, FittingMember, Filming, Finishing>;
 
 struct FitState {
   FitPhase phase;

@@ -144,7 +144,7 @@ def test_a_fit_from_a_slow_guess_keeps_the_front_of_its_found_site(seed: int, ke
 
 def test_a_rim_that_a_low_weight_made_is_blamed_on_that() -> None:
     verdicts = [fit(job_with(seed, 1, 0.5), smoothness=1e-4)[0]["verdict"] for seed in range(3)]
-    rims = [verdict for verdict in verdicts if "rim has no trust" in verdict]
+    rims = [verdict for verdict in verdicts if "rim" in verdict or "edge" in verdict]
     assert rims
     assert all("leave fit.smoothness out" in text for text in rims)
     assert not any("margin" in text for text in verdicts)

@@ -282,6 +282,18 @@ def test_short_durations_make_no_slow_tissue(front, weight):
     assert np.median(result["tau_close"][PATCH]) < 0.8 * GUESS
 
 
+def test_short_durations_make_no_slow_tissue_in_a_long_beat_with_every_default():
+    patch = FROM_PATCH < 3
+    truth = adhex.run(long_beat("forward", np.where(patch, 75.0, 150), repolarisation=True))
+    dice = np.random.default_rng(0)
+    apd, times = dice.normal(truth.apd(), 2), dice.normal(truth.activation(), 2)
+    bounds = {"tau_close": [50, 300], "scale": [0.1, 2]}
+    keys = {"parameters": list(bounds), "bounds": bounds}
+    job = long_beat("fit", observed_apd=apd, observed=times).replace(fit=keys)
+    scale = adhex.run(job)["sigma_l"] / job.keys["tissue"]["sigma_l"]
+    assert np.median(scale[patch]) == pytest.approx(1, abs=0.12)
+
+
 def test_a_narrow_patch_has_half_the_trust_though_few_points_leave_no_sign_of_it():
     patch = FROM_PATCH < 1.5
     truth = adhex.run(long_beat("forward", np.where(patch, 75.0, 150), repolarisation=True))

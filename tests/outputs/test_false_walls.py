@@ -42,7 +42,9 @@ def test_a_window_is_told_from_true_walls(kind, goes_on):
     assert fit["trust"][window & (out > HALF - 2)].any() != goes_on
 
 
-def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
+def fit_in_a_window(sigma, margin, site, count, seed):
+    """Of 13 x 13 mm, in tissue that goes on for so many cells."""
+
     def sheet(margin, sigma):
         grid = {"shape": [52 + 2 * margin] * 2 + [1], "origin": [-margin / 4, -margin / 4, 0]}
         return adhex.Job(
@@ -55,15 +57,31 @@ def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
             }
         )
 
-    beat = {"stimulus": [STIMULUS | {"center": [4, 5, 0]}]}
-    dice = np.random.default_rng(4)
-    places = np.column_stack([51 * dice.random((64, 2)), np.zeros(64)])
+    beat = {"stimulus": [STIMULUS | {"center": [*site, 0]}]}
+    dice = np.random.default_rng(seed)
+    places = np.column_stack([51 * dice.random((count, 2)), np.zeros(count)])
     keys = {"parameters": ["scale"], "bounds": {"scale": [0.1, 2]}}
     with adhex.Cluster(nodes=1, threads=1) as local:
-        window = local.run(sheet(20, 0.3)).activation()[20:72, 20:72]
-        times = map_coordinates(window, places.T, order=1) + dice.normal(0, 0.3, 64)
+        truth = local.run(sheet(margin, np.pad(sigma, margin, "edge")))
+        window = truth.activation()[margin:, margin:][:52, :52]
+        times = map_coordinates(window, places.T, order=1) + dice.normal(0, 0.3, count)
         beat["observed"] = np.column_stack([places / 4, times])
-        fit = local.run(sheet(0, 0.25).replace(kind="fit", fit=keys))
+        return local.run(sheet(0, 0.25).replace(kind="fit", fit=keys))
+
+
+def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
+    fit = fit_in_a_window(np.full((52, 52), 0.3), 20, (4, 5), 64, 4)
     false = abs(fit["sigma_l"] / 0.3 - 1) > 0.2
     assert false.mean() > 0.1
     assert (false & (fit["trust"] > 0.5)).mean() < 0.02
+
+
+@pytest.mark.parametrize("margin", [20, 0])
+def test_a_scar_hides_no_false_rim_from_thirty_electrodes(margin):
+    from_scar = np.hypot(*(np.indices((52, 52)).T / 4 - [9, 4]).T) - 2.2
+    fit = fit_in_a_window(np.where(from_scar < 0, 0.12, 0.3), margin, (4, 7), 30, 0)
+    false = (abs(fit["sigma_l"][..., 0] / 0.3 - 1) > 0.2) & (from_scar > 2)
+    assert (false.mean() > 0.1) == (margin > 0)
+    assert ("goes on beyond" in fit.info["verdict"]) == (margin > 0)
+    trusted = fit["trust"][..., 0] > 0.5
+    assert (false & trusted).mean() < 0.02 if margin else trusted.mean() > 0.4

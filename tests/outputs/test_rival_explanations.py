@@ -7,6 +7,7 @@ from brief_beats import STIMULUS
 from scipy import signal
 
 FIT = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 40}
+SITE = STIMULUS | {"center": [5, 8, 0], "radius": 2, "amplitude": 0.8, "start": 5}
 X, Y, _ = np.indices((32, 32, 1))
 SCAR = np.where(np.hypot(X - 21, Y - 12) < 5, 0.4, 1)
 WINDING = np.stack([np.cos(Y / 12), np.sin(Y / 12), 0 * Y], axis=-1)
@@ -19,7 +20,6 @@ def local():
 
 
 def paced(shape=(32, 32, 1), **tissue):
-    site = STIMULUS | {"center": [5, 8, 0], "radius": 2, "amplitude": 0.8, "start": 5}
     return adhex.Job(
         {
             "kind": "forward",
@@ -27,7 +27,7 @@ def paced(shape=(32, 32, 1), **tissue):
             "grid": {"shape": shape, "spacing": 0.5, "blocks": [2, 2, 1]},
             "time": {"duration": 60},
             "tissue": {"sigma_l": 0.4, "sigma_t": 0.4} | tissue,
-            "beat": [{"stimulus": [site]}],
+            "beat": [{"stimulus": [SITE]}],
         }
     )
 
@@ -57,9 +57,48 @@ def test_a_field_that_follows_the_fronts_direction_has_no_trust(local, true, gue
     assert not fit["trust"].any() if is_wrong else np.median(fit["trust"]) > 0.8
 
 
-@pytest.mark.parametrize("smoothing", [0, 25])
-@pytest.mark.parametrize("apply", [signal.filtfilt, signal.lfilter, None])
-def test_a_filtered_ecg_has_no_trust(local, apply, smoothing):
+def test_a_fit_whose_fronts_all_run_one_way_says_what_it_rests_on(local):
+    def verdict(*centres):
+        beats = [{"stimulus": [SITE | {"center": [*at, 0]}]} for at in centres]
+        job = paced().replace(beat=beats)
+        truth, dice = local.run(job), np.random.default_rng(0)
+        for number, beat in enumerate(beats):
+            beat["observed"] = dice.normal(truth.activation(number), 0.3)
+        fit = local.run(job.replace(kind="fit", beat=beats, fit=FIT))
+        assert fit.info["verdict"].startswith("Converged") and np.median(fit["trust"]) > 0.8
+        return fit.info["verdict"]
+
+    assert "rests on the given fibres" in verdict((1, 1))
+    assert "rests on" not in verdict((7, 8))
+    assert "rests on" not in verdict((1, 1), (14, 1))
+
+
+def test_a_field_that_partly_follows_the_fronts_has_half_the_trust(local):
+    truth = local.run(paced(sigma_t=0.345, fibres=[1, 1, 0]))
+    seen = np.random.default_rng(0).normal(truth.activation(), 0.3)
+    fit = local.run(fitted(paced(), observed=seen))
+    assert fit.info["verdict"].startswith("Converged")
+    assert "the speed has half the trust" in fit.info["verdict"]
+    assert 0.4 < np.median(fit["trust"]) <= fit["trust"].max() <= 0.5
+
+
+@pytest.mark.parametrize("sigma_t", [0.27, 0.4])
+def test_the_residuals_of_a_few_points_in_beats_that_cross_show_an_anisotropy(local, sigma_t):
+    beats = [{"stimulus": [SITE | {"center": at}]} for at in ([2, 2, 0], [14, 3, 0], [7, 14, 0])]
+    keys = {"time": {"duration": 80}, "beat": beats}
+    truth = local.run(paced(sigma_t=sigma_t, fibres=[1, 1, 0]).replace(**keys))
+    dice = np.random.default_rng(0)
+    x, y = dice.integers(0, 32, (2, 40))
+    for number, beat in enumerate(beats):
+        beat["observed"] = np.c_[
+            x / 2, y / 2, 0 * x, dice.normal(truth.activation(number)[x, y, 0], 0.7)
+        ]
+    fit = local.run(paced().replace(kind="fit", fit=FIT, **keys))
+    assert ("The residual " in fit.info["verdict"]) == (sigma_t < 0.4)
+    assert (fit["trust"].max() > 0.5) == (sigma_t == 0.4)
+
+
+def filtered_fit(local, apply, noise, **keys):
     electrodes = np.random.default_rng(1).uniform([-30, -30, 15], [45, 45, 40], (6, 3))
     job = paced(sigma_t=0.2).replace(
         grid={"blocks": [2, 1, 1]},
@@ -69,8 +108,29 @@ def test_a_filtered_ecg_has_no_trust(local, apply, smoothing):
     ecg = local.run(job).signals()
     if apply:
         ecg = apply(*signal.butter(2, 40, fs=1000), ecg)
-    ecg = np.random.default_rng(0).normal(ecg, 0.005 * abs(ecg).max())
+    ecg = np.random.default_rng(0).normal(ecg, noise * abs(ecg).max())
     ecg[1, 30:40] = np.nan
-    fit = local.run(fitted(job, observed_signals=ecg, signal_smoothing=smoothing))
-    assert ("seem to be filtered" in fit.info["verdict"]) == bool(apply)
-    assert fit["trust"].any() != bool(apply)
+    job = fitted(job, observed_signals=ecg, **keys)
+    return job, local.run(job)
+
+
+@pytest.mark.parametrize(("noise", "smoothing"), [(0.005, 0), (0.03, 0), (0.005, 25)])
+@pytest.mark.parametrize("apply", [signal.filtfilt, signal.lfilter])
+def test_a_filter_that_the_job_does_not_state_bends_no_field(local, apply, noise, smoothing):
+    job, fit = filtered_fit(local, apply, noise, signal_smoothing=smoothing)
+    assert abs(fit["sigma_l"] / 0.4 - 1).max() < 0.2
+    if smoothing:
+        return
+    assert "seem to have passed a low-pass" in fit.info["verdict"]
+    assert np.median(fit["trust"]) > 0.1
+    again = local.run(job.replace(kind="forward", fit={"continue_from": fit}))
+    assert again.info["misfit"] == pytest.approx(fit.info["misfit"], rel=1e-6)
+
+
+@pytest.mark.parametrize("smoothing", [0, 25])
+def test_an_unfiltered_ecg_has_the_fit_that_is_told_so(local, smoothing):
+    _, tried = filtered_fit(local, None, 0.005, signal_smoothing=smoothing)
+    _, told = filtered_fit(local, None, 0.005, signal_smoothing=smoothing, signal_filter="none")
+    assert tried.info["verdict"] == told.info["verdict"] and tried["trust"].any()
+    assert np.array_equal(tried["sigma_l"], told["sigma_l"])
+    assert tried.info["effort"]["cell_steps"] == told.info["effort"]["cell_steps"]

@@ -76,6 +76,33 @@ CutJob fit_on_a_coarse_grid() {
   return made;
 }
 
+/// It has a few noisy times of its own first guess. Those at the far walls are late, as in a
+/// window.
+CutJob fit_in_a_window() {
+  CutJob made = small_fit(0);
+  const model::Problem& problem = made.job.problem;
+  for (model::Stimulus& site : made.job.problem.beats[0].stimuli) site.amplitude *= 4;
+  made.job.fit.staged = made.job.fit.automatic = true;
+  made.job.fit.timed_beats = 1;
+  Rig guess(made, 1);
+  guess.run();
+  for (std::size_t block = 0; Hash & content : made.job.inputs.at(model::observed_name(0))) {
+    Values times = guess.output_of_block(model::activation_name(0), block);
+    const Cells cells(problem.grid, problem.partition().box(problem.blocks[block].id),
+                      problem.round_steps,
+                      made.pieces.at(made.job.inputs.at(model::mask_name)[block]));
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      times[i] += seeded_uniform(block, i) + (cell[0] > 13 || cell[1] > 9 ? 0.5 : 0);
+      if (i % 11 != 0) times[i] = NAN;
+    });
+    replace_input(made, content, std::move(times));
+    ++block;
+  }
+  made.job.fit.iterations = 12;
+  made.job.fit.members = 1;
+  return made;
+}
+
 template <class... Phases>
 std::set<std::size_t> numbers_of() {
   return {saves::FitPhase(Phases()).index()...};
@@ -120,6 +147,11 @@ TEST(Phases, AFitOnACoarseGridDoesToo) {
   Rig rig(job, 1);
   rig.run();
   EXPECT_TRUE(fit::probes_for(rig.outcome.value().history).coarse);
+}
+
+TEST(Phases, AFitThatTriesAWindowDoesToo) {
+  EXPECT_THAT(go_on_from_every_save(fit_in_a_window()),
+              ::testing::IsSupersetOf(numbers_of<saves::TryingWindow, saves::FittingMember>()));
 }
 
 TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {

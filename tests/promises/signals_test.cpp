@@ -3,7 +3,7 @@
 
 #include "base/planted.hpp"
 #include "fit/starts.hpp"
-#include "model/observables/delay.hpp"
+#include "model/observables/recorder.hpp"
 #include "model/sources.hpp"
 #include "promises/rig.hpp"
 #include "protocol/orders.hpp"
@@ -144,8 +144,9 @@ TEST(Signals, ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat) {
   EXPECT_EQ(rig.outcome->history.back().smoothing, 0);
 }
 
-/// Its site moves, and it records the first guess's own signals, times `gain` and so many late.
-CutJob fit_on_another_clock(double gain, int samples_late) {
+/// Its site moves, and it records the first guess's own signals, times `gain`, so many late and
+/// with that low-pass.
+CutJob fit_on_another_clock(double gain, int samples_late, double low_pass = 0) {
   CutJob made = job_with_signals(JobKind::fit, 1, 0);
   Job& job = made.job;
   model::Beat& beat = job.problem.beats[0];
@@ -165,6 +166,8 @@ CutJob fit_on_another_clock(double gain, int samples_late) {
 
   job.fit.iterations = 12;
   Values recorded = guess.output_of_block(model::signals_name(0), 0);
+  if (low_pass > 0) beat.signals->open_filter = {true, true, true, true};
+  model::filter_rows(recorded, recorded.size() / 2, 3 * job.problem.dt, {low_pass, 0, 2, false});
   model::delay_rows(recorded, recorded.size() / 2, samples_late);
   for (double& value : recorded) value *= gain;
   const Bytes piece = Bytes::adopt(std::move(recorded));
@@ -174,12 +177,13 @@ CutJob fit_on_another_clock(double gain, int samples_late) {
 
 TEST(Signals, TheirRivalSearchesKeepTheirBitsThroughALostNodeAfterEverySave) {
   using Doubt = saves::TryingSignals::Doubt;
-  for (const auto& [gain, late, last] :
-       {std::tuple(1.0, 6, Doubt::offsets), std::tuple(-1.0, 0, Doubt::direction)}) {
+  for (const auto& [gain, late, low_pass, last] :
+       {std::tuple(1.0, 6, 0.0, Doubt::offsets), std::tuple(-1.0, 0, 0.0, Doubt::direction),
+        std::tuple(2.0, 0, 200.0, Doubt::filter)}) {
     SCOPED_TRACE(gain);
-    Rig calm(fit_on_another_clock(gain, late), 1);
+    Rig calm(fit_on_another_clock(gain, late, low_pass), 1);
     const Digest digest = final_digest(calm);
-    Rig rig(fit_on_another_clock(gain, late), 3);
+    Rig rig(fit_on_another_clock(gain, late, low_pass), 3);
     std::set<Doubt> seen;
     bool has_ended = false;
     for (int losses = 0; losses < 500; ++losses) {
@@ -200,6 +204,7 @@ TEST(Signals, TheirRivalSearchesKeepTheirBitsThroughALostNodeAfterEverySave) {
     EXPECT_EQ(final_digest(rig), digest);
     EXPECT_EQ(rig.outcome.value().verdict, calm.outcome.value().verdict);
     EXPECT_NEAR(rig.outcome->beats[0].signal_offset, late * 3 * rig.job.problem.dt, 1e-3);
+    EXPECT_NEAR(rig.outcome->beats[0].signal_filter.low_pass, low_pass, 0.02 * low_pass);
     EXPECT_TRUE(rig.troubles.empty());
   }
 }

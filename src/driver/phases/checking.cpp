@@ -13,13 +13,6 @@ std::string checked_name(const std::string& trust, int finished) {
   return fmt::format("checked.{}.{}", trust, finished);
 }
 
-void put_trust_by(Fit& fit, int finished) {
-  for (const std::string& name : fit::trust_names(fit.settings)) {
-    fit.ops.insert(fit.ops.end(),
-                   {sweep::Copy{name, checked_name(name, finished)}, fit::Drop{{name}}});
-  }
-}
-
 class Checking : public FitPhase {
  public:
   Checking(Fit& fit, saves::Checking& saved) : FitPhase(fit), saved_(saved) {}
@@ -27,10 +20,7 @@ class Checking : public FitPhase {
   /// Up to the first check that had anything to do.
   Routine run() override {
     fitted_.bring_back();
-    for (const std::string& name : fit::trust_names(fit_.settings)) {
-      const std::string kept = checked_name(name, saved_.checks);
-      fit_.ops.insert(fit_.ops.end(), {sweep::Copy{kept, name}, fit::Drop{{kept}}});
-    }
+    take_checked_trust(fit_, saved_.checks);
     const auto is_left = [&] { return saved_.checks < std::ssize(checks); };
     const Stages& stages = fit_.runner.stages;
     for (const auto before = stages.count(); is_left() && stages.count() == before;) {
@@ -38,15 +28,11 @@ class Checking : public FitPhase {
       ++saved_.checks;
       ++fit_.saved.steps_of_trust;
     }
-    if (is_left()) co_return put_trust_by(fit_, saved_.checks);
-    co_await begin_error_bars(fit_);
+    if (is_left()) co_return put_checked_trust_by(fit_, saved_.checks);
+    co_await end_checks(fit_);
   }
 
-  sweep::Names kept_registers() const override {
-    sweep::Names names = fit::trust_names(fit_.settings);
-    for (std::string& name : names) name = checked_name(name, saved_.checks);
-    return names;
-  }
+  sweep::Names kept_registers() const override { return checked_trust(fit_, saved_.checks); }
   Part part() const override { return Part::checks; }
   double fraction(double /*run*/) const override { return 1.0 * saved_.checks / checks.size(); }
   Saving saving() const override { return saved_.checks == 0 ? Saving::always : Saving::if_idle; }
@@ -58,8 +44,30 @@ class Checking : public FitPhase {
 
 }  // namespace
 
+int all_checks() { return checks.size(); }
+
+sweep::Names checked_trust(const Fit& fit, int finished) {
+  sweep::Names names = fit::trust_names(fit.settings);
+  for (std::string& name : names) name = checked_name(name, finished);
+  return names;
+}
+
+void put_checked_trust_by(Fit& fit, int finished) {
+  for (const std::string& name : fit::trust_names(fit.settings)) {
+    fit.ops.insert(fit.ops.end(),
+                   {sweep::Copy{name, checked_name(name, finished)}, fit::Drop{{name}}});
+  }
+}
+
+void take_checked_trust(Fit& fit, int finished) {
+  for (const std::string& name : fit::trust_names(fit.settings)) {
+    const std::string kept = checked_name(name, finished);
+    fit.ops.insert(fit.ops.end(), {sweep::Copy{kept, name}, fit::Drop{{kept}}});
+  }
+}
+
 void begin_checks(Fit& fit) {
-  put_trust_by(fit, 0);
+  put_checked_trust_by(fit, 0);
   ++fit.saved.steps_of_trust;
   fit.become(saves::Checking{});
 }

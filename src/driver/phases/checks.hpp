@@ -23,4 +23,21 @@ Routine doubt_overhangs(const Fitted& fitted);
 /// sheet or a slab.
 Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found);
 
+/// mm. A front's slowness as it comes to a wall is its mean over about this.
+inline constexpr double approach_width = 1;
+fit::AnyOps blurring(const std::string& name, double width, const Grid& grid);
+
+/// Writes where a beat's fronts gain before the walls, as their slowness towards those, blurred
+/// over `width` mm.
+void add_lead_of_walls(const Grid& grid, int beat, double width, const std::string& into, Ops& ops);
+
+/// ms. Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
+double noise_of_sums(const BeatOutcome& beat);
+
+// Between two steps the trust lies under names that tell how many checks have `finished`.
+int all_checks();
+sweep::Names checked_trust(const Fit& fit, int finished);
+void put_checked_trust_by(Fit& fit, int finished);
+void take_checked_trust(Fit& fit, int finished);
+
 }  // namespace adhex::driver

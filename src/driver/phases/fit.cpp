@@ -8,7 +8,7 @@
 namespace adhex::driver {
 
 std::map<std::string, std::string> StandIns::made_up(const model::Problem& problem) const {
-  std::map<std::string, std::string> by;
+  std::map<std::string, std::string> by = others;
   for (const sweep::Rerecord& op : recordings) {
     const model::Beat& beat = problem.beats[op.beat];
     for (const model::Observable& output : observables_of(beat)) {
@@ -28,7 +28,7 @@ Fit::Fit(Runner& of)
 
 Evaluator::Request Fit::trial(bool reverse) {
   Evaluator::Request request{std::exchange(ops, {}), reverse};
-  request.leeway.frees_offsets = saved.ending && saved.ending->reading.frees_offsets;
+  if (saved.ending) request.leeway = leeway_of(saved.ending->reading);
   request.trial_tolerance = settings.trial_tolerance(problem.tolerance);
   return request;
 }

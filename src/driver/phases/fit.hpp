@@ -18,6 +18,7 @@ struct StandIns {
   std::vector<sweep::Rerecord> recordings;  ///< These have been made up, and come before those.
   std::vector<saves::SiteNumber> sites;     ///< These stimuli have `gain` times their amplitude.
   double gain = 1;
+  std::map<std::string, std::string> others;  ///< Further recordings, as made_up() lists them.
 
   /// Each input that a made-up recording stands in for, with the register that has it.
   std::map<std::string, std::string> made_up(const model::Problem& problem) const;

@@ -16,7 +16,7 @@ struct Stretch {
 };
 
 /// For each Part.
-std::array<Stretch, 9> stretches_of(const Fit& fit) {
+std::array<Stretch, 10> stretches_of(const Fit& fit) {
   const double gradient = 1 / (fit.settings.iterations + 1.0);
   const double trust = fit::probes_after(fit.settings.iterations) * gradient;
   return {{{"search", fit::searches_counted(fit.settings, INFINITY)},
@@ -25,6 +25,7 @@ std::array<Stretch, 9> stretches_of(const Fit& fit) {
            {"probes for the trust", 0.55 * trust},
            {"rating of the trust", 0.1 * trust},
            {"checks", 0.1 * trust},
+           {"trial of a window", 0.5 * trust},
            {"error bars", static_cast<double>(fit.settings.members)},
            {"frames", fit.problem.frame_count() > 0 ? gradient / 3 : 0},
            {"result", 0}}};

@@ -21,6 +21,7 @@ enum class Part : std::uint8_t {
   probes,
   rating,
   checks,
+  window,
   error_bars,
   frames,
   result
@@ -80,15 +81,17 @@ PhasePointer make_phase(Fit& fit, saves::DoublingSites& saved);
 PhasePointer make_phase(Fit& fit, saves::Probing& saved);
 PhasePointer make_phase(Fit& fit, saves::Rating& saved);
 PhasePointer make_phase(Fit& fit, saves::Checking& saved);
+PhasePointer make_phase(Fit& fit, saves::TryingWindow& saved);
 PhasePointer make_phase(Fit& fit, saves::PlantingMember& saved);
 PhasePointer make_phase(Fit& fit, saves::FittingMember& saved);
 PhasePointer make_phase(Fit& fit, saves::Filming& saved);
 PhasePointer make_phase(Fit& fit, saves::Finishing& saved);
 
-// These choose the phase that follows the searches from all starts, the rating, the checks, and the
-// error bars.
-void begin_signal_trial(Fit& fit);
+// These choose the phase that follows the searches from all starts, the rating, the checks, the
+// trial of a window, and the error bars.
+Routine begin_signal_trial(Fit& fit);
 void begin_checks(Fit& fit);
+Routine end_checks(Fit& fit);
 Routine begin_error_bars(Fit& fit);
 void begin_result(Fit& fit, bool has_error_bars);
 

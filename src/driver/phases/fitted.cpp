@@ -22,6 +22,12 @@ bool Fitted::is_heart() const {
   return equation_of(problem).info().readout != model::ReadoutKind::traces;
 }
 
+bool Fitted::is_first_look() const {
+  constexpr int fewest_iterations = 12;
+  return settings.iterations < fewest_iterations &&
+         std::ssize(ending.history) > settings.iterations;
+}
+
 bool Fitted::has_too_few_points() const {
   return is_heart() && settings.regions > 0 && freedom().placed < freedom().unknowns;
 }
@@ -55,6 +61,7 @@ sweep::Rerecord Fitted::rerecording(int beat, const std::string& draw) const {
                      Digest::key(draw + name),
                      {outcome.offset - given.clock, {1, outcome.gain, outcome.signal_gain}}};
   op.alignment.signal_offset = outcome.signal_offset;
+  op.alignment.signal_filter = outcome.signal_filter;
   for (const model::Observable& output : observables_of(given)) {
     if (output.term(given).observation != model::Observation::none)
       op.into[output.kind()] = name + parts[output.kind()];
@@ -75,10 +82,13 @@ void Fitted::add_trust_only_in(const std::string& name, Ops& ops) const {
   ops.emplace_back(fit::Drop{{name}});
 }
 
-Ops Fitted::distrusting(const std::vector<fit::Unknown>& unknowns) const {
-  Ops ops{fit::Combine{fit::trust_name}};
-  for (const fit::Unknown& unknown : unknowns)
-    ops.emplace_back(fit::Combine{fit::trust_name_of(settings, unknown)});
+Ops Fitted::distrusting(const std::vector<fit::Unknown>& unknowns, double left) const {
+  Ops ops;
+  for (const fit::Unknown& unknown : unknowns) {
+    const std::string own = fit::trust_name_of(settings, unknown);
+    ops.insert(ops.end(), {fit::Combine{own, {{left, own}}},
+                           fit::Pair{fit::trust_name, fit::Pair::least, fit::trust_name, own}});
+  }
   return ops;
 }
 

@@ -26,6 +26,8 @@ struct Fitted {
   }
   double misfit() const { return Runner::misfit_of(ending.beats); }
   bool is_heart() const;
+  /// Whether a low limit of iterations has cut it off, so that slight signs in it mean nothing.
+  bool is_first_look() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;
   /// On the job's own grid, unless another is given.
@@ -40,8 +42,8 @@ struct Fitted {
   sweep::Weigh weighing(const Recording& of, const std::string& into) const;
   /// Multiplies every trust by a register, and drops that.
   void add_trust_only_in(const std::string& name, Ops& ops) const;
-  /// Sets the trust of these unknowns to 0, and so that of all together.
-  Ops distrusting(const std::vector<fit::Unknown>& unknowns) const;
+  /// Leaves that share of these unknowns' trust, and so lowers that of all together.
+  Ops distrusting(const std::vector<fit::Unknown>& unknowns, double left = 0) const;
 
   /// Has each cell of a register take the sum over its region. It first runs `ops`.
   Routine sum_over_regions(std::string name, Ops& ops) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "driver/measures.hpp"
+#include "driver/phases/signals.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/passes.hpp"
 #include "fit/pooling.hpp"
@@ -60,7 +61,7 @@ Routine Search::run_beats(const fit::Request& request, bool is_result) {
   Evaluator::Request run = fit_.trial(!is_result && request.then == Then::evaluate);
   if (is_result) run.trial_tolerance.reset();
   run.screens = true;
-  run.leeway = {request.least_smoothing, start_.reading.frees_offsets};
+  run.leeway = leeway_of(start_.reading, request.least_smoothing);
   co_await fit_.runner.evaluate(std::move(run));
   co_await restore_repolarisation(request);
 }

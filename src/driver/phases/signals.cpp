@@ -1,23 +1,29 @@
-// Signals may be explained to their noise by the wrong tissue, in two ways that no residual shows.
+// Signals may be explained to their noise by the wrong tissue, in three ways that no residual
+// shows.
 //
 // A recording that begins before or after the run looks like slower or faster tissue. So the search
 // is made again with each beat's offset fitted. That fit is taken only if the recordings demand it,
 // since an early start in slower tissue is nearly free, and the regulariser would have a sound fit
 // drift there.
 //
+// A recorder's low-pass looks like slow tissue too. So if any would lower the misfit, the search is
+// made again with the best filter at every step. That fit is taken if it is at all closer.
+//
 // A front that runs backwards gives much the same ECG upside down. So a beat with a negative gain
 // is searched again from the opposite side, and that fit is taken unless the recordings rule it
 // out.
 //
-// The figures are in journal/signal-offset.md.
+// The figures are in journal/signal-offset.md and recorders-filter.md.
 #include "driver/phases/signals.hpp"
 
 #include <algorithm>
 #include <cmath>
 
+#include "driver/phases/fitted.hpp"
 #include "driver/phases/own_search.hpp"
 #include "fit/objective.hpp"
 #include "model/observables/delay.hpp"
+#include "model/observables/names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
@@ -28,14 +34,28 @@ using Doubt = saves::TryingSignals::Doubt;
 
 /// The variances of the noise by which one fit must be better, for each beat.
 constexpr double telling_variances = 9;
-/// A search that a lower limit cuts off is only a first look.
-constexpr int fewest_iterations = 12;
+/// Those that a filter must save of a finished search's misfit, to be tried.
+constexpr double least_filter_saving = 0.25;
 
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
 
 bool has_offset_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->offset_rule == model::Term::Offset::doubted;
+}
+
+bool has_filter_in_doubt(const model::Beat& beat) {
+  return beat.signals && beat.signals->open_filter.in_doubt;
+}
+
+std::optional<int> first_with_found_filter(const model::Problem& problem,
+                                           const saves::Ending& search) {
+  for (int beat = 0; beat < std::ssize(search.beats); ++beat) {
+    if (has_filter_in_doubt(problem.beats[beat]) &&
+        search.beats[beat].outcome.signal_filter.low_pass > 0)
+      return beat;
+  }
+  return std::nullopt;
 }
 
 /// Of each stimulus, on its recording's clock.
@@ -96,6 +116,8 @@ bool is_better(const model::Problem& problem, const saves::Ending& last,
   const bool is_more_upright =
       beats_upside_down(problem, last).size() < beats_upside_down(problem, best).size();
   if (is_more_upright) return preference > -margin;
+  if (first_with_found_filter(problem, last) && !best.reading.frees_filters)
+    return preference > (last.reading.frees_offsets == best.reading.frees_offsets ? 0 : margin);
   // With the same clock it is no rival, but the same fit, and at most a few steps further on.
   const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
   return preference > margin &&
@@ -106,24 +128,81 @@ Podium podium_of(Fit& fit, const saves::TryingSignals& trial) {
   return {fit, ".signals", static_cast<std::size_t>(trial.replaced)};
 }
 
-/// The best search so far is the result.
-void end_trial(Fit& fit, saves::TryingSignals trial) {
-  if (fit.is_stopping && trial.doubt == Doubt::offsets && !trial.best.reading.frees_offsets) {
+/// Gives the fit's Ending its filter_saving. Its fields have taken up most of any filter, but not
+/// all, since the regulariser holds them back.
+Routine weigh_filters(Fit& fit) {
+  saves::Ending& search = fit.saved.ending.value();
+  for (int number = 0; number < std::ssize(fit.problem.beats); ++number) {
+    const model::Beat& beat = fit.problem.beats[number];
+    if (!has_filter_in_doubt(beat) || search.reading.frees_filters) continue;
+    const BeatOutcome& own = search.beats[number].outcome;
+    model::Alignment open;
+    open.signal_filter.reset();
+    open.signal_offset = own.signal_offset;
+    open.gains.signals = own.signal_gain;
+    const std::string signals = sweep::fitted_name(model::signals_name(number));
+    Ops ops{sweep::MeasureSignals{number, signals, open}};
+    Values list;
+    co_await fit.add_up(std::move(ops), list);
+    const model::LossSums sums =
+        BeatSums::from(std::vector<ExactSum>(list.begin(), list.end())).signals;
+    if (sums.low_pass.value() == 0 || !(sums.weight.value() > 0)) continue;
+    const double regained = gain_of(beat.signals.value(), sums) - own.signal_gain;
+    const double square = sums.square.value() - regained * regained * sums.simulated_square.value();
+    BeatOutcome filtered = own;
+    filtered.signal_rms = std::sqrt(std::max(square, 0.0) / sums.weight.value());
+    search.filter_saving += std::max(preference_for(filtered, own), 0.0);
+  }
+}
+
+/// The searches that the best one still has to stand, in their order.
+std::vector<std::pair<Doubt, saves::SignalReading>> rivals_left(const model::Problem& problem,
+                                                                const saves::TryingSignals& trial) {
+  std::vector<std::pair<Doubt, saves::SignalReading>> rivals;
+  const auto add = [&](Doubt doubt, const saves::SignalReading& reading) {
+    if (reading != trial.best.reading && std::ranges::count(trial.tried, reading) == 0)
+      rivals.emplace_back(doubt, reading);
+  };
+  const auto& [frees_offsets, mirrored, frees_filters] = trial.best.reading;
+  const bool has_offsets = std::ranges::any_of(problem.beats, has_offset_in_doubt);
+  if (trial.best.filter_saving > least_filter_saving) {
+    add(Doubt::filter, {frees_offsets, mirrored, true});
+    add(Doubt::offsets, {has_offsets, mirrored, true});
+  }
+  add(Doubt::offsets, {has_offsets, mirrored, frees_filters});
+  std::set<int> turned = beats_upside_down(problem, trial.best);
+  turned.insert(mirrored.begin(), mirrored.end());
+  add(Doubt::direction, {frees_offsets, turned, frees_filters});
+  return rivals;
+}
+
+void remark_on_filters(const model::Problem& problem, saves::Ending& best) {
+  const std::optional<int> beat = first_with_found_filter(problem, best);
+  if (!beat) return;
+  best.verdict.remark(
+      fit::Concern::signal_clock,
+      fmt::format(
+          "The signals of beat {} seem to have passed a low-pass at about {:.0f} Hz, so the "
+          "simulation was filtered likewise. Give signal_filter if you know the recorder's.",
+          *beat, best.beats[*beat].outcome.signal_filter.low_pass));
+}
+
+/// Searches again, or else makes the best search the result.
+void try_next_reading(Fit& fit, saves::TryingSignals trial) {
+  const auto rivals = rivals_left(fit.problem, trial);
+  if (!rivals.empty() && !fit.is_stopping) {
+    std::tie(trial.doubt, trial.reading) = rivals.front();
+    return search_again(fit, std::move(trial));
+  }
+  const auto frees_offsets = [](const auto& rival) { return rival.second.frees_offsets; };
+  if (!trial.best.reading.frees_offsets && std::ranges::any_of(rivals, frees_offsets)) {
     trial.best.verdict.fail(fit::Concern::signal_clock,
                             "It ended before it knew whether the signals begin with the run: "
                             "continue it, or give signal_offset.");
   }
+  remark_on_filters(fit.problem, trial.best);
   podium_of(fit, trial).award(std::move(trial.best));
   fit.become(saves::SuspectingSites{});
-}
-
-/// Searches again if the best search has beats upside down, and else ends the trial.
-void try_direction(Fit& fit, saves::TryingSignals trial) {
-  const std::set<int> upside_down = beats_upside_down(fit.problem, trial.best);
-  if (upside_down.empty() || fit.is_stopping) return end_trial(fit, std::move(trial));
-  trial.doubt = Doubt::direction;
-  trial.reading = {trial.best.reading.frees_offsets, upside_down};
-  search_again(fit, std::move(trial));
 }
 
 class TryingSignals : public FitPhase {
@@ -138,22 +217,24 @@ class TryingSignals : public FitPhase {
     if (!search_.has_ended()) co_return;
     co_await search_.end();
     saves::TryingSignals next{
-        .doubt = saved_.doubt, .best = saved_.best, .replaced = saved_.replaced};
-    if (const saves::Ending& last = fit_.saved.ending.value();
-        is_better(fit_.problem, last, next.best)) {
+        .best = saved_.best, .replaced = saved_.replaced, .tried = saved_.tried};
+    if (search_.optimiser().reason().kind != fit::Reason::Kind::request)
+      next.tried.push_back(saved_.reading);
+    if (is_better(fit_.problem, fit_.saved.ending.value(), next.best)) {
+      co_await weigh_filters(fit_);
       podium_of(fit_, next).clear();
       ++next.replaced;
-      next.best = last;
+      next.best = fit_.saved.ending.value();
       podium_of(fit_, next).fill();
     }
-    (saved_.doubt == Doubt::offsets ? try_direction : end_trial)(fit_, std::move(next));
+    try_next_reading(fit_, std::move(next));
   }
   sweep::Names kept_registers() const override { return podium_of(fit_, saved_).registers(); }
   Part part() const override { return Part::signals; }
   double fraction(double run) const override {
-    constexpr double of_offsets = 0.9;  // The direction is seldom in doubt.
-    const double done = search_.fraction(run);
-    return saved_.doubt == Doubt::offsets ? of_offsets * done : std::lerp(of_offsets, 1.0, done);
+    constexpr double of_first = 0.9;  // Few fits need a further one.
+    const double done = static_cast<double>(saved_.tried.size()) + search_.fraction(run);
+    return done < 1 ? of_first * done : std::lerp(1.0, of_first, 1 / done);
   }
   const Search* search() const override { return &search_; }
   Preview preview() const override { return podium_of(fit_, saved_).preview(saved_.best); }
@@ -167,6 +248,7 @@ class TryingSignals : public FitPhase {
 
 bool may_try_signals(const model::Problem& problem) {
   return std::ranges::any_of(problem.beats, has_offset_in_doubt) ||
+         std::ranges::any_of(problem.beats, has_filter_in_doubt) ||
          std::ranges::any_of(problem.beats, has_direction_in_doubt);
 }
 
@@ -192,19 +274,20 @@ std::string doubt_of_direction(const model::Problem& problem, const saves::Endin
       *beats.begin());
 }
 
-void begin_signal_trial(Fit& fit) {
+std::string doubt_of_filter(const saves::Ending& search) {
+  if (search.filter_saving <= telling_variances) return {};
+  return "The signals seem to be filtered, but no fit with a filter was found that is better. The "
+         "fields make up for it with false tissue, so the speed has no trust. Give signal_filter.";
+}
+
+Routine begin_signal_trial(Fit& fit) {
   const saves::Ending& first = fit.saved.ending.value();
-  const int limit = fit.settings.iterations;
-  const bool is_first_look = limit < fewest_iterations && std::ssize(first.history) > limit;
-  if (!may_try_signals(fit.problem) || is_first_look) return fit.become(saves::SuspectingSites{});
-  const bool has_offsets = std::ranges::any_of(fit.problem.beats, has_offset_in_doubt);
-  saves::TryingSignals trial{.doubt = has_offsets ? Doubt::offsets : Doubt::direction,
-                             .reading = {.frees_offsets = has_offsets},
-                             .best = first};
+  if (!may_try_signals(fit.problem) || Fitted(fit).is_first_look())
+    co_return fit.become(saves::SuspectingSites{});
+  co_await weigh_filters(fit);
+  saves::TryingSignals trial{.best = first};
   podium_of(fit, trial).fill();
-  if (!has_offsets) return try_direction(fit, std::move(trial));
-  if (fit.is_stopping) return end_trial(fit, std::move(trial));
-  search_again(fit, std::move(trial));
+  try_next_reading(fit, std::move(trial));
 }
 
 PhasePointer make_phase(Fit& fit, saves::TryingSignals& saved) {

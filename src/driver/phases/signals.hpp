@@ -1,9 +1,14 @@
 // What other phases need to know of the trial of the signals. See signals.cpp.
 #pragma once
 
+#include "driver/measures.hpp"
 #include "saves/fit_state.hpp"
 
 namespace adhex::driver {
+
+inline Leeway leeway_of(const saves::SignalReading& reading, double least_smoothing = 0) {
+  return {least_smoothing, reading.frees_offsets, reading.frees_filters};
+}
 
 bool may_try_signals(const model::Problem& problem);
 
@@ -11,7 +16,8 @@ bool may_try_signals(const model::Problem& problem);
 void mirror_sites(const model::Problem& problem, const std::set<int>& beats,
                   fit::Settings& settings);
 
-/// Sentences for the verdict, or none.
+/// These two give sentences for the verdict, or none.
+std::string doubt_of_filter(const saves::Ending& search);
 std::string doubt_of_direction(const model::Problem& problem, const saves::Ending& search);
 
 }  // namespace adhex::driver

@@ -60,7 +60,7 @@ class Searching : public FitPhase {
     co_await search_.step();
     if (!search_.has_ended()) co_return;
     co_await search_.end();
-    if (fit_.settings.inside.empty()) co_return begin_signal_trial(fit_);
+    if (fit_.settings.inside.empty()) co_return co_await begin_signal_trial(fit_);
     co_await weigh_start();
   }
   sweep::Names kept_registers() const override {
@@ -167,7 +167,7 @@ Routine Searching::weigh_start() {
                       "continue it, or pin the site.");
   }
   podium_of(next.tried).award(std::move(best));
-  begin_signal_trial(fit_);
+  co_await begin_signal_trial(fit_);
 }
 
 }  // namespace

@@ -18,9 +18,8 @@ namespace {
 
 // The figures behind these are in journal/bugs/caveats-1.md.
 
-constexpr double lead_width = 0.4;    // mm
-constexpr double approach_width = 1;  // mm
-constexpr double doubted_width = 3;   // mm
+constexpr double lead_width = 0.4;   // mm
+constexpr double doubted_width = 3;  // mm
 /// Of the blurred lead at the walls, above which tissue is doubted.
 constexpr double doubted_share = 0.1;
 /// The residuals must have this share of the lead, and so many times what chance gives them. Near
@@ -31,14 +30,8 @@ constexpr double least_of_both = 0.4;
 
 // Those behind these are in journal/bugs/merits-2.md and caveats-21.md. All are shares of the lead.
 
-/// A window lacks about twice this.
-constexpr double least_missing = 1.0 / 3;
-/// A rim that makes up for less than the first has done no harm. Uneven tissue gives the second.
+/// A rim that makes up for less than this has done no harm.
 constexpr double harmless_slowing = 0.03;
-constexpr double usual_slowing = 0.12;
-/// Above both of these, a window explains the rim and the residuals together better than walls do.
-constexpr double half_of_window = 0.25;
-constexpr double likely_deviations = 2;
 /// What the field of a window with few points leaves in the residuals, at least.
 constexpr double least_left = 0.1;
 
@@ -54,24 +47,6 @@ const std::string lead_name = "wall.lead";
 const std::string leads_name = "wall.leads";
 const std::string sharp_name = "wall.sharp";
 const std::string weighed_name = "wall.weighed";
-const std::string slowed_name = "wall.slowed";
-
-fit::AnyOps blurring(const std::string& name, double width, const Grid& grid) {
-  fit::AnyOps ops{fit::Copy{name, fit::solution_name}};
-  fit::add_blur(width, grid, ops);
-  ops.insert(ops.end(), {fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
-  return ops;
-}
-
-/// Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
-double noise_of_sums(const BeatOutcome& beat) {
-  constexpr double of_sound_fits = 0.12;
-  constexpr double neighbours = 8;
-  const double alike =
-      std::clamp(beat.findings.value().correlation.value_or(0), of_sound_fits, 0.999);
-  return std::max(beat.rms, fit::least_noise) *
-         std::sqrt(1 + neighbours * (alike - of_sound_fits) / (1 - alike));
-}
 
 /// The weighted regression of the residuals on the sharp part of the lead, over all beats.
 struct Regression {
@@ -100,9 +75,9 @@ struct Regression {
   }
 };
 
-/// The share of the leads that slow tissue before the walls makes up for. It also writes where.
+/// The share of the leads that slow tissue before the walls makes up for.
 Routine measure_slowing(const Fitted& fitted, double& share) {
-  Ops ops{fit::Combine{slowed_name}};
+  Ops ops;
   for (const fit::Unknown& unknown : fitted.settings.unknowns) {
     const double sign = model::is_conductivity(unknown.name) ? 1 : unknown.lift();
     if (sign == 0) continue;
@@ -111,12 +86,9 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
                  {fit::Copy{unknown.targets.front(), sharp_name},
                   fit::Map{fit::Map::log_size, sharp_name}, fit::Copy{sharp_name, lead_name}});
       add_all(blurring(lead_name, slowing.width, fitted.problem.grid), ops);
-      ops.insert(ops.end(),
-                 {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
-                  fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
-                  fit::SumRegions{leads_name}, fit::SumRegions{sharp_name},
-                  fit::Map{fit::Map::root, sharp_name}, fit::Map{fit::Map::square, sharp_name},
-                  fit::Combine{slowed_name, {{1, slowed_name}, {1, sharp_name}}}});
+      ops.insert(ops.end(), {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
+                             fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
+                             fit::SumRegions{leads_name}, fit::SumRegions{sharp_name}});
       Values sums;
       co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
       if (sums[0] > 0) share = std::max(share, slowing.share * sums[2] / sums[0]);
@@ -124,54 +96,69 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
   }
 }
 
-/// Leaves that share of the trust near the cells in which `walls` is large.
-Routine lower_trust_near(const Fitted& fitted, std::string walls, double left) {
-  Ops ops{fit::Copy{walls, lead_name}};
+Routine distrust_near_leads(const Fitted& fitted) {
+  Ops ops{fit::Copy{leads_name, lead_name}};
   add_all(blurring(lead_name, doubted_width, fitted.problem.grid), ops);
-  ops.insert(ops.end(), {fit::SumRegions{walls}, fit::SumRegions{walls, 0, lead_name}});
+  ops.insert(ops.end(), {fit::SumRegions{leads_name}, fit::SumRegions{leads_name, 0, lead_name}});
   Values sums;
   co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
   ops.emplace_back(fit::Combine{lead_name, {{-1, lead_name}}, doubted_share * sums[2] / sums[0]});
   if (fitted.settings.regions > 0) co_await fitted.sum_over_regions(lead_name, ops);
-  ops.insert(ops.end(), {fit::Map{fit::Map::positive, lead_name},
-                         fit::Combine{lead_name, {{1 - left, lead_name}}, left}});
+  ops.emplace_back(fit::Map{fit::Map::positive, lead_name});
   fitted.add_trust_only_in(lead_name, ops);
   co_await fitted.fit.add_up(std::move(ops), sums);
 }
 
 }  // namespace
 
+fit::AnyOps blurring(const std::string& name, double width, const Grid& grid) {
+  fit::AnyOps ops{fit::Copy{name, fit::solution_name}};
+  fit::add_blur(width, grid, ops);
+  ops.insert(ops.end(), {fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
+  return ops;
+}
+
+double noise_of_sums(const BeatOutcome& beat) {
+  constexpr double of_sound_fits = 0.12;
+  constexpr double neighbours = 8;
+  const double alike =
+      std::clamp(beat.findings.value().correlation.value_or(0), of_sound_fits, 0.999);
+  return std::max(beat.rms, fit::least_noise) *
+         std::sqrt(1 + neighbours * (alike - of_sound_fits) / (1 - alike));
+}
+
+// On a staircase of cells that lies along the front's way, the steps cancel.
+void add_lead_of_walls(const Grid& grid, int beat, double width, const std::string& into,
+                       Ops& ops) {
+  const std::string slowness = into + ".slowness";
+  const std::string before = into + ".before";  // In the cells that are not at the wall.
+  ops.emplace_back(fit::Combine{into});
+  for (int axis = 0; axis < 3; ++axis) {
+    if (grid.thin(axis)) continue;
+    ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, slowness});
+    add_all(blurring(slowness, approach_width, grid), ops);
+    for (const int side : {-1, 1}) {
+      ops.insert(ops.end(),
+                 {fit::Combine{before, {}, 1}, sweep::Look{before, before, axis, side},
+                  fit::Pair{before, fit::Pair::product, before, slowness},
+                  fit::Combine{into, {{1, into}, {-side / grid.spacing[axis], before}}}});
+    }
+  }
+  add_all(blurring(into, width, grid), ops);
+  ops.insert(ops.end(), {fit::Map{fit::Map::root, into}, fit::Map{fit::Map::square, into},
+                         fit::Drop{{slowness, before}}});
+}
+
 Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found) {
   const Grid& grid = fitted.problem.grid;
   Ops ops{fit::Combine{leads_name}};
-  const auto blur = [&](const std::string& name, double width) {
-    add_all(blurring(name, width, grid), ops);
-  };
   Regression regression;
   for (const Recording& of : fitted.recordings()) {
     if (of.kind != model::Output::times) continue;
-    // The lead grows with the slowness towards the wall. On a staircase of cells that lies along
-    // the front's way, the steps cancel.
-    ops.emplace_back(fit::Combine{lead_name});
-    for (int axis = 0; axis < 3; ++axis) {
-      if (grid.thin(axis)) continue;
-      ops.emplace_back(fit::TakeSlopes{model::activation_name(of.beat), axis, sharp_name});
-      blur(sharp_name, approach_width);
-      for (const int side : {-1, 1}) {
-        ops.insert(
-            ops.end(),
-            {fit::Combine{weighed_name, {}, 1}, sweep::Look{weighed_name, weighed_name, axis, side},
-             fit::Pair{weighed_name, fit::Pair::product, weighed_name, sharp_name},
-             fit::Combine{lead_name,
-                          {{1, lead_name}, {-side / grid.spacing[axis], weighed_name}}}});
-      }
-    }
-    blur(lead_name, lead_width);
-    ops.insert(ops.end(),
-               {fit::Map{fit::Map::root, lead_name}, fit::Map{fit::Map::square, lead_name},
-                fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
-                fit::Copy{lead_name, sharp_name}});
-    blur(sharp_name, approach_width);
+    add_lead_of_walls(grid, of.beat, lead_width, lead_name, ops);
+    ops.insert(ops.end(), {fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
+                           fit::Copy{lead_name, sharp_name}});
+    add_all(blurring(sharp_name, approach_width, grid), ops);
     sweep::Weigh weigh = fitted.weighing(of, weighed_name);
     ops.insert(ops.end(),
                {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
@@ -185,31 +172,14 @@ Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found) {
     co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
     regression.add(sums, of.points, noise_of_sums(fitted.ending.beats[of.beat].outcome));
   }
-  if (regression.shows_the_lead() || (has_edges && regression.is_blind())) {
-    double slowing = 0;
-    co_await measure_slowing(fitted, slowing);
-    const double missing = regression.share() + slowing;
-    // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves
-    // them.
-    found = regression.shows_the_lead() && (has_edges || slowing > harmless_slowing);
-    // The field and the residuals share what a window lacks, so each alone may look like chance.
-    const bool is_possible = missing + least_deviations * regression.deviation() > least_missing;
-    const bool is_likely =
-        missing > std::max(half_of_window, likely_deviations * regression.deviation());
-    const bool may_be_false =
-        has_edges && regression.is_blind() &&
-        ((is_possible && slowing > usual_slowing) || (is_likely && slowing > harmless_slowing));
-    if (found) {
-      co_await lower_trust_near(fitted, leads_name, 0);
-    } else if (may_be_false && !fitted.ending.has_weak_site) {
-      co_await lower_trust_near(fitted, slowed_name, 0.5);
-      fitted.ending.verdict.remark(
-          Concern::rim,
-          "Too few points lie at the tissue's edge to tell whether its slow rim is true, so that "
-          "has half the trust.");
-    }
-  }
-  ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name, slowed_name}});
+  // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves them.
+  double slowing = 0;
+  if (regression.shows_the_lead() && !has_edges) co_await measure_slowing(fitted, slowing);
+  found = regression.shows_the_lead() && (has_edges || slowing > harmless_slowing);
+  if (found) co_await distrust_near_leads(fitted);
+  fitted.ending.may_be_window =
+      !found && has_edges && regression.is_blind() && !fitted.ending.history.empty();
+  ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name}});
   co_await fitted.fit.settle(std::move(ops));
 }
 

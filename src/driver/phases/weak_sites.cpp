@@ -12,7 +12,7 @@
 #include <algorithm>
 
 #include "driver/phases/probes.hpp"
-#include "driver/phases/search.hpp"
+#include "driver/phases/rival_search.hpp"
 #include "fit/judgement.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
@@ -35,8 +35,6 @@ constexpr double contrary_ratio = 1.5;
 constexpr double fewest_cells = 3;
 /// Twice the logarithm of the odds at which the recordings decide between two fits.
 constexpr double decisive = 6;
-/// What a point that is set aside costs of the same.
-constexpr double cost_of_suspect = 9;
 
 const std::string near_name = "weak.near";
 const std::string marks_name = "weak.marks";
@@ -49,18 +47,6 @@ sweep::Names fitted_conductivities(const fit::Settings& settings) {
   for (const fit::Unknown& unknown : settings.unknowns)
     std::ranges::copy_if(unknown.targets, std::back_inserter(found), model::is_conductivity);
   return found;
-}
-
-/// Also marks the cells in which a fitted field is off `other` by over that ratio, either way.
-void add_differing(const std::string& field, const fit::Multiple& other, double ratio,
-                   sweep::Ops& ops) {
-  const fit::Multiple fitted{1, sweep::fitted_name(field)};
-  for (const auto& [high, low] : {std::pair(fitted, other), std::pair(other, fitted)}) {
-    ops.insert(ops.end(), {Combine{spare_name, {high, {-ratio * low.factor, low.name}}},
-                           Map{Map::positive, spare_name},
-                           Combine{marks_name, {{1, marks_name}, {1, spare_name}}},
-                           Map{Map::positive, marks_name}});
-  }
 }
 
 /// Two sums, of which the first counts the marked cells near the site.
@@ -92,13 +78,6 @@ void add_late(int beat, double delay, sweep::Ops& ops) {
              {Combine{marks_name, {{1, fitted}, {-1, now}}, delay}, Map{Map::positive, marks_name},
               sweep::Copy{fitted, spare_name}, Map{Map::known, spare_name},
               Combine{marks_name, {{1, spare_name}, {-1, marks_name}}}});
-}
-
-double suspects_in(std::span<const saves::BeatState> beats) {
-  std::uint64_t suspects = 0;
-  for (const saves::BeatState& beat : beats)
-    suspects += beat.outcome.findings.value_or(fit::Findings()).suspects;
-  return static_cast<double>(suspects);
 }
 
 /// Those that the user gave, where the search has left them. It makes the others wider.
@@ -149,7 +128,8 @@ Routine SuspectingSites::find(std::vector<saves::SiteNumber>& suspects) {
     const std::string guess = fit::guess_name(field);
     ops.insert(ops.end(), {fit::SumRegions{sweep::fitted_name(field)}, fit::SumRegions{guess}});
     co_await fit_.add_up(std::exchange(ops, {}), sums);
-    add_differing(field, {sums[2] > 0 ? sums[0] / sums[2] : 0, guess}, agreeing_ratio, ops);
+    add_differing(field, {sums[2] > 0 ? sums[0] / sums[2] : 0, guess}, agreeing_ratio, marks_name,
+                  ops);
   }
   for (const auto& [number, site] : sites) {
     suspects.push_back(number);
@@ -207,8 +187,6 @@ class DoublingSites : public FitPhase {
   }
 
  private:
-  /// How much the recordings prefer its fit to the job's own, as for `decisive`.
-  double preference() const;
   /// With its own fields in place.
   Routine compare_searches(double preference);
 
@@ -244,18 +222,8 @@ Routine DoublingSites::run() {
   }
   search_.drop_registers();
   co_await fit_.settle(Ops());
-  if (undecided.empty()) co_await compare_searches(preference());
+  if (undecided.empty()) co_await compare_searches(preference_for(search_, fitted_));
   fit_.become(saves::Probing{});
-}
-
-double DoublingSites::preference() const {
-  const std::vector<fit::Iteration>& history = search_.optimiser().history();
-  const double own = fitted_.ending.history.back().loss;
-  const double other = history.empty() ? own : history.back().loss;
-  // Each loss is about half of the noise's variance.
-  const double saved = own + other > 0 ? 2 * (own - other) / (own + other) : 0;
-  return saved * fitted_.freedom().points +
-         cost_of_suspect * (suspects_in(fitted_.ending.beats) - suspects_in(fit_.runner.beats));
 }
 
 Routine DoublingSites::compare_searches(double preference) {
@@ -263,7 +231,7 @@ Routine DoublingSites::compare_searches(double preference) {
   const auto mark = [&](double ratio) {
     ops.emplace_back(Combine{marks_name});
     for (const std::string& field : fitted_conductivities(fit_.settings))
-      add_differing(field, {1, field}, ratio, ops);
+      add_differing(field, {1, field}, ratio, marks_name, ops);
   };
   std::vector<saves::SiteNumber> compared;
   if (preference > -decisive) {

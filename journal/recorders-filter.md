@@ -1,0 +1,24 @@
+# The simulation passes through the recorder's filter
+
+**The problem.** A low-pass rounds a QRS off as slow tissue would. [The first check](rival-explanations.md) looked for a filter's traces in the finished fit, and then took its trust. It could only refuse, though nearly every clinical ECG is filtered. And noise hid a causal filter from it: in the case `fits/filter_hides_in_a_noisy_ecg`, 95% of a uniform sheet was over 20% off, with "Converged".
+
+## The filter
+It is a digital Butterworth filter on the sampled signals, in the loss, beside the delay. One block holds a beat's signals, so no bit depends on the nodes. A row starts at rest on its first value. That is an affine step of rank one, whose transpose is one sum. It matches SciPy's to 1e-8.
+
+What the job leaves open is found at each evaluation, as the gain is, so it adds nothing to the gradient. For each of six forms (orders 1, 2 and 4, causal or not), Gauss-Newton moves the cutoff and the offset. The offset counts with the filter's own delay, which parts the two. Nested golden sections would have taken about 1,600 filterings for each form, and this takes about 15.
+
+## Which search has it open
+These are 70 random sheets, half of them filtered at 25 to 100 Hz by Butterworth, Bessel, FIR or a running mean, with a noise of 0.5 to 3% of the peak. The error is the RMS of the field's logarithm over the truth.
+
+| option | outcome |
+|---|---|
+| Open in every fit's only search, with the offset held | **Wrong guess.** Smoothed signals show nothing of a filter but its delay. So the search took a causal one as a free delay, and kept it: three of eight sound fits ended with such a filter, and one residual doubled |
+| The same, but closed while the signals are smoothed, and with a free offset | Two of 18 filtered sheets fell into slow tissue on an early clock, with errors of 0.49 and 0.63 for 0.01 and 0.03 |
+| One search for causal filters and one for the others | Each was right for its own kind. It takes a search more |
+| **Always open, and the offset free while the signals are smoothed** | All 18 ended within 31 variances of the best of seven searches, and no uniform sheet was over 0.12 off. Chosen |
+
+A sound fit should keep its bits and its time. So the first search has no filter, and the best filter is then tried on its signals. The fields have taken up most of a true one, but the regulariser holds them back. In 17 sound fits no filter lowered the misfit at all. In 14 filtered ones the best saved 9 to 514 variances, but for one with 0.5, whose pinned site had a delay of 16 ms to make up. So any saving over 0.25 starts the search, and a false start costs only time.
+
+This replaced `fit/low_pass`, with its two tests and nine limits.
+
+**Left.** A high-pass is never looked for. A filter that the recorder ran at a higher rate, before it thinned the samples, is matched only roughly, since the simulation is sampled first. The cutoff has no error bar, and the trust takes it as fitted.
