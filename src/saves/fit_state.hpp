@@ -130,6 +130,16 @@ struct Checking {
   ADHEX_FIELDS(checks)
 };
 
+/// The longest of the checks: whether the recorded fronts go on where the simulated ones meet a
+/// wall.
+struct DoubtingWalls {
+  bool has_edges = false;  ///< Whether the tissue is a sheet or a slab.
+  int steps = 0;           ///< Finished ones.
+  double product = 0;      ///< These two are the sums of its regression.
+  double square = 0;
+  ADHEX_FIELDS(has_edges, steps, product, square)
+};
+
 /// Searches again, as if the recorded tissue went on beyond the walls.
 struct TryingWindow {
   Bytes optimiser;
@@ -161,7 +171,7 @@ struct Finishing {
 };
 
 using FitPhase = std::variant<Starting, Searching, TryingSignals, SuspectingSites, HalvingSites,
-                              DoublingSites, Probing, Rating, Checking, TryingWindow,
+                              DoublingSites, Probing, Rating, Checking, DoubtingWalls, TryingWindow,
                               PlantingMember, FittingMember, Filming, Finishing>;
 
 struct FitState {

@@ -136,14 +136,14 @@ TEST(Phases, AFitGoesOnFromEverySaveOfEach) {
   using namespace saves;
   EXPECT_EQ(go_on_from_every_save(fit_with_rival_searches()),
             (numbers_of<Searching, TryingSignals, HalvingSites, DoublingSites, Probing, Rating,
-                        Checking, PlantingMember, FittingMember, Filming>()));
+                        Checking, DoubtingWalls, PlantingMember, FittingMember, Filming>()));
 }
 
 TEST(Phases, AFitOnACoarseGridDoesToo) {
   using namespace saves;
   const CutJob job = fit_on_a_coarse_grid();
   EXPECT_THAT(go_on_from_every_save(job),
-              ::testing::IsSupersetOf(numbers_of<Searching, Probing, Checking>()));
+              ::testing::IsSupersetOf(numbers_of<Searching, Probing, Checking, DoubtingWalls>()));
   Rig rig(job, 1);
   rig.run();
   EXPECT_TRUE(fit::probes_for(rig.outcome.value().history).coarse);

@@ -25,6 +25,7 @@ class Checking : public FitPhase {
     const Stages& stages = fit_.runner.stages;
     for (const auto before = stages.count(); is_left() && stages.count() == before;) {
       co_await checks.at(saved_.checks)(fitted_);
+      if (fit_.next) co_return put_checked_trust_by(fit_, saved_.checks);
       ++saved_.checks;
       ++fit_.saved.steps_of_trust;
     }

@@ -9,6 +9,7 @@
 
 namespace adhex::driver {
 
+/// If it finds no slow rim, it goes on as the phase that doubts the walls: see walls.cpp.
 Routine check_rims(const Fitted& fitted);
 /// Causes other than the tissue: a filter, or another anisotropy.
 Routine try_rivals(const Fitted& fitted);
@@ -17,11 +18,6 @@ Routine doubt_flattened_patches(const Fitted& fitted);
 /// Takes all trust from fields whose level a fitted offset hides.
 Routine check_level_of_durations(const Fitted& fitted);
 Routine doubt_overhangs(const Fitted& fitted);
-
-/// Part of check_rims(). If the recorded fronts go on where the simulated ones meet a wall, it
-/// takes the trust near those walls away, and sets `found`. `has_edges` is whether the tissue is a
-/// sheet or a slab.
-Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found);
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;

@@ -81,6 +81,7 @@ PhasePointer make_phase(Fit& fit, saves::DoublingSites& saved);
 PhasePointer make_phase(Fit& fit, saves::Probing& saved);
 PhasePointer make_phase(Fit& fit, saves::Rating& saved);
 PhasePointer make_phase(Fit& fit, saves::Checking& saved);
+PhasePointer make_phase(Fit& fit, saves::DoubtingWalls& saved);
 PhasePointer make_phase(Fit& fit, saves::TryingWindow& saved);
 PhasePointer make_phase(Fit& fit, saves::PlantingMember& saved);
 PhasePointer make_phase(Fit& fit, saves::FittingMember& saved);

@@ -171,16 +171,7 @@ Routine check_rims(const Fitted& fitted) {
     edge.add_beyond(edge.cells_in(rim_width) + edge.cells_in(further_in), mark_name, withdrawal);
     fitted.add_trust_only_in(mark_name, withdrawal);
   }
-  if (slowness < 2) {
-    bool goes_on = false;
-    co_await doubt_walls(fitted, !edges.empty(), goes_on);
-    if (!goes_on) co_return;
-    fitted.ending.verdict.fail(Concern::rim,
-                               "The recorded fronts don't speed up before the tissue's edge as "
-                               "the simulated ones do, so the rim has no trust. " +
-                                   cure_of_rim(fit::Stiffness::as_default));
-    co_return;
-  }
+  if (slowness < 2) co_return fitted.fit.become(saves::DoubtingWalls{!edges.empty()});
   co_await fitted.fit.settle(std::move(withdrawal));
   const fit::Stiffness stiffness =
       stiffness_of(settings, fitted.ending.history, fitted.ending.radius);

@@ -8,6 +8,8 @@
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
+#include "driver/phases/fit_phase.hpp"
+#include "fit/judgement.hpp"
 #include "fit/objective.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
@@ -50,12 +52,12 @@ const std::string weighed_name = "wall.weighed";
 
 /// The weighted regression of the residuals on the sharp part of the lead, over all beats.
 struct Regression {
-  double product = 0;
-  double square = 0;
+  double& product;
+  double& square;
 
   /// `sums` are those of the weights, times that part once and twice; and of the weighted
   /// residuals, and times it. Each has a count after it.
-  void add(const Values& sums, double points, double noise) {
+  void add(const Values& sums, double points, double noise) const {
     const double weight = sums[0];
     if (!(weight > 0)) return;
     const double worth = points / weight / (noise * noise);
@@ -109,6 +111,128 @@ Routine distrust_near_leads(const Fitted& fitted) {
   co_await fitted.fit.add_up(std::move(ops), sums);
 }
 
+/// Adds the slowness towards the walls across one axis. On a staircase of cells that lies along the
+/// front's way, the steps cancel.
+void add_slowness_along(const Grid& grid, int beat, int axis, const std::string& into, Ops& ops) {
+  if (grid.thin(axis)) return;
+  const std::string slowness = into + ".slowness";
+  const std::string before = into + ".before";  // In the cells that are not at the wall.
+  ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, slowness});
+  add_all(blurring(slowness, approach_width, grid), ops);
+  for (const int side : {-1, 1}) {
+    ops.insert(ops.end(), {fit::Combine{before, {}, 1}, sweep::Look{before, before, axis, side},
+                           fit::Pair{before, fit::Pair::product, before, slowness},
+                           fit::Combine{into, {{1, into}, {-side / grid.spacing[axis], before}}}});
+  }
+  ops.emplace_back(fit::Drop{{slowness, before}});
+}
+
+void turn_slowness_to_lead(const Grid& grid, double width, const std::string& name, Ops& ops) {
+  add_all(blurring(name, width, grid), ops);
+  ops.insert(ops.end(), {fit::Map{fit::Map::root, name}, fit::Map{fit::Map::square, name}});
+}
+
+/// Its blurs of one beat take about as long as a short beat's run, so each is a step. A beat has
+/// one for each axis, and one for its regression. The last step draws the conclusion.
+class DoubtingWalls : public FitPhase {
+ public:
+  DoubtingWalls(Fit& fit, saves::DoubtingWalls& saved) : FitPhase(fit), saved_(saved) {
+    std::erase_if(timed_, [](const Recording& of) { return of.kind != model::Output::times; });
+  }
+
+  Routine run() override {
+    Ops& ops = fit_.ops;
+    fitted_.bring_back();
+    for (const std::string& name : {lead_name, leads_name}) {
+      if (saved_.steps == 0)
+        ops.emplace_back(fit::Combine{name});
+      else
+        ops.insert(ops.end(), {sweep::Copy{kept_name(name), name}, fit::Drop{{kept_name(name)}}});
+    }
+    ++fit_.saved.steps_of_trust;
+    if (saved_.steps == last_step()) co_return co_await conclude();
+    const Recording& of = timed_.at(saved_.steps / steps_of_beat);
+    if (const int axis = saved_.steps % steps_of_beat; axis < 3) {
+      add_slowness_along(fit_.problem.grid, of.beat, axis, lead_name, ops);
+      co_await fit_.settle(Ops());
+    } else {
+      co_await regress(of);
+    }
+    ++saved_.steps;
+    for (const std::string& name : {lead_name, leads_name})
+      ops.insert(ops.end(), {sweep::Copy{name, kept_name(name)}, fit::Drop{{name}}});
+  }
+  sweep::Names kept_registers() const override {
+    sweep::Names names = checked_trust(fit_, number);
+    if (saved_.steps > 0) names.insert(names.end(), {kept_name(lead_name), kept_name(leads_name)});
+    return names;
+  }
+  Part part() const override { return Part::checks; }
+  double fraction(double /*run*/) const override {
+    return (number + saved_.steps / (last_step() + 1.0)) / all_checks();
+  }
+  Saving saving() const override { return Saving::if_idle; }
+
+ private:
+  static constexpr int number = 0;  ///< That of check_rims() among the checks.
+  static constexpr int steps_of_beat = 4;
+
+  int last_step() const { return steps_of_beat * static_cast<int>(timed_.size()); }
+  std::string kept_name(const std::string& name) const {
+    return fmt::format("{}.{}", name, saved_.steps);
+  }
+  Routine regress(Recording of);
+  Routine conclude();
+
+  saves::DoubtingWalls& saved_;
+  Regression regression_{saved_.product, saved_.square};
+  Fitted fitted_{fit_};
+  std::vector<Recording> timed_ = fitted_.recordings();
+};
+
+Routine DoubtingWalls::regress(Recording of) {
+  const Grid& grid = fit_.problem.grid;
+  Ops ops;
+  turn_slowness_to_lead(grid, lead_width, lead_name, ops);
+  ops.insert(ops.end(), {fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
+                         fit::Copy{lead_name, sharp_name}});
+  add_all(blurring(sharp_name, approach_width, grid), ops);
+  sweep::Weigh weigh = fitted_.weighing(of, weighed_name);
+  ops.insert(ops.end(),
+             {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
+              fit::SumRegions{weighed_name}, fit::SumRegions{weighed_name, 0, sharp_name},
+              fit::Pair{weighed_name, fit::Pair::product, weighed_name, sharp_name},
+              fit::SumRegions{weighed_name, 0, sharp_name}});
+  weigh.by_residual = true;
+  ops.insert(ops.end(),
+             {weigh, fit::SumRegions{weighed_name}, fit::SumRegions{weighed_name, 0, sharp_name}});
+  ops.insert(ops.end(), {fit::Combine{lead_name}, fit::Drop{{sharp_name, weighed_name}}});
+  Values sums;
+  co_await fit_.add_up(std::move(ops), sums);
+  regression_.add(sums, of.points, noise_of_sums(fitted_.ending.beats[of.beat].outcome));
+}
+
+Routine DoubtingWalls::conclude() {
+  const bool has_edges = saved_.has_edges;
+  take_checked_trust(fit_, number);
+  // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves them.
+  double slowing = 0;
+  if (regression_.shows_the_lead() && !has_edges) co_await measure_slowing(fitted_, slowing);
+  const bool found = regression_.shows_the_lead() && (has_edges || slowing > harmless_slowing);
+  if (found) co_await distrust_near_leads(fitted_);
+  fitted_.ending.may_be_window =
+      !found && has_edges && regression_.is_blind() && !fitted_.ending.history.empty();
+  if (found) {
+    fitted_.ending.verdict.fail(Concern::rim,
+                                "The recorded fronts don't speed up before the tissue's edge as "
+                                "the simulated ones do, so the rim has no trust. " +
+                                    cure_of_rim(fit::Stiffness::as_default));
+  }
+  fit_.ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name}});
+  put_checked_trust_by(fit_, number + 1);
+  fit_.become(saves::Checking{number + 1});
+}
+
 }  // namespace
 
 fit::AnyOps blurring(const std::string& name, double width, const Grid& grid) {
@@ -127,60 +251,15 @@ double noise_of_sums(const BeatOutcome& beat) {
          std::sqrt(1 + neighbours * (alike - of_sound_fits) / (1 - alike));
 }
 
-// On a staircase of cells that lies along the front's way, the steps cancel.
 void add_lead_of_walls(const Grid& grid, int beat, double width, const std::string& into,
                        Ops& ops) {
-  const std::string slowness = into + ".slowness";
-  const std::string before = into + ".before";  // In the cells that are not at the wall.
   ops.emplace_back(fit::Combine{into});
-  for (int axis = 0; axis < 3; ++axis) {
-    if (grid.thin(axis)) continue;
-    ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, slowness});
-    add_all(blurring(slowness, approach_width, grid), ops);
-    for (const int side : {-1, 1}) {
-      ops.insert(ops.end(),
-                 {fit::Combine{before, {}, 1}, sweep::Look{before, before, axis, side},
-                  fit::Pair{before, fit::Pair::product, before, slowness},
-                  fit::Combine{into, {{1, into}, {-side / grid.spacing[axis], before}}}});
-    }
-  }
-  add_all(blurring(into, width, grid), ops);
-  ops.insert(ops.end(), {fit::Map{fit::Map::root, into}, fit::Map{fit::Map::square, into},
-                         fit::Drop{{slowness, before}}});
+  for (int axis = 0; axis < 3; ++axis) add_slowness_along(grid, beat, axis, into, ops);
+  turn_slowness_to_lead(grid, width, into, ops);
 }
 
-Routine doubt_walls(const Fitted& fitted, bool has_edges, bool& found) {
-  const Grid& grid = fitted.problem.grid;
-  Ops ops{fit::Combine{leads_name}};
-  Regression regression;
-  for (const Recording& of : fitted.recordings()) {
-    if (of.kind != model::Output::times) continue;
-    add_lead_of_walls(grid, of.beat, lead_width, lead_name, ops);
-    ops.insert(ops.end(), {fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
-                           fit::Copy{lead_name, sharp_name}});
-    add_all(blurring(sharp_name, approach_width, grid), ops);
-    sweep::Weigh weigh = fitted.weighing(of, weighed_name);
-    ops.insert(ops.end(),
-               {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
-                fit::SumRegions{weighed_name}, fit::SumRegions{weighed_name, 0, sharp_name},
-                fit::Pair{weighed_name, fit::Pair::product, weighed_name, sharp_name},
-                fit::SumRegions{weighed_name, 0, sharp_name}});
-    weigh.by_residual = true;
-    ops.insert(ops.end(), {weigh, fit::SumRegions{weighed_name},
-                           fit::SumRegions{weighed_name, 0, sharp_name}});
-    Values sums;
-    co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
-    regression.add(sums, of.points, noise_of_sums(fitted.ending.beats[of.beat].outcome));
-  }
-  // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves them.
-  double slowing = 0;
-  if (regression.shows_the_lead() && !has_edges) co_await measure_slowing(fitted, slowing);
-  found = regression.shows_the_lead() && (has_edges || slowing > harmless_slowing);
-  if (found) co_await distrust_near_leads(fitted);
-  fitted.ending.may_be_window =
-      !found && has_edges && regression.is_blind() && !fitted.ending.history.empty();
-  ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name, weighed_name}});
-  co_await fitted.fit.settle(std::move(ops));
+PhasePointer make_phase(Fit& fit, saves::DoubtingWalls& saved) {
+  return std::make_unique<DoubtingWalls>(fit, saved);
 }
 
 }  // namespace adhex::driver
