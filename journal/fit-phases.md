@@ -38,4 +38,5 @@ The optimisers stored their reason as a sentence too. It is now an enum, which t
 - **That it would be shorter.** It is not. A class, a header and a maker for each phase cost about 800 lines more than the flags did. About 900 lines of statistics that need no blocks then moved to `fit`.
 - **That one more save would cure reruns-1.** See [its page](bugs/reruns-1.md).
 - **That the rating on the coarse grid was worth a save.** It was built, with the last probe's times kept. It takes 0.04 s beside a probe's 0.5, and its save in flight made the loop skip the one before the checks.
+- **That a save needs no position of its own.** During the rating and the checks a fit showed the end of its last evaluation, which lies before the save. A model's check of the promises under faults found that. The loop now moves the position as it saves.
 - Two tests held by accident. One chose a register's kind by `seed % kinds` and its fault by `seed % 2`, so an even number of kinds gave each kind only one fault. The simulator's audit took any save with the same position and fewer items for a step back.

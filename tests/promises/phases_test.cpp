@@ -154,6 +154,16 @@ TEST(Phases, AFitThatTriesAWindowDoesToo) {
               ::testing::IsSupersetOf(numbers_of<saves::TryingWindow, saves::FittingMember>()));
 }
 
+TEST(Phases, TheChecksAreNotSavedOnDisksThatHaveNoRoomToSpare) {
+  Rig roomy(small_fit(1), 2);
+  roomy.run();
+  Rig cramped(small_fit(1), 2);
+  cramped.withholds_steps = true;
+  cramped.assign();
+  cramped.run([&] { return cramped.saved_fit().is_in<saves::Checking, saves::DoubtingWalls>(); });
+  EXPECT_EQ(cramped.outcome.value().digest, roomy.outcome.value().digest);
+}
+
 TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {
   Rig rig(fit_with_rival_searches(), 2);
   std::vector<std::string> names;

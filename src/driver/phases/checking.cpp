@@ -36,7 +36,9 @@ class Checking : public FitPhase {
   sweep::Names kept_registers() const override { return checked_trust(fit_, saved_.checks); }
   Part part() const override { return Part::checks; }
   double fraction(double /*run*/) const override { return 1.0 * saved_.checks / checks.size(); }
-  Saving saving() const override { return saved_.checks == 0 ? Saving::always : Saving::if_idle; }
+  Saving saving() const override {
+    return if_room(saved_.checks == 0 ? Saving::always : Saving::if_idle);
+  }
 
  private:
   saves::Checking& saved_;

@@ -67,6 +67,11 @@ class FitPhase {
   virtual Preview preview() const;
 
  protected:
+  /// For a save that the fit can do without, and that might take the room of its result.
+  Saving if_room(Saving wanted) const {
+    return fit_.runner.assignment.withholds_steps ? Saving::never : wanted;
+  }
+
   Fit& fit_;
 };
 

@@ -171,7 +171,7 @@ class DoubtingWalls : public FitPhase {
   double fraction(double /*run*/) const override {
     return (number + saved_.steps / (last_step() + 1.0)) / all_checks();
   }
-  Saving saving() const override { return Saving::if_idle; }
+  Saving saving() const override { return if_room(Saving::if_idle); }
 
  private:
   static constexpr int number = 0;  ///< That of check_rims() among the checks.
