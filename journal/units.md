@@ -50,5 +50,5 @@ Eight of 12 runs on 8 and 17 real machines had moved once. The two whose cause w
 A move for a node above 55% is now priced at 8 s or more, so a spell must last about half a minute. Its gain was not measured.
 
 ## Not built
-- **A unit by throughput.** If a job's waste grows as the 0.4th power of its machines, four machines with 1.9 recomputations tie with eight that recompute once. That is too close to call without real runs.
+- **Every unit by throughput.** If a job's waste grows as the 0.4th power of its machines, four machines with 1.9 recomputations tie with eight that recompute once. That is too close to call without real runs. The rule is used only where one or two units would run, and with the power 0.3: otherwise a unit of 9 would have 17 machines run one job at a time.
 - **Stopping a fit between evaluations.** A job that gives up its turn keeps its checkpoints on the disks, so such saves are limited to a quarter of the room. Beyond that, the first in line waits for a job's end.

@@ -71,11 +71,14 @@ void SickNodes::receive(const control::SpeedReport& report) {
   }
 }
 
+/// If all others are busy, their last trials count: they would make new ones if they starved.
 double SickNodes::pace_beside_others(const NodeName& node, double rate) const {
   std::vector<double> rates;
+  std::vector<double> earlier;
   for (const auto& [other, trial] : trials_) {
-    if (other != node && is_current(trial)) rates.push_back(trial.rate);
+    if (other != node) (is_current(trial) ? rates : earlier).push_back(trial.rate);
   }
+  if (rates.empty()) rates = std::move(earlier);
   if (rates.empty()) return 1;
   const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
   std::ranges::nth_element(rates, median);

@@ -52,6 +52,7 @@ void follow_turn(LiveJob& live, Duration now) {
 }
 
 bool is_about_to_end(const LiveJob& live, Duration now) {
+  if (live.standing.fraction_done == 0 && !live.outcome()) return false;
   return live.outcome() || (live.seconds_left() < seconds_worth_a_move && !stands_idle(live, now) &&
                             now - live.turn.ending_since.value_or(now) < longest_ending);
 }

@@ -14,6 +14,8 @@ namespace {
 constexpr double seconds_worth_growing = 60;
 /// One that takes less on its unit gets more only if no waiting job has a use for it.
 constexpr double long_seconds = 120;
+/// A job's machine-seconds grow at least as this power of its machines. From 8 to 16 it was 0.43.
+constexpr double waste_by_machines = 0.3;
 
 bool is_long(const LiveJob& live, double threads) {
   return live.demand.core_seconds > long_seconds * threads;
@@ -25,7 +27,7 @@ bool differ(std::uint64_t a, std::uint64_t b, std::uint64_t parts) {
 
 /// A job that fits on one machine goes to any other if that is lost. One that saves often, or has
 /// full disks, recomputes more than once on any number, and then asks for ample memory.
-std::size_t machines_of(const control::Demand& demand, Share machine) {
+std::size_t machines_of(const control::Demand& demand, Share machine, std::size_t cluster) {
   control::Weight all;
   for (const control::Weight& block : demand.blocks) all += block;
   const std::uint64_t usable = std::min(machine.memory - machine.memory / headroom_divisor,
@@ -35,9 +37,17 @@ std::size_t machines_of(const control::Demand& demand, Share machine) {
   count_work(demand.blocks.size() * 2us);
   const CheckpointPlanner planner = demand.planner();
   if (const auto alone = planner.plan_on(1, machine); alone && alone->recomputations <= 1) return 1;
-  if (const auto fewest = planner.fewest_machines(machine, 1)) return *fewest;
-  machine.disk = any_disk;
-  return planner.fewest_machines(machine, 1).value_or(with_ample);
+  const std::optional<std::size_t> fewest = planner.fewest_machines(machine, 1);
+  if (!fewest)
+    return planner.fewest_machines({machine.memory, any_disk, machine.threads}, 1)
+        .value_or(with_ample);
+  // Where only one or two units would run, one more may be worth a little recomputation.
+  const std::size_t units = cluster / *fewest;
+  const std::size_t fewer = cluster / (units + 1);
+  if (units == 0 || units > 2 || fewer < 2 || !planner.plan_on(fewer - 1, machine)) return *fewest;
+  const double worth = std::pow(1 + 1.0 / units, waste_by_machines);
+  const auto plan = planner.plan_on(fewer, machine);
+  return plan && time_factor(plan->recomputations) < worth ? fewer : *fewest;
 }
 
 /// One user's large jobs.
@@ -60,7 +70,9 @@ Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
   }
   const control::Demand& demand = live.demand;
   const auto blocks = static_cast<double>(demand.blocks.size());
-  const double least = std::min<double>(blocks, machines_of(demand, machine) * machine.threads);
+  const auto cluster = static_cast<std::size_t>(occupancy.threads() / machine.threads);
+  const double least =
+      std::min<double>(blocks, machines_of(demand, machine, cluster) * machine.threads);
   const double on_least = demand.core_seconds / evaluations(live.job) / least;
   const double most = on_least > 2 * demand.exchange_seconds ? blocks * demand.beats : least;
   return unit.emplace(Unit{least, most, machine});

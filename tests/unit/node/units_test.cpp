@@ -21,7 +21,8 @@ std::uint64_t memory_for_five(const Job& job) {
   const control::Demand demand = placement::demand_of(job);
   std::vector<std::uint64_t> memories;
   for (std::uint64_t memory = 64 << 20; memory < 64ULL << 30; memory += memory / 30) {
-    if (demand.planner().fewest_machines({memory, 1ULL << 40, 4}, 1) == 5U) memories.push_back(memory);
+    if (demand.planner().fewest_machines({memory, 1ULL << 40, 4}, 1) == 5U)
+      memories.push_back(memory);
   }
   return memories.at(memories.size() / 2);
 }
@@ -150,6 +151,13 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   const Placement placement = start_of(submit(alice, job)).assignment.placement;
   ASSERT_EQ(placement.teams(64), 2);
   EXPECT_GE(placement.nodes.size(), 15U);
+}
+
+TEST(NineMachines, RunTwoJobsWhoseUnitIsJustOverHalfOfThem) {
+  FakeCluster cluster({.nodes = 9, .threads = 4, .memory = memory_for_five(large_job())});
+  const std::array ids{cluster.submit(alice, large_job()), cluster.submit(bob, large_job())};
+  cluster.world.run_for(5s);
+  for (const JobId id : ids) EXPECT_THAT(cluster.status(id).nodes.size(), AllOf(Ge(4U), Le(5U)));
 }
 
 /// ADHEX_SHARED_NODES=1000 takes a minute or two.
