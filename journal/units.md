@@ -49,6 +49,8 @@ The unit is counted with the blocks dealt in turn, and the real deal is compact.
 Eight of 12 runs on 8 and 17 real machines had moved once. The two whose cause was read did so for a node at 57 to 65% of its speed, and the runs were too noisy to show a gain or a loss. On a unit there is seldom a spare, so such a move only crowds the other nodes' memory.
 A move for a node above 55% is now priced at 8 s or more, so a spell must last about half a minute. Its gain was not measured.
 
+We also tried to find a job's only node at half speed (remnants-10), by nine trials in place of three and a limit of 62%. It failed, and was taken back. On a core that was half taken, trials gave 0.49 to 1.71 of the other nodes' pace, probably since one is short enough to fall within a slice of the system's scheduler. The node's own share of its core would show it, but would also blame every busy node of an overloaded host.
+
 ## Not built
 - **Every unit by throughput.** If a job's waste grows as the 0.4th power of its machines, four machines with 1.9 recomputations tie with eight that recompute once. That is too close to call without real runs. The rule is used only where one or two units would run, and with the power 0.3: otherwise a unit of 9 would have 17 machines run one job at a time.
 - **Stopping a fit between evaluations.** A job that gives up its turn keeps its checkpoints on the disks, so such saves are limited to a quarter of the room. Beyond that, the first in line waits for a job's end.

@@ -2,10 +2,14 @@
 
 **Found** by a model working as a tester.
 
-**How it showed.** Other processes took 19 twentieths of a node's core, and no node was idle. Its job stayed. It is open, and no fix has been tried.
+**How it showed.** Other processes took 19 twentieths of a node's core, and no node was idle. Its job stayed.
 
 **Cause,** by reading. `Placer::better` lets a job claim busy nodes only if it holds under half of its due, and counts its threads whatever their pace.
 
-**A cure** would count them by their pace, and keep `least_harmed` off such nodes. It must also keep each waiting job from starting on the slow node only to move on, and jobs from moving about when all nodes are starved.
+A second cause showed in the first try. The node was never found to be slow, since its trials were compared only with recent ones, and busy nodes make none.
 
-**Test.** `receipts/starved_node_keeps_its_job_on_a_busy_cluster`, which is expected to fail.
+**Fix.** If no other node has a recent trial, their last ones count. A job whose only node is slow may go to a share of a sound one, if that is twice as quick.
+
+**Left.** A waiting job may start on the slow node, and move on in its turn.
+
+**Test.** `receipts/starved_node_keeps_its_job_on_a_busy_cluster`. The job moved after about 35 s.

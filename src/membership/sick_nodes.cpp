@@ -20,12 +20,8 @@ constexpr double least_pace = 0.1;
 /// some would always be blamed for that.
 constexpr Duration wide_jobs_settle = 12s;
 constexpr Duration trials_last = 12s;
-/// Trials on busy cores scatter widely. So a node starves if a few in a row are far too slow, or if
-/// most of many are too slow.
-constexpr std::size_t few_trials = 3;
+constexpr std::size_t starved_trials = 3;
 constexpr double starving_pace = 1.0 / 3;
-constexpr std::size_t many_trials = 9;
-constexpr double hungry_pace = 0.62;
 
 }  // namespace
 
@@ -57,18 +53,12 @@ void SickNodes::receive(const control::SpeedReport& report) {
   trial.time = host_.now();
   trial.is_new = !report.starved;
   if (!report.starved) return trial.starved_paces.clear();
-  std::deque<double>& paces = trial.starved_paces;
-  paces.push_front(pace_beside_others(report.node, trial.rate));
-  if (paces.size() > many_trials) paces.pop_back();
-  if (paces.size() < few_trials) return;
-  const double best = *std::max_element(paces.begin(), paces.begin() + few_trials);
-  std::vector<double> sorted(paces.begin(), paces.end());
-  std::ranges::sort(sorted);
-  if (best < starving_pace) {
+  trial.starved_paces.push_back(pace_beside_others(report.node, trial.rate));
+  if (trial.starved_paces.size() > starved_trials) trial.starved_paces.pop_front();
+  // Trials on busy cores scatter widely, so it takes several in a row that are far too slow.
+  const double best = std::ranges::max(trial.starved_paces);
+  if (trial.starved_paces.size() == starved_trials && best < starving_pace)
     members_.health(report.node).blame_starving(host_.now(), best);
-  } else if (sorted.size() == many_trials && sorted[2 * many_trials / 3] < hungry_pace) {
-    members_.health(report.node).blame_starving(host_.now(), sorted[many_trials / 2]);
-  }
 }
 
 /// If all others are busy, their last trials count: they would make new ones if they starved.

@@ -68,14 +68,14 @@ double SpeedTrials::slowdown_by_host() const {
   return 1 / (left * left);
 }
 
-/// Whether its threads have had no core for over a third of the time for which they wanted one.
+/// Whether its threads have had no core for most of the time for which they wanted one.
 bool SpeedTrials::has_been_starved() {
   const std::optional<Usage> now = host_.usage();
   const std::optional<Usage> last = std::exchange(at_last_look_, now);
   if (!now || !last) return false;
   const double denied =
       now->run_delay - last->run_delay + (now->stolen - last->stolen) * host_.threads();
-  return denied > std::max((now->pool - last->pool) / 2, seconds(between_looks) / 4);
+  return denied > std::max(now->pool - last->pool, seconds(between_looks) / 4);
 }
 
 void SpeedTrials::report() {

@@ -434,9 +434,9 @@ TEST(Sharing, AJobThatTheSpareAloneOnlyJustHoldsWaitsForTheOtherNodes) {
 }
 
 TEST(Turns, ALongJobHasHalfOfTheTimeBesideASweep) {
-  const Job gradient = job_taking(40, {4, 1, 1});
+  const Job gradient = job_taking(40, {3, 1, 1});
   const Job fit = as_fit(gradient, 200);
-  FakeCluster cluster(roomy_for(fit, 1.01));
+  FakeCluster cluster({.nodes = 3, .memory = roomy_for(fit, 1.01).memory});
   const JobId id = cluster.submit(alice, fit);
   const std::uint64_t ample = cluster.start_of(id).assignment.shares[1].memory;
   JobId last = 0;
@@ -445,7 +445,7 @@ TEST(Turns, ALongJobHasHalfOfTheTimeBesideASweep) {
   ASSERT_TRUE(cluster.wait(last, 60min).released);
   const double took = seconds(cluster.world.now() - began);
   const double ran =
-      cluster.status(id).standing.fraction_done * placement::demand_of(fit).core_seconds / 4;
+      cluster.status(id).standing.fraction_done * placement::demand_of(fit).core_seconds / 3;
   EXPECT_NEAR(ran / took, 0.5, 0.1);
   for (const Stage::Start& start : cluster.stage.starts[id])
     EXPECT_EQ(start.assignment.shares[1].memory, ample);
