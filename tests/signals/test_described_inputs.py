@@ -354,7 +354,7 @@ def test_a_name_counts_in_any_spelling_and_within_the_file(run, ecg):
     ):
         np.save(f"{name}.npy", ecg)
         assert is_left_open(f"{name}.npy", "rate")
-    for name in "ecg_1ms", "ecg_400ms", "ecg_10s", "rabbit3_day2", "ecg_12msp":
+    for name in "ecg_1ms", "ecg_400ms", "ecg_10s", "rabbit3_day2", "ecg_12msp", "paced_2.5Hz":
         np.save(f"{name}.npy", ecg)
         assert run(sheet(observed_signals=f"{name}.npy")).loss == 0
 
@@ -409,7 +409,9 @@ def test_a_maps_name_may_say_that_it_counts_frames(run, name):
     times = np.linspace(1, 14, 480).reshape(24, 20)
     np.save(f"{name}.npy", times / 2)
     described = as_printed(sheet(observed=f"{name}.npy"), gain=2)
+    np.save("lat_paced_5Hz.npy", times)
     assert run(described).loss == run(sheet(observed=times)).loss
+    assert run(described).loss == run(sheet(observed="lat_paced_5Hz.npy")).loss
 
 
 def test_a_column_of_points_may_be_a_setting(run):
@@ -420,6 +422,7 @@ def test_a_column_of_points_may_be_a_setting(run):
     plain = POINTS.assign(
         beat=7, region=3, catheter="grid", bipolar=[0.4, 1.2, 2.5, 0.8], valid=1, tag=0
     )
+    plain = plain.assign(**{"Cycle length (ms)": 600, "WOI from": -100, "Impedance": -10000})
     assert run(sheet(observed=as_text(plain))).loss == loss
 
 

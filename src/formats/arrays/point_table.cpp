@@ -202,6 +202,11 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
   }
 }
 
+/// What a mapping system lists for each point, and often with one figure for all.
+bool is_of_catheter(const std::string& word) {
+  return is_among(word, {"cl", "bcl", "pcl", "tcl", "cycle", "woi", "impedance", "radius"});
+}
+
 /// The rows above its header, the remarks among its points, and each column that may be a setting:
 /// one under a statement's key, or with one figure or one unit for all points.
 std::string title_of(const Table& table, const Header& header, const Columns& columns,
@@ -223,7 +228,9 @@ std::string title_of(const Table& table, const Header& header, const Columns& co
     const std::string& heading = header.headings[i];
     if (role_of_heading(heading) || side.flags.contains(i) || i == side.name || i == side.beat)
       continue;
-    const bool is_described = std::ranges::all_of(words_of_name(heading), describes_points);
+    const Words words = words_of_name(heading);
+    const bool is_described =
+        std::ranges::all_of(words, describes_points) || std::ranges::any_of(words, is_of_catheter);
     const double figure = cell_value(cell).value_or(0);
     const auto states = [](const std::string& text) {
       return read_statement(text).kind >= Statement::units;

@@ -90,12 +90,13 @@ Statement as_caption(const std::string& text) {
 }
 
 /// As "rate = 500Hz" from "ecg_500_Hz" or "ecg-fs500", and "dt = 2ms" from "ecg_2ms". A time of
-/// over 10 ms is a length or a date, and no interval.
+/// over 10 ms is a length or a date, and a rate of up to 20 Hz is a pacer's.
 Words rates_in(const std::string& name) {
   static const std::regex rate(R"((\d+(?:\.\d+)?)[ _-]?(?:([km]?hz)|([mu]s(?:ec)?)(?![a-z]))|)"
                                R"((?:^|[^a-z])fs[_=]?(\d+)(?![\d.]*[ _-]?[km]?hz))",
                                std::regex::icase);
   constexpr double longest_interval = 10;
+  constexpr double shortest_cycle = 1000.0 / 20;
   const std::string text = excerpt(name, 400);
   Words rates;
   for (std::sregex_iterator at(text.begin(), text.end(), rate), end; at != end; ++at) {
@@ -104,7 +105,9 @@ Words rates_in(const std::string& name) {
                                         : (*at)[4].matched ? "rate = $4Hz"
                                                            : "rate = $1$2");
     const std::vector<double> intervals = as_sampling(line).intervals;
-    if (!intervals.empty() && (!is_time || intervals[0] <= longest_interval)) rates.push_back(line);
+    if (intervals.empty()) continue;
+    if (is_time ? intervals[0] <= longest_interval : intervals[0] < shortest_cycle)
+      rates.push_back(line);
   }
   return rates;
 }
