@@ -56,10 +56,10 @@ def test_a_short_stall_keeps_the_bound(tmp_path):
     near_dense(tmp_path, job)
 
 
-def hairpin(folder, length):
-    """The front comes back along the other side of a wall, in tiles that it has crossed before."""
+def hairpin(folder, length, wall=10):
+    """The front comes back along the other side of a wall, by default in tiles that it crossed."""
     x, y, _ = np.indices((240, 16, 1))
-    np.save(folder / "mask.npy", (x > length) | (y // 2 != 5))
+    np.save(folder / "mask.npy", (x > length) | (y // 2 != wall // 2))
     stimulus = {"lo": [0, 0, 0], "hi": [2, 1.4, 0], "duration": 2, "amplitude": 0.5}
     return strip(
         grid={"shape": x.shape, "mask": "mask.npy"},
@@ -67,6 +67,10 @@ def hairpin(folder, length):
         beat=[{"stimulus": [stimulus], "cotangent": 1}],
         differentiate=["sigma_l"],
     )
+
+
+def test_a_front_may_come_back_late_through_tiles_that_it_has_not_crossed(tmp_path):
+    assert near_dense(tmp_path, hairpin(tmp_path, 220, wall=8)).info["dense_reruns"] == 0
 
 
 @pytest.mark.parametrize(("length", "reruns"), [(40, 0), (220, 1)])

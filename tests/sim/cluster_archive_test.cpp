@@ -71,7 +71,7 @@ struct Fleet {
     }
     table.commit({.puts = std::move(backup)});
     const JobId clock = control::clock_id(std::chrono::sys_days(2027y / 1 / 1) + world.now());
-    table.commit({.puts = {control::to_record(control::keys::restart, clock)}});
+    if (notes_restarts) table.commit({.puts = {control::to_record(control::keys::restart, clock)}});
     cluster.quorum().committed = {};
     for (SimNode& node : cluster.nodes()) cluster.start(node);
   }
@@ -136,6 +136,7 @@ struct Fleet {
   SimClient client{cluster, audit, {"ann"}};
   std::deque<Errand> errands;
   int last_setback = 0;
+  bool notes_restarts = true;  ///< 0.5.0 did not.
 };
 
 const Fingerprint& undisturbed(JobKind kind) {
@@ -960,21 +961,30 @@ TEST_F(ClusterArchives, OnlyAJobsOwnRemovalFreesItsFolder) {
 }
 
 TEST_F(ClusterArchives, AnIdThatAnEarlierReleaseGaveAgainKeepsItsLastJob) {
-  Fleet fleet(1, archive);
-  fleet.finish(fleet.submit(JobKind::gradient, "gradient"));
-  fleet.catch_up();
-  fleet.world.run_for(10s);
-  std::vector<Record> records = fleet.back_up();
-  Record& job = *std::ranges::find(records, control::keys::of(control::keys::job, 1), &Record::key);
-  auto other = control::from_record<control::JobRecord>(job);
-  other.token = "other";
-  job = control::to_record(job.key, other);
-  fleet.set_back(records, false);
-  fleet.world.run_for(1min);
-  fleet.catch_up();
-  EXPECT_EQ(archived_record(1).token, "other");
-  const archive::Backup backup = archive::read_backup(archive, in_turn);
-  EXPECT_TRUE(backup.records.contains(control::keys::of(control::keys::result, 1)));
+  {
+    Fleet fleet(1, archive);
+    fleet.world.run_for(10s);
+    const std::vector<Record> before_any_job = fleet.back_up();
+    fleet.finish(fleet.submit(JobKind::gradient, "first"));
+    fleet.catch_up();
+    fleet.world.run_for(10s);
+    // Old disks start without their archive, and get it back later.
+    const auto with_the_first = std::exchange(archive.folders, {});
+    fleet.notes_restarts = false;
+    fleet.set_back(before_any_job, false);
+    fleet.finish(fleet.submit(JobKind::forward, "last"));
+    archive.folders = with_the_first;
+    ASSERT_EQ(archived_record(1).token, "first");
+    fleet.notes_restarts = true;
+    fleet.set_back(fleet.back_up(), false);
+    fleet.world.run_for(1min);
+    fleet.catch_up();
+  }
+  EXPECT_EQ(archived_record(1).token, "last");
+  Fleet next(2, archive);
+  EXPECT_TRUE(next.restore().records.contains(control::keys::of(control::keys::result, 1)));
+  EXPECT_EQ(next.finish(next.submit(JobKind::forward, "last")), undisturbed(JobKind::forward));
+  EXPECT_EQ(next.status().jobs.size(), 1U);
 }
 
 TEST_F(ClusterArchives, AFirstHeadIsNoProofOfARemoval) {

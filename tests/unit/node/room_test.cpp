@@ -568,7 +568,7 @@ TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
   EXPECT_THAT(cluster.start_of(id, 2, 45s).assignment.placement.nodes, ElementsAre("tight"));
   cluster.restart("roomy");
   cluster.world.run_for(6s);
-  EXPECT_THAT(cluster.status(waiting).waits_for, HasSubstr("other jobs hold"));
+  EXPECT_THAT(cluster.status(waiting).waits_for, HasSubstr("memory or threads that other"));
   EXPECT_THAT(cluster.stage.starts[id].back().assignment.placement.nodes, ElementsAre("roomy"));
 }
 
