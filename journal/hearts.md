@@ -54,6 +54,8 @@ It was chosen on the mean heart. Six hearts that were made from it gave 0.41 to 
 | an sform and a qform that are mirror images | the sform's handedness | refused |
 | the labels of the wall, the left and the right blood taken in a cycle | a wall made of the right blood | refused, as too flat |
 | `--lv` and `--rv` swapped on walls that are as thick | sites and septal fibres of the wrong side | The left cavity is the rounder: 0.66 to 0.88 against 0.51 to 0.63, as the mean cosine between the lining's normal and the way to its centre |
+| a mesh's labels of the base, the epicardium and the right cavity mixed up; both pools as `--lv` | fibres up to 90 degrees off | The epicardium must be larger than the base, the right lining hollow, and the left one in one piece |
+| a mesh in cm | a mouse's heart | It needs `--unit` |
 | nine stray voxels of the right blood | They got a wall, which moved the sites by up to 10 mm. Far away, they got the heart refused for its size | Islands are left out first |
 | slices that end before the apex | The cut counted as epicardium: 39 to 46 degrees at the 99th percentile | It is a cut: 8 to 11 |
 

@@ -41,6 +41,7 @@ With one noisy lead, 9% of the beats were left out as unlike the others, which c
 | a heading `V1 (x0.5)` or `V1 (inverted)` | The brackets were dropped | refused, unless all leads have the same |
 | volts with no unit; or 20 times too large | a beat of 0.004 or of 82 mV | refused |
 | a lead that is 0 for two thirds of the strip | a median of 0 in that lead | One value for over 2 s is a gap |
+| DICOM with its two filter frequencies exchanged, leads in two groups, or a delayed channel | a low-pass of 0.05 Hz; six leads and no note; a lead 20 ms early | the higher frequency; a note; refused |
 | clipped peaks | the clipped beat, 10% off | The lead is left out |
 | hum with 120 and 180 Hz | an onset 14 ms late | Harmonics are notched too: 1 ms |
 | a complex of 220 ms that is steepest at its end | an onset on its level top, 145 ms late | A quiet stretch must also be near the beat's median: 5 to 10 ms |

@@ -2,6 +2,7 @@
 
 import re
 from argparse import Namespace
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -14,9 +15,11 @@ from ._result import Array
 from ._tool import decoding
 
 LONGEST_SECONDS = 600
+_MOST_SKEW_SECONDS = 0.002
+_LEAST_LOW_PASS_HZ = 10
 _MV_PER_UNIT = {"v": 1e3, "mv": 1.0, "uv": 1e-3, "\u00b5v": 1e-3, "\u03bcv": 1e-3, "nv": 1e-6}
 # DICOM codes a lead by its number in SCP-ECG, whatever language its text is in.
-_CODED_LEADS = {1: "I", 2: "II", 61: "III", 62: "aVR", 63: "aVL", 64: "aVF"} | {
+_CODED_LEADS = {1: "I", 2: "II", 61: "III", 62: "aVR", 63: "aVL", 64: "aVF", 65: "-aVR"} | {
     number + 2: f"V{number}" for number in range(1, 7)
 }
 
@@ -108,10 +111,32 @@ def _read_dicom(file: Path, options: Namespace) -> Strip:
         if "WaveformPaddingValue" in group:
             stored = multiplex_array(record, groups.index(group), as_raw=True)
             values[stored == np.frombuffer(group.WaveformPaddingValue, stored.dtype)[0]] = np.nan
-        cutoffs = {float(channel.get("FilterHighFrequency") or 0) for channel in channels}
+        # Recorders differ in which of these two they mean by the low-pass.
+        cutoffs = {
+            max(float(one.get(f"Filter{end}Frequency") or 0) for end in ("Low", "High"))
+            for one in channels
+        }
+        delays = [
+            sum(float(one.get(key) or 0) for key in ("ChannelTimeSkew", "ChannelOffset"))
+            + float(one.get("ChannelSampleSkew") or 0) / rate
+            for one in channels
+        ]
+        sources = [one.ChannelDefinitionSequence for one in groups]
+        others = {_coded_lead(one.ChannelSourceSequence[0]) for own in sources for one in own}
+    if np.ptp(delays) > _MOST_SKEW_SECONDS:
+        raise BadInputError(f"{file} has channels that start {np.ptp(delays):g} s apart")
+    elsewhere = sorted(_leads_among(others) - _leads_among(names))
+    notes = [f'"{name}" is in another group, and is left out' for name in elsewhere]
     part = _samples_in(options.window, len(values), rate)
-    low_pass = max(cutoffs) if len(cutoffs) == 1 and 0 < max(cutoffs) < rate / 2 else None
-    return Strip(names, _in_mv(names, values[part], units), rate, part.start / rate, low_pass)
+    low_pass = (
+        max(cutoffs) if len(cutoffs) == 1 and _LEAST_LOW_PASS_HZ < max(cutoffs) < rate / 2 else None
+    )
+    values = _in_mv(names, values[part], units)
+    return Strip(names, values, rate, part.start / rate, low_pass, notes)
+
+
+def _leads_among(names: Iterable[str]) -> set[str]:
+    return {lead.name for name in names if (lead := lead_called(name))}
 
 
 def _coded_lead(source: Any) -> str:

@@ -31,6 +31,7 @@ from ._tool import decoding
 _MARGIN_CELLS = 3
 _MOST_LABELS = 256
 _LEAST_NOTED = 0.001
+_LEAST_SURELY_MM = 20
 _MOST_SIZE_MISFIT = 0.02
 _WIDEST_GAP_VOXELS = 2
 _LEAST_COVER = 0.6  # A septum alone covers about a third of the right ventricle's blood.
@@ -233,6 +234,11 @@ class LabelledMesh:
                 "image with --wall"
             )
         mesh = whole.body(whole.fibres_name())[0]
+        if not options.unit and (size := np.ptp(mesh.nodes, axis=0).max()) < _LEAST_SURELY_MM:
+            raise BadInputError(
+                f"{file} is {size:.3g} across, as a mouse's heart is in mm, or a human one in cm "
+                "or m; give its --unit"
+            )
         if not options.lv:
             if options.base or options.array:
                 raise BadInputError("--base and --array need --lv")

@@ -80,8 +80,7 @@ class Anatomy:
         self._cells, self._spacing = cells, heart.grid.spacing
         self.places = heart.grid.positions(cells)
         lv, rv = heart.points(Side.LV), heart.points(Side.RV)
-        if not len(lv) or not len(heart.points(Side.EPICARDIUM)):
-            raise BadInputError("the wall needs an endocardium and an epicardium; check the labels")
+        heart.require_cavities()
         axis = long_axis(heart.surface, heart.sides == Side.LV)
         self.has_rv = len(rv) > 0
         to_rv = rv.mean(axis=0) - lv.mean(axis=0) if self.has_rv else _FROM_LPS["RAS"] @ _TO_RV

@@ -25,6 +25,8 @@ _BASAL_COSINE = 0.8
 _SEEN_IN_CAVITY = 16  # Of 26 directions. Beside a flat wall, 9 to 13 meet it.
 _SEEN_DEEP_DOWN = (18, 20, 22)
 _LEAST_CAVITY = 0.03  # Of the wall's volume.
+_LEAST_IN_ONE_PIECE = 0.7
+_LEAST_ROUNDNESS = 0.2
 _LEAST_THICKNESS_RATIO = 1.2
 
 
@@ -78,6 +80,18 @@ class Ventricles:
         """1 if all of a cavity's lining faces its centre. The septum bulges into the right one."""
         points, normals = self.points(side), self.surface.normals[self.sides == side]
         return float((unit(points.mean(axis=0) - points) * normals).sum(axis=1).mean())
+
+    def require_cavities(self) -> None:
+        """Refuses sides that no ventricles have, as mistaken labels give them."""
+        counts = np.bincount(self.sides, minlength=len(Side))
+        if not counts[Side.LV] or counts[Side.EPICARDIUM] <= counts[Side.BASE]:
+            raise BadInputError("the wall needs an endocardium and an epicardium; check the labels")
+        lining = np.zeros_like(self.wall)
+        lining[tuple(index[self.sides == Side.LV] for index in self.surface.outside)] = True
+        if largest_part(lining).sum() < _LEAST_IN_ONE_PIECE * lining.sum():
+            raise BadInputError("the left ventricle would have two cavities; check the labels")
+        if counts[Side.RV] and self.roundness(Side.RV) < _LEAST_ROUNDNESS:
+            raise BadInputError("the wall does not surround the right ventricle; check the labels")
 
 
 def unit(vectors: Any) -> Array:

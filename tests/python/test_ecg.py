@@ -212,6 +212,22 @@ def test_each_export_gives_the_same_beat(capsys):
         assert ("low_pass = 40" in capsys.readouterr().out) == (command == "IM0001")
 
 
+def test_a_dicom_files_filter_groups_and_delays_are_heard(capsys):
+    write_dicom(with_twelve(strip()[0]))
+    record = pydicom.dcmread("IM0001")
+    short, long = (group.ChannelDefinitionSequence for group in record.WaveformSequence)
+    short[0].ChannelSourceSequence = [item(CodeValue="2:9", CodeMeaning="V7")]
+    for channel in long:
+        channel.update({"FilterLowFrequency": 150, "FilterHighFrequency": 0.05})
+    record.save_as("filtered.dcm")
+    ecg("filtered.dcm")
+    assert "low_pass = 150" in (said := capsys.readouterr().out) and '"V7" is in another' in said
+    long[7].ChannelOffset = 0.02
+    record.save_as("delayed.dcm")
+    assert main(["delayed.dcm", "--out", "beat.csv"]) == 2
+    assert "0.02 s apart" in capsys.readouterr().err
+
+
 def test_gaps_and_dead_leads_are_left_out(capsys):
     table = strip()[0]
     table.iloc[600:700, 2] = np.nan

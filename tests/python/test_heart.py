@@ -213,6 +213,7 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         nibabel.Nifti1Image(cine.dataobj, None, cine.header).to_filename(name)
     Path("cut.nii").write_bytes(Path("labels.nii").read_bytes()[:9000])
     write_surface("heart.vtp")
+    write_surface("cm.vtp", unit=10)
     for command, cause in [
         ("labels.nii", "has the labels 1, 2, 3"),
         ("labels.nii --wall 2 --lv 7", "no label 7"),
@@ -233,7 +234,11 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         ("scan.nii", "holds no labels"),
         ("solid.nii", "no cavity"),
         ("absent.nii", "no file"),
+        ("labels.nii --wall 2 --lv 3 1", "two cavities"),
+        ("cm.vtp", "give its --unit"),
         ("heart.vtp --lv 3", "--array"),
+        ("heart.vtp --array class --lv 3 --rv 4 --base 2", "and an epicardium"),
+        ("heart.vtp --array class --lv 3 --rv 1", "not surround the right"),
         ("heart.vtp --array class --lv 4 --rv 3 --base 1", "--lv and --rv look swapped"),
         ("heart.vtp --array class --lv 2 --rv 4 --base 1", "does not surround"),
     ]:

@@ -204,7 +204,8 @@ void read_point(const Row& row, const Columns& columns, const SideColumns& side,
 
 /// What a mapping system lists for each point, and often with one figure for all.
 bool is_of_catheter(const std::string& word) {
-  return is_among(word, {"cl", "bcl", "pcl", "tcl", "cycle", "woi", "impedance", "radius"});
+  static const Words words{"cl", "bcl", "pcl", "tcl", "cycle", "woi", "impedance", "radius"};
+  return std::ranges::count(words, word) > 0;
 }
 
 /// The rows above its header, the remarks among its points, and each column that may be a setting:
