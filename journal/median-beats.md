@@ -46,5 +46,5 @@ With one noisy lead, 9% of the beats were left out as unlike the others, which c
 | hum with 120 and 180 Hz | an onset 14 ms late | Harmonics are notched too: 1 ms |
 | a complex of 220 ms that is steepest at its end | an onset on its level top, 145 ms late | A quiet stretch must also be near the beat's median: 5 to 10 ms |
 
-That last rule needs a beat that is mostly at rest, so it is used only below about 90 beats a minute. It moved no onset under an ST elevation of half the complex, or with low voltages and tall T waves. The real records' onsets moved by at most 1 ms.
+That last rule needs a beat that is mostly at rest, so it is used only below 120 beats a minute. Up to 125 it moved no onset under an ST elevation of half the complex, or with low voltages and tall T waves. At 143 it put four of six such onsets over 80 ms early. The real records' onsets moved by at most 1 ms.
 Left: a pacemaker's spike behind a low-pass of 40 or 150 Hz is too blunt to be bridged. It becomes the onset, and was 9 to 19% of the beat.
