@@ -77,6 +77,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A saved step is never given up for room](saved-step-and-room.md)
 - [Each save checks all that it rests on](saves-check-their-ground.md)
 - [One planner of checkpoints](one-checkpoint-planner.md)
+- [Plans that count what is in use](true-plans.md)
 
 ## Recovery
 

@@ -30,3 +30,9 @@ A job that waits for room still deletes its checkpoints, since its step can be r
 **Left.** Other files that fill the disks after a job has saved make it wait until some go. What the open beat's own failed saves have written is not freed meanwhile.
 
 **Tests.** `FullDisks.*` and `UnsavedStretches.AJobsOwnSavesLeaveRoomForItsResult` in `tests/promises`; `TightDisks.*` and `AnyRoom.*` in `tests/sim`.
+
+## One step, and not two
+That estimate made a small gradient save nothing with 34 fields to spare. It counted two steps, two sets of samples and the result again. Only the recorded step must stay, since a later one is freed with the checkpoints.
+So `has_room_for_steps` now asks for one step's samples, adjoint, padded gradient and accumulators, uncoded. The largest step that a fit of 1,120 cells really saved was 0.71 of that figure.
+The old figure had also left out the chain of a banded gradient, which may reach seven gradients. A chain is now only as long as the job's share of the disks allows.
+Deciding by each step's true size would be tighter still, but the sizes are known only once the pieces are written, and no record keeps them.

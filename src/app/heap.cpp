@@ -1,12 +1,16 @@
 // The program's heap is tcmalloc, whose threads each keep what they free, and so seldom meet at a
 // lock. This file is linked into the program alone: Python's module and the sanitizers' builds use
 // the heap that they find. See journal/heap.md.
+#include "app/heap.hpp"
+
 #include <gperftools/malloc_extension.h>
 #include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
+#include <utility>
 
 #include "base/first_touch.hpp"
 
@@ -43,11 +47,27 @@ class StridingAllocator final : public SysAllocator {
   std::size_t heap_bytes_ = 0;
 };
 
+/// Left alone, the caches fill slowly with every size that their threads have ever freed, up to
+/// `most`, and a small node seems to leak.
+void size_thread_caches() {
+  constexpr std::size_t least = 1 << 20;
+  constexpr std::size_t most = 32 << 20;
+  constexpr std::size_t heap_over_caches = 16;
+  MallocExtension& heap = *MallocExtension::instance();
+  std::size_t in_use = 0;
+  heap.GetNumericProperty("generic.current_allocated_bytes", &in_use);
+  static std::size_t last = 0;
+  const std::size_t bytes = std::clamp(std::bit_ceil(in_use / heap_over_caches), least, most);
+  if (std::exchange(last, bytes) != bytes)
+    heap.SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", bytes);
+}
+
 [[gnu::constructor]] void tune_heap() {
   MallocExtension& heap = *MallocExtension::instance();
   // Only release_spare_memory() gives freed memory back: see base/pages.hpp.
   heap.SetMemoryReleaseRate(0);
   heap.SetSystemAllocator(new StridingAllocator(*heap.GetSystemAllocator()));
+  tend_heap = size_thread_caches;
 }
 
 }  // namespace

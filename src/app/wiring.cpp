@@ -7,8 +7,10 @@
 #include <csignal>
 #include <thread>
 
+#include "app/heap.hpp"
 #include "app/node_identity.hpp"
 #include "app/scout.hpp"
+#include "base/memory_ceiling.hpp"
 #include "base/pages.hpp"
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
@@ -40,8 +42,15 @@ Memory share_out(std::uint64_t memory, const std::filesystem::path& data) {
   return {memory - for_pieces, for_pieces};
 }
 
+void keep_tending_heap(os::RealHost& host) {
+  tend_heap();
+  host.after(std::chrono::seconds(1), [&host] { keep_tending_heap(host); });
+}
+
 control::NodeSettings node_settings(os::RealHost& host, const os::ClusterConfig& cluster,
                                     const std::string& address, const Memory& memory) {
+  set_memory_of_process(memory.for_jobs);
+  if (tend_heap != nullptr) keep_tending_heap(host);
   control::NodeSettings settings{.address = address,
                                  .machine = host.name(),
                                  .single_machine = cluster.single_machine,

@@ -13,6 +13,7 @@
 
 #include "base/first_touch.hpp"
 #include "base/fork.hpp"
+#include "base/memory_ceiling.hpp"
 
 namespace adhex {
 namespace {
@@ -143,6 +144,7 @@ Pages::Pages(std::size_t count, bool zeroed) : size_(count) {
     return;
   }
   const std::size_t bytes = count * sizeof(double);
+  if (zeroed) stay_under_ceiling(bytes);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
   madvise(memory, bytes, MADV_HUGEPAGE);

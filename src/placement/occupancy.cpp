@@ -39,7 +39,7 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
                                        const control::Weight& weight) {
   constexpr std::uint64_t little = std::uint64_t{64} << 20;
   const schedule::Segments& segments = demand.segments;
-  const std::uint64_t all = weight.fixed + segments.length * weight.per_taped_round +
+  const std::uint64_t all = weight.unsparing() + segments.length * weight.per_taped_round +
                             (segments.count(0, segments.rounds) - 1) * weight.per_slot;
   const std::uint64_t more = minus(all, weight.ample);
   return more <= little ? more : 0;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "protocol/cost_model.hpp"
 #include "protocol/limits.hpp"
@@ -16,26 +17,39 @@ constexpr std::uint64_t most_checkpoints = 2048;
 /// A beat computes up to this many times the fewest rounds, so that a loss need not add any, or so
 /// that it need not count on sleeping tiles.
 constexpr double price_of_safety = 1.25;
-/// Of an awake tile's state.
-constexpr double coded_share = 0.45;
-
-std::uint64_t less(std::uint64_t bytes, std::uint64_t by) { return bytes - std::min(bytes, by); }
+/// An evaluation's time with a lean kernel, over its time without.
+constexpr double price_of_lean = 1.15;
+/// Of an awake tile's state: at the most, and on average over a beat.
+constexpr double most_coded_share = 0.45;
+constexpr double coded_share = 0.38;
+/// So many more of a node's cells may be awake than was guessed.
+constexpr double margin = 0.04;
+/// Rounded ghosts have short pasts, and code to small messages. So those pasts get the room that
+/// uncoded messages would need, which is over this part of the most that pasts can take.
+constexpr std::uint64_t pasts_over_messages = 5;
 
 std::uint64_t scaled(std::uint64_t bytes, double share) {
   return static_cast<std::uint64_t>(std::ceil(static_cast<double>(bytes) * share));
+}
+
+/// With the kernel as they have it.
+std::uint64_t least_of(const Weight& blocks) {
+  return blocks.fixed + blocks.per_slot + blocks.per_taped_round;
 }
 
 /// The share of some blocks' cells that is awake, in the beat that has most.
 struct AwakeShare {
   double peak = 0;
   double mean = 0;
+  /// For each phase: the share then, and the part of the mean that has come by its end.
+  std::vector<std::pair<double, double>> moments;
 };
 
 /// Of the blocks at these sorted `places` among all teams'. Teams drift apart, so their peaks may
 /// fall together.
 AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
                        std::span<const std::size_t> places) {
-  constexpr double margin = 0.05;
+  constexpr double wider = 1.08;
   const std::size_t moments = awake.shares.size() / blocks.size();
   std::map<std::size_t, std::vector<double>> teams;
   double tape = 0;
@@ -44,41 +58,63 @@ AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
     const auto weight = static_cast<double>(blocks[block].per_taped_round);
     std::vector<double>& sums = teams.try_emplace(place / blocks.size(), moments).first->second;
     for (std::size_t moment = 0; moment < moments; ++moment)
-      sums[moment] += weight * awake.shares[block * moments + moment] / 255;
+      sums[moment] += wider * weight * awake.shares[block * moments + moment] / 255;
     tape += weight;
   }
-  if (moments == 0 || tape == 0) return {1, 1};
-  AwakeShare share{margin, margin};
+  if (moments == 0 || tape == 0) return {1, 1, {{1, 1}}};
+  AwakeShare share{margin, margin, std::vector(awake.phases, std::pair(margin, 0.0))};
   for (const auto& [team, sums] : teams) {
     double busiest_beat = 0;
-    for (auto beat = sums.begin(); beat != sums.end(); beat += awake.phases)
-      busiest_beat = std::max(busiest_beat, std::accumulate(beat, beat + awake.phases, 0.0));
+    for (auto beat = sums.begin(); beat != sums.end(); beat += awake.phases) {
+      double so_far = 0;
+      for (int phase = 0; auto& [now, before] : share.moments) {
+        so_far += beat[phase];
+        now = std::max(now, std::min(margin + beat[phase++] / tape, 1.0));
+        before = std::max(before, (margin * phase + so_far / tape) / awake.phases);
+      }
+      busiest_beat = std::max(busiest_beat, so_far);
+    }
     share.peak += std::ranges::max(sums) / tape;
     share.mean += busiest_beat / awake.phases / tape;
   }
-  return {std::min(share.peak, 1.0), share.mean};
+  share.peak = std::min(share.peak, 1.0);
+  if (teams.size() > 1) share.moments = {{share.peak, share.mean}};
+  return share;
 }
 
-/// With fewer slots, the checkpoints in them may all be of the rounds in which a block is awake.
-bool samples_the_beat(const schedule::Shape& shape) {
-  constexpr double least_slots_for_a_segment = 0.7;
-  return shape.slots >= least_slots_for_a_segment * shape.segments.count(1, shape.segments.rounds);
+/// A budget with its savings, for each moment that no later one outdoes.
+void add_moments(schedule::Budget budget, const AwakeShare& awake,
+                 std::vector<schedule::Budget>& budgets) {
+  budget.savings.tape = 0;
+  for (const auto& [now, before] : std::views::reverse(awake.moments)) {
+    if (now <= budget.savings.tape) continue;
+    budget.savings = {now, coded_share * before};
+    budgets.push_back(budget.with_savings());
+  }
 }
 
 bool is_worth_safety(double recomputations, double fewest) {
   return 1 + recomputations <= price_of_safety * (1 + fewest);
 }
 
-/// A node holds about as much for others as for itself, and leaves a fifth of the rest free. That
-/// is margin enough, so `size` loses its own: a full disk only costs saves.
+/// A node holds about as much for others as for itself. The disks are fullest as the reverse pass
+/// begins, since the checkpoints go before the result comes. `step` and `checkpoint` are the shares
+/// of their dense sizes. A dense checkpoint is coded too, and that is its margin.
 std::uint64_t checkpoints_on(std::uint64_t disk, const Weight& blocks, const Circumstances& past,
-                             double size) {
+                             double step, double checkpoint) {
   if (blocks.per_slot == 0) return most_checkpoints;
-  const double mean = size < 1 ? size / 2 : 1;
   const std::uint64_t other =
       less(blocks.disk_of_rest, past.saved_registers * blocks.cells * sizeof(double)) +
-      scaled(blocks.disk_of_steps, size);
-  return past.saved_checkpoints + less(disk, 2 * other) * 2 / (5 * scaled(blocks.per_slot, mean));
+      scaled(blocks.disk_of_steps, step);
+  return past.saved_checkpoints + less(disk / 2, other) / scaled(blocks.per_slot, checkpoint);
+}
+
+/// A saved step is never given up, so its chain must leave room for the result, which is smaller
+/// than a step. The chain's last change may pass its limit by the gradient's size.
+std::uint64_t chain_on(std::uint64_t disk, const Weight& blocks) {
+  if (blocks.bases == 0) return 0;
+  const std::uint64_t room = less(disk / 2, blocks.disk_of_steps + blocks.disk_of_rest);
+  return std::min(less(room / blocks.bases, 1), schedule::longest_chain);
 }
 
 /// Checkpoints that no disk gets are cheap, so a large tape is then cut to half its length.
@@ -95,10 +131,9 @@ void Weight::operator+=(const Weight& other) {
   MemoryNeeds::operator+=(other);
   seconds += other.seconds;
   cells += other.cells;
-  save = std::max(save, other.save);
-  spared_by_coding += other.spared_by_coding;
   disk_of_steps += other.disk_of_steps;
   disk_of_rest += other.disk_of_rest;
+  disk_of_step += other.disk_of_step;
 }
 
 std::uint64_t Weight::most_of(std::uint64_t free, std::uint64_t headroom) const {
@@ -110,9 +145,8 @@ std::vector<Weight> block_weights(const Job& job, std::span<const Footprint> pri
   std::vector<Weight> weights;
   for (const Footprint& print : prints) {
     const model::BlockInfo& block = job.problem.blocks[weights.size()];
-    weights.push_back({print, estimated_seconds(job, block), block.cells, print.save,
-                       print.spared_by_coding, print.disk_of_steps,
-                       print.disk - print.disk_of_inputs - print.disk_of_steps});
+    weights.push_back({print, estimated_seconds(job, block), block.cells, print.disk_of_steps,
+                       print.disk_of_rest, print.disk_of_step});
   }
   return weights;
 }
@@ -131,11 +165,15 @@ double time_factor(double recomputations) {
   return 1 + std::max(recomputations - 1, 0.0) / cost::gradient_in_forward_passes;
 }
 
+double CheckpointPlanner::Plan::time() const {
+  return time_factor(recomputations) * (is_lean() ? price_of_lean : 1);
+}
+
 /// A node's blocks.
 struct CheckpointPlanner::Load {
   Weight weight;
   std::vector<std::size_t> places;  ///< In the placement.
-  std::uint64_t inherited = 0;      ///< The further blocks in `weight`, of a lost node.
+  bool has_neighbours = false;      ///< On other nodes.
   AwakeShare awake{1, 1};
 };
 
@@ -146,34 +184,67 @@ std::vector<CheckpointPlanner::Load> CheckpointPlanner::loads_of(
     loads[node_of_block[place]].weight += blocks_[place % blocks_.size()];
     loads[node_of_block[place]].places.push_back(place);
   }
+  for (Load& load : loads) load.has_neighbours = nodes > 1;
   return loads;
 }
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
 /// thread makes while it encodes a save. They get at most a half and a third of what is spare,
 /// so that a small limit still leaves room for checkpoints.
-schedule::Budget CheckpointPlanner::budget_of(const Load& load, std::uint64_t memory, int threads,
+schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& share,
                                               Reliance reliance) const {
+  // Saves are coded, and mostly made at folds, so this has room for many.
+  constexpr std::uint64_t spare_over_saves = 20;
+  constexpr std::uint64_t spare_over_bases = 16;
   const Weight& needs = load.weight;
-  if (const auto& limit = terms_.memory_per_node; limit && *limit >= needs.least()) {
-    const std::uint64_t copies =
-        needs.save * std::min<std::uint64_t>(threads, load.places.size() + load.inherited);
-    const std::uint64_t spare = *limit - needs.least();
+  std::uint64_t memory = share.memory;
+  const bool is_tight = memory < needs.ample;
+  const std::uint64_t least = least_of(needs);
+  const std::uint64_t spare = less(memory, least);
+  const std::uint64_t others = needs.saves - needs.save;
+  const bool all_at_once = !is_tight || spare / spare_over_saves >= others;
+  const std::uint64_t beside_one = all_at_once ? others : spare / spare_over_saves;
+  if (const auto& limit = terms_.memory_per_node; limit && *limit >= least) {
+    const std::uint64_t copies = std::min(needs.save * share.threads, needs.save + beside_one);
+    const std::uint64_t above = *limit - least;
     memory =
-        std::min(memory, *limit - std::min(process_bytes, spare / 2) - std::min(copies, spare / 3));
+        std::min(memory, *limit - std::min(process_bytes, above / 2) - std::min(copies, above / 3));
   }
-  schedule::Budget budget{less(memory, needs.fixed), needs.per_slot, needs.per_taped_round};
+  const bool has_bases = !is_tight || spare / spare_over_bases >= needs.bases;
   const AwakeShare& awake = load.awake;
-  if (reliance == Reliance::peak) {
-    budget.savings = {awake.peak, coded_share * awake.peak};
-    budget.bytes += needs.spared_by_coding;
-  } else if (reliance == Reliance::mean && guess_.shares.empty()) {
-    budget.savings.checkpoint = terms_.checkpoint_share;
-  } else if (reliance == Reliance::mean) {
-    budget.savings = {awake.peak, std::min(terms_.checkpoint_share, coded_share * awake.mean),
-                      terms_.save_every % schedule::fold_rounds == 0 ? needs.between_folds : 0};
+  schedule::Budget budget{.per_slot = needs.per_slot,
+                          .per_taped_round = needs.per_taped_round,
+                          .saves = {needs.save, all_at_once ? UINT64_MAX : beside_one},
+                          .codes_ghosts = reliance != Reliance::none_and_uncoded,
+                          .chain = has_bases ? chain_on(share.disk, needs) : 0,
+                          .is_tight = is_tight};
+  if (counts_on_band(reliance)) {
+    const double of_mean =
+        guess_.shares.empty() ? terms_.checkpoint_share : coded_share * awake.mean;
+    const double checkpoint = reliance == Reliance::peak ? most_coded_share * awake.peak : of_mean;
+    budget.savings = {awake.peak, std::min(checkpoint, 1.0), needs.pasts / pasts_over_messages};
   }
+  const bool has_pasts = load.has_neighbours && reliance == Reliance::none;
+  budget.bytes =
+      less(memory, needs.fixed - needs.passing() + needs.passing(beside_one) +
+                       (has_pasts ? needs.pasts : 0) + (budget.chain > 0 ? needs.bases : 0));
   return budget;
+}
+
+/// A full disk's copies go to another, and all being full only costs saves. So these are of all
+/// blocks together, and have less margin than those for memory. Of two steps, at most one is likely
+/// to lie between folds, where it has the accumulators.
+std::pair<double, double> CheckpointPlanner::sizes_on_disks(Reliance reliance) const {
+  constexpr double dense_with_margin = 1.25;
+  constexpr double of_two_steps = 0.6;
+  if (!counts_on_band(reliance)) return {1, dense_with_margin};
+  const double share = terms_.checkpoint_share;
+  if (guess_.shares.empty()) return {share, share < 1 ? 0.6 * share : dense_with_margin};
+  std::vector<std::size_t> all(blocks_.size());
+  std::iota(all.begin(), all.end(), 0);
+  const AwakeShare awake = awake_share(guess_, blocks_, all);
+  const double sampled = reliance == Reliance::peak ? awake.peak : awake.mean - margin;
+  return {of_two_steps * awake.peak, coded_share * std::max(sampled, margin)};
 }
 
 schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
@@ -185,16 +256,24 @@ schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
   std::uint64_t checkpoints = saves() ? most_checkpoints : terms_.segments.rounds;
   // It saves if a second machine joins.
   if (terms_.can_save) checkpoints = std::min(checkpoints, most_checkpoints);
-  const double size = reliance == Reliance::none ? 1 : terms_.checkpoint_share;
+  const auto [step, checkpoint] = sizes_on_disks(reliance);
   for (std::size_t node = 0; node < loads.size(); ++node) {
     const Share& share = shares[node];
-    limits.budgets.push_back(budget_of(loads[node], share.memory, share.threads, reliance));
+    limits.budgets.push_back(budget_of(loads[node], share, reliance));
     if (!saves()) continue;
-    checkpoints =
-        std::min(checkpoints, checkpoints_on(share.disk, loads[node].weight, circumstances_, size));
+    checkpoints = std::min(checkpoints, checkpoints_on(share.disk, loads[node].weight,
+                                                       circumstances_, step, checkpoint));
   }
   limits.most_checkpoints = static_cast<int>(std::max(checkpoints, fewest_checkpoints));
   return limits;
+}
+
+/// With fewer slots, the checkpoints in them may all be of the rounds in which a block is awake.
+bool CheckpointPlanner::suits(Reliance reliance, const schedule::Shape& shape) {
+  constexpr double least_slots_for_a_segment = 0.7;
+  const int segments = shape.segments.count(1, shape.segments.rounds);
+  if (reliance == Reliance::moments) return recomputations(shape) <= 1;
+  return reliance != Reliance::mean || shape.slots >= least_slots_for_a_segment * segments;
 }
 
 /// If that costs little, the plan still fits once the other nodes have taken over any one's blocks.
@@ -205,9 +284,15 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
   const schedule::Limits limits = limits_of(loads, shares, reliance);
   Plan plan{{limits.preferred}, limits, limits.budgets};
   if (terms_.kind == JobKind::forward) return plan;
-  for (schedule::Budget& budget : plan.limits.budgets) budget = budget.with_savings();
+  const auto add = [&](const schedule::Budget& budget, std::size_t node, schedule::Limits& to) {
+    reliance == Reliance::moments ? add_moments(budget, loads[node].awake, to.budgets)
+                                  : to.budgets.push_back(budget.with_savings());
+  };
+  plan.limits.budgets.clear();
+  for (std::size_t node = 0; node < loads.size(); ++node)
+    add(plan.budgets[node], node, plan.limits);
   const std::optional<schedule::Shape> tight = schedule::choose_shape(plan.limits);
-  if (!tight) return std::nullopt;
+  if (!tight || !suits(reliance, *tight)) return std::nullopt;
 
   schedule::Limits after_a_loss = plan.limits;
   const Weight& largest = *std::ranges::max_element(blocks_, {}, &Weight::least);
@@ -218,13 +303,14 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
     const Share& share = shares[node];
     if (share.most_memory == 0) continue;
     Load heir = loads[node];
-    for (; heir.inherited * heirs < most_blocks; ++heir.inherited) heir.weight += largest;
-    schedule::Budget crowded = budget_of(heir, share.most_memory, share.threads, reliance);
+    for (std::size_t more = 0; more * heirs < most_blocks; ++more) heir.weight += largest;
+    schedule::Budget crowded = budget_of(heir, {share.most_memory, share.disk, share.threads},
+                                         std::max(reliance, Reliance::none_and_uncoded));
     crowded.savings = plan.budgets[node].savings;
-    after_a_loss.budgets.push_back(crowded.with_savings());
+    add(crowded, node, after_a_loss);
   }
   const std::optional<schedule::Shape> safe = schedule::choose_shape(after_a_loss);
-  if (safe && (reliance != Reliance::mean || samples_the_beat(*safe)) &&
+  if (safe && suits(reliance, *safe) &&
       is_worth_safety(recomputations(*safe), recomputations(*tight))) {
     plan.shape = *safe;
   } else {
@@ -235,33 +321,57 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
   return plan;
 }
 
-std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan(
+std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_as_given(
     std::span<const std::uint32_t> node_of_block, std::span<const Share> shares) const {
   if (shares.empty()) return std::nullopt;
   std::vector<Load> loads = loads_of(node_of_block, shares.size());
   const auto fits = [](const Load& load, const Share& share) {
-    return load.weight.least() <= share.memory;
+    return least_of(load.weight) <= share.memory;
   };
   if (!std::ranges::equal(loads, shares, fits)) return std::nullopt;
   std::optional<Plan> dense = plan_with(Reliance::none, loads, shares);
-  if (!dense || dense->recomputations <= 1 || !has_band() || circumstances_.has_outgrown_band)
-    return dense;
+  if (dense && dense->recomputations <= 1) return dense;
+  std::optional<Plan> uncoded = plan_with(Reliance::none_and_uncoded, loads, shares);
+  const auto pays = [&](double fewer) {
+    return fewer <= 1 || !is_worth_safety(dense->recomputations, fewer);
+  };
+  if (!dense || (uncoded && pays(uncoded->recomputations))) dense = std::move(uncoded);
+  if (!dense || !has_band() || circumstances_.has_outgrown_band) return dense;
   for (Load& load : loads) load.awake = awake_share(guess_, blocks_, load.places);
   std::optional<Plan> by_mean = plan_with(Reliance::mean, loads, shares);
-  if (by_mean && samples_the_beat(by_mean->shape) &&
-      by_mean->recomputations < dense->recomputations)
-    return by_mean;
+  if (by_mean && by_mean->recomputations <= 1) return by_mean;
+  if (!guess_.shares.empty()) {
+    if (std::optional<Plan> by_moments = plan_with(Reliance::moments, loads, shares))
+      return by_moments;
+  }
+  if (by_mean && by_mean->recomputations < dense->recomputations) return by_mean;
   if (guess_.shares.empty()) return dense;
   std::optional<Plan> by_peak = plan_with(Reliance::peak, loads, shares);
   if (by_peak && !is_worth_safety(dense->recomputations, by_peak->recomputations)) return by_peak;
   return dense;
 }
 
+std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan(
+    std::span<const std::uint32_t> node_of_block, std::span<const Share> shares) const {
+  std::optional<Plan> roomy = plan_as_given(node_of_block, shares);
+  const Weight& block = blocks_.front();
+  if ((roomy && roomy->time() <= price_of_lean) ||
+      block.spared_if_lean + block.spared_per_round == 0)
+    return roomy;
+  std::vector<Weight> blocks(blocks_.begin(), blocks_.end());
+  for (Weight& one : blocks) one.make_lean();
+  std::optional<Plan> lean = CheckpointPlanner(terms_, blocks, guess_, circumstances_)
+                                 .plan_as_given(node_of_block, shares);
+  if (!lean) return roomy;
+  for (schedule::Budget& budget : lean->budgets) budget.is_lean = true;
+  return roomy && roomy->time() <= lean->time() ? roomy : lean;
+}
+
 /// Frequent saves make a job recompute more than once even with ample memory.
 double CheckpointPlanner::slowdown(std::span<const std::uint32_t> node_of_block,
                                    std::span<const Share> shares) const {
   const std::optional<Plan> given = plan(node_of_block, shares);
-  if (!given || given->recomputations <= 1) return 1;
+  if (!given || given->time() <= 1) return 1;
   std::vector<Share> ample;
   for (const Load& load : loads_of(node_of_block, shares.size()))
     ample.push_back({load.weight.ample, any_disk});
@@ -269,7 +379,7 @@ double CheckpointPlanner::slowdown(std::span<const std::uint32_t> node_of_block,
   unlimited.memory_per_node.reset();
   const CheckpointPlanner planner(unlimited, blocks_, guess_, circumstances_);
   const double fewest = planner.plan(node_of_block, ample).value_or(*given).recomputations;
-  return std::max(time_factor(given->recomputations) / time_factor(fewest), 1.0);
+  return std::max(given->time() / time_factor(fewest), 1.0);
 }
 
 std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_on(std::size_t machines,
@@ -298,12 +408,6 @@ std::optional<std::size_t> CheckpointPlanner::fewest_machines(const Share& machi
   std::iota(counts.begin(), counts.end(), losses + 1);
   const auto enough = std::ranges::partition_point(counts, too_few);
   return enough == counts.end() ? std::nullopt : std::optional(*enough);
-}
-
-double CheckpointPlanner::peak_of_tape() const {
-  std::vector<std::size_t> all(blocks_.size());
-  std::iota(all.begin(), all.end(), 0);
-  return has_band() ? awake_share(guess_, blocks_, all).peak : 1;
 }
 
 }  // namespace adhex

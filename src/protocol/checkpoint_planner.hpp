@@ -28,12 +28,12 @@ inline constexpr std::uint64_t any_disk = std::uint64_t{1} << 50;
 struct Weight : MemoryNeeds {
   double seconds = 0;  ///< Of one core, for one evaluation, if it is always awake.
   std::uint64_t cells = 0;
-  std::uint64_t save = 0;  ///< These three are as in its Footprint.
-  std::uint64_t spared_by_coding = 0;
-  std::uint64_t disk_of_steps = 0;
-  std::uint64_t disk_of_rest = 0;  ///< Without that, and without its inputs.
-  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, between_folds, save,
-               spared_by_coding, disk_of_steps, disk_of_rest)
+  std::uint64_t disk_of_steps = 0;  ///< These three are as in its Footprint.
+  std::uint64_t disk_of_rest = 0;
+  std::uint64_t disk_of_step = 0;
+  ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, saves, save,
+               between_passes, disk_of_steps, disk_of_rest, pasts, bases, disk_of_step,
+               spared_if_lean, spared_per_round)
 
   void operator+=(const Weight& other);
   /// The most that it takes of `free` bytes, which hold its least. It leaves the `headroom`, but
@@ -74,6 +74,10 @@ class CheckpointPlanner {
     std::vector<schedule::Budget> budgets;  ///< Each node's, before its savings.
     /// How often the mean round is computed again after the forward pass.
     double recomputations = 0;
+
+    bool is_lean() const { return budgets.front().is_lean; }
+    /// An evaluation's time, over that with one recomputation and ample memory.
+    double time() const;
   };
 
   /// It refers to its arguments. `guess` is the job's guess_awake().
@@ -95,28 +99,35 @@ class CheckpointPlanner {
   /// `losses` of them are gone. Nothing if not even a machine for each block will do.
   std::optional<std::size_t> fewest_machines(const Share& machine, std::size_t losses) const;
 
-  /// The share of its dense size that the tape of all blocks together takes at most.
-  double peak_of_tape() const;
-
  private:
   /// How far a plan counts on sleeping tiles. If it counts on them in vain, its epoch ends.
   enum class Reliance : std::uint8_t {
     none,
+    /// The same, but ghosts go uncoded, and so need no memory for their pasts.
+    none_and_uncoded,
     /// The tape and each checkpoint are as large as at the node's busiest moment.
     peak,
     /// The checkpoints have their mean size, so there must be enough of them to sample the beat.
-    /// They may also have the room of a save between folds.
     mean,
+    /// Each segment has its checkpoint, so the tape of each moment has only the earlier ones beside
+    /// it.
+    moments,
   };
   struct Load;
 
+  static bool counts_on_band(Reliance reliance) { return reliance >= Reliance::peak; }
+  static bool suits(Reliance reliance, const schedule::Shape& shape);
   std::vector<Load> loads_of(std::span<const std::uint32_t> node_of_block, std::size_t nodes) const;
-  schedule::Budget budget_of(const Load& load, std::uint64_t memory, int threads,
-                             Reliance reliance) const;
+  schedule::Budget budget_of(const Load& load, const Share& share, Reliance reliance) const;
+  /// The shares of their dense sizes that saved steps take, and checkpoints.
+  std::pair<double, double> sizes_on_disks(Reliance reliance) const;
   schedule::Limits limits_of(std::span<const Load> loads, std::span<const Share> shares,
                              Reliance reliance) const;
   std::optional<Plan> plan_with(Reliance reliance, std::span<const Load> loads,
                                 std::span<const Share> shares) const;
+  /// With the kernel as `blocks_` have it.
+  std::optional<Plan> plan_as_given(std::span<const std::uint32_t> node_of_block,
+                                    std::span<const Share> shares) const;
   bool has_band() const { return terms_.sleeps && terms_.kind != JobKind::verify; }
   bool saves() const { return terms_.can_save && !circumstances_.single_machine; }
 

@@ -10,6 +10,8 @@
 #include "model/equation.hpp"
 #include "model/sources.hpp"
 #include "protocol/cost_model.hpp"
+#include "protocol/limits.hpp"
+#include "sweep/seeds.hpp"
 
 namespace adhex {
 namespace {
@@ -58,13 +60,11 @@ std::uint64_t memory_of_links(const Job& job, const model::BlockInfo& block) {
   return (places - 1) * (of_routes + lanes_of(job) * (of_lane + sent_fields(job) * of_predictors));
 }
 
-/// Rounded ghosts have a past of up to five words, and their pool may waste one more. But
-/// footprint_of_cells() counts four. Each lane has a past for each way, and all ghosts may be awake
-/// at once.
-std::uint64_t memory_of_longer_pasts(const Job& job, const model::BlockInfo& block) {
-  constexpr std::uint64_t more_words = 2;
-  if (!job.problem.sleeps) return 0;
-  return 2 * lanes_of(job) * more_words * word * (block.padded - block.cells) * sent_fields(job);
+/// Each lane has a past for each way, and all ghosts may be awake at once. A past is four words, or
+/// for rounded ghosts up to five, and their pool may waste one more.
+std::uint64_t memory_of_pasts(const Job& job, const model::BlockInfo& block) {
+  const std::uint64_t words = job.problem.sleeps ? 6 : 4;
+  return 2 * lanes_of(job) * words * word * (block.padded - block.cells) * sent_fields(job);
 }
 
 /// The beats' lists are inputs, and are held twice while they load. The loss has one beat's, also
@@ -157,10 +157,10 @@ int ample_slots(const Job& job, const schedule::Segments& preferred) {
   return std::clamp(preferred.count(0, preferred.rounds) - 1, 1, most);
 }
 
-/// See model/band/paths.hpp. A padded cell has its time, number, rank and fork. An owned one has
-/// its weight, rise and transit.
+/// See model/band/paths.hpp. A padded cell has its number, fork, weight and flow. An owned one has
+/// its transit, weight and flow.
 std::uint64_t memory_of_paths(const model::BlockInfo& block) {
-  return (8 + 5 + 4 + 32) * block.padded + (8 + 8 + 16) * block.cells;
+  return (5 + 32 + 8 + 8) * block.padded + (16 + 8 + 8) * block.cells;
 }
 
 /// What follows from the block's cells and ghosts, and the values of its `readout`.
@@ -192,43 +192,53 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
 
   const std::uint64_t geometry =
       problem.partition().box(block.id).size() * 2 + owned / 2 + 3 * ghosts;
-  // Two exchanges' messages each way, and each way's history for predicting them.
-  const std::uint64_t messages = 16 * ghosts * sent_fields(job);
+  // A lane has a message on its way out, and up to two that have come.
+  const std::uint64_t messages = 3 * lanes_of(job) * ghosts * sent_fields(job);
   const std::uint64_t registers = longest * (inputs + outputs + 1) + owned * kept;
   Footprint print{{.fixed = kernel.forward + geometry + messages + registers + samples}};
-  // A save is held until it is written, and so is a neighbour's that arrives here.
-  std::uint64_t save = std::max({state + samples, longest * outputs, padded * inputs / 2});
-  print.disk_of_inputs = longest * inputs;
-  print.disk_of_steps = 2 * state;
+  // Registers are copied to be kept, here and on their holders, and inputs to be padded.
+  std::uint64_t between_beats = std::max(2 * longest * outputs, padded * inputs);
+  std::uint64_t save = std::max(state + samples, longest * outputs);
+  std::uint64_t step = state;
   if (job.kind != JobKind::forward) {
-    const std::uint64_t reverse_save =
-        owned * equation.info().adjoint_fields() + padded * wanted + kernel.accumulators;
-    print.fixed += kernel.reverse + padded * wanted + samples;
+    step = owned * equation.info().adjoint_fields() + padded * wanted + kernel.accumulators;
+    save = std::max(save, step);
+    const std::uint64_t seeds = problem.signals ? samples : samples / sweep::stretches_of_seeds;
+    const std::uint64_t in_reverse = padded * wanted + seeds;
+    print.fixed += kernel.reverse + in_reverse;
     print.per_slot = state;
     print.per_taped_round = kernel.taped_round;
-    print.disk_of_steps = 2 * reverse_save;
-    const std::uint64_t at_folds = std::max(save, reverse_save - kernel.accumulators);
-    save = std::max(save, reverse_save);
-    print.between_folds = 2 * (save - at_folds);
+    print.spared_per_round = less(kernel.taped_round, kernel.lean_taped_round);
+    if (job.kind == JobKind::gradient && problem.beats.size() == 1) {
+      print.fixed -= longest * wanted;  // Its gradients have registers only after the beat.
+      between_beats += longest * wanted;
+    }
+    between_beats = less(between_beats, in_reverse + state + kernel.lean_taped_round);
     if (problem.sleeps) {
-      // The saver codes the gradient against a copy of it.
-      print.fixed += padded * wanted;
-      print.spared_by_coding = at_folds;  // Rounded values are coded to under half their size.
-      print.between_folds += print.spared_by_coding;
-      // Paths are followed before the reverse pass, in the room of its arrays and of one save.
-      const std::uint64_t unused = 2 * padded * wanted + samples + at_folds;
-      print.fixed += std::max(memory_of_paths(block), unused) - unused;
+      print.bases = padded * wanted;
+      print.between_passes = less(memory_of_paths(block), in_reverse + messages + longest);
     }
   }
+  print.between_passes = std::max(print.between_passes, less(between_beats, messages));
+  print.disk_of_steps = 2 * step;
+  constexpr std::uint64_t of_headers = 512;
+  print.disk_of_step =
+      of_headers + step + samples + (problem.beats.size() > 1 ? longest * wanted : 0);
   if (job.kind == JobKind::verify) {
     print.fixed += kernel.tangent + longest * (2 * wanted + 2);
     save = std::max(save, 2 * (state + samples));
+    print.disk_of_step = std::max(print.disk_of_step + samples, of_headers + 2 * (state + samples));
   }
   print.disk_of_saves = longest * outputs + 2 * samples + print.disk_of_steps;
-  print.disk = print.disk_of_inputs + owned * kept + print.disk_of_saves;
-  print.disk += owned * problem.frame_count();
-  print.save = save;
-  print.fixed += 2 * save + (std::uint64_t{64} << 10);
+  const std::uint64_t lasting = owned * (kept + problem.frame_count());
+  print.disk = longest * inputs + lasting + print.disk_of_saves;
+  // Only earlier beats have outputs by then. A sample is coded to about half its size.
+  const std::uint64_t carried = problem.beats.size() > 1 ? longest * outputs : 0;
+  print.disk_of_rest = lasting + carried + samples / 2;
+  print.save = print.saves = save;
+  print.spared_if_lean = less(kernel.forward, kernel.lean_forward);
+  print.pasts = memory_of_pasts(job, block);
+  print.fixed += print.passing() + (std::uint64_t{64} << 10);
   return print;
 }
 
@@ -240,14 +250,35 @@ std::uint64_t forgiven(const model::Problem& problem, const Footprint& of_cells)
 
 }  // namespace
 
+/// A save is held until it is written, and others' arrive here, about as large as the node's own.
+std::uint64_t MemoryNeeds::passing(std::uint64_t more) const {
+  return std::max(between_passes, save + more + std::min(saves, limits::arriving_bytes + save));
+}
+
+void MemoryNeeds::operator+=(const MemoryNeeds& other) {
+  const std::uint64_t twice = std::min(shared, other.shared);
+  const std::uint64_t lasting = fixed - passing() + other.fixed - other.passing() - twice;
+  shared += other.shared - twice;
+  per_slot += other.per_slot;
+  per_taped_round += other.per_taped_round;
+  ample += other.ample - twice;
+  save = std::max(save, other.save);
+  saves += other.saves;
+  between_passes += other.between_passes;
+  pasts += other.pasts;
+  bases += other.bases;
+  spared_if_lean += other.spared_if_lean;
+  spared_per_round += other.spared_per_round;
+  fixed = lasting + passing();
+}
+
 void Footprint::operator+=(const Footprint& block) {
   MemoryNeeds::operator+=(block);
   disk += block.disk;
-  disk_of_inputs += block.disk_of_inputs;
+  disk_of_rest += block.disk_of_rest;
+  disk_of_step += block.disk_of_step;
   disk_of_steps += block.disk_of_steps;
   disk_of_saves += block.disk_of_saves;
-  spared_by_coding += block.spared_by_coding;
-  save = std::max(save, block.save);
 }
 
 /// A tile is awake for about 48 ms, and is coded to half its size. In a longer run it may never
@@ -281,8 +312,8 @@ std::vector<Footprint> footprints(const Job& job) {
   const std::uint64_t copies =
       (fit::stimuli_may_change(problem, job.kind == JobKind::fit) ? 1 : 0) +
       (job.fit.coarse ? 1 : 0);
-  const std::uint64_t own =
-      copies * memory_of_copy(problem) + (reversed ? memory_of_hashes(preferred) : 0);
+  const std::uint64_t hashes = reversed ? memory_of_hashes(preferred) : 0;
+  const std::uint64_t own = copies * memory_of_copy(problem) + hashes;
   const std::vector<model::BeatMemory> beats = beat_memory(with_widest_sources(job), reversed);
   std::vector<Footprint> prints;
   for (std::size_t i = 0; i < problem.blocks.size(); ++i) {
@@ -290,13 +321,13 @@ std::vector<Footprint> footprints(const Job& job) {
         prints.emplace_back(footprint_of_cells(job, problem.blocks[i], beats[i].readout));
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
-                                  memory_of_longer_pasts(job, problem.blocks[i]) +
                                   memory_of_lists(job, problem.blocks[i], lists);
     print.shared = shared;
-    print.fixed += shared + brought - std::min(brought, forgiven(problem, print));
-    print.ample = print.fixed + slots * print.per_slot + preferred.length * print.per_taped_round;
+    print.fixed += shared + less(brought, forgiven(problem, print));
+    print.ample =
+        print.unsparing() + slots * print.per_slot + preferred.length * print.per_taped_round;
     print.disk += lists.all;
-    print.disk_of_inputs += lists.all;
+    print.disk_of_step += hashes / 4;
   }
   return prints;
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "protocol/job.hpp"
@@ -12,6 +13,11 @@ namespace adhex {
 
 /// What a node takes beside its blocks: the process itself, with its buffers.
 inline constexpr std::uint64_t process_bytes = std::uint64_t{40} << 20;
+
+/// What is left of so many bytes, if anything.
+inline std::uint64_t less(std::uint64_t bytes, std::uint64_t by) {
+  return bytes - std::min(bytes, by);
+}
 
 /// The conductivity whose gradient the job computes only to hold the other's to its bound. A fit
 /// hands out no gradient, and so has none.
@@ -28,34 +34,47 @@ struct MemoryNeeds {
   std::uint64_t ample = 0;
   /// The part of `fixed`, and so of `ample`, that a node holds only once for all its blocks.
   std::uint64_t shared = 0;
-  /// The part of `fixed` that only a save between two folds needs, or one of a dense run.
-  std::uint64_t between_folds = 0;
+  std::uint64_t save = 0;   ///< The largest that one block makes.
+  std::uint64_t saves = 0;  ///< The sum of the blocks' largest.
+  /// What they take while no save is made, beyond what the reverse pass alone needs.
+  std::uint64_t between_passes = 0;
+  /// The most from which their ghosts are predicted, and the copies against which their gradients
+  /// are saved. They can do without either, and then send more, so `fixed` lacks both.
+  std::uint64_t pasts = 0;
+  std::uint64_t bases = 0;
+
+  /// What a lean kernel spares of `fixed`, and of `per_taped_round`. See Stepper::set_lean().
+  std::uint64_t spared_if_lean = 0;
+  std::uint64_t spared_per_round = 0;
 
   /// The least with which it runs at all.
-  std::uint64_t least() const { return fixed + per_slot + per_taped_round; }
-  void operator+=(const MemoryNeeds& other) {
-    const std::uint64_t twice = std::min(shared, other.shared);
-    shared += other.shared - twice;
-    fixed += other.fixed - twice;
-    per_slot += other.per_slot;
-    per_taped_round += other.per_taped_round;
-    ample += other.ample - twice;
-    between_folds += other.between_folds;
+  std::uint64_t least() const {
+    return fixed + per_slot + per_taped_round - spared_if_lean - spared_per_round;
   }
+  void make_lean() {
+    fixed -= std::exchange(spared_if_lean, 0);
+    per_taped_round -= std::exchange(spared_per_round, 0);
+  }
+  /// What it takes beside its tape and its slots, if it does without nothing.
+  std::uint64_t unsparing() const {
+    return fixed - passing() + passing(saves - save) + pasts + bases;
+  }
+  /// The part of `fixed` for what comes and goes, if `more` is set aside for saves that overlap.
+  std::uint64_t passing(std::uint64_t more = 0) const;
+  void operator+=(const MemoryNeeds& other);
 };
 
 /// Those, and what it writes.
 struct Footprint : MemoryNeeds {
-  std::uint64_t disk = 0;            ///< For one copy of its saves and results, at the least.
-  std::uint64_t save = 0;            ///< Its largest save.
-  std::uint64_t disk_of_inputs = 0;  ///< The part of `disk` that is there before it starts.
-  std::uint64_t disk_of_steps = 0;   ///< The part that shrinks with the tiles that are awake.
+  std::uint64_t disk = 0;           ///< For one copy of its saves and results, at the least.
+  std::uint64_t disk_of_steps = 0;  ///< The part that shrinks with the tiles that are awake.
+  /// What else it has written by the end of a forward pass, but for the checkpoints.
+  std::uint64_t disk_of_rest = 0;
+  /// The most that a saved step has beside its checkpoints, its chain and the result's own pieces.
+  std::uint64_t disk_of_step = 0;
   /// The part for two saved steps and the finished beats' outputs. It includes `disk_of_steps`.
   std::uint64_t disk_of_saves = 0;
-  /// The part of `between_folds` that only a save of a dense run needs.
-  std::uint64_t spared_by_coding = 0;
 
-  /// Makes it that of several blocks on one node, whose `save` is the largest.
   void operator+=(const Footprint& block);
 };
 

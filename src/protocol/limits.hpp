@@ -42,6 +42,8 @@ inline constexpr std::size_t name_length = 200;  ///< Of a label, a queue, a tok
 inline constexpr std::size_t job_bytes = 4 * mebibyte;  ///< Encoded, without its arrays.
 inline constexpr std::size_t request_bytes = job_bytes + mebibyte;  ///< Of Service::jobs.
 inline constexpr std::size_t piece_bytes = 1024 * mebibyte;
+/// A node pulls no further piece for its disk while it has this many bytes of them in memory.
+inline constexpr std::uint64_t arriving_bytes = 64 * mebibyte;
 
 // A cluster.
 inline constexpr std::size_t nodes = 2048;

@@ -33,6 +33,15 @@ std::uint64_t bytes_of_steps(const LiveJob& live) {
   return teams_of(live) * live.demand.disk_of_saves;
 }
 
+/// Only the saved step must stay beside the result, since a later one that finds no room is freed.
+/// Its chain of changes takes only what its share of the disks has to spare.
+std::uint64_t bytes_of_one_step(const LiveJob& live) {
+  count_work(live.demand.blocks.size() * 5ns);
+  std::uint64_t bytes = 0;
+  for (const Weight& block : live.demand.blocks) bytes += block.disk_of_step;
+  return teams_of(live) * bytes;
+}
+
 /// What a job that has started needs in order to end, since it never gives up its saved step.
 std::uint64_t result_and_steps(const LiveJob& live) {
   const bool has_steps =
@@ -177,8 +186,8 @@ bool goes_on_saving(const LiveJob& live) {
          (!live.waiting.reason || live.waiting.want == placement::Waiting::Want::machines);
 }
 
-/// It has planned no more checkpoints than its memory holds, and two copies of them fit in four
-/// fifths of its shares of the disks: see CheckpointPlanner.
+/// It has planned no more checkpoints than its memory holds, and two copies of them fit in its
+/// shares of the disks: see CheckpointPlanner.
 std::uint64_t bytes_of_saves(const LiveJob& live) {
   const control::Demand& demand = live.demand;
   const int teams = teams_of(live);
@@ -187,7 +196,7 @@ std::uint64_t bytes_of_saves(const LiveJob& live) {
   count_work(live.run.shares.size() * 5ns);
   for (const Share& share : live.run.shares) {
     memory += share.memory;
-    disk += share.disk / 5 * 2;
+    disk += share.disk / 2;
   }
   const std::uint64_t all =
       demand.disk_per_checkpoint * demand.segments.count(0, demand.segments.rounds);
@@ -278,7 +287,7 @@ bool has_room_for_steps(JobTable& job_table, const LiveJob& live,
   const std::uint64_t result = live.demand.lasting.outputs;
   const std::uint64_t movie =
       live.job.kind == JobKind::fit ? 0 : std::min(movie_bytes(live.job), result);
-  const std::uint64_t steps = movie > 0 ? result - movie : bytes_of_steps(live);
+  const std::uint64_t steps = movie > 0 ? result - movie : bytes_of_one_step(live);
   const std::uint64_t margin = (result - movie + steps) / 8;
   const std::uint64_t own = still_to_write(live) + steps + margin;
   const std::uint64_t taken =

@@ -89,8 +89,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   };
   // The guess takes time, and a job with ample room has no use for it.
   CheckpointPlanner::Plan plan = plan_by({});
-  if (plan.recomputations > 1 || plan.budgets.front().savings.any())
-    plan = plan_by(guess_awake(job));
+  if (plan.time() > 1 || plan.budgets.front().savings.any()) plan = plan_by(guess_awake(job));
   budgets_ = plan.budgets;
   whole_ = {plan.shape};
   const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());

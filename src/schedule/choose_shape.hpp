@@ -14,13 +14,23 @@ namespace adhex::schedule {
 struct Savings {
   double tape = 1;        ///< The share of its dense size that the tape takes at most.
   double checkpoint = 1;  ///< The same for the mean checkpoint of a beat, once it is coded.
-  /// The bytes that are otherwise set aside for saves between folds, which are rare.
-  std::uint64_t lent = 0;
-  ADHEX_FIELDS(tape, checkpoint, lent)
+  /// The bytes that the coded ghosts' pasts may take, beside those of the Budget.
+  std::uint64_t pasts = 0;
+  ADHEX_FIELDS(tape, checkpoint, pasts)
   bool operator==(const Savings&) const = default;
 
   bool any() const { return *this != Savings(); }
 };
+
+/// A node has room for any one block's save, and for so many bytes of others beside that.
+struct RoomForSaves {
+  std::uint64_t largest = 0;
+  std::uint64_t beside_one = UINT64_MAX;
+  ADHEX_FIELDS(largest, beside_one)
+};
+
+/// A recovery reads the whole chain of a gradient's changes, and the disks hold it.
+inline constexpr std::uint64_t longest_chain = 6;
 
 /// The memory that one node can spend.
 struct Budget {
@@ -28,7 +38,16 @@ struct Budget {
   std::uint64_t per_slot;
   std::uint64_t per_taped_round;
   Savings savings;  ///< The members above leave them out.
-  ADHEX_FIELDS(bytes, per_slot, per_taped_round, savings)
+  RoomForSaves saves;
+  /// Whether it has room for the pasts by which ghosts are coded. All nodes say the same.
+  bool codes_ghosts = true;
+  /// A gradient is saved as a chain of changes, until that has so many times its size. With 0, no
+  /// memory is kept for its base.
+  std::uint64_t chain = longest_chain;
+  bool is_tight = false;  ///< If so, what follows a beat needs the memory of its tape.
+  bool is_lean = false;   ///< See Stepper::set_lean().
+  ADHEX_FIELDS(bytes, per_slot, per_taped_round, savings, saves, codes_ghosts, chain, is_tight,
+               is_lean)
 
   Budget with_savings() const;
   /// What is left when all its blocks have reserved so many rounds of tape.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/limits.hpp"
+
 namespace adhex::store {
 namespace {
 
@@ -88,11 +90,26 @@ void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done
   };
   if (offer.enclosed) return local_.write(offer.id, *offer.enclosed, written);
   if (auto reason = local_.refusal(offer.size, offer.worth)) return done(std::move(reason));
-  const auto write = [=, this](const std::optional<Copy>& copy) {
-    if (!copy) return done(fmt::format("it could not read the piece from {}", from));
-    local_.write(offer.id, *copy, written);
-  };
-  downloads_.pull(from, offer.id, write, offer.worth == Worth::recomputable);
+  to_pull_.push_back({from, offer, written});
+  pull_more();
+}
+
+void Holder::pull_more() {
+  while (!to_pull_.empty() && pulled_bytes_ < limits::arriving_bytes) {
+    const Arrival next = std::move(to_pull_.front());
+    to_pull_.pop_front();
+    pulled_bytes_ += next.offer.size;
+    const Stored ended = [this, next](const std::optional<std::string>& error) {
+      pulled_bytes_ -= next.offer.size;
+      next.done(error);
+      pull_more();
+    };
+    const auto write = [=, this, from = next.from, id = next.offer.id](const auto& copy) {
+      if (!copy) return ended(fmt::format("it could not read the piece from {}", from));
+      local_.write(id, *copy, ended);
+    };
+    downloads_.pull(next.from, next.offer.id, write, next.offer.worth == Worth::recomputable);
+  }
 }
 
 std::optional<std::string> Holder::confirm(const NodeName& from, const Offer& offer) {

@@ -2,6 +2,7 @@
 // disk, and not about to leave.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "store/downloads.hpp"
@@ -25,6 +26,7 @@ class Holder {
   };
   void end_arrival(const PieceId& id, const std::optional<std::string>& error);
   void obtain(const NodeName& from, const Offer& offer, const Stored& done);
+  void pull_more();
   std::optional<std::string> confirm(const NodeName& from, const Offer& offer);
 
   Host& host_;
@@ -32,6 +34,8 @@ class Holder {
   Downloads& downloads_;
   /// Several holders may offer one piece at once. It is fetched and written once.
   std::map<PieceId, std::vector<Arrival>> arriving_;
+  std::deque<Arrival> to_pull_;
+  std::uint64_t pulled_bytes_ = 0;  ///< Of the pieces that are on their way, or being written.
 };
 
 }  // namespace adhex::store

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/fingerprint.hpp"
+#include "base/memory_ceiling.hpp"
 #include "fit/registers.hpp"
 #include "fit/site_fronts.hpp"
 #include "fit/starts.hpp"
@@ -64,6 +65,7 @@ void Block::start(std::shared_ptr<const std::vector<Op>> ops) {
 }
 
 const Request* Block::resume() {
+  stay_under_ceiling();
   try {
     if (sums_seal_ != sums_fingerprint()) model::throw_corrupted("totals");
     const Request* request = context_.port.resume();
@@ -304,6 +306,7 @@ Routine Block::run(const Prepare& op) {
   ghosts_->set_evaluation(op.evaluation);
   ghosts_->set_beat(0);
   passes_->ends().prepare(op);
+  stepper_->set_lean(context_.budget.is_lean);
   const auto shifts = [&](const std::string& name) {
     return std::ranges::count(op.shifted, name) != 0;
   };
@@ -394,7 +397,9 @@ Routine Block::run(const Reverse& op) {
   }
   if (op.gauged) gradient.padded[*op.gauged].resize(info_.padded);
   const Values& pull = get(op.pull);
-  auto seeds = outputs_->seeds(pull);
+  const Passes::Seeder seeder = [&](std::span<const model::Sample> samples) {
+    return outputs_->seeds(samples, get(op.pull));
+  };
   if (op.reach_of_kinks > 0) {
     totals_.bands.resize(context_.team.number + 1);
     totals_.bands.back().kinks = model::find_kinks(get(model::activation_name(passes_->beat())),
@@ -403,7 +408,7 @@ Routine Block::run(const Reverse& op) {
   const std::span<const double> final_pull = outputs_->on_final_states(pull);
   stepper_->set_plain_adjoint(op.plain);
   const model::Watched earlier("totals", totals_);
-  co_await passes_->reverse(std::move(seeds), final_pull, gradient, op);
+  co_await passes_->reverse(seeder, final_pull, gradient, op);
   const bool adds = context_.team.number == 0 && passes_->beat() > 0;
   if (op.keeps_remainders) {
     co_await put_wide_gradient(gradient, adds);

@@ -50,6 +50,8 @@ class Ghosts {
   void cache_from_next() { opens_stretch_ = true; }
   /// Before a beat's first recomputation. From then on the cache must drop nothing.
   Routine tell_cached_rounds();
+  /// The memory from which its streams predict.
+  std::uint64_t bytes_of_pasts() const;
 
   /// The same two for a padded vector. They keep its running `parity`. If it has none, they guard
   /// it while they wait.

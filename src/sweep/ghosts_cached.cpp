@@ -14,6 +14,16 @@ Parity Ghosts::Cached::actual_parity() const {
   return all;
 }
 
+std::uint64_t Ghosts::bytes_of_pasts() const {
+  std::uint64_t bytes = 0;
+  for (const Lane& lane : lanes_) {
+    for (const std::vector<halo::Stream>* streams : {&lane.out, &lane.in}) {
+      for (const halo::Stream& stream : *streams) bytes += stream.bytes();
+    }
+  }
+  return bytes;
+}
+
 void Ghosts::keep_in_cache(const Lane& lane) {
   if (std::exchange(opens_stretch_, false)) {
     cache_.open(lane.transfer.occasion.step / problem_.round_steps);

@@ -17,10 +17,6 @@ Strides strides_of(const model::Problem& problem, const Cells& cells) {
   return problem.sleeps ? Strides() : Strides::of(cells.padded());
 }
 
-/// A recovery reads the whole chain, and the disks hold it. So it ends at so many times the size of
-/// the gradient.
-constexpr std::uint64_t longest_chain = 6;
-
 /// The order of its terms is fixed.
 double root_mean_square(std::span<const double> values) {
   std::array<double, halo::lane_count> sums{};
@@ -89,9 +85,9 @@ void GradientParts::restart_chain() {
   base_round_ = problem_.rounds();
 }
 
-GradientParts::Change GradientParts::extend_chain(const Fields& gradient, int round) {
-  if (chain_bytes_ > longest_chain * gradient.size() * cells_.padded_count() * sizeof(double))
-    return {};
+GradientParts::Change GradientParts::extend_chain(const Fields& gradient, int round,
+                                                  std::uint64_t longest) {
+  if (chain_bytes_ >= longest * gradient.size() * cells_.padded_count() * sizeof(double)) return {};
   Change change = code(gradient, round, true);
   base_round_ = change.round;
   chain_bytes_ += bytes_of(change);

@@ -27,8 +27,9 @@ class GradientParts {
   void restart_chain();
   /// The change since the base, which stays as it is.
   Change read(const Fields& gradient, int round) { return code(gradient, round, false); }
-  /// The next change of the chain. It is empty once the chain has grown too long.
-  Change extend_chain(const Fields& gradient, int round);
+  /// The next change of the chain. It is empty once the chain has `longest` times the gradient's
+  /// size.
+  Change extend_chain(const Fields& gradient, int round, std::uint64_t longest);
 
   /// Sets `gradient`, which is zero, to the sum of the `chain` and of the `rest` from read().
   void restore(std::span<const Change> chain, const Change& rest, Fields& gradient);

@@ -25,7 +25,7 @@ class Midpoints {
   /// `state` is coded, and is that before `round`.
   void keep(int round, const Bytes& state) {
     bytes_ += state.size();
-    states_[round] = CodedState(state);
+    states_[round] = {round, state};
   }
   Bytes take(int round) {
     bytes_ -= states_.at(round).size();

@@ -153,8 +153,9 @@ Routine Outputs::pull(Pull op, Values& shares) {
   registers_[op.into] = std::move(all);
 }
 
-std::vector<model::Sample> Outputs::seeds(const Values& pull) const {
-  return readout().seeds(passes_.samples(), pull);
+std::vector<model::Sample> Outputs::seeds(std::span<const model::Sample> samples,
+                                          const Values& pull) const {
+  return readout().seeds(samples, pull);
 }
 
 std::span<const double> Outputs::on_final_states(const Values& pull) const {

@@ -25,7 +25,8 @@ class Outputs {
   model::BeatSums sums(const model::Alignment& alignment) const;
   /// In the block that holds the summed outputs, `shares` gets the pull on their totals.
   Routine pull(Pull op, Values& shares);
-  std::vector<model::Sample> seeds(const Values& pull) const;
+  std::vector<model::Sample> seeds(std::span<const model::Sample> samples,
+                                   const Values& pull) const;
   /// From where its part for the final states begins.
   std::span<const double> on_final_states(const Values& pull) const;
   void for_each_value(model::Output kind, const model::Alignment& alignment,

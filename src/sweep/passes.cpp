@@ -137,7 +137,7 @@ void Passes::reserve_tape() {
   const int rounds = op_.shape.segments.length;
   if (problem_.sleeps && !op_.coarse) {
     const schedule::Budget& node = context_.budget;
-    context_.tape_pool->set_limit({.bytes = node.with_savings().bytes,
+    context_.tape_pool->set_limit({.bytes = node.bytes + node.savings.pasts,
                                    .is_enforced = node.savings.any(),
                                    .reserved = rounds * node.per_taped_round});
     stepper_.tape().draw_on(context_.tape_pool);
@@ -169,11 +169,19 @@ std::uint64_t Passes::stored_bytes() const {
   return stored;
 }
 
-/// A neighbour's save, which arrives here, is taken to be as large as the block's own.
+/// A dense plan has set aside the most that the pasts can take.
 void Passes::count_memory() {
-  const std::uint64_t saves = context_.budget.savings.lent > 0 ? 2 * saver_.accumulator_bytes() : 0;
+  const std::uint64_t pasts = context_.budget.savings.any() ? ghosts_.bytes_of_pasts() : 0;
   stepper_.tape().hold_beside(stored_bytes() + midpoints_.bytes() + ghosts_.cache().bytes() +
-                              saves);
+                              pasts);
+}
+
+/// The tape of the busiest moment then has the room of all later checkpoints.
+void Passes::drop_checkpoints_from(int round) {
+  for (CodedState& checkpoint : beat_.checkpoints) {
+    if (checkpoint.round() >= round) checkpoint = {};
+  }
+  if (!op_.coarse) count_memory();
 }
 
 /// The midpoints, and then the cache, have what the tape and the checkpoints leave. The cache can't
@@ -226,7 +234,7 @@ Routine Passes::next_rounds() {
       if (slot.size() > 0 && saver_.is_writing()) co_await saver_.flush();
       slot = {};
       context_.timed(&Spent::recomputing, [&] {
-        slot = CodedState(loaded.empty() ? snapshots_.read_state(action.first) : loaded);
+        slot = {action.first, loaded.empty() ? snapshots_.read_state(action.first) : loaded};
       });
       share_memory();
     } else if (action.kind == Kind::restore) {

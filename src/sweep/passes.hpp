@@ -28,14 +28,16 @@ class Passes {
   Routine forward(Forward op);
   /// Leaves the change of the beat's readouts along `direction`.
   Routine tangent(Forward op, const InTransit& direction, Values& change);
+  /// One seed for each of some samples.
+  using Seeder = std::function<std::vector<model::Sample>(std::span<const model::Sample>)>;
   /// Reverses the last forward(), and leaves each differentiated parameter's padded gradient.
   /// `final_pull` is on the final states.
-  Routine reverse(std::vector<model::Sample> seeds, std::span<const double> final_pull,
-                  InTransit& gradient, const Reverse& op);
+  Routine reverse(const Seeder& seeder, std::span<const double> final_pull, InTransit& gradient,
+                  const Reverse& op);
 
   /// Gives the memory of the tape and the checkpoints to the node's other blocks.
   void drop_beat();
-  /// Between beats, for a coarse grid to use its memory.
+  /// Between beats, for a coarse grid or for the results to use its memory.
   void release_tape() { stepper_.tape().reserve(0); }
 
   /// Of the last forward().
@@ -62,8 +64,10 @@ class Passes {
   bool is_kept_midpoint(int round) const;
   void share_memory();
   std::uint64_t stored_bytes() const;
-  /// Counts the checkpoints, the cache and the saves against the limit of the node's pool.
+  /// Counts the checkpoints, the cache and the pasts against the limit of the node's pool.
   void count_memory();
+  /// Once `round` has been reversed.
+  void drop_checkpoints_from(int round);
   /// Holds a recomputed state to its hash.
   void check_state(int round);
   model::Round steps_of(int round) const;
@@ -89,6 +93,7 @@ class Passes {
   bool can_recompute() const;
   Routine recompute_until_reversible(int round);
   Routine save_in_reverse(int round);
+  void seed_rounds_to(int round, const Seeder& seeder);
   void reverse_round(int round);
 
   const model::Problem& problem_;
@@ -110,6 +115,7 @@ class Passes {
   std::map<int, AdjointGrain::Weights> fold_weights_;  ///< By round.
   Midpoints midpoints_;
   std::deque<Recorded> recorded_;  ///< The first is being reversed.
+  int seeded_from_ = 0;            ///< The first round whose seeds have been made.
   int taped_rounds_ = 0;
   int advanced_rounds_ = 0;  ///< Without the tape, on the way to the next segment to record.
   bool stores_in_reverse_ = false;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sweep/passes.hpp"
+#include "sweep/seeds.hpp"
 
 namespace adhex::sweep {
 
@@ -39,6 +40,25 @@ Routine Passes::recompute() {
   advanced_rounds_ += action_.value().kind == Kind::advance ? 1 : 0;
   advance(nullptr);
   co_await begin_recomputing();
+}
+
+/// Replaces the seeds by those of `round`, and of some rounds before it. All at once would take as
+/// much memory as the samples, but the kernel needs the seeds of signals ahead.
+void Passes::seed_rounds_to(int round, const Seeder& seeder) {
+  const std::span<const Sample> samples = beat_.samples;
+  const auto start = [&](int of) {
+    return std::ranges::lower_bound(samples, of * problem_.round_steps, {}, &Sample::step);
+  };
+  const auto end = start(round + 1);
+  const auto wanted = static_cast<std::ptrdiff_t>(samples.size() / stretches_of_seeds) + 1;
+  const bool takes_all = problem_.signals || end - samples.begin() <= wanted;
+  beat_.guarded_seeds().check();
+  check_samples();  // They say where the pull is read.
+  seeded_from_ = takes_all ? 0 : end[-wanted].step / problem_.round_steps;
+  beat_.seeds = std::vector<Sample>();
+  beat_.seeds = seeder({start(seeded_from_), problem_.signals ? samples.end() : end});
+  beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
+  stepper_.preview_seeds(beat_.seeds);
 }
 
 void Passes::reverse_round(int round) {
@@ -84,30 +104,31 @@ Routine Passes::save_in_reverse(int round) {
   Saver::Checkpoints& checkpoints = recorded_.front().checkpoints;
   std::erase_if(checkpoints, [&](const auto& entry) { return entry.round >= round; });
   co_await saver_.save_reverse(round, checkpoints);
-  count_memory();
 }
 
-Routine Passes::reverse(std::vector<Sample> seeds, std::span<const double> final_pull,
+Routine Passes::reverse(const Seeder& seeder, std::span<const double> final_pull,
                         InTransit& gradient, const Reverse& op) {
   ghosts_.grain().set_scale(op.scale);
   op.by_halves ? cursor_.value().go_by_halves() : midpoints_.reset(false);
   beat_.gradient = std::move(gradient.padded);
   beat_.gradient_parity = gradient.parity;
-  beat_.seeds = std::move(seeds);
-  beat_.seeds_parity = beat_.guarded_seeds().actual_parity();
+  beat_.seeds.clear();
+  beat_.seeds_parity = 0;
   stepper_.start_adjoint();
   ends_.start_adjoint(final_pull);
-  stepper_.preview_seeds(beat_.seeds);
+  const int end = std::min(problem_.rounds(), 2 * problem_.rounds() - op_.from.tick);
+  seed_rounds_to(end - 1, seeder);
   guard_.begin(Pass::reverse);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();
   in_reverse_ = true;
   co_await ghosts_.tell_cached_rounds();
   co_await begin_recomputing();
-  for (int round = std::min(problem_.rounds(), 2 * problem_.rounds() - op_.from.tick);
-       round-- > 0;) {
+  for (int round = end; round-- > 0;) {
+    if (round < seeded_from_) seed_rounds_to(round, seeder);
     co_await recompute_until_reversible(round);
     co_await finish_reversal(round + 1);
     reverse_round(round);
+    if (op_.shape.segments.begins_at(round)) drop_checkpoints_from(round);
     if (round > 0 && saver_.is_due(round)) co_await save_in_reverse(round);
   }
   co_await ghosts_.finish(Pass::reverse);
@@ -115,6 +136,8 @@ Routine Passes::reverse(std::vector<Sample> seeds, std::span<const double> final
   ends_.end_adjoint();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
   drop_beat();
+  saver_.end_reverse();
+  if (context_.budget.is_tight) release_tape();
   beat_.seeds = std::vector<Sample>();
   gradient = {std::move(beat_.gradient), beat_.gradient_parity};
   // A fold may drop the sign of a zero in a tile that has already been saved for good.

@@ -54,6 +54,8 @@ struct Fetch {
 
 /// Answer once the block's last save, unless it was precious, has been written or given up.
 struct Flush {
+  /// A Save follows, so the answer also waits until the node has memory for that.
+  bool to_save = false;
   std::size_t written = 0;  ///< How many of its pieces, from the first, are on two machines.
 };
 
@@ -108,7 +110,8 @@ struct Context {
   schedule::Budget budget{};  ///< Of all the job's blocks on this node.
   /// Those blocks share it, where their tiles may sleep.
   std::shared_ptr<model::TapePool> tape_pool = std::make_shared<model::TapePool>();
-  /// Whether a neighbour is on another node. Both must say the same throughout an epoch.
+  /// Whether a neighbour is on another node, and gets coded ghosts. Both must say the same
+  /// throughout an epoch.
   std::function<bool(BlockId)> is_remote = [](BlockId) { return false; };
   bool is_spread = false;  ///< Whether the job has more nodes than teams.
   int tick = 0;

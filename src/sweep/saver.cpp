@@ -86,7 +86,7 @@ void Saver::begin_beat(const Forward& op) {
   op_ = op;
   written_.clear();
   writing_.clear();
-  accumulator_bytes_ = samples_in_chunks_ = 0;
+  samples_in_chunks_ = 0;
   gradient_parts_.begin_beat();
 }
 
@@ -95,8 +95,8 @@ bool Saver::is_due(int round) const {
          context_.save_plan.wants(round, op_.first_save + context_.tick);
 }
 
-Routine Saver::flush() {
-  Flush flush;
+Routine Saver::flush(bool to_save) {
+  Flush flush{to_save};
   co_await context_.port.ask(&flush);
   // What a chunk held that was given up, the next must hold.
   for (std::size_t i = flush.written; i < writing_.size(); ++i) {
@@ -155,8 +155,8 @@ Bytes Saver::chunk(int end) {
     return samples;
   }
   const int round = 2 * problem_.rounds() - context_.tick;
-  return encode(op_.dense ? GradientParts::Change()
-                          : gradient_parts_.extend_chain(beat_.gradient, round));
+  const std::uint64_t longest = op_.dense ? 0 : context_.budget.chain;
+  return encode(gradient_parts_.extend_chain(beat_.gradient, round, longest));
 }
 
 Bytes Saver::samples_piece(const halo::Ledger& ledger) {
@@ -188,7 +188,6 @@ Bytes Saver::adjoint_piece(int round) {
   if (!folded && !planted("save-forgets-accumulators")) {
     piece.accumulators = Bytes::adopt(stepper_.accumulators());
   }
-  accumulator_bytes_ = piece.accumulators.size();
   return encode(piece);
 }
 
@@ -201,14 +200,14 @@ Routine Saver::hand_over(Save& save) {
 }
 
 Routine Saver::save_forward(Checkpoints checkpoints) {
-  co_await flush();
+  co_await flush(true);
   Save save = start_save(checkpoints);
   add(save, context_.tick, samples_item, [&] { return samples_piece(ledger_); });
   co_await hand_over(save);
 }
 
 Routine Saver::save_reverse(int round, Checkpoints checkpoints) {
-  co_await flush();
+  co_await flush(true);
   Save save = start_save(checkpoints);
   const int rounds = problem_.rounds();
   if (op_.from.tick < rounds) add(save, rounds, samples_item, [&] { return samples_piece({}); });
@@ -275,6 +274,7 @@ Routine Saver::restore_adjoint() {
   for (std::size_t i = 0; i < ends.size(); ++i)
     reading(request.names[i], [&] { chain[i] = decode<GradientParts::Change>(request.pieces[i]); });
   gradient_parts_.restore(chain, piece.gradient, beat_.gradient);
+  if (context_.budget.chain == 0) gradient_parts_.restart_chain();
   if (GradientParts::hash(beat_.gradient) != piece.gradient_hash)
     throw halo::Unsound("the partial gradient is not what was saved");
   const Values sums = piece.source_sums.to_vector<double>();

@@ -28,15 +28,15 @@ class Saver {
   bool is_due(int round) const;
   Routine save_forward(Checkpoints checkpoints);
   Routine save_reverse(int round, Checkpoints checkpoints);
-  /// Waits until the last save has been written or given up.
-  Routine flush();
+  /// Waits until the last save has been written or given up. See Flush.
+  Routine flush(bool to_save = false);
   bool is_writing() const { return !writing_.empty(); }
   /// Takes the bits that no result needs out of the gradient, after the fold at `round`.
   void round_gradient(int round) {
     beat_.gradient_parity ^= gradient_parts_.round_off(beat_.gradient, round);
   }
-  /// What the accumulators took in the last save, which is nothing at a fold.
-  std::uint64_t accumulator_bytes() const { return accumulator_bytes_; }
+  /// Frees its copy of the gradient.
+  void end_reverse() { gradient_parts_.restart_chain(); }
 
   Routine restore_samples();
   /// `next` is the checkpoint that will be restored after it, or 0.
@@ -72,7 +72,6 @@ class Saver {
   std::set<Key> written_;
   std::vector<Key> writing_;
   std::size_t samples_in_chunks_ = 0;
-  std::uint64_t accumulator_bytes_ = 0;
 };
 
 }  // namespace adhex::sweep

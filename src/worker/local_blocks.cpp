@@ -126,7 +126,10 @@ void LocalBlocks::take_over(std::size_t index) {
     slot->block->context().clock = [&host = host_] {
       return seconds(host.now() + std::chrono::duration_cast<Duration>(Pipeline::borrowed()));
     };
-    slot->block->context().is_remote = [here = here_](BlockId id) { return !here->at(id); };
+    const bool codes = slot->block->context().budget.codes_ghosts;
+    slot->block->context().is_remote = [here = here_, codes](BlockId id) {
+      return codes && !here->at(id);
+    };
   } catch (const std::exception& error) {
     fault_ = fault_of(error, host_.name());
     return;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/fingerprint.hpp"
+#include "base/memory_ceiling.hpp"
 #include "worker/block_tasks.hpp"
 #include "worker/router.hpp"
 #include "worker/save_io.hpp"
@@ -80,6 +81,7 @@ class LocalBlocks {
   Epoch epoch_;
   const Setup& setup_;
   Callback changed_;
+  MemoryCeiling ceiling_{setup_.job.resources.memory_per_node};
   std::shared_ptr<const model::Problem> problem_;
   std::shared_ptr<Blocks> slots_ = std::make_shared<Blocks>();
   std::shared_ptr<std::vector<bool>> here_ = std::make_shared<std::vector<bool>>();  ///< By id.

@@ -18,6 +18,11 @@ bool is_for_room(const store::PutError& error) {
   return error.kind == Kind::lacks_room || error.kind == Kind::lacks_room_for_good;
 }
 
+schedule::Budget budget_of(const Setup& setup, const NodeName& node) {
+  const auto place = std::ranges::find(setup.placement.nodes, node) - setup.placement.nodes.begin();
+  return place < std::ssize(setup.budgets) ? setup.budgets[place] : schedule::Budget{};
+}
+
 }  // namespace
 
 SaveIo::SaveIo(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setup& setup,
@@ -28,7 +33,8 @@ SaveIo::SaveIo(Host& host, ReadAhead& pieces, JobId job, Epoch epoch, const Setu
       epoch_(epoch),
       setup_(setup),
       blocks_(blocks),
-      changed_(std::move(changed)) {}
+      changed_(std::move(changed)),
+      room_(budget_of(setup, host.name())) {}
 
 PieceId SaveIo::saved_piece(std::size_t block, std::optional<int> beat,
                             const std::string& name) const {
@@ -96,6 +102,7 @@ void SaveIo::save(std::size_t block, sweep::Save save) {
     ++saving.pending;
     ADHEX_CHECK(writers_[block].left.empty() && !save.pieces.empty());
     writers_[block] = {save.number, {save.pieces.begin(), save.pieces.end()}, host_.now()};
+    room_.hold(block, save.pieces);
     write_next(block);
   }
   settle(save.number);
@@ -184,6 +191,7 @@ void SaveIo::write_next(std::size_t block) {
         Writer& writer = writers_.at(block);
         writer.written += written ? 1 : 0;
         written ? writer.left.pop_front() : writer.left.clear();
+        room_.hold(block, writer.left);
         if (!writer.left.empty()) return write_next(block);
         Saving& saving = saving_.at(writer.save);
         --saving.pending;
@@ -213,9 +221,9 @@ void SaveIo::settle(std::uint32_t save) {
 
 void SaveIo::flush(std::size_t block, sweep::Flush& request, Callback done) {
   Writer& writer = writers_[block];
-  writer.flushed = [&writer, &request, done = std::move(done)] {
+  writer.flushed = [this, block, &writer, &request, done = std::move(done)] {
     request.written = writer.written;
-    done();
+    request.to_save ? room_.ask(block, done) : done();
   };
   if (writer.left.empty()) std::exchange(writer.flushed, {})();
 }

@@ -11,6 +11,7 @@
 #include "timeline/clocks.hpp"
 #include "timeline/meter.hpp"
 #include "worker/read_ahead.hpp"
+#include "worker/save_room.hpp"
 
 namespace adhex::worker {
 
@@ -77,6 +78,7 @@ class SaveIo {
   const Setup& setup_;
   std::size_t blocks_;
   Callback changed_;
+  SaveRoom room_;
   std::map<std::uint32_t, Saving> saving_;
   std::map<std::size_t, Writer> writers_;
   std::map<std::size_t, Delivery> deliveries_;

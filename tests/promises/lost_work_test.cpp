@@ -39,8 +39,9 @@ class Trial : public Rig {
       : Rig(cut(scene), nodes, seed) {
     for (int node = 0; node < nodes; ++node) world.host(fmt::format("n{}", node)).slowness = 5000;
     const Footprint block = largest_footprint();
-    if (room == Room::little_memory) memory = (3 * block.least() + block.ample) / 2;
-    if (room == Room::no_spare) most_memory = memory = 3 * (block.least() + block.ample) / 2;
+    const std::uint64_t uncoded = block.ample - block.pasts;
+    if (room == Room::little_memory) memory = (3 * block.least() + uncoded) / 2;
+    if (room == Room::no_spare) most_memory = memory = 3 * (block.least() + uncoded) / 2;
     if (room == Room::small_disks) disk = 0;
     sweep::round_observer() = [this](const sweep::ComputedRound& round) {
       cell_rounds_[round.tick] += round.cells.owned_count();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sweep/item.hpp"
+
 namespace adhex::testing {
 
 using namespace std::chrono_literals;
@@ -119,6 +121,17 @@ void Rig::lose(const std::string& item, int team) {
 std::uint64_t Rig::stored_bytes() const {
   std::uint64_t sum = 0;
   for (const auto& [id, bytes] : pieces_) sum += bytes.size();
+  return sum;
+}
+
+std::uint64_t Rig::bytes_of_step() const {
+  std::uint64_t sum = 0;
+  for (const auto& [id, bytes] : pieces_) {
+    const auto item = sweep::Item::named(id.item.name);
+    if (progress && std::ranges::count(progress->manifest.items, id.item) > 0 &&
+        item.is_of_sweep() && item.kind != sweep::Item::Kind::state)
+      sum += bytes.size();
+  }
   return sum;
 }
 

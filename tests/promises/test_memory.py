@@ -59,7 +59,6 @@ def test_the_peak_is_within_the_budget(tmp_path: Path, save_every: int, job: Any
 
 @pytest.mark.parametrize("dense", [True, False], ids=["dense", "banded"])
 def test_the_survivors_of_a_crash_keep_within_the_budget(tmp_path: Path, dense: bool) -> None:
-    """The dense job shows that the budget binds. The other has a sixth of its tiles awake."""
     path, budget = write_tight_job(tmp_path / "job", 3, save_every=100, round_steps=4, dense=dense)
     with lasting_cluster(tmp_path / "cluster", nodes=4, threads=2) as cluster:
         job_id = cluster.submit(path)
@@ -68,8 +67,7 @@ def test_the_survivors_of_a_crash_keep_within_the_budget(tmp_path: Path, dense: 
         cluster.signal(victim)
         assert cluster.result(job_id, tmp_path / "out")["recoveries"]
         peak = resident(cluster, survivors, "VmHWM")
-    most = budget if dense else budget * 2 / 3
-    assert most / 2 < peak <= most
+    assert budget / 2 < peak <= budget
 
 
 def test_200_iterations_take_no_more_than_40(cluster: LastingCluster, tmp_path: Path) -> None:

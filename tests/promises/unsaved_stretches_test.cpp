@@ -321,14 +321,22 @@ TEST(UnsavedStretches, AJobsOwnSavesLeaveRoomForItsResult) {
         return false;
       });
       scene.resources.save_every = 10;
-      std::uint64_t steps = 0;
-      for (const Footprint& print : footprints(cut(scene).job)) steps += print.disk_of_saves;
-      for (const std::uint64_t spare : {std::uint64_t{0}, needed * 3 / 10, needed, steps}) {
+      std::uint64_t step = 0;
+      for (const Footprint& print : footprints(cut(scene).job)) step += print.disk_of_step;
+      for (const std::uint64_t spare : {std::uint64_t{0}, needed * 3 / 10, needed, step}) {
         Rig rig(cut(scene), 3);
         rig.room = needed + spare;
-        rig.withholds_steps = spare < steps;
-        rig.run([&] { return rig.world.now() > 10min; });
+        rig.withholds_steps = spare < step;
+        if (spare == step) slow_down(rig, 3, 100);
+        std::uint64_t largest = 0;
+        rig.run([&] {
+          largest = std::max(largest, rig.bytes_of_step());
+          return rig.world.now() > 10min;
+        });
         expect_same(rig, calm.outcome.value());
+        if (spare != step) continue;
+        // The estimate is within twice the truth, where a forward step's state is left out.
+        EXPECT_GT(largest, step / (kind == JobKind::forward ? 5 : 2));
       }
     }
   }

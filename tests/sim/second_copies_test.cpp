@@ -237,6 +237,14 @@ TEST_F(TightDisks, ItSavesOnceThereIsMore) {
   finish_job();
 }
 
+TEST_F(TightDisks, AJobSavesStepsIfOneHasRoomBesideItsResult) {
+  std::uint64_t step = 0;
+  for (const Footprint& block : footprints(workload.job)) step += block.disk_of_step;
+  start_with_room((lasting.outputs + step) * 3 / 2);
+  finish_job();
+  EXPECT_GT(audit.saves(), 0U);
+}
+
 class AnyRoom : public TightDisks, public testing::WithParamInterface<int> {};
 
 TEST_P(AnyRoom, AJobsOwnSavesNeverHoldUpItsResult) {

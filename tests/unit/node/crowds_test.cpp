@@ -22,9 +22,13 @@ class Crowds : public ::testing::Test, public FakeCluster {
 
   /// It fits only on all the nodes.
   static Job needing_all(Job job) {
+    const std::vector<Footprint> blocks = footprints(job);
     Footprint all;
-    for (const Footprint& block : footprints(job)) all += block;
-    job.resources.memory_per_node = all.shared + (all.least() - all.shared) * 10 / 151;
+    Footprint sixteenth;
+    for (const Footprint& block : blocks) all += block;
+    for (std::size_t i = 0; i < blocks.size() / 16; ++i) sixteenth += blocks[blocks.size() / 2];
+    job.resources.memory_per_node =
+        all.shared + sixteenth.passing() + (all.least() - all.passing() - all.shared) * 10 / 151;
     return job;
   }
 

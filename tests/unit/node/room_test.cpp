@@ -560,7 +560,7 @@ TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
   const std::uint64_t block = placement::demand_of(wide).blocks[1].least();
   FakeCluster cluster({.nodes = 3, .memory = 1});
   add(cluster, "tight", block + mebibyte);
-  add(cluster, "roomy", 8 * block + mebibyte);
+  add(cluster, "roomy", least_of(job_taking(4, {8, 1, 1})) + block / 8);
   const JobId id = cluster.submit(alice, job);
   EXPECT_THAT(cluster.start_of(id).assignment.placement.nodes, ElementsAre("roomy"));
   const JobId waiting = cluster.submit(alice, wide, "/other");

@@ -12,7 +12,11 @@ namespace {
 /// Against all sets of nodes that reach each other.
 TEST(Cuts, LeaveAPlanWheneverThereIsOne) {
   const control::Demand demand = demand_of(job_of({8, 1, 1}));
-  const std::uint64_t block = std::ranges::max(demand.blocks, {}, &control::Weight::least).least();
+  const auto room_for = [&](int blocks) {
+    control::Weight all;
+    while (blocks-- > 0) all += std::ranges::max(demand.blocks, {}, &control::Weight::least);
+    return all.least();
+  };
   const auto planner = [&](const std::vector<Candidate>& nodes) {
     return make_plan(demand, nodes, {}, Spread::all);
   };
@@ -20,7 +24,9 @@ TEST(Cuts, LeaveAPlanWheneverThereIsOne) {
   int possible = 0;
   for (int trial = 0; trial < 200; ++trial) {
     std::vector<Candidate> nodes = equal_nodes(6);
-    for (Candidate& node : nodes) node.memory = block * (random() % 4 == 0 ? 6 : 1 + random() % 2);
+    std::vector<int> blocks;
+    for (Candidate& node : nodes)
+      node.memory = room_for(blocks.emplace_back(random() % 4 == 0 ? 6 : 1 + random() % 2));
     std::vector<membership::Link> cuts;
     std::vector<unsigned> pairs;
     for (unsigned a = 0; a < 6; ++a) {
@@ -32,10 +38,10 @@ TEST(Cuts, LeaveAPlanWheneverThereIsOne) {
     }
     bool exists = false;
     for (unsigned set = 0; set < 64; ++set) {
-      std::uint64_t memory = 0;
-      for (unsigned node = 0; node < 6; ++node) memory += (set >> node & 1U) * nodes[node].memory;
+      unsigned held = 0;
+      for (unsigned node = 0; node < 6; ++node) held += (set >> node & 1U) * blocks[node];
       const auto holds = [&](unsigned pair) { return (set & pair) == pair; };
-      exists = exists || (memory >= 8 * block && std::ranges::none_of(pairs, holds));
+      exists = exists || (held >= 8 && std::ranges::none_of(pairs, holds));
     }
     const std::optional<Plan> plan = plan_around(cuts, nodes, planner);
     ASSERT_EQ(plan.has_value(), exists) << trial;

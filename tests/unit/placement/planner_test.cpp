@@ -171,8 +171,9 @@ TEST(Planner, SpreadsATinyJobOnlyWhenAskedTo) {
 TEST(Planner, FillsMemoryExactlyButNoFurther) {
   const Demand demand = demand_of(job_of({2, 2, 2}));
   std::vector<Candidate> nodes = equal_nodes(4);
-  const Weight& block = demand.blocks.front();
-  for (Candidate& node : nodes) node.memory = 2 * block.least() - block.shared;
+  Weight two = demand.blocks.front();
+  two += demand.blocks.front();
+  for (Candidate& node : nodes) node.memory = two.least();
   EXPECT_TRUE(make_plan(demand, nodes, {}, Spread::useful));
   --nodes[2].memory;
   EXPECT_FALSE(make_plan(demand, nodes, {}, Spread::useful));

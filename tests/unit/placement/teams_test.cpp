@@ -50,7 +50,8 @@ TEST(Teams, LeaveHalfOfTheMemory) {
   const LiveJob live = with_beats(2);
   control::Weight team;
   for (const control::Weight& block : live.demand.blocks) team += block;
-  const std::uint64_t of_two = 2 * team.least() - team.shared;
+  team += control::Weight(team);
+  const std::uint64_t of_two = team.least();
   EXPECT_EQ(place(live, nodes_of(1, 8, 2 * of_two)).teams(blocks), 2);
   EXPECT_EQ(place(live, nodes_of(1, 8, 2 * of_two - 1)).teams(blocks), 1);
 }
