@@ -216,7 +216,8 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     between_beats = less(between_beats, in_reverse + state + kernel.lean_taped_round);
     if (problem.sleeps) {
       print.bases = padded * wanted;
-      print.between_passes = less(memory_of_paths(block), in_reverse + messages + longest);
+      print.between_passes =
+          less(memory_of_paths(block), kernel.reverse + in_reverse + messages + longest);
     }
   }
   print.between_passes = std::max(print.between_passes, less(between_beats, messages));

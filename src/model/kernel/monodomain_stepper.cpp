@@ -175,6 +175,7 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
 }
 
 void MonodomainStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
+  if (samples != nullptr) reverse_ = Pages();  // Paths may need its room before the reverse pass.
   run_forward(taped == Taped::yes ? Pass::taped : Pass::forward, round, samples, nullptr);
 }
 
