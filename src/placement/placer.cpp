@@ -47,6 +47,13 @@ std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) 
   return times;
 }
 
+/// Its saved checkpoints then bound all that it still recomputes.
+bool is_in_last_reverse_pass(const LiveJob& live) {
+  return live.job.kind == JobKind::gradient && live.progress &&
+         live.progress->position.phase == Phase::reverse &&
+         live.progress->position.beat + 1 >= std::ssize(live.job.problem.beats);
+}
+
 /// What it would need instead, if machines like the largest would do.
 std::string advice_against_waste(const control::Demand& demand, const Plan& plan) {
   const Candidate& largest = *std::ranges::max_element(plan.nodes, {}, &Candidate::memory);
@@ -130,8 +137,7 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
         return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
-  // One that has started goes on from its saved checkpoints, which bound what it recomputes.
-  if (plan && live.run.epoch == 0 && waste_of(*plan, demand)) return std::nullopt;
+  if (plan && !is_in_last_reverse_pass(live) && waste_of(*plan, demand)) return std::nullopt;
   if (plan) plan->weights = weights_of(demand, plan->placement);
   return plan;
 }

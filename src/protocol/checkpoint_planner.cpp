@@ -17,8 +17,8 @@ constexpr std::uint64_t most_checkpoints = 2048;
 /// A beat computes up to this many times the fewest rounds, so that a loss need not add any, or so
 /// that it need not count on sleeping tiles.
 constexpr double price_of_safety = 1.25;
-/// An evaluation's time with a lean kernel, over its time without.
-constexpr double price_of_lean = 1.15;
+/// An evaluation's time with a lean kernel, over its time without: see journal/true-plans.md.
+constexpr double price_of_lean = 1.3;
 /// Of an awake tile's state: at the most, and on average over a beat.
 constexpr double most_coded_share = 0.45;
 constexpr double coded_share = 0.38;
@@ -91,6 +91,24 @@ void add_moments(schedule::Budget budget, const AwakeShare& awake,
     budget.savings = {now, coded_share * before};
     budgets.push_back(budget.with_savings());
   }
+}
+
+/// Dealt in this order, they keep the nodes about equally awake, as the leader's deal does.
+std::vector<std::size_t> by_time_awake(const Awake& awake, std::size_t blocks) {
+  const std::size_t moments = awake.shares.size() / blocks;
+  std::vector<double> middles(blocks);
+  for (std::size_t block = 0; block < blocks; ++block) {
+    double sum = 1;
+    for (std::size_t moment = 0; moment < moments; ++moment) {
+      sum += awake.shares[block * moments + moment];
+      middles[block] += static_cast<double>(moment) * awake.shares[block * moments + moment];
+    }
+    middles[block] /= sum;
+  }
+  std::vector<std::size_t> order(blocks);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t block) { return middles[block]; });
+  return order;
 }
 
 bool is_worth_safety(double recomputations, double fewest) {
@@ -386,8 +404,8 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_on(std::size_t ma
                                                                   const Share& machine) const {
   machines = std::min(machines, blocks_.size());
   std::vector<std::uint32_t> node_of_block(blocks_.size());
-  for (std::size_t block = 0; block < blocks_.size(); ++block)
-    node_of_block[block] = static_cast<std::uint32_t>(block % machines);
+  for (std::size_t turn = 0; const std::size_t block : by_time_awake(guess_, blocks_.size()))
+    node_of_block[block] = static_cast<std::uint32_t>(turn++ % machines);
   std::vector<Share> shares;
   for (const Load& load : loads_of(node_of_block, machines)) {
     const std::uint64_t most =
@@ -402,7 +420,7 @@ std::optional<std::size_t> CheckpointPlanner::fewest_machines(const Share& machi
                                                               std::size_t losses) const {
   const auto too_few = [&](std::size_t machines) {
     const std::optional<Plan> calm = plan_on(machines, machine);
-    return !calm || calm->recomputations > 1 || !plan_on(machines - losses, machine);
+    return !calm || calm->time() > 1 || !plan_on(machines - losses, machine);
   };
   std::vector<std::size_t> counts(blocks_.size());
   std::iota(counts.begin(), counts.end(), losses + 1);

@@ -95,8 +95,9 @@ class CheckpointPlanner {
 
   /// With the blocks dealt in turn to so many idle machines, each of which offers `machine`.
   std::optional<Plan> plan_on(std::size_t machines, const Share& machine) const;
-  /// The fewest such machines on which it recomputes once, and on which it still has a plan once
-  /// `losses` of them are gone. Nothing if not even a machine for each block will do.
+  /// The fewest such machines on which it recomputes once with no lean kernel, and on which it
+  /// still has a plan once `losses` of them are gone. Nothing if not even a machine for each block
+  /// will do.
   std::optional<std::size_t> fewest_machines(const Share& machine, std::size_t losses) const;
 
  private:

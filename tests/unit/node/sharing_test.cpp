@@ -535,6 +535,22 @@ TEST(LittleMemory, AJobWaitsForANodeWithoutWhichItWouldRecomputeForHours) {
   EXPECT_LT(recomputations_of(cluster.start_of(id).assignment), 3);
 }
 
+TEST(LittleMemory, SoDoesOneThatHasLostThatNode) {
+  const Job job = job_of({1, 1, 1}, {128, 128, 128}, 4000);
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.001, job)});
+  cluster.memories["n3"] = room_for(3, job);
+  cluster.restart("n3");
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, job);
+  cluster.start_of(id);
+  cluster.kill("n3");
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("nodes"));
+  cluster.restart("n3");
+  EXPECT_LT(recomputations_of(cluster.start_of(id, 2).assignment), 3);
+}
+
 TEST(Sharing, WideJobsInAQueueAllHaveAmpleMemory) {
   FakeCluster cluster({.nodes = 130});
   const Job job = larchmont_gradient({1024, 512, 256}, {8, 8, 4});

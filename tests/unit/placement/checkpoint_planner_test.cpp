@@ -74,13 +74,22 @@ TEST(CheckpointPlanner, TheFewestMachinesRecomputeOnceAndSmallDisksMakeThemMore)
   const CheckpointPlanner planner = demand.planner();
   const std::size_t unit = planner.fewest_machines(small_machine, 1).value();
   EXPECT_EQ(planner.plan_on(unit, small_machine).value().recomputations, 1);
-  EXPECT_GT(planner.plan_on(unit - 1, small_machine).value().recomputations, 1);
+  EXPECT_GT(planner.plan_on(unit - 1, small_machine).value().time(), 1);
+  EXPECT_LE(unit, 6U);
   EXPECT_GT(planner.fewest_machines(small_machine, unit), unit);
   Share machine = small_machine;
   machine.disk /= 3;
   EXPECT_GT(planner.fewest_machines(machine, 1), unit);
   machine.memory = demand.blocks[0].least() / 2;
   EXPECT_FALSE(planner.fewest_machines(machine, 1));
+}
+
+TEST(CheckpointPlanner, TheLarchmontRunHasAPlanWith400BytesForEachCell) {
+  const control::Demand demand = demand_of(larchmont_gradient({1024, 1024, 512}, {8, 8, 8}));
+  const CheckpointPlanner::Plan plan = demand.planner().plan_on(16, small_machine).value();
+  EXPECT_TRUE(plan.is_lean());
+  EXPECT_LT(plan.recomputations, 4.5);
+  EXPECT_FALSE(demand.planner().plan_on(32, small_machine).value().is_lean());
 }
 
 }  // namespace
