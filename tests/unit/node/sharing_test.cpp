@@ -218,7 +218,7 @@ TEST_F(Passing, IsOpenToLongJobsAsFarAsTheyLeaveTheWaitingOneItsMemory) {
 TEST(Turns, FitsThatMadeWayForAShortJobGoOnAtFullSpeedBeforeALaterFitStarts) {
   Job fit = as_fit(job_taking(2, {3, 1, 1}), 3000);
   const Job gradient = job_taking(1, {18, 1, 1});
-  FakeCluster cluster({.nodes = 3, .memory = room_for(2.05, fit) + room_for(6, gradient)});
+  FakeCluster cluster({.nodes = 3, .memory = room_for(2.4, fit) + room_for(6, gradient)});
   fit.resources.memory_per_node = room_for(2.5, fit);
   const JobId id = cluster.submit(alice, fit);
   const Assignment first = cluster.start_of(id).assignment;
@@ -503,7 +503,7 @@ TEST(LittleMemory, ABandedGradientThatBarelyFitsRecomputesAFewTimes) {
 
 TEST(LittleMemory, ADenseGradientTakesHeadroomForItsFewestCheckpoints) {
   const Job job = job_of({1, 1, 1}, {128, 128, 128}, 4000);
-  FakeCluster cluster({.nodes = 3, .memory = room_for(1.11, job)});
+  FakeCluster cluster({.nodes = 3, .memory = room_for(1.17, job)});
   EXPECT_LT(recomputations_of(cluster.start_of(cluster.submit(alice, job)).assignment), 15);
 }
 

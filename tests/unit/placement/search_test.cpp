@@ -35,6 +35,9 @@ Plan first_plan(const Demand& demand, const std::vector<Candidate>& nodes) {
 TEST(Awake, FollowsTheFrontAndIsUnknownForARegion) {
   Job job = with_front(job_of({8, 1, 1}, {256, 8, 8}, 8000), 1);
   job.provenance.appraisal.front_speed = {spacing * 256 / 40, 100, 100};
+  EXPECT_NEAR(guess_awake(job).mean(2, 8), 69.0 / 160, 0.01) << "with no map, it is never far";
+  job.kind = JobKind::gradient;
+  job.problem.beats[0].observation = model::Observation::map;
   const Awake awake = guess_awake(job);
   ASSERT_EQ(awake.phases, 16);  // Of 10 ms. The front crosses block 2 from 88 to 128 ms.
   const auto share = [&](int block, int phase) { return awake.shares.at(16 * block + phase); };
