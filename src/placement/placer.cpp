@@ -47,11 +47,12 @@ std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) 
   return times;
 }
 
-/// Its saved checkpoints then bound all that it still recomputes.
-bool is_in_last_reverse_pass(const LiveJob& live) {
-  return live.job.kind == JobKind::gradient && live.progress &&
-         live.progress->position.phase == Phase::reverse &&
-         live.progress->position.beat + 1 >= std::ssize(live.job.problem.beats);
+/// In a job's last reverse pass, its saved checkpoints bound all that it still recomputes.
+bool would_waste(const Plan& plan, const LiveJob& live) {
+  const Position saved = live.progress ? live.progress->position : Position();
+  const bool is_last = live.job.kind == JobKind::gradient && saved.phase == Phase::reverse &&
+                       saved.beat + 1 >= std::ssize(live.job.problem.beats);
+  return !is_last && waste_of(plan, live.demand);
 }
 
 /// What it would need instead, if machines like the largest would do.
@@ -137,7 +138,7 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
         return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
-  if (plan && !is_in_last_reverse_pass(live) && waste_of(*plan, demand)) return std::nullopt;
+  if (plan && would_waste(*plan, live)) return std::nullopt;
   if (plan) plan->weights = weights_of(demand, plan->placement);
   return plan;
 }
@@ -230,7 +231,8 @@ std::optional<Plan> Placer::on_spares(const LiveJob& live, const Occupancy& othe
   });
   std::optional<Plan> plan =
       with_spares(live.demand, fit_for(live, std::move(candidates)), placement);
-  if (plan && most_cut(plan->placement, detector_.cuts())) return std::nullopt;
+  if (plan && (most_cut(plan->placement, detector_.cuts()) || would_waste(*plan, live)))
+    return std::nullopt;
   return plan;
 }
 

@@ -83,12 +83,12 @@ AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
 }
 
 /// A budget with its savings, for each moment that no later one outdoes.
-void add_moments(schedule::Budget budget, const AwakeShare& awake,
+void add_moments(schedule::Budget budget, const AwakeShare& awake, double coded,
                  std::vector<schedule::Budget>& budgets) {
   budget.savings.tape = 0;
   for (const auto& [now, before] : std::views::reverse(awake.moments)) {
     if (now <= budget.savings.tape) continue;
-    budget.savings = {now, coded_share * before};
+    budget.savings = {now, coded * before};
     budgets.push_back(budget.with_savings());
   }
 }
@@ -187,6 +187,14 @@ double CheckpointPlanner::Plan::time() const {
   return time_factor(recomputations) * (is_lean() ? price_of_lean : 1);
 }
 
+/// The coded shares were measured with a voltage and one gate. Further states are not rounded, and
+/// seldom rest, so they count in full.
+double CheckpointPlanner::coded(double share) const {
+  const Weight& blocks = blocks_.front();
+  const double first_two = 2.0 * sizeof(double) * static_cast<double>(blocks.cells);
+  return std::lerp(1.0, share, std::min(first_two / static_cast<double>(blocks.per_slot + 1), 1.0));
+}
+
 /// A node's blocks.
 struct CheckpointPlanner::Load {
   Weight weight;
@@ -238,8 +246,9 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
                           .is_tight = is_tight};
   if (counts_on_band(reliance)) {
     const double of_mean =
-        guess_.shares.empty() ? terms_.checkpoint_share : coded_share * awake.mean;
-    const double checkpoint = reliance == Reliance::peak ? most_coded_share * awake.peak : of_mean;
+        guess_.shares.empty() ? terms_.checkpoint_share : coded(coded_share) * awake.mean;
+    const double checkpoint =
+        reliance == Reliance::peak ? coded(most_coded_share) * awake.peak : of_mean;
     budget.savings = {awake.peak, std::min(checkpoint, 1.0), needs.pasts / pasts_over_messages};
   }
   const bool has_pasts = load.has_neighbours && reliance == Reliance::none;
@@ -262,7 +271,7 @@ std::pair<double, double> CheckpointPlanner::sizes_on_disks(Reliance reliance) c
   std::iota(all.begin(), all.end(), 0);
   const AwakeShare awake = awake_share(guess_, blocks_, all);
   const double sampled = reliance == Reliance::peak ? awake.peak : awake.mean - margin;
-  return {of_two_steps * awake.peak, coded_share * std::max(sampled, margin)};
+  return {of_two_steps * awake.peak, coded(coded_share) * std::max(sampled, margin)};
 }
 
 schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
@@ -303,8 +312,9 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
   Plan plan{{limits.preferred}, limits, limits.budgets};
   if (terms_.kind == JobKind::forward) return plan;
   const auto add = [&](const schedule::Budget& budget, std::size_t node, schedule::Limits& to) {
-    reliance == Reliance::moments ? add_moments(budget, loads[node].awake, to.budgets)
-                                  : to.budgets.push_back(budget.with_savings());
+    reliance == Reliance::moments
+        ? add_moments(budget, loads[node].awake, coded(coded_share), to.budgets)
+        : to.budgets.push_back(budget.with_savings());
   };
   plan.limits.budgets.clear();
   for (std::size_t node = 0; node < loads.size(); ++node)

@@ -129,6 +129,7 @@ class CheckpointPlanner {
   /// With the kernel as `blocks_` have it.
   std::optional<Plan> plan_as_given(std::span<const std::uint32_t> node_of_block,
                                     std::span<const Share> shares) const;
+  double coded(double share) const;
   bool has_band() const { return terms_.sleeps && terms_.kind != JobKind::verify; }
   bool saves() const { return terms_.can_save && !circumstances_.single_machine; }
 

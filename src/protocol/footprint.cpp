@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "band/tiles.hpp"
 #include "fit/site_fronts.hpp"
 #include "model/band/bound.hpp"
 #include "model/beat_memory.hpp"
@@ -11,6 +12,7 @@
 #include "model/sources.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/limits.hpp"
+#include "sweep/saves.hpp"
 #include "sweep/seeds.hpp"
 
 namespace adhex {
@@ -163,6 +165,21 @@ std::uint64_t memory_of_paths(const model::BlockInfo& block) {
   return (5 + 32 + 8 + 8) * block.padded + (16 + 8 + 8) * block.cells;
 }
 
+/// Each piece of a saved step, and of the `outputs` that must find room beside it, has a label. The
+/// step also has its ledgers, and a record of each tile.
+std::uint64_t disk_beside_arrays(const model::Problem& problem, const model::BlockInfo& block,
+                                 std::uint64_t outputs) {
+  constexpr std::uint64_t of_piece = 256;
+  constexpr std::uint64_t of_ledgers = 512;
+  constexpr std::uint64_t of_tile = 96;
+  const std::uint64_t pieces =
+      outputs + 2 + sweep::chunk_ends(problem, 2 * problem.rounds()).size();
+  std::uint64_t tiles = problem.sleeps ? 1 : 0;
+  for (const int side : problem.partition().box(block.id).shape())
+    tiles *= side / band::tile_side + 4;
+  return pieces * of_piece + of_ledgers + tiles * of_tile;
+}
+
 /// What follows from the block's cells and ghosts, and the values of its `readout`.
 Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std::uint64_t readout) {
   const model::Problem& problem = job.problem;
@@ -222,7 +239,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   }
   print.between_passes = std::max(print.between_passes, less(between_beats, messages));
   print.disk_of_steps = 2 * step;
-  constexpr std::uint64_t of_headers = 512;
+  const std::uint64_t of_headers = disk_beside_arrays(problem, block, outputs);
   print.disk_of_step =
       of_headers + step + samples + (problem.beats.size() > 1 ? longest * wanted : 0);
   if (job.kind == JobKind::verify) {

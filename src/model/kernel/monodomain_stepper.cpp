@@ -175,7 +175,10 @@ void MonodomainStepper::start(int beat, std::span<const Sample> sampled) {
 }
 
 void MonodomainStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
-  if (samples != nullptr) reverse_ = Pages();  // Paths may need its room before the reverse pass.
+  if (samples != nullptr && reverse_.size() > 0) {  // Paths need its room before the reverse pass.
+    reverse_ = Pages();
+    change_constants([&] { arrays_.adjoint = arrays_.tissue.sums = nullptr; });
+  }
   run_forward(taped == Taped::yes ? Pass::taped : Pass::forward, round, samples, nullptr);
 }
 
