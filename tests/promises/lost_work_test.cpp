@@ -39,9 +39,10 @@ class Trial : public Rig {
       : Rig(cut(scene), nodes, seed) {
     for (int node = 0; node < nodes; ++node) world.host(fmt::format("n{}", node)).slowness = 5000;
     const Footprint block = largest_footprint();
+    const std::uint64_t least = block.fixed + block.per_slot + block.per_taped_round;
     const std::uint64_t uncoded = block.ample - block.pasts;
-    if (room == Room::little_memory) memory = (3 * block.least() + uncoded) / 2;
-    if (room == Room::no_spare) most_memory = memory = 3 * (block.least() + uncoded) / 2;
+    if (room == Room::little_memory) memory = (3 * least + uncoded) / 2;
+    if (room == Room::no_spare) most_memory = memory = 3 * (least + uncoded) / 2;
     if (room == Room::small_disks) disk = 0;
     sweep::round_observer() = [this](const sweep::ComputedRound& round) {
       cell_rounds_[round.tick] += round.cells.owned_count();
@@ -274,8 +275,8 @@ TEST(LostWork, SurvivorsWithLessMemoryUseTheSavedCheckpoints) {
   Trial run(scene_of(22));
   run.run_to(Phase::reverse, 280);
   const Footprint block = run.largest_footprint();
-  run.memory =
-      2 * (block.least() + (preferred_segments(run.job).length - 1) * block.per_taped_round);
+  run.memory = 2 * (block.fixed + block.per_slot +
+                    preferred_segments(run.job).length * block.per_taped_round);
   ASSERT_LT(run.memory, 2 * block.ample);
   run.lose_node_3();
   EXPECT_LE(excess(run, calm), rounding);

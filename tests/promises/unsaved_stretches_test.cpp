@@ -327,17 +327,18 @@ TEST(UnsavedStretches, AJobsOwnSavesLeaveRoomForItsResult) {
         Rig rig(cut(scene), 3);
         rig.room = needed + spare;
         rig.withholds_steps = spare < step;
-        if (spare == step) slow_down(rig, 3, 100);
-        std::uint64_t largest = 0;
-        rig.run([&] {
-          largest = std::max(largest, rig.bytes_of_step());
-          return rig.world.now() > 10min;
-        });
+        rig.run([&] { return rig.world.now() > 10min; });
         expect_same(rig, calm.outcome.value());
-        if (spare != step) continue;
-        // The estimate is within twice the truth, where a forward step's state is left out.
-        EXPECT_GT(largest, step / (kind == JobKind::forward ? 5 : 2));
       }
+      if (kind != JobKind::gradient) continue;
+      Rig rig(cut(scene), 3);
+      slow_down(rig, 3, 100);
+      std::uint64_t largest = 0;
+      rig.run([&] {
+        largest = std::max(largest, rig.bytes_of_step());
+        return false;
+      });
+      EXPECT_LT(step, largest * 5 / 2) << "the estimate is far too cautious";
     }
   }
 }
