@@ -575,7 +575,8 @@ TEST(Memory, OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll) {
 class Cramped : public ::testing::Test {
  protected:
   Cramped() {
-    add(cluster_, "tight", least_of(job_) + mebibyte);
+    // With fewer checkpoints it would recompute for hours, and so would wait: see LittleMemory.
+    add(cluster_, "tight", least_of(job_) + 3 * footprints(job_)[0].per_slot + mebibyte);
     add(cluster_, "roomy", 100 * least_of(job_));
     id_ = cluster_.submit(alice, job_);
     EXPECT_THAT(nodes_in(1), ElementsAre("roomy"));
