@@ -25,8 +25,8 @@ constexpr double coded_share = 0.38;
 /// So many more of a node's cells may be awake than was guessed.
 constexpr double margin = 0.04;
 /// Rounded ghosts have short pasts, and code to small messages. So those pasts get the room that
-/// uncoded messages would need, which is over this part of the most that pasts can take.
-constexpr std::uint64_t pasts_over_messages = 5;
+/// uncoded messages would need, which is over this share of the most that pasts can take.
+constexpr double share_of_pasts = 0.2;
 
 std::uint64_t scaled(std::uint64_t bytes, double share) {
   return static_cast<std::uint64_t>(std::ceil(static_cast<double>(bytes) * share));
@@ -244,17 +244,19 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
                           .codes_ghosts = reliance != Reliance::none_and_uncoded,
                           .chain = has_bases ? chain_on(share.disk, needs) : 0,
                           .is_tight = is_tight};
+  std::uint64_t pasts = load.has_neighbours && budget.codes_ghosts ? needs.pasts : 0;
   if (counts_on_band(reliance)) {
     const double of_mean =
         guess_.shares.empty() ? terms_.checkpoint_share : coded(coded_share) * awake.mean;
     const double checkpoint =
         reliance == Reliance::peak ? coded(most_coded_share) * awake.peak : of_mean;
-    budget.savings = {awake.peak, std::min(checkpoint, 1.0), needs.pasts / pasts_over_messages};
+    const std::uint64_t for_messages = scaled(needs.pasts, share_of_pasts);
+    pasts = less(scaled(pasts, coded(share_of_pasts) * awake.peak), for_messages);
+    budget.savings = {awake.peak, std::min(checkpoint, 1.0), for_messages + pasts};
   }
-  const bool has_pasts = load.has_neighbours && reliance == Reliance::none;
+  const std::uint64_t bases = budget.chain > 0 ? needs.bases : 0;
   budget.bytes =
-      less(memory, needs.fixed - needs.passing() + needs.passing(beside_one) +
-                       (has_pasts ? needs.pasts : 0) + (budget.chain > 0 ? needs.bases : 0));
+      less(memory, needs.fixed - needs.passing() + needs.passing(beside_one) + pasts + bases);
   return budget;
 }
 
