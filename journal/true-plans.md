@@ -28,7 +28,7 @@ The rule is that **the least memory holds a dense run, and all that only saves t
 | seeds are made in eight stretches | 21 | eight readings of the samples' parity. Signals still need all at once |
 | the base of the saved gradient is optional, and its chain is as long as the disks allow | 20 | without it each reverse save has all tiles so far |
 | one beat's gradients get their registers after the tape has gone | 16 | |
-| the paths of `model/band/paths.hpp` no longer hide in the room of the saves | -44 | |
+| a first sweep frees the adjoint's arrays, for the paths that had hidden in the room of the saves | 0 | |
 | a process near its limit gives back what it has freed | the 156 above | fresh pages, only there |
 | checkpoints are dropped as the reverse pass passes them, and the plan has a budget for each sixteenth of the beat | up to a third of the checkpoints | |
 
@@ -36,10 +36,33 @@ The disks had been planned for two dense steps, two sets of raw samples and the 
 In 192 x 192 x 96 cells we measured: samples 10 bytes for each activated cell; a step at a fold 4, and each change of its chain up to 7; checkpoints 0.32 of the awake state on average, and 0.41 at most; pasts 7.
 
 ## The plans
-PLANS
+These are plans and not runs, for machines that offer 12,800 MiB and 7 GiB of disk. The last column also has [the lean kernel's](lean-kernel.md) smaller arrays, and a deal of the blocks that is evenly awake, as the leader's is.
+
+| | before | the first two changes and the last two, and the disks | now |
+|---|---|---|---|
+| the full run's least memory, bytes a cell | 760 | 536 | **303** |
+| the stand-in's recomputations on 4 machines | 2.65 | 1.95 | **1.74** |
+| the fewest on which it recomputes once; with 3,200 MiB each | 8; 40 | 7; 42 | **6; 25** |
+| the full run's recomputations on 16; on 32 | refused; 3.3 | refused; 2.7 | **3.6; 1.9** |
+| the fewest on which it recomputes once; with 3,200 MiB each | 72; 411 | 56; 258 | **47; 249** |
+
+**With a lean kernel the stand-in recomputes once on 4 machines, and the full run on 40.** We first took that plan, at a guessed price of 1.15. On real machines the lean kernel then took about 1.5 times as long, and the kernel is about 0.6 of such a job.
+So its price is 1.3, where 1.74 recomputations cost 1.19. A plan turns lean only beyond 2.2 recomputations, and `fewest_machines` does not count on it. The two plans were not timed against each other.
+
+**We aimed at two recomputations for the full run on 16, and missed.** That takes 21 checkpoints. Its memory holds 7, and its disks 11.
 
 ## Against measured peaks
-PEAKS
+None of these jobs was used to set a constant. Each had 8 blocks on two nodes of two threads, a save every 40 steps, and 1.3 times its least memory as `memory_per_node`. They are single runs.
+
+| job, of 192 x 96 x 64 cells | limit, MiB | the larger peak |
+|---|---|---|
+| a dense gradient | 222 | 171 |
+| a gradient with a mask | 178 | 151 |
+| a gradient with signals | 274 | 206 |
+| a forward run | 131 | 92 |
+| ten Tusscher, with a quarter of the cells | 284 | 226 |
+
+The last outgrew its plan once, and went on densely. The coded shares had been measured with two states, so further states and their pasts now count in full. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
 
 ## Wrong guesses, and what was not built
 - We first lowered the margin on the guess of the band. On the grid above the guess has a peak of 0.59 and a mean of 0.26, where the run had 0.68 and 0.32. The margin is now 8% and 0.04 more.
