@@ -174,7 +174,15 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
     const bool are_all = some.size() == nodes.size();
     std::optional<Plan> plan = plan_on(live, std::move(some));
     if (has_room_to_work(plan, live, others)) return plan;
-    if (are_all) break;
+    if (!are_all) continue;
+    // It is due no more than its unit, even if it has outgrown that.
+    const Unit& unit = unit_of(live, others);
+    const auto is_whole = [&](const Candidate& node) {
+      return node.memory >= unit.machine.memory - unit.machine.memory / headroom_divisor;
+    };
+    const bool is_unit =
+        std::ranges::count_if(nodes, is_whole) * unit.machine.threads >= unit.least;
+    return is_unit ? plan : std::nullopt;
   }
   return std::nullopt;
 }

@@ -25,7 +25,8 @@ class Placer {
   std::optional<Plan> plan(const LiveJob& live, const Occupancy& occupancy,
                            Occupancy::Scope scope) const;
   /// For a large job, on about so many `threads` that no other has taken. It takes more if it would
-  /// otherwise recompute much more than on an empty cluster. Nothing if it still would.
+  /// otherwise recompute much more than on an empty cluster. Nothing if it still would, for want of
+  /// a whole unit.
   std::optional<Plan> on_its_own(const LiveJob& live, const Occupancy& others,
                                  double threads) const;
   /// The same on idle nodes, or else on the fewest busy ones, with at most about so many `threads`.
