@@ -52,8 +52,8 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
     if (is_lean) add(tissue.along, 2);
     if (!tissue.layered && (is_lean || ahead.of_adjoint))
       add(tissue.fibres, fibre_fields(arrays.form));
-    fetches.record_lines = is_lean ? 0 : record_lines(arrays.form);
-    fetches.coefficients = arrays.coefficients + ahead.start * fetches.record_lines;
+    if (!is_lean)
+      fetches.coefficients = arrays.coefficients + ahead.start * record_lines(arrays.form);
     if (ahead.taped == nullptr) add(arrays.state, states);
     fetches.taped_count = ahead.taped_fields;
     fetches.taped = ahead.taped;
@@ -63,6 +63,7 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
     add(arrays.adjoint, states);
     add(tissue.sums, arrays.sum_fields());
   }
+  if (fetches.count % 2 == 1) fetches.arrays[fetches.count] = fetches.arrays[0];
   return progress;
 }
 
@@ -74,6 +75,7 @@ class Prefetcher {
   ADHEX_INLINE void end_batch() const { left_.wait = wait_; }
 
   /// Once for each line that is computed.
+  template <Form form>
   ADHEX_INLINE void count_line() {
     if (--wait_ != 0) [[likely]]
       return;
@@ -82,15 +84,23 @@ class Prefetcher {
     asm volatile("" : "+r"(left));
     if (left->next == left->end) return;
     wait_ = left->pace;
-    fetch(*left);
+    fetch<form>(*left);
   }
 
  private:
+  template <Form form>
   ADHEX_INLINE static void fetch(Fetches& left) {
     const std::ptrdiff_t here = left.next++->at.here;
-    for (int i = 0; i < left.count; ++i) prefetch_later(left.arrays[i], here);
-    const double* const record = left.coefficients + here * left.record_lines;
-    for (int i = 0; i < left.record_lines; ++i) prefetch_later(record, i * line_width);
+    for (int i = 0; i < left.count; i += 2) {
+      prefetch_later(left.arrays[i], here);
+      prefetch_later(left.arrays[i + 1], here);
+    }
+    if (left.coefficients != nullptr) {
+      const double* const record = held(left.coefficients + here * record_lines(form));
+      unroll<record_lines(form)>(
+          [&](int n) ADHEX_INLINE_LAMBDA { prefetch_later(record, n * line_width); });
+    }
+    if (left.taped_count == 0) return;
     const double* const taped = std::exchange(left.taped, moved(left.taped, line_bytes));
     for (int i = 0; i < left.taped_count; ++i) prefetch_later(taped, i * left.taped_stride);
   }

@@ -235,7 +235,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
           sums.begin(line + lead, line[lead], elements, joiner, 0);
           if (lead == 0) sums.finish(*line, joiner, 0, inflows);
           take(*line, inflows);
-          prefetcher.count_line();
+          prefetcher.count_line<form>();
         }
       }
       if (lead == 1) {
@@ -246,7 +246,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
       std::ptrdiff_t at = 0;
       for (const Line& line : slice.lines_in(batch)) {
         sums.begin(&line, line, elements, joiner, std::exchange(at, at + line_width));
-        prefetcher.count_line();
+        prefetcher.count_line<form>();
       }
       at = 0;
       for (const Line& line : slice.lines_in(batch)) {

@@ -135,35 +135,29 @@ template <Form form, class Cells>
   written.add_to(parity);
 }
 
-/// Takes the sums by a cell's tensor to TissueArrays::sums.
+/// From the sums by the members of a cell's D to its fields of TissueArrays::sums.
 template <Form form, bool tensors>
-class CellSums {
- public:
-  ADHEX_INLINE CellSums(const Arrays& arrays, std::ptrdiff_t start)
-      : fibres_(arrays.tissue, start) {}
-
-  ADHEX_INLINE void add(PlaneSums sums, const Line& line, std::uint32_t place, int lane,
-                        const Record<form>& by, LaneParity& changes) const {
-    const auto add_to = [&](int field, Lanes part) ADHEX_INLINE_LAMBDA {
-      double* const sum = sums.first + field * sums.stride + place + lane;
-      const Lanes old = held(load(sum));
-      changes.replace(sum, old, old + part);
-    };
-    if constexpr (tensors) {
-      unroll<record_lines(form)>([&](int n) ADHEX_INLINE_LAMBDA { add_to(n, by.lines[n]); });
-    } else {
-      const std::ptrdiff_t fibre = fibres_.place(line, place) + lane;
-      const auto [along, across] = by_conductivities<MaybeLanes>(
-          {by.member(0), by.member(1), by.member(2), by.member(3), by.member(4), by.member(5)},
-          fibres_.x(fibre), fibres_.z(fibre));
-      add_to(0, along.value);
-      add_to(1, across.value);
-    }
+ADHEX_INLINE auto cell_sums(const Record<form>& by, const ShortFibres<form>& fibres,
+                            std::ptrdiff_t place) {
+  if constexpr (tensors) {
+    return std::to_array(by.lines);
+  } else {
+    const auto [along, across] = by_conductivities<MaybeLanes>(
+        {by.member(0), by.member(1), by.member(2), by.member(3), by.member(4), by.member(5)},
+        fibres.x(place), fibres.z(place));
+    return std::array{along.value, across.value};
   }
+}
 
- private:
-  ShortFibres<form> fibres_;
-};
+template <std::size_t fields>
+ADHEX_INLINE void add_parts(PlaneSums sums, std::ptrdiff_t place,
+                            const std::array<Lanes, fields>& parts, LaneParity& changes) {
+  unroll<fields>([&](int field) ADHEX_INLINE_LAMBDA {
+    double* const sum = sums.first + field * sums.stride + place;
+    const Lanes old = held(load(sum));
+    changes.replace(sum, old, old + parts[field]);
+  });
+}
 
 /// The sums of an element that does not conduct count as zero, so only zeros come across a gap, or
 /// go to a line that stands in for its own neighbour.
@@ -171,7 +165,8 @@ template <Form form, bool tensors>
 [[gnu::flatten, gnu::noinline]] void contract_to(const Arrays& arrays, const Slice& slice,
                                                  PlaneSums own, double* carries) {
   constexpr int size = record_lines(form);
-  const CellSums<form, tensors> cells(arrays, slice.start);
+  const ShortFibres<form> fibres(arrays.tissue, slice.start);
+  const bool layered = arrays.tissue.layered;
   const PlaneSums next{arrays.tissue.sums + slice.start, arrays.stride};
   Record<form> scales;
   for_each_member<form>([&](int m, int n) ADHEX_INLINE_LAMBDA {
@@ -195,8 +190,11 @@ template <Form form, bool tensors>
         faces.lines[n] = edge + load(carry + at);
         store(carry + at, edge);
       });
-      cells.add(own, line, line.at.here, lane, faces, changes);
-      if (form != Form::sheet) cells.add(next, line, line.at.next_x, lane, faces, changes);
+      auto parts = cell_sums<form, tensors>(faces, fibres, fibres.place(line, line.at.here) + lane);
+      add_parts(own, line.at.here + lane, parts, changes);
+      if (form == Form::sheet) return;
+      if (!layered) parts = cell_sums<form, tensors>(faces, fibres, line.at.next_x + lane);
+      add_parts(next, line.at.next_x + lane, parts, changes);
     });
     record += size * line_width;
   }

@@ -1,5 +1,6 @@
 #include "model/kernel/rings.hpp"
 
+#include "base/error.hpp"
 #include "base/planted.hpp"
 #include "model/scratch.hpp"
 
@@ -137,14 +138,24 @@ void Rings::play_back(int n, int x) {
 }
 
 void Rings::make_room(int n, int x) {
-  const Held held = std::exchange(held_states_[n][x % states_[n].planes], {});
-  if (held.lines.size() == 0) return;
-  double* const first =
-      own_plane(n, held.x).voltage + awake_.list(held.x).lines[held.lines.begin].at.here;
-  if (n > 0)
+  note_state(n, std::exchange(held_states_[n][x % states_[n].planes], {}));
+}
+
+void Rings::retire(int n, const Slice& slice) {
+  const Held held = std::exchange(held_states_[n][slice.x % states_[n].planes], {});
+  const Range own = slice.visited;
+  ADHEX_CHECK(held.x == slice.x && held.lines.begin <= own.begin && own.end <= held.lines.end);
+  const int taped = n == 0 ? arrays_.states : reach_.tape.gates != nullptr ? 1 : 0;
+  const PlaneState others{slice.before.voltage + taped * state_stride_, nullptr, state_stride_};
+  if (taped < arrays_.states)
     plant_flip("flip-in-a-replayed-state",
-               {first + state_stride_ * (arrays_.states - 1), line_width});
-  note_state(n, held);
+               {others.voltage + slice.lines[own.begin].at.here, line_width});
+  SpreadParity read;
+  kernels_.note_states(slice.lines_in(own), taped, slice.before, read);
+  for (SpreadParity* parity : {&parity_, &slice.parities->tape}) parity->lanes[0] ^= total(read);
+  kernels_.note_states(slice.lines_in(own), arrays_.states - taped, others, parity_);
+  note_state(n, {held.x, {held.lines.begin, own.begin}});
+  note_state(n, {held.x, {own.end, held.lines.end}});
 }
 
 void Rings::seal(int n, int x, Range lines) {

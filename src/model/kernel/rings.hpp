@@ -57,6 +57,10 @@ class Rings {
   void make_room(int n, int x);
   void seal(int n, int x, Range lines);
 
+  /// After the slice's reverse step, which is the last use of its plane's n-th state. What the tape
+  /// has of its own lines goes to the parity of what was read: each line comes here once.
+  void retire(int n, const Slice& slice);
+
   /// Is zero unless a bit has flipped.
   Parity finish();
 

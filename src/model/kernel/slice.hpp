@@ -39,7 +39,6 @@ struct Fetches {
   int taped_count = 0;  ///< Of the states on the tape.
   const double* taped = nullptr;
   std::ptrdiff_t taped_stride = 0;
-  int record_lines = 0;  ///< Of the coefficients.
   const double* coefficients = nullptr;
   const double* arrays[14];  ///< Where each has the plane.
 };

@@ -19,7 +19,11 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
+/// In reverse the tape and the handed rows pass through the cache too.
+std::size_t cache_bytes(bool reverse) {
+  if (!__builtin_cpu_is("amd")) return 1024 << 10;
+  return reverse ? 1300 << 10 : 2048 << 10;
+}
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
 int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int planes) {
@@ -29,7 +33,7 @@ int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int 
   const int carries = reverse ? 2 * stages : stages;
   const std::size_t lines =
       Rings::spanned_lines(arrays, stages, tape, planes) + in_place + of_tissue + carries;
-  return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
+  return std::max(static_cast<int>(cache_bytes(reverse) / (lines * line_bytes)), 1);
 }
 
 bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; }
@@ -313,11 +317,7 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
     kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x),
                      y_carries.data() + y_carries_size());
   }
-  if (reverses() && slice.portion != Portion::elements) {
-    // Each line of the tape comes here once, after this strip's last use of it.
-    const int taped = contracts ? arrays_.states : tape_.gates != nullptr ? 1 : 0;
-    kernels.note_states(slice.lines_in(slice.visited), taped, slice.before, slice.parities->tape);
-  }
+  if (reverses() && slice.portion != Portion::elements) run.rings.retire(stages() - 1 - n, slice);
   if (!from_above.empty()) kernels.note(from_above, run.carried);
   if (leaves) kernels.note(y_carries, run.carried);
 }

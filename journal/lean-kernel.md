@@ -1,0 +1,75 @@
+# A lean kernel: less to hold, and no faster
+
+## The problem
+A gradient's plan asked about 770 bytes a cell, and two thirds of that was the tape: five fields for each awake cell and round. The kernel's resident
+arrays took another 188 bytes for each stored cell. A full server also seemed bound by memory, at 117 to 148 bytes a cell-step.
+
+Unless noted, times are ns for a cell-step of a gradient, from `bench_kernel --steps 16 --band 96` on a 32-core Zen 3 guest with AVX2 that ran
+nothing else. Its host had other tenants, and runs of one build differ by up to a half. The builds ran in turns.
+
+## The roofline
+To bound what fewer bytes could gain, we let all planes share one plane's coefficients and element sums. That gives wrong results, and adds no arithmetic.
+
+| | 4 threads | 32 threads |
+|---|---|---|
+| fibres in no plane | 29.0, 25.2, 24.0 | 63.4, 60.8, 59.4 |
+| the same, with tensors that stay in the cache | 26.4, 26.4, 21.9 | 38.0, 37.4, 38.5 |
+| planar fibres | 24.5, 32.7, 21.6 | 48.1, 48.6, 44.5 |
+| the same, with tensors that stay in the cache | 24.5, 23.5, 17.8 | 33.2, 34.9, 33.4 |
+
+So 32 busy threads could gain at most 1.4 to 1.6, and four nothing. The floor of 33 to 38 is arithmetic, since two threads share a core. Whatever moves fewer bytes
+must therefore add less than half to the instructions. **We read that as room, and it was not enough.** A real job keeps only 70% of the threads busy, and so lies nearer to the left column.
+
+## What was built
+All of it is in `model/kernel/rings`, for the three instruction sets.
+
+- **Coefficients in the cache.** A cell has four numbers: two conductivities, and a fibre in a stereographic projection. A planar fibre has one number, and fibres that turn only along z have one row.
+  A strip builds its elements' coefficients from these. The padded copy of the tissue went, since its values follow from the four numbers. The projection changes forward bits, and the reference shares it.
+- **Two sums a cell.** A strip adds its elements' six sums over four steps in a ring, and contracts them to the two conductivities. A fold fell from 88 to 8 ns a cell.
+  Jobs that differentiate fibres keep a tensor for each cell.
+- **One state on the tape for four steps.** The reverse pass replays the other three, a few planes ahead of itself. Each strip also replays a margin, so it waits for no other.
+
+**The bits do not depend on the cuts.** Strips lean, so an element's four steps may lie in two strips. Its sums go with the row from one to the next. Those of a seam's planes wait in place.
+We first missed that the plane above a seam takes its own elements' part before the part from below. `Slabs.ChangeNoBit` found that, and that plane's part now waits too.
+
+**Gates are no longer run backwards.** A replay gives them forwards, so a tape with every voltage has to give the same bits. It replays the gates alone, which need no neighbours.
+That removed `fastest_gate`, its three checks, and the larger tape of models that lack it or vary a parameter.
+
+## All three as the only path lost
+| | before | all three |
+|---|---|---|
+| 4 threads | 22.6, 21.5, 21.2 | 30.9, 31.9, 30.3 |
+| 4 threads, planar | 18.6, 19.8, 18.1 | 26.3, 25.7, 25.6 |
+| 32 threads | 64.1, 54.9, 55.7 | 58.3, 60.0, 57.9 |
+| 32 threads, planar | 49.3, 45.5, 45.8 | 49.9, 53.8, 49.3 |
+| 32 threads, `--wall 40` | 65.4, 69.2, 77.0 | 75.6, 76.0, 79.4 |
+
+On busy Zen 5 guests of four cores, with planar fibres, it took 0.9 to 1.9 times as long in 21 pairs, and typically 1.3. Spans of 1 and 3 MiB did no better.
+
+The parts were not built apart. These shares of the old kernel's time on four threads come from the three passes' times and from a profile:
+
+| part | time | bytes that it saves for each stored cell |
+|---|---|---|
+| coefficients in the cache | +17%; the forward pass on 32 threads went from 10.2 to 11.3 | 32 to 48 |
+| two sums | +6% | 16 to 32 |
+| replayed steps | +20% | 24 of 40, for each taped round |
+
+So the first and the third are a mode, `Stepper::set_lean()`, for jobs that are short of memory. It changes no bit, and costs about what a second recomputation would.
+The second changes bits, so both modes have it.
+
+| bytes for each stored cell, with fibres in no plane | before | roomy | lean |
+|---|---|---|---|
+| a forward pass | 124 | 110 | 62 |
+| more in reverse | 64 | 32 | 32 |
+| each taped round | 40 | 40 | 16 |
+
+## What the roomy mode costs
+RESULTS
+
+## Not built
+- **A flag for lines whose gates rest.** A prototype gained 1.04 to 1.10 where memory was made scarce. Instructions bind here, and the flag would have to be saved.
+- **Resident element sums, with the contraction only at folds.** That would give back the 6% and take 16 to 32 bytes. It is the first thing to try if speed on few threads matters most.
+
+## What stands in the way
+The forward step has about 340 instructions for a line with AVX2, and a gradient takes two such steps and a reverse one. With two threads on each core that alone is 33 to 38 ns.
+The ventricles' 7.9 billion cell-steps then need 9 s before any ghost, short slice or wait. Fewer bytes can't change that; only fewer cell-steps and less waiting can.
