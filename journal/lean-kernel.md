@@ -64,7 +64,18 @@ The second changes bits, so both modes have it.
 | each taped round | 40 | 40 | 16 |
 
 ## What the roomy mode costs
-RESULTS
+It is slower than the kernel that it replaced, except where all 32 threads compute. Whole jobs ran on one node of 32 threads, and all runs are shown. The host slowed the first pair.
+
+| | before | roomy |
+|---|---|---|
+| 4 threads | 25.4, 21.1, 21.2 | 24.9, 24.2, 23.8 |
+| 32 threads | 78.5, 50.3, 53.1 | 67.7, 53.1, 60.5 |
+| 32 threads, with a reverse wavefront of 1.3 MiB for 2 | | 62.5, 47.9, 59.9 |
+| the ventricles, in seconds | 40.9, 26.7, 28.8 | 32.9, 29.4, 31.6 |
+| `bench larchmont --shape 256 256 128 --steps 1200`, in seconds | 16.4, 10.9, 11.8 | 13.4, 13.6, 13.6 |
+
+We then took the smaller wavefront, checked a replayed state at its last use in place of a second read, and shortened the loop that prefetches.
+On one core of a busy Zen 4, the least of 14 runs was still 21.8 ns against 18.6 with AVX2, and 15.1 against 13.1 with AVX-512. The contraction is 6% of the time, and the gates' replay and its check 4%.
 
 ## Not built
 - **A flag for lines whose gates rest.** A prototype gained 1.04 to 1.10 where memory was made scarce. Instructions bind here, and the flag would have to be saved.

@@ -41,6 +41,10 @@ class ShortFibres {
   ADHEX_INLINE std::ptrdiff_t place(const Line& line, std::uint32_t at) const {
     return layered_ ? line.z : at;
   }
+  ADHEX_INLINE void fetch(std::ptrdiff_t place) const {
+    prefetch(x_ + place, 0);
+    if (form != Form::planar) prefetch(z_ + place, 0);
+  }
   ADHEX_INLINE MaybeLanes x(std::ptrdiff_t place) const { return {held(load(x_ + place)), false}; }
   ADHEX_INLINE MaybeLanes z(std::ptrdiff_t place) const {
     return form == Form::planar ? MaybeLanes{} : MaybeLanes{held(load(z_ + place)), false};
@@ -175,7 +179,12 @@ template <Form form, bool tensors>
   Record<form> previous{};
   LaneParity changes;
   const double* record = slice.sums + std::ptrdiff_t{slice.visited.begin} * size * line_width;
-  for (const Line line : slice.lines_in(slice.visited)) {
+  for (const Line& listed : slice.lines_in(slice.visited)) {
+    const Line line = listed;
+    const Line& later = (&listed)[lines_ahead / 2];
+    if (!tensors && !layered) fibres.fetch(later.at.next_x);
+    for (const std::ptrdiff_t field : {0, 1})
+      prefetch(next.first + field * next.stride + later.at.next_x, 0);
     double* const carry = carries + std::size_t{line.z} * size;
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const int lane = part * lane_count;
