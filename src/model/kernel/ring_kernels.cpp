@@ -112,7 +112,7 @@ template <Form form, class Cells>
   const Cells cells(arrays, start);
   Record<form> scales;
   for_each_member<form>([&](int m, int n) ADHEX_INLINE_LAMBDA {
-    scales.lines[n] = widen<Lanes>(arrays.tissue.scales[m] * (2 / arrays.tissue.rows_in_element));
+    scales.lines[n] = widen<Lanes>(arrays.tissue.scales[m] * (2.0 / arrays.tissue.rows_in_element));
   });
   Record<form> following{};
   LaneParity written;
