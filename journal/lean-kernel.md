@@ -75,7 +75,9 @@ It is slower than the kernel that it replaced, except where all 32 threads compu
 | `bench larchmont --shape 256 256 128 --steps 1200`, in seconds | 16.4, 10.9, 11.8 | 13.4, 13.6, 13.6 |
 
 We then took the smaller wavefront, checked a replayed state at its last use in place of a second read, and shortened the loop that prefetches.
-On one core of a busy Zen 4, the least of 14 runs was still 21.8 ns against 18.6 with AVX2, and 15.1 against 13.1 with AVX-512. The contraction is 6% of the time, and the gates' replay and its check 4%.
+On one core of a busy Zen 4, the least of 14 runs was still 20.5 ns against 18.3 with AVX2, and 14.9 against 12.8 with AVX-512. The contraction is 6% of the time, and the gates' replay and its check 4%.
+
+Before that tuning, the stand-in on four-core Zen 4 guests spent 1.10 times 0.5.0's thread-seconds in the kernel on 8 machines, and 1.17 times on 17. Each is one pair, and includes other changes.
 
 ## Not built
 - **A flag for lines whose gates rest.** A prototype gained 1.04 to 1.10 where memory was made scarce. Instructions bind here, and the flag would have to be saved.
