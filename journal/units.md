@@ -36,6 +36,8 @@ Six users' gradients of 128³ cells ran on nine node processes of 900 MiB, while
 
 The unit is counted with the blocks dealt in turn, and the real deal is compact. For the job above on machines of 12.5 GiB, the two differed by up to 0.6 recomputations either way, and by under 0.25 at the unit itself.
 
+With the leaner memory that came at the same time, that job recomputes once on six such machines. So 17 would hold two units, and the rule for one more applies: in the simulator, eight users' jobs ran on 6, 6 and 5 machines, the last with 1.15 to 1.25 recomputations. That held for 5.5 to 7.3 GB of free disk.
+
 ## What failed
 - **Sharing wherever the memory allowed it.** A dense job on six machines left a quarter of their memory, and a second then recomputed under twice there. So all 40 users shared after all. The rule now asks what kind of jobs they are.
 - **Two orders of turns.** The allotment and the line broke ties differently. The first in line then kept memory free for itself, while the allotment kept the threads for another job, and an empty cluster started neither. A job now makes room only if no other is due the machines.
