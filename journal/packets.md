@@ -68,6 +68,34 @@ With awake cores and rarer saves, against the build before them. Each turn had n
 
 The worst pairs gave 1.01, 0.98 and 1.08. Five of the nine runs before moved, and none after, so a part of the gain is moves that were not made.
 
+## Cuts and orders, once more
+With awake cores and the new kernel, these took turns on Zen 4 guests: four runs on 16 machines, and three on 8. A figure is the speed against the first row, forward and in reverse, within about 0.03.
+
+| | on 16 | on 8 |
+|---|---|---|
+| as it is | 1; 1 | 1; 1 |
+| the heaviest block of a round first | 1.11; 1.01 | 1.01; 1.01 |
+| a block is cut for twice its share of the threads | 1.06; 0.97 | 1.00; 0.99 |
+| both | 1.10; 0.96 | 1.03; 0.97 |
+| the heaviest first, cut for three times its share, and threads help before they begin another | 1.09; 0.95 | 1.00; 0.88 |
+| 50 KB leave at once, in place of 256 KiB | 1.04; 0.96 | 1.05; 1.02 |
+
+None was kept. Every forward figure on 16 is above 1, so the first row was probably unlucky there. The heaviest block first never lost, and is worth another trial.
+
+## Against 0.5.0
+These are first jobs on those same guests, in turns, at 17052219. There was time for only two turns of each. Each build had one digest.
+
+| | 0.5.0 | now | the kernel's thread-seconds |
+|---|---|---|---|
+| on 8 machines | 183.9, 142.1 | 156.6, 154.9 | 2,110 and 2,010; now 2,320 and 2,300 |
+| on 17 | 149.7, 164.0 | 97.4, 105.5 | 2,150 and 2,070; now 2,510 and 2,520 |
+
+That is 1.54 and 1.55 times on 17, for an aim of 1.6. But 0.5.0 moved in both runs there, ended on 13 machines, and took twice its time of a calm day. On 8 the pairs disagree: 1.17 and 0.92.
+**The new kernel took 10 to 20% longer on these machines.**
+
+**A spare ran out of memory** in the trial above: it had computed two jobs, and reached 16 GB while it stood by for the third. We did not reproduce that. A spare released freed memory only once, before it began to touch 10 GB,
+and so kept whatever was freed later, as by the last task of an earlier warming. It now releases before each touch.
+
 ## The floor, and what was not built
 A node of 8 still sends 4 GB, which are 67,000 full packets and half as many acknowledgements. So two thirds of its packets can go only with their bytes.
 

@@ -20,7 +20,10 @@ constexpr double bytes_per_second = 1e9;
 struct WarmMemory::Held {
   ~Held() { Pages::give_to_reserve(std::move(pages)); }
 
+  /// What it is to touch may be all that the node has. An earlier Held's last task, or the last
+  /// job's, may free theirs at any time.
   void touch_next(const KeepWarm& wanted) {
+    release_spare_memory();
     const bool in_pages = touched < wanted.page_bytes;
     const std::uint64_t end = wanted.page_bytes + (in_pages ? 0 : wanted.heap_bytes);
     const std::uint64_t size = std::min(bytes_per_task, end - touched);
