@@ -51,6 +51,7 @@ One run can't see whether it has the other's bits. These were thought through an
 What is checked is each premise of the argument. The rim of a waking tile must be exactly 0. A crossing that is on time has a risk that the wait has already paid for. A late one adds `exp(28.5 - e-folds of screening)`, from its lateness
 and the plateau's damping at that age, or 1 if the plateau has by then sunk under its coarse grain. The 28.5 is from the table above. A beat whose sum is over 1e-3 is held to all the former estimates, and is rerun only if those fail.
 Late crossings in a scar add nothing, since the 32 lengths are there for them. That part rests on the seeds below.
+So does this: the deadlines allow for the slowest direction, so on coarse cells a front along the fibres may stall for some ms and still be on time. That costs it up to 4 e-folds, which the risk does not count.
 
 A beat that passes keeps one estimate, a 32nd of that of the slopes, for an adjoint whose terms cancel. It follows no paths and looks for no kinks. `verify` then demands equal maps.
 

@@ -110,18 +110,21 @@ struct BandRule::State {
   Calm calm(int period) {
     const int since = period - last_stimulus;
     const double own = since < 0 ? width.early_floor * width.floor * floor : floor_in(period);
-    const double to_cross = width.pace.fold_time > 0
-                                ? width.pace.fold_time * screen.value().folds_to(own, since >= 0)
-                                : -ms_of(2);
-    return {resting.at(period)[0], own, since, lead(period),
-            static_cast<int>(std::min<double>(to_cross / ms_of(1) + 2, problem.steps))};
+    return {resting.at(period)[0], own, since, lead(period), periods_to_cross(own, since >= 0)};
+  }
+
+  /// From when a voltage passes this floor. Both ends are seen only once a period.
+  int periods_to_cross(double passed, bool is_cut) const {
+    if (width.pace.fold_time == 0) return 0;
+    const double ms = width.pace.fold_time * screen.value().folds_to(passed, is_cut);
+    return static_cast<int>(std::min<double>(ms / ms_of(1) + 2, problem.steps));
   }
 
   /// A tile wakes up to two periods after the tail has come that near, and its rim must still rest.
   int lead(int period) const {
     constexpr int least = band::tile_side / 2;
-    constexpr double rush =
-        60;  // Upstrokes after a stimulus, for which its tail outruns its front.
+    // Upstrokes after a stimulus, for which its tail outruns its front.
+    constexpr double rush = 60;
     if (!aims_at_equal_bits(period)) return least;
     const double haste = rush * upstroke / ms_of(std::max(period - last_stimulus, 1));
     const double way = 2 * width.pace.cells_in_a_period * std::max(haste, 1.0);
@@ -139,8 +142,9 @@ struct BandRule::State {
       add_risk(certain_risk);
       if (problem.signals) holds = false;  // No estimate guards those.
     }
-    if (!(within(1) <= most_floors * std::max(floor_in(period), width.resting_rim > 0 ? floor : 0)))
-      holds = false;
+    // A band that has lost the bits may still be as good as the declared one.
+    const double borne = std::max(floor_in(period), width.resting_rim > 0 ? floor : 0);
+    if (!(within(1) <= most_floors * borne)) holds = false;
   }
 
   /// It stops growing where it no longer matters, whatever the blocks.
