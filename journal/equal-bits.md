@@ -48,8 +48,8 @@ One run can't see whether it has the other's bits. These were thought through an
 | a distance transform of the map, afterwards | it could only report a stall, and every scar would run twice |
 | spread a bound from tile to tile | as crude as the screening lengths, so it would fail on the ventricles |
 
-What is checked is each premise of the argument. The rim of a waking tile must be exactly 0. A crossing that is on time has a risk that the wait has already paid for. A late one adds `exp(28.5 - e-folds of screening)`, from its lateness
-and the plateau's damping at that age, or 1 if the plateau has by then sunk under its coarse grain. The 28.5 is from the table above. A beat whose sum is over 1e-3 is held to all the former estimates, and is rerun only if those fail.
+What is checked is each premise of the argument. The rim of a waking tile must be exactly 0. A crossing that is on time has a risk that the wait has already paid for. A late one adds `exp(35.5 - e-folds of screening)`, from its lateness
+and the plateau's damping at that age, or 1 if the plateau has by then sunk under its coarse grain. Of the 35.5, 28.5 is from the table above, and the rest from the seeds below. A beat whose sum is over 1e-3 is held to all the former estimates, and is rerun only if those fail.
 Late crossings in a scar add nothing, since the 32 lengths are there for them. That part rests on the seeds below.
 So does this: the deadlines allow for the slowest direction, so on coarse cells a front along the fibres may stall for some ms and still be on time. That costs it up to 4 e-folds, which the risk does not count.
 
@@ -68,6 +68,22 @@ We ran 2,100 seeds of the generators in `tests/band` against their dense runs: r
 
 The worst gradient was at **0.10 of its bound.** They are made to be hard, and 370 were rerun. Half of those had passed the check. Most of these have terms that cancel or a conductivity that does not matter, and 26 broke another premise.
 Most late crossings are false alarms: in a winding sheet, one octant holds both sides of a thin wall.
+
+**Then the check was wrong twice.** With the next kernel we ran 807 more seeds. Two had other bits though they had passed, and one of them was at 0.47 of its bound. Both fronts had waited for 5 ms, at a gap and at a scar's end.
+
+| the sum of risks, over all seeds that ran once | jobs | with other bits |
+|---|---|---|
+| 0: no crossing was late | 2,046 | 0 |
+| up to 1e-6 | 77 | 0 |
+| up to 1e-4 | 41 | 0 |
+| up to 1e-3 | 17 | **2** |
+
+So the risk ranks jobs rightly, but was some hundred times too low. A late crossing now counts 7 e-folds more, so about the first two rows pass. The two seeds are tests. That constant has had no new seeds of its own.
+
+## The time
+`bench/versus_build.py`'s `ventricles-near-a-fit`, on 32 threads, before and after this entry's changes alone: **5.6 times fewer cell-steps**, from 3.59 dense passes to 0.64.
+It took 143.5 s, 145.2 s and once over 200 s with its set-up; and now 45.3, 46.6 and 56.0 s. That is 3.1 times. The guest's host was crowded: its processors waited for a sixth of their time, and the former build takes 97 s on a quiet one.
+Threads now wait for 59% of the run, where they waited for 36%, so the sharing of a block is the next limit.
 
 ## What is left
 A looser tolerance keeps the former band and its estimates, so near a fit it can be slower than the default. Its second try could be this band, and not a dense run.

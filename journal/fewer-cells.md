@@ -25,9 +25,13 @@ The errors are 300 times under the estimates, which take the worst drift of a pl
 - So does a beat whose stimulus only just captured.
 - A far beat that fails after its forward pass goes back to the usual band, and not to a dense run.
 
+Of the same seeds, 69 now take the far edges and 22 run again. Of those, 14 are plane fronts in even tissue, as before.
+
 ## Signals
 Tissue that rests exactly adds exactly nothing to a signal, so it sleeps. Nothing freezes, since the plateau adds to the signals. A sample between two roundings reads voltages that have spread by three cells, so four cells beside a waking tile must rest.
 If they don't, the beat runs densely, since no estimate guards a signal. The band is the same for any tolerance and for a fit's trials. The plateau keeps the fine grain.
+
+Three ECG electrodes over the first 100 ms of the ventricles at 0.5 mm **spent 0.965 of a dense gradient's cell-steps, and now spend 0.206.**
 
 Two kinds of job wake every tile. Beyond a scar of 1e-20 the voltage rests, though its slope by that conductivity is large. And a stimulus of 1e-9 would be lost in the grain, so such a job also rounds nothing. Both were found by reading, and have tests.
 

@@ -8,7 +8,7 @@ import os
 import numpy as np
 import pytest
 from hidden_paths import HiddenPath
-from test_sleeping import Run, dense, near_dense, strip
+from test_sleeping import Run, command, dense, near_dense, strip
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_HIDDEN_PATHS", "2-6").split("-"))
 LINGERING = 1029  # A cell at its scar waits for 100 ms.
@@ -61,3 +61,9 @@ def test_a_smooth_outline_and_an_ordinary_scar_need_no_rerun(key, tmp_path):
     for run in near_dense(tmp_path, job, "--nodes", 2), Run(tmp_path, job, "--reference"):
         assert run.info["dense_reruns"] == 0
         assert run.share < 0.8
+
+
+@pytest.mark.parametrize("seed", [817638528, 183054105])
+def test_a_front_that_waits_for_a_few_ms_is_not_taken_to_have_the_dense_bits(seed, tmp_path):
+    checks = command("verify", tmp_path, HiddenPath(seed, tmp_path).job)["checks"]
+    assert {check["tolerance"] for check in checks if "dense" in check["name"]} == {1e-12}
