@@ -39,8 +39,6 @@ constexpr double least_filter_saving = 0.25;
 
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
-/// After so many without smoothing, a search has found its clock.
-constexpr int iterations_for_a_clock = 8;
 
 bool has_offset_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->offset_rule == model::Term::Offset::doubted;
@@ -61,25 +59,16 @@ std::optional<int> first_with_found_filter(const model::Problem& problem,
 }
 
 /// Of each stimulus, on its recording's clock.
-Values onsets_in(const Values& sources, std::span<const BeatState> beats, model::Problem problem) {
-  place_sources(sources, problem);
+Values onsets_in(const saves::Ending& search, model::Problem problem) {
+  place_sources(search.history.back().sources, problem);
   Values onsets;
   for (std::size_t beat = 0; beat < problem.beats.size(); ++beat) {
     for (const model::Stimulus& site : problem.beats[beat].stimuli) {
-      onsets.push_back(beats[beat].outcome.signal_offset +
+      onsets.push_back(search.beats[beat].outcome.signal_offset +
                        (site.smooth ? site.smooth->start : site.first_step * problem.dt));
     }
   }
   return onsets;
-}
-
-/// If so, a search that has these is no rival, but the same fit, and at most a few steps further
-/// on.
-bool has_clock_of(const saves::Ending& best, const Values& sources,
-                  std::span<const BeatState> beats, const model::Problem& problem) {
-  const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
-  return std::ranges::equal(onsets_in(sources, beats, problem),
-                            onsets_in(best.history.back().sources, best.beats, problem), is_same);
 }
 
 /// By how many variances of the noise `rival` is the better. Values that are alike count as fewer.
@@ -129,8 +118,10 @@ bool is_better(const model::Problem& problem, const saves::Ending& last,
   if (is_more_upright) return preference > -margin;
   if (first_with_found_filter(problem, last) && !best.reading.frees_filters)
     return preference > (last.reading.frees_offsets == best.reading.frees_offsets ? 0 : margin);
+  // With the same clock it is no rival, but the same fit, and at most a few steps further on.
+  const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
   return preference > margin &&
-         !has_clock_of(best, last.history.back().sources, last.beats, problem);
+         !std::ranges::equal(onsets_in(last, problem), onsets_in(best, problem), is_same);
 }
 
 Podium podium_of(Fit& fit, const saves::TryingSignals& trial) {
@@ -222,20 +213,14 @@ class TryingSignals : public FitPhase {
         search_(fit, {saved.best.history.back().inside, saved.reading}, saved.search) {}
 
   Routine run() override {
-    const std::size_t iterations = search_.optimiser().history().size();
     co_await search_.step();
-    const bool has_stepped = search_.optimiser().history().size() > iterations;
-    if (!search_.has_ended() && !(has_stepped && has_rejoined())) co_return;
+    if (!search_.has_ended()) co_return;
+    co_await search_.end();
     saves::TryingSignals next{
         .best = saved_.best, .replaced = saved_.replaced, .tried = saved_.tried};
     if (search_.optimiser().reason().kind != fit::Reason::Kind::request)
       next.tried.push_back(saved_.reading);
-    if (search_.has_ended()) {
-      co_await search_.end();
-    } else {
-      search_.drop_registers();
-    }
-    if (fit_.saved.ending && is_better(fit_.problem, *fit_.saved.ending, next.best)) {
+    if (is_better(fit_.problem, fit_.saved.ending.value(), next.best)) {
       co_await weigh_filters(fit_);
       podium_of(fit_, next).clear();
       ++next.replaced;
@@ -255,17 +240,6 @@ class TryingSignals : public FitPhase {
   Preview preview() const override { return podium_of(fit_, saved_).preview(saved_.best); }
 
  private:
-  /// Just after an iteration: whether a search for another clock has come to the best one's.
-  bool has_rejoined() const {
-    const std::vector<fit::Iteration>& history = search_.optimiser().history();
-    const auto unsmoothed = std::ranges::count(history, 0.0, &fit::Iteration::smoothing);
-    return saved_.doubt == Doubt::offsets && !fit_.settings.recovery &&
-           saved_.reading.frees_filters == saved_.best.reading.frees_filters &&
-           unsmoothed >= iterations_for_a_clock &&
-           beats_upside_down(fit_.problem, saved_.best).empty() &&
-           has_clock_of(saved_.best, history.back().sources, fit_.runner.beats, fit_.problem);
-  }
-
   saves::TryingSignals& saved_;
   OwnSearch search_;
 };
