@@ -7,7 +7,8 @@
 // drift there.
 //
 // A recorder's low-pass looks like slow tissue too. So if any would lower the misfit, the search is
-// made again with the best filter at every step. That fit is taken if it is at all closer.
+// made again with the best filter at every step. That fit is taken if it is at all closer, or has
+// the lower loss: false tissue can match a filter as closely as the filter does.
 //
 // A front that runs backwards gives much the same ECG upside down. So a beat with a negative gain
 // is searched again from the opposite side, and that fit is taken unless the recordings rule it
@@ -116,8 +117,13 @@ bool is_better(const model::Problem& problem, const saves::Ending& last,
   const bool is_more_upright =
       beats_upside_down(problem, last).size() < beats_upside_down(problem, best).size();
   if (is_more_upright) return preference > -margin;
-  if (first_with_found_filter(problem, last) && !best.reading.frees_filters)
-    return preference > (last.reading.frees_offsets == best.reading.frees_offsets ? 0 : margin);
+  if (first_with_found_filter(problem, last) && !best.reading.frees_filters) {
+    if (last.reading.frees_offsets != best.reading.frees_offsets) return preference > margin;
+    const auto loss_of = [](const saves::Ending& of) {
+      return of.loss.value_or(of.history.back().loss);
+    };
+    return preference > 0 || loss_of(last) < loss_of(best);
+  }
   // With the same clock it is no rival, but the same fit, and at most a few steps further on.
   const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
   return preference > margin &&
