@@ -105,6 +105,10 @@ std::set<int> beats_upside_down(const model::Problem& problem, const saves::Endi
   return found;
 }
 
+double loss_of(const saves::Ending& search) {
+  return search.loss.value_or(search.history.back().loss);
+}
+
 /// Whether the search that has just ended beats the best one.
 bool is_better(const model::Problem& problem, const saves::Ending& last,
                const saves::Ending& best) {
@@ -117,12 +121,14 @@ bool is_better(const model::Problem& problem, const saves::Ending& last,
   const bool is_more_upright =
       beats_upside_down(problem, last).size() < beats_upside_down(problem, best).size();
   if (is_more_upright) return preference > -margin;
-  if (first_with_found_filter(problem, last) && !best.reading.frees_filters) {
-    if (last.reading.frees_offsets != best.reading.frees_offsets) return preference > margin;
-    const auto loss_of = [](const saves::Ending& of) {
-      return of.loss.value_or(of.history.back().loss);
-    };
-    return preference > 0 || loss_of(last) < loss_of(best);
+  if (first_with_found_filter(problem, last)) {
+    const double saved = loss_of(best) - loss_of(last);
+    const bool frees_more = last.reading.frees_offsets && !best.reading.frees_offsets;
+    if (!frees_more && !best.reading.frees_filters) return preference > 0 || saved > 0;
+    // False tissue on another clock can make up for what the filter's form lacks. So only the share
+    // of the misfit's fall counts that the regulariser has not cost.
+    const double closer = Runner::misfit_of(best.beats) - Runner::misfit_of(last.beats);
+    if (closer > 0 && saved < closer) preference *= std::max(saved / closer, 0.0);
   }
   // With the same clock it is no rival, but the same fit, and at most a few steps further on.
   const auto is_same = [](double one, double other) { return std::abs(one - other) < same_time; };
@@ -172,7 +178,7 @@ std::vector<std::pair<Doubt, saves::SignalReading>> rivals_left(const model::Pro
   const auto& [frees_offsets, mirrored, frees_filters] = trial.best.reading;
   const bool has_offsets = std::ranges::any_of(problem.beats, has_offset_in_doubt);
   if (trial.best.filter_saving > least_filter_saving) {
-    add(Doubt::filter, {frees_offsets, mirrored, true});
+    add(Doubt::filter, {false, mirrored, true});  // Another clock may have stood in for the filter.
     add(Doubt::offsets, {has_offsets, mirrored, true});
   }
   add(Doubt::offsets, {has_offsets, mirrored, frees_filters});
