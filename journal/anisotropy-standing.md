@@ -31,4 +31,17 @@ So there are four standings, and no fit passes in silence where a rival is not r
 
 **Beats that cross** had been left to the residuals' pattern, but 16 of 80 wrong fits to two or three beats said "Converged". The data can tell there, so the residuals are regressed on the delays that each tensor would give along straight rays. No sound fit saved over 4 variances, and 14 of those 16 saved over 5.7. With few points the field takes up nearly all of it, so crossing rules a rival out only if that would add 500 variances in the same field.
 
+## On new seeds
+These are from `bench/fit_rivals.py anisotropy --seeds 2000 2199`, with 100 fits of each kind. The sound ones' loss of trust and their work include [the trial of a window](window-trial.md).
+
+| | wrong, before | now | sound, before | now |
+|---|---|---|---|---|
+| no trust; half; says what it rests on | 57; 0; 0 | 46; 26; 28 | 0; 0; 0 | 0; 5; 61 |
+| "Converged", with no word of doubt | 31 | 0 | 92 | 26 |
+| cells that are false and trusted | 0.15 | 0.10 | 0.03 | 0.03 |
+| cells that are true and trusted | 0.08 | 0.04 | 0.55 | 0.51 |
+| million cell-steps | 125 | 138 | 81 | 100 |
+
+Of 30 wrong fits to beats that cross, 11 had no trust, 13 had half, and 6 said what they rest on. Of 30 sound ones, 2 had half.
+
 **Left.** A fit that is "unseen" keeps its trust, which holds only along the fronts. An interval on a prediction should draw such rivals.

@@ -21,4 +21,19 @@ A sound fit should keep its bits and its time. So the first search has no filter
 
 This replaced `fit/low_pass`, with its two tests and nine limits.
 
+## On new seeds
+These are from `bench/fit_rivals.py ecg --seeds 2000 2079`, with 40 fits of each kind.
+
+| | before | with the search |
+|---|---|---|
+| filtered: named, or found | 32 | 39 |
+| filtered uniform sheets with over 5% of their cells false, of 30 | 26, of which 6 had trust | 3, of which 1 had trust |
+| sound: "Converged"; true and trusted cells; million cell-steps | 39; 0.882; 250 | 39; 0.882; 254 |
+
+Those three showed two faults of the contest, and are right since. False tissue can match a filter more closely than the filter does, at twice the loss, so the lower loss wins too. And slow tissue on an early clock can make up for a form that the six lack, so another clock must also earn its margin in the loss.
+
+Later seeds were worse: 4 of 22 uniform sheets from seed 3000, and 1 of 9 from seed 4000, ended with the wrong form or clock. Three of the five had a given offset. Separate searches for causal filters and the others should cure those.
+
+**Tried, and undone** (the commit "End a search for another clock once it has come to the first one's"). Ending that search after eight unsmoothed iterations on the first one's clock kept the bits of ten sound fits, but saved only 3% of their work. Most of it lies in the smoothed stages.
+
 **Left.** A high-pass is never looked for. A filter that the recorder ran at a higher rate, before it thinned the samples, is matched only roughly, since the simulation is sampled first. The cutoff has no error bar, and the trust takes it as fitted.

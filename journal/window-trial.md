@@ -20,4 +20,16 @@ A limit on it would take the trust near all walls from a fifth of the sound shee
 - **A lead 1.5 times as large** marked more cells, but ruled true windows out: that one then kept 33%.
 - **A lead in proportion to the slowness,** scaled by its RMS, was too weak in scarred sheets.
 
+## On new seeds
+These are from `bench/fit_rivals.py window --seeds 2000 2079`, with 40 fits of each kind. Much of what is false in either is a scar that so few points can't resolve.
+
+| | windows, before | now | true walls, before | now |
+|---|---|---|---|---|
+| named, or in doubt | 22 | 37 | 1 | 9 |
+| cells that are false and trusted | 0.063 | 0.044 | 0.062 | 0.054 |
+| cells that are true and trusted | 0.16 | 0.14 | 0.35 | 0.29 |
+| million cell-steps | 233 | 358 | 213 | 269 |
+
+So sound sheets with few points pay a quarter more work on average, and a sixth of their trusted cells. A fit that a limit of under 12 iterations cuts off is at no minimum, and makes no trial.
+
 **Left.** The fields stay those of the first search. Open edges in the kernel would mend them, and make the trial exact.

@@ -193,10 +193,10 @@ void remark_on_filters(const model::Problem& problem, saves::Ending& best) {
   if (!beat) return;
   best.verdict.remark(
       fit::Concern::signal_clock,
-      fmt::format(
-          "The signals of beat {} seem to have passed a low-pass at about {:.0f} Hz, so the "
-          "simulation was filtered likewise. Give signal_filter if you know the recorder's.",
-          *beat, best.beats[*beat].outcome.signal_filter.low_pass));
+      fmt::format("The signals of beat {} seem to have passed a low-pass at about {:.0f} Hz, so "
+                  "the simulation was filtered likewise. The speed rests on that guess: give the "
+                  "recorder's own signal_filter, with its order and whether it is causal.",
+                  *beat, best.beats[*beat].outcome.signal_filter.low_pass));
 }
 
 /// Searches again, or else makes the best search the result.
