@@ -52,7 +52,7 @@ So its price is 1.3, where 1.74 recomputations cost 1.19. A plan turns lean only
 **We aimed at two recomputations for the full run on 16, and missed.** That takes 21 checkpoints. Its memory holds 7, and its disks 11.
 
 ## Against measured peaks
-None of these jobs was used to set a constant. Each had 8 blocks on two nodes of two threads, a save every 40 steps, and 1.3 times its least memory as `memory_per_node`. They are single runs.
+None of these jobs was used to set a constant. Each had 8 blocks on two nodes. The first six had two threads each, a save every 40 steps, and 1.3 times its least memory as `memory_per_node`. They are single runs.
 
 | job, of 192 x 96 x 64 cells | limit, MiB | the larger peak |
 |---|---|---|
@@ -61,8 +61,12 @@ None of these jobs was used to set a constant. Each had 8 blocks on two nodes of
 | a gradient with signals | 274 | 206 |
 | a forward run | 131 | 92 |
 | ten Tusscher, with a quarter of the cells | 284 | 226 |
+| a fit of two iterations | 573 | 350 |
+| a stand-in of 128^3 cells and 2,400 steps, on one thread each, with **400 bytes a cell** | 400 | 377 |
+| the same with 720 | 720 | 519 |
 
-The last outgrew its plan once, and went on densely. The coded shares had been measured with two states, so further states and their pasts now count in full. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
+The two stand-ins had one digest and no recovery. Ten Tusscher outgrew its plan once, and went on densely. We blamed the coded shares, which had been measured with two states, and now count further states and their pasts in full. It still outgrows its plan, and we have not found why.
+One dense block on each node, saved every 20 steps, peaked at 178 MiB for a limit of 155. The least memory had lacked the copy of a save that is being encoded, and now has it. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
 
 ## Wrong guesses, and what was not built
 - We first lowered the margin on the guess of the band. On the grid above the guess has a peak of 0.59 and a mean of 0.26, where the run had 0.68 and 0.32. The margin is now 8% and 0.04 more.

@@ -215,8 +215,8 @@ std::vector<CheckpointPlanner::Load> CheckpointPlanner::loads_of(
 }
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
-/// thread makes while it encodes a save. They get at most a half and a third of what is spare,
-/// so that a small limit still leaves room for checkpoints.
+/// thread makes while it encodes a save. They get at most three fifths and a third of what is
+/// spare, so that a small limit still leaves room for checkpoints.
 schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& share,
                                               Reliance reliance) const {
   // Saves are coded, and mostly made at folds, so this has room for many.
@@ -233,8 +233,8 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
   if (const auto& limit = terms_.memory_per_node; limit && *limit >= least) {
     const std::uint64_t copies = std::min(needs.save * share.threads, needs.save + beside_one);
     const std::uint64_t above = *limit - least;
-    memory =
-        std::min(memory, *limit - std::min(process_bytes, above / 2) - std::min(copies, above / 3));
+    memory = std::min(
+        memory, *limit - std::min(process_bytes, above * 3 / 5) - std::min(copies, above / 3));
   }
   const bool has_bases = !is_tight || spare / spare_over_bases >= needs.bases;
   const AwakeShare& awake = load.awake;

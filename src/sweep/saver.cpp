@@ -1,6 +1,7 @@
 #include "sweep/saver.hpp"
 
 #include "base/codec.hpp"
+#include "base/memory_ceiling.hpp"
 #include "base/numerics.hpp"
 #include "base/planted.hpp"
 #include "model/observables/names.hpp"
@@ -124,6 +125,7 @@ void Saver::add(Save& save, int tick, const std::string& name,
 
 /// What later saves can use comes first, since a save is given up at its first failure.
 Save Saver::start_save(const Checkpoints& checkpoints) {
+  stay_under_ceiling(context_.budget.saves.largest);
   Save save{op_.first_save + context_.tick};
   for (const std::string& name : op_.carried) {
     add(save, 0, name, [&] { return Bytes::adopt(registers_.read(name)); });
