@@ -66,7 +66,7 @@ None of these jobs was used to set a constant. Each had 8 blocks on two nodes. T
 | the same with 720 | 720 | 519 |
 
 The two stand-ins had one digest and no recovery. Ten Tusscher outgrew its plan once, and went on densely. We blamed the coded shares, which had been measured with two states, and now count further states and their pasts in full. It still outgrows its plan, and we have not found why.
-One dense block on each node, saved every 20 steps, peaked at 178 MiB for a limit of 155. The least memory had lacked the copy of a save that is being encoded, and now has it. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
+One dense block on each node, saved every 20 steps, peaked at 178 MiB for a limit of 155. Adding a further save to the least memory did not help: 30 to 40 MiB lie outside the heap, we think in the four threads' rings of the kernel, and the least memory does not count those. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
 
 ## Wrong guesses, and what was not built
 - We first lowered the margin on the guess of the band. On the grid above the guess has a peak of 0.59 and a mean of 0.26, where the run had 0.68 and 0.32. The margin is now 8% and 0.04 more.

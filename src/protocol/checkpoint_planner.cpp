@@ -222,20 +222,22 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
   // Saves are coded, and mostly made at folds, so this has room for many.
   constexpr std::uint64_t spare_over_saves = 20;
   constexpr std::uint64_t spare_over_bases = 16;
+  constexpr std::uint64_t scratch_of_thread = 8 * limits::mebibyte;
   const Weight& needs = load.weight;
   std::uint64_t memory = share.memory;
-  const bool is_tight = memory < needs.ample;
   const std::uint64_t least = least_of(needs);
+  if (const auto& limit = terms_.memory_per_node; limit && *limit >= least) {
+    const std::uint64_t copies = std::min(needs.save * share.threads, needs.saves);
+    const std::uint64_t above = *limit - least;
+    const std::uint64_t process = process_bytes + share.threads * scratch_of_thread;
+    memory =
+        std::min(memory, *limit - std::min(process, above * 3 / 5) - std::min(copies, above / 3));
+  }
+  const bool is_tight = memory < needs.ample;
   const std::uint64_t spare = less(memory, least);
   const std::uint64_t others = needs.saves - needs.save;
   const bool all_at_once = !is_tight || spare / spare_over_saves >= others;
   const std::uint64_t beside_one = all_at_once ? others : spare / spare_over_saves;
-  if (const auto& limit = terms_.memory_per_node; limit && *limit >= least) {
-    const std::uint64_t copies = std::min(needs.save * share.threads, needs.save + beside_one);
-    const std::uint64_t above = *limit - least;
-    memory = std::min(
-        memory, *limit - std::min(process_bytes, above * 3 / 5) - std::min(copies, above / 3));
-  }
   const bool has_bases = !is_tight || spare / spare_over_bases >= needs.bases;
   const AwakeShare& awake = load.awake;
   schedule::Budget budget{.per_slot = needs.per_slot,

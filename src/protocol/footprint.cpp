@@ -268,10 +268,9 @@ std::uint64_t forgiven(const model::Problem& problem, const Footprint& of_cells)
 
 }  // namespace
 
-/// A save is copied as it is encoded, and is held until it is written. Others' arrive here, about
-/// as large as the node's own.
+/// A save is held until it is written, and others' arrive here, about as large as the node's own.
 std::uint64_t MemoryNeeds::passing(std::uint64_t more) const {
-  return std::max(between_passes, 2 * save + more + std::min(saves, limits::arriving_bytes + save));
+  return std::max(between_passes, save + more + std::min(saves, limits::arriving_bytes + save));
 }
 
 void MemoryNeeds::operator+=(const MemoryNeeds& other) {
