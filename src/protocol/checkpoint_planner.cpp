@@ -215,7 +215,7 @@ std::vector<CheckpointPlanner::Load> CheckpointPlanner::loads_of(
 }
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
-/// thread makes while it encodes a save. They get at most three fifths and a third of what is
+/// thread makes while it encodes a save. They get at most a half and a third of what is
 /// spare, so that a small limit still leaves room for checkpoints.
 schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& share,
                                               Reliance reliance) const {
@@ -230,8 +230,7 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
     const std::uint64_t copies = std::min(needs.save * share.threads, needs.saves);
     const std::uint64_t above = *limit - least;
     const std::uint64_t process = process_bytes + share.threads * scratch_of_thread;
-    memory =
-        std::min(memory, *limit - std::min(process, above * 3 / 5) - std::min(copies, above / 3));
+    memory = std::min(memory, *limit - std::min(process, above / 2) - std::min(copies, above / 3));
   }
   const bool is_tight = memory < needs.ample;
   const std::uint64_t spare = less(memory, least);
