@@ -52,7 +52,7 @@ So its price is 1.3, where 1.74 recomputations cost 1.19. A plan turns lean only
 **We aimed at two recomputations for the full run on 16, and missed.** That takes 21 checkpoints. Its memory holds 7, and its disks 11.
 
 ## Against measured peaks
-None of these jobs was used to set a constant. Each had 8 blocks on two nodes. The first six had two threads each, a save every 40 steps, and 1.3 times its least memory as `memory_per_node`. They are single runs.
+No constant was fitted to these jobs. Each had 8 blocks on two nodes. The first six had two threads each, a save every 40 steps, and 1.3 times its least memory as `memory_per_node`. They are single runs.
 
 | job, of 192 x 96 x 64 cells | limit, MiB | the larger peak |
 |---|---|---|
@@ -66,7 +66,7 @@ None of these jobs was used to set a constant. Each had 8 blocks on two nodes. T
 | the same with 720 | 720 | 519 |
 
 The two stand-ins had one digest and no recovery. Ten Tusscher outgrew its plan once, and went on densely. We blamed the coded shares, which had been measured with two states, and now count further states and their pasts in full. It still outgrows its plan, and we have not found why.
-One dense block on each node, saved every 20 steps, peaked at 178 MiB for a limit of 155. Adding a further save to the least memory did not help: 30 to 40 MiB lie outside the heap, we think in the four threads' rings of the kernel, and the least memory does not count those. `tests/promises/test_memory.py` holds a fit and a crash's survivors to their limits.
+One dense block on each node, saved every 20 steps, peaked at 178 to 198 MiB for a limit of 155, and **that case of `test_the_peak_is_within_the_budget` fails.** Adding a further save to the least memory did not help: 30 to 40 MiB lie outside the heap, we think in the four threads' rings of the kernel, and the least memory does not count those. Counting 32 MiB for them gave 197 for a limit of 179. Its other cases hold a fit and a crash's survivors to their limits.
 
 ## Wrong guesses, and what was not built
 - We first lowered the margin on the guess of the band. On the grid above the guess has a peak of 0.59 and a mean of 0.26, where the run had 0.68 and 0.32. The margin is now 8% and 0.04 more.
