@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import interpolate, ndimage, signal
 
+from ._ecg_spikes import Spike, spikes_in
 from ._errors import BadInputError
 from ._result import Array
 
@@ -33,9 +34,15 @@ _MOST_DIFFERENCE = 0.35  # Between complexes of one shape, against their size.
 _MOST_TEMPLATES = 40
 _BEFORE_MS, _AFTER_MS = 200, 600  # Of a beat, from the middle of its complex.
 _EARLIEST_MS = 300  # Before that middle, since a wide complex may be steepest at its end.
-_AT_REST = 0.2  # Of a complex's size.
+_AT_REST, _SURELY_AT_REST = 0.2, 0.13  # Of a complex's size.
 _MOSTLY_AT_REST_MS = 300  # After the middle. The median of a shorter beat may be no level of rest.
+_LONG_AT_REST_MS = 450  # That of a longer one surely is.
 _SIZES_MV = (0.03, 20)  # Of a complex, in its largest lead.
+_MOST_PASSES = 4
+_SPIKES_FOOT_MS = 35
+_USUAL_MIDDLE_MS = 80  # After the onset.
+_BEFORE_ONSET_MS = 160
+_MOST_T_SLOPE, _MOST_T_HEIGHT = 0.25, 0.45  # Of a complex's.
 _QUIET_MS, _SEARCHED_MS = 12, 140
 _LEVEL_MS = np.arange(-24, -4)  # From the onset. It is a period of 50 Hz.
 
@@ -44,34 +51,52 @@ _LEVEL_MS = np.arange(-24, -4)  # From the onset. It is a period of 50 Hz.
 class MedianBeat:
     values: Array
     """From the onset of the QRS complex, with a row for each ms."""
+    before: Array
+    """The rows that lead up to that onset."""
     onsets: Array
     """Of the beats that it is made of, in seconds."""
     others: Array
     """The times of the remaining complexes."""
     scatter: float
     """In mV: the root mean square of a typical complex's difference from it."""
+    had_spikes: bool
+    """Whether large, blunt ones were bridged."""
 
 
-def median_beat(values: Array, rate: float, like: float | None, lead_in: int) -> MedianBeat:
-    """Of the beats that are like the one at `like` seconds, or else of the commonest shape."""
-    if len(values) / rate < (_BEFORE_MS + _REFRACTORY_MS) / RATE_HZ:
-        raise BadInputError("it is too short to hold a beat with its baseline")
-    leads, is_gap = _by_milliseconds(values, rate)
-    leads = _without_mains(leads)
-    sharp = _filtered(leads, [3, 40], "bandpass")
-    found = _find_complexes(leads)
-    whole = found[(found >= _BEFORE_MS) & (found < len(leads) - _REFRACTORY_MS)]
-    is_near_gap = ndimage.maximum_filter1d(is_gap, 2 * _BEFORE_MS)
-    if not len(whole := whole[~is_near_gap[whole]]):
-        raise BadInputError("no whole beat was found in it, with all leads recorded")
-    beats = _of_one_shape(sharp, whole, found, like)
+@dataclass(frozen=True)
+class Hints:
+    """What the user says of the beats. Times are in seconds of the strip."""
 
-    def median(leads: Array) -> Array:
+    like: float | None = None
+    onset: float | None = None
+    is_paced: bool | None = None
+
+
+@dataclass(frozen=True)
+class _Complexes:
+    found: _Times
+    beats: _Times
+    """The middles of those that have the chosen shape."""
+    is_gap: NDArray[np.bool_]
+
+    @classmethod
+    def of(cls, leads: Array, is_gap: NDArray[np.bool_], hints: Hints) -> "_Complexes":
+        found = _find_complexes(leads)
+        whole = found[(found >= _BEFORE_MS) & (found < len(leads) - _REFRACTORY_MS)]
+        is_near_gap = ndimage.maximum_filter1d(is_gap, 2 * _BEFORE_MS)
+        if not len(whole := whole[~is_near_gap[whole]]):
+            raise BadInputError("no whole beat was found in it, with all leads recorded")
+        like = hints.like if hints.onset is None else hints.onset + _USUAL_MIDDLE_MS / RATE_HZ
+        sharp = _filtered(leads, [3, 40], "bandpass")
+        return cls(found, _of_one_shape(sharp, whole, found, like), is_gap)
+
+    def median(self, leads: Array) -> Array:
         """The next complex, and all that follows it, is no part of a beat."""
+        found, beats = self.found, self.beats
         following = np.append(found, len(leads) + _BEFORE_MS)[np.searchsorted(found, beats + 100)]
         ends = np.minimum(np.maximum(following - _BEFORE_MS, beats + 150), len(leads))
         at = beats[:, None] + np.arange(-_EARLIEST_MS, min(_AFTER_MS, int(np.median(ends - beats))))
-        is_own = (at < ends[:, None]) & ~is_gap.take(at, mode="clip")
+        is_own = (at < ends[:, None]) & ~self.is_gap.take(at, mode="clip")
         is_own[:, :_EARLIEST_MS] = True
         at = at[:, : np.append(is_own.any(axis=0), False).argmin()]
         samples = leads.take(at, axis=0, mode="clip")
@@ -79,21 +104,42 @@ def median_beat(values: Array, rate: float, like: float | None, lead_in: int) ->
             np.nanmedian(np.where(is_own[:, : at.shape[1], None], samples, np.nan), 0)
         )
 
-    onset = _onset_in(median(_filtered(leads, 0.5, "highpass"))) - _EARLIEST_MS
+
+def median_beat(values: Array, rate: float, hints: Hints) -> MedianBeat:
+    """Of the beats that the hints name, or else of the commonest shape."""
+    if len(values) / rate < (_BEFORE_MS + _REFRACTORY_MS) / RATE_HZ:
+        raise BadInputError("it is too short to hold a beat with its baseline")
+    leads, is_gap = _by_milliseconds(values, rate)
+    leads, removed, stimuli = _without_mains(leads), list[Spike](), list[int]()
+    # A large spike may pass for a complex, or part alike ones. So they are found anew without it.
+    for passes_left in reversed(range(_MOST_PASSES)):
+        chosen = _Complexes.of(leads, is_gap, hints)
+        rough = chosen.median(_filtered(leads, 0.5, "highpass"))
+        if not passes_left or hints.is_paced is False:
+            break
+        if not (spikes := spikes_in(rough, _EARLIEST_MS, removed, bool(hints.is_paced))):
+            break
+        removed += spikes
+        for spike in spikes:
+            spike.remove(rough, leads, chosen.beats - _EARLIEST_MS)
+        if tops := [spike.top for spike in spikes if spike.is_leading and spike.is_large]:
+            stimuli = stimuli or np.add.outer(chosen.beats - _EARLIEST_MS, tops).ravel().tolist()
+    found, beats, median = chosen.found, chosen.beats, chosen.median
+    onset = _onset_of(rough, beats, hints, stimuli)
     leads = leads - _baseline(leads, beats + onset)
     typical = median(leads)
     complexes = leads[beats[:, None] + _COMPARED_MS] - typical[_EARLIEST_MS + _COMPARED_MS]
     size = np.ptp(typical[_EARLIEST_MS + _COMPARED_MS], axis=0).max()
     if not _SIZES_MV[0] < size < _SIZES_MV[1]:
         raise BadInputError(f"its complexes would be {size:.2g} mV; check their unit and gain")
-    if lead_in > _EARLIEST_MS + onset:
-        raise BadInputError(f"the lead-in can be at most {_EARLIEST_MS + onset} ms")
     others = found[abs(found[:, None] - beats).min(axis=1) > 2 * _MOST_SHIFT_MS]
     return MedianBeat(
-        typical[_EARLIEST_MS + onset - lead_in :],
+        typical[_EARLIEST_MS + onset :],
+        typical[: _EARLIEST_MS + onset],
         (beats + onset) / RATE_HZ,
         others / RATE_HZ,
         float(np.median(np.sqrt((complexes**2).mean(axis=(1, 2))))),
+        any(spike.is_large for spike in removed),
     )
 
 
@@ -107,7 +153,7 @@ def _filtered(
 def _by_milliseconds(values: Array, rate: float) -> tuple[Array, NDArray[np.bool_]]:
     """With straight lines across the gaps and a pacemaker's spikes; and where the gaps are."""
     times, is_known = np.arange(len(values)) * RATE_HZ / rate, np.isfinite(values)
-    is_sound = is_known & ~_spikes_in(values, rate)[:, None]
+    is_sound = is_known & ~_sharp_spikes_in(values, rate)[:, None]
     bridged = np.transpose(
         [
             np.interp(times, times[known], lead[known])
@@ -121,13 +167,15 @@ def _by_milliseconds(values: Array, rate: float) -> tuple[Array, NDArray[np.bool
     return interpolate.make_interp_spline(times, bridged)(wanted), is_gap
 
 
-def _spikes_in(values: Array, rate: float) -> NDArray[np.bool_]:
+def _sharp_spikes_in(values: Array, rate: float) -> NDArray[np.bool_]:
     """Where a lead goes both up and down, each more steeply than any heart's signal does."""
     width = 2 * math.ceil(_SPIKE_MS * rate / RATE_HZ / 2) + 1
     slopes = np.nan_to_num(np.diff(values, axis=0, append=np.nan)) * rate / RATE_HZ
-    rises, falls = (
-        ndimage.maximum_filter1d(sign * slopes > _STEEPEST_MV_PER_MS, width, 0) for sign in (1, -1)
+    # The top of a large, blunt spike turns as quickly, but its flanks are steeper still.
+    least = np.maximum(
+        _STEEPEST_MV_PER_MS, 0.7 * ndimage.maximum_filter1d(abs(slopes), 3 * width, 0)
     )
+    rises, falls = (ndimage.maximum_filter1d(sign * slopes > least, width, 0) for sign in (1, -1))
     spikes = np.asarray(ndimage.maximum_filter1d((rises & falls).any(axis=1), width))
     if spikes.mean() > _MOST_SPIKES:
         raise BadInputError("its values jump as no ECG in mV does; check their unit and gain")
@@ -167,7 +215,8 @@ def _matches(sharp: Array, times: _Times, template: Array) -> tuple[_Times, NDAr
     reach = np.arange(_COMPARED_MS[0] - _MOST_SHIFT_MS, _COMPARED_MS[-1] + _MOST_SHIFT_MS + 1)
     pieces = sharp[times[:, None] + reach]
     products = signal.fftconvolve(pieces, template[None, ::-1], "valid", axes=1).sum(axis=2)
-    aligned = times + products.argmax(axis=1) - _MOST_SHIFT_MS
+    energies = signal.fftconvolve((pieces**2).sum(axis=2), np.ones((1, len(template))), "valid", 1)
+    aligned = times + (2 * products - energies).argmax(axis=1) - _MOST_SHIFT_MS
     differences = np.linalg.norm(sharp[aligned[:, None] + _COMPARED_MS] - template, axis=(1, 2))
     return aligned, differences < _MOST_DIFFERENCE * np.linalg.norm(template)
 
@@ -179,7 +228,7 @@ def _of_one_shape(sharp: Array, times: _Times, all_times: _Times, like: float | 
     else:
         candidates = times[[abs(times - like * RATE_HZ).argmin()]]
         if abs(candidates[0] - like * RATE_HZ) > _REFRACTORY_MS:
-            raise BadInputError("--like names no whole beat")
+            raise BadInputError("no whole beat lies at the time that was given")
     groups = [times[_matches(sharp, times, sharp[at + _COMPARED_MS])[1]] for at in candidates]
     most = max(map(len, groups))
     if like is None and most == 1 < len(times):
@@ -199,10 +248,29 @@ def _of_one_shape(sharp: Array, times: _Times, all_times: _Times, like: float | 
     return np.clip(beats, _BEFORE_MS, None)
 
 
-def _onset_in(beat: Array) -> int:
+def _onset_of(beat: Array, middles: _Times, hints: Hints, stimuli: list[int]) -> int:
+    """From the middle of the complex."""
+    if hints.onset is not None:
+        onsets = round(hints.onset * RATE_HZ) - middles
+        if not len(onsets := onsets[(onsets < 0) & (onsets >= -_EARLIEST_MS)]):
+            raise BadInputError(f"no complex is steep within {_EARLIEST_MS} ms after --onset")
+        return int(onsets[0])
+    if (onset := _onset_in(beat)) is None:
+        raise BadInputError(
+            "the leads do not rest before a complex, so its onset can't be told from the wave "
+            "before it; give the time at which one complex begins, as --onset SECONDS"
+        )
+    # What is left of a spike may look like the complex, which can't begin before its stimulus.
+    lags = np.subtract.outer(stimuli, middles + onset - _EARLIEST_MS).ravel()
+    lags = lags[(lags > -_QUIET_MS) & (lags < _SPIKES_FOOT_MS)]
+    return onset - _EARLIEST_MS + (max(int(lags.min()), 0) if len(lags) else 0)
+
+
+def _onset_in(beat: Array) -> int | None:
     """The end of the last quiet stretch before the complex's first steep slope.
 
-    A wide complex may have a level top before that slope, which is quiet but far from rest.
+    A wide complex may have a level top before that slope, which is quiet but far from rest. In a
+    fast rhythm no level is surely that of rest, so there may be no answer.
     """
     slopes = np.linalg.norm(signal.savgol_filter(beat, 9, 2, deriv=1, axis=0), axis=1)
     first, last = _EARLIEST_MS - 120, _EARLIEST_MS + 60
@@ -216,12 +284,30 @@ def _onset_in(beat: Array) -> int:
         return start + int(np.flatnonzero(restless[start:end] <= threshold)[-1])
 
     onset = last_quiet(steep)
-    if len(beat) < _EARLIEST_MS + _MOSTLY_AT_REST_MS:
+    if len(beat) >= _EARLIEST_MS + _MOSTLY_AT_REST_MS:
+        heights = np.linalg.norm(beat - np.median(beat, axis=0), axis=1)
+        at_rest = np.flatnonzero(heights[: onset + 1] < _AT_REST * heights[first:last].max())
+        if len(at_rest) and -_LEVEL_MS[0] < at_rest[-1] < onset:
+            onset = last_quiet(int(at_rest[-1]))
+        # A P wave has ended by the onset. A low wave that has not may be the complex's own.
+        lowest = heights[max(onset - _BEFORE_MS, 0) : onset].min()
+        if heights[onset] > max(_SURELY_AT_REST * heights[first:last].max(), 3 * lowest):
+            return None
+    if len(beat) >= _EARLIEST_MS + _LONG_AT_REST_MS:
         return onset
-    heights = np.linalg.norm(beat - np.median(beat, axis=0), axis=1)
-    at_rest = np.flatnonzero(heights[: onset + 1] < _AT_REST * heights[first:last].max())
-    is_on_top = len(at_rest) and -_LEVEL_MS[0] < at_rest[-1] < onset
-    return last_quiet(int(at_rest[-1])) if is_on_top else onset
+    # A large wave just before the onset must be a T wave: slow, and from a level that the complex
+    # has come back to.
+    swings = np.linalg.norm(beat - beat[onset], axis=1)
+    before, peak = (
+        slice(max(onset - _BEFORE_ONSET_MS, 0), onset),
+        onset + swings[onset:last].argmax(),
+    )
+    if swings[before].max() < _AT_REST * swings[peak]:
+        return onset
+    comes_back = (swings[peak:] < _AT_REST * swings[peak]).sum() > _QUIET_MS
+    is_low = swings[before].max() < _MOST_T_HEIGHT * swings[peak]
+    is_slow = slopes[before].max() < _MOST_T_SLOPE * steepest
+    return onset if comes_back and is_low and is_slow else None
 
 
 def _baseline(leads: Array, onsets: _Times) -> Array:

@@ -11,7 +11,7 @@ from ._errors import BadInputError
 from ._result import Array
 
 _RATES_HZ = (100, 50_000)
-_LIMB_LEADS = {  # As sums of I and II.
+LIMB_LEADS = {  # As sums of I and II.
     "I": (1, 0),
     "II": (0, 1),
     "III": (-1, 1),
@@ -20,7 +20,7 @@ _LIMB_LEADS = {  # As sums of I and II.
     "aVF": (-0.5, 1),
 }
 _LEADS = [
-    *_LIMB_LEADS,
+    *LIMB_LEADS,
     *(f"V{number}" for number in range(1, 10)),
     *("V3R", "V4R", "V5R", "V6R", "VX", "VY", "VZ"),
 ]
@@ -91,7 +91,7 @@ def standard_leads(strip: Strip) -> Strip:
     for name in [name for name, noise in noises.items() if noise > most_noise]:
         notes.append(f'"{name}" is far noisier than the others, and is left out')
         del leads[name]
-    _require_sums({name: leads[name] for name in _LIMB_LEADS if name in leads}, strip.rate)
+    _require_sums({name: leads[name] for name in LIMB_LEADS if name in leads}, strip.rate)
     names = [lead for lead in _LEADS if lead in leads]
     return replace(strip, names=names, values=np.transpose([leads[n] for n in names]), notes=notes)
 
@@ -129,7 +129,7 @@ def _require_sums(limbs: dict[str, Array], rate: float) -> None:
     lag, values = max(round(_LIMB_STEP_SECONDS * rate), 1), np.array([*limbs.values()])
     steps = values[:, lag:] - values[:, :-lag]
     steps = steps[:, ~np.isnan(steps).any(axis=0)]
-    sums = np.array([_LIMB_LEADS[name] for name in limbs])
+    sums = np.array([LIMB_LEADS[name] for name in limbs])
     misfits = np.linalg.norm(steps - sums @ np.linalg.pinv(sums) @ steps, axis=1)
     if np.linalg.norm(misfits) > _MOST_LIMB_MISFIT * np.linalg.norm(steps) / np.sqrt(len(limbs)):
         raise BadInputError(

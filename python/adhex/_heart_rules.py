@@ -4,7 +4,10 @@ The depth in the wall is a ratio of distances to its two sides (Potse et al. 200
 belongs to the left ventricle. The sites follow Durrer et al. (1970).
 """
 
+import math
+from argparse import Namespace
 from dataclasses import dataclass
+from itertools import product
 
 import numpy as np
 from scipy import ndimage, spatial
@@ -12,6 +15,7 @@ from scipy.spatial.transform import Rotation
 
 from ._errors import BadInputError
 from ._heart_shape import Side, Ventricles, long_axis, nearest_of, unit
+from ._heart_trabeculae import compact_wall
 from ._mesh_grid import Mask
 from ._result import Array
 
@@ -23,6 +27,7 @@ _MOST_STRAY = 0.04
 _SWAPPED_RATIO = 1.5
 _SWAPPED_ROUNDNESS = 0.1  # The left cavity is usually the rounder by 0.13 to 0.35.
 _MOST_TURN_DEGREES = 50
+_MOST_TILT_DEGREES = 30  # Of the long axis alone.
 
 # A typical adult's, in LPS: towards the left, the back and the head.
 _TO_BASE, _TO_RV = unit(np.array([[-0.61, 0.63, 0.48], [-0.72, -0.69, 0.0]]))
@@ -41,6 +46,10 @@ _ELECTRODES_MM = {  # From that centre.
     "V6": (125, 30, -20),
 }
 _FROM_LPS = {"RAS": np.diag([-1.0, -1, 1]), "LPS": np.eye(3)}
+_MIRRORED_FROM_LPS = {
+    name: np.diag([1.0 if letter in "LPS" else -1 for letter in name])
+    for name in ("LAS", "RPS", "RAI", "LPI")
+}
 
 
 @dataclass(frozen=True)
@@ -73,18 +82,26 @@ def _frame(to_base: Array, to_rv: Array) -> Array:
     return np.array([np.cross(to_front, to_base), to_front, to_base])
 
 
+def _degrees_of(turn: Array) -> float:
+    return math.degrees(Rotation.from_matrix(turn).magnitude())
+
+
 class Anatomy:
     """Each array has a value for each of `cells`."""
 
-    def __init__(self, heart: Ventricles, cells: Mask) -> None:
-        self._cells, self._spacing = cells, heart.grid.spacing
-        self.places = heart.grid.positions(cells)
+    def __init__(self, whole: Ventricles, cells: Mask, options: Namespace) -> None:
+        self._cells, self._spacing = cells, whole.grid.spacing
+        self.places = whole.grid.positions(cells)
+        whole.require_cavities()
+        heart = whole if options.compact else compact_wall(whole)
+        self.is_trabecular = ~heart.wall[cells]
         lv, rv = heart.points(Side.LV), heart.points(Side.RV)
-        heart.require_cavities()
         axis = long_axis(heart.surface, heart.sides == Side.LV)
         self.has_rv = len(rv) > 0
         to_rv = rv.mean(axis=0) - lv.mean(axis=0) if self.has_rv else _FROM_LPS["RAS"] @ _TO_RV
         self.frame = _frame(axis, to_rv)
+        self.is_mirrored = options.mirrored == "yes"
+        self.frame[1] *= -1 if self.is_mirrored else 1
         own = (self.places - lv.mean(axis=0)) @ self.frame.T
         top = np.quantile((lv - lv.mean(axis=0)) @ axis, 0.99)
         self.heights = (own[:, 2] - own[:, 2].min()) / (top - own[:, 2].min())
@@ -95,6 +112,10 @@ class Anatomy:
         sides = Side.LV, Side.RV, Side.EPICARDIUM
         (to_lv, at_lv), (to_rv, at_rv), (to_epi, at_epi) = (self._way_to(heart, s) for s in sides)
         self.distances = {Side.LV: to_lv, Side.RV: to_rv}
+        if self.is_trabecular.any():
+            self.distances = {side: self._way_to(whole, side)[0] for side in self.distances}
+            is_left = to_lv < to_rv
+            to_lv[self.is_trabecular & is_left] = to_rv[self.is_trabecular & ~is_left] = 0
         # A cell belongs to the wall that is thinnest there.
         self.is_of_lv = to_lv + np.minimum(to_rv, to_epi) < to_rv + to_epi
         is_septal = self.is_of_lv & (to_rv < to_epi)
@@ -115,11 +136,29 @@ class Anatomy:
                 "much of the wall lies far from the left ventricle's cavity; give --rv, or leave "
                 "the other chambers out of the wall"
             )
+        if not options.mirrored and self._lies_mirrored():
+            raise BadInputError(
+                "the heart lies as a patient's does in a mirror, so its fibres might wind the wrong "
+                "way; give --mirrored yes if the file's frame is left-handed, or --mirrored no if "
+                "the heart was only turned"
+            )
         self.depth = inner / np.maximum(thickness, 1e-9)
         self._outward = unit(
             np.where(is_septal[:, None], at_rv, at_epi)
             - np.where(self.is_of_lv[:, None], at_lv, at_rv)
         )
+
+    def _lies_mirrored(self) -> bool:
+        """The ventricles are almost their own mirror image, but their place in a chest is not."""
+
+        def misfit(signs: tuple[int, ...]) -> float:
+            usual = _frame(_TO_BASE * signs, _TO_RV * signs)
+            if self.has_rv:
+                return _degrees_of(self.frame.T @ usual) / _MOST_TURN_DEGREES
+            return math.degrees(math.acos(min(self.frame[2] @ usual[2], 1))) / _MOST_TILT_DEGREES
+
+        signs = min(product((1, -1), repeat=3), key=misfit)
+        return math.prod(signs) < 0 and misfit(signs) < 1
 
     def _way_to(self, heart: Ventricles, side: Side) -> tuple[Array, Array]:
         """The distance to that side, and its nearest point."""
@@ -161,6 +200,7 @@ class Anatomy:
         around[~around.any(axis=1)] = self.frame[0]  # At the apex itself, any way is round.
         around = unit(around)
         helix = np.radians(inner_degrees + (outer_degrees - inner_degrees) * self.depth)[:, None]
+        helix *= -1 if self.is_mirrored else 1
         return unit(np.cos(helix) * around + np.sin(helix) * np.cross(outward, around))
 
     def fast_layer(self, thickness: float) -> Mask:
@@ -182,9 +222,8 @@ class Anatomy:
         """On a typical chest of the heart's size. Also returns the scanner's frame, if the heart
         lies in one as hearts do. Otherwise the chest is turned to suit the heart."""
         turn, scanner = self.frame.T @ _frame(_TO_BASE, _TO_RV), None
-        for name, from_lps in _FROM_LPS.items():
-            degrees = np.degrees(Rotation.from_matrix(from_lps @ turn).magnitude())
-            if degrees < _MOST_TURN_DEGREES:
+        for name, from_lps in (_MIRRORED_FROM_LPS if self.is_mirrored else _FROM_LPS).items():
+            if _degrees_of(from_lps @ turn) < _MOST_TURN_DEGREES:
                 turn, scanner = from_lps, name
                 break
         centre = self.places.mean(axis=0)

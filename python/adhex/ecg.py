@@ -11,7 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from ._ecg_beats import median_beat
+from ._ecg_beats import Hints, median_beat
+from ._ecg_electrodes import check_electrodes
 from ._ecg_files import LONGEST_SECONDS, read_strip
 from ._errors import BadInputError
 from ._tool import finite, new_files, positive, run
@@ -25,7 +26,11 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("record", type=Path, help="WFDB's .hea, a DICOM waveform, or a table of named leads")
     add("--out", type=Path, required=True, help="a new .csv file")
-    add("--like", type=finite, metavar="SECONDS", help="take the beats shaped as the one there")
+    choose = parser.add_mutually_exclusive_group().add_argument
+    choose("--like", type=finite, metavar="SECONDS", help="take the beats shaped as the one there")
+    choose("--onset", type=finite, metavar="SECONDS", help="the same, and its complex begins there")
+    add("--paced", choices=["yes", "no"], help="whether a doubtful pulse is a pacemaker's spike")
+    add("--electrodes-checked", action="store_true", help="take leads that look exchanged")
     window = f"the seconds to use; at most {LONGEST_SECONDS}"
     add("--window", type=finite, nargs=2, metavar=("FROM", "TO"), help=window)
     add("--lead-in", type=int, default=0, metavar="MS", help="to keep before the QRS complex")
@@ -40,10 +45,18 @@ def _write_beat(options: argparse.Namespace) -> None:
         raise BadInputError("--out must end in .csv, and --lead-in can't be negative")
     with new_files(options.out) as (draft,):
         strip = read_strip(options)
-        like = None if options.like is None else options.like - strip.start
-        beat = median_beat(strip.values, strip.rate, like, options.lead_in)
+        like, onset = (
+            None if at is None else at - strip.start for at in (options.like, options.onset)
+        )
+        is_paced = options.paced == "yes" if options.paced else None
+        beat = median_beat(strip.values, strip.rate, Hints(like, onset, is_paced))
+        notes = [] if options.electrodes_checked else check_electrodes(strip.names, beat)
+        notes += ["a pacemaker's spikes were bridged"] * beat.had_spikes
+        if options.lead_in > len(beat.before):
+            raise BadInputError(f"the lead-in can be at most {len(beat.before)} ms")
+        values = np.vstack([beat.before[len(beat.before) - options.lead_in :], beat.values])
         header = ",".join(["time (ms)", *(f"{name} (mV)" for name in strip.names)])
-        rows = np.column_stack([np.arange(len(beat.values)), beat.values])
+        rows = np.column_stack([np.arange(len(values)), values])
         np.savetxt(
             draft, rows, ["%d", *["%.6f"] * len(strip.names)], ",", header=header, comments=""
         )
@@ -53,13 +66,14 @@ def _write_beat(options: argparse.Namespace) -> None:
         return ", ".join(shown + ["..."] * (len(times) > len(shown))) + " s"
 
     seconds = len(strip.values) / strip.rate
-    print(f"{seconds:g} s at {strip.rate:g} Hz of {', '.join(strip.names)}", *strip.notes, sep="\n")
+    heading = f"{seconds:g} s at {strip.rate:g} Hz of {', '.join(strip.names)}"
+    print(heading, *strip.notes, *notes, sep="\n")
     print(f"the median of {len(beat.onsets)} beats, which begin at {listed(beat.onsets)}")
     if len(beat.others):
         print(
             f"left out, as unlike them or not whole: {len(beat.others)}, at {listed(beat.others)}"
         )
-    print(f"it lasts {len(beat.values)} ms; a beat differs from it by {1000 * beat.scatter:.0f} uV")
+    print(f"it lasts {len(values)} ms; a beat differs from it by {1000 * beat.scatter:.0f} uV")
     print("In a job with time.trace_interval = 1, give the beat:")
     print(f"  observed_signals = {json.dumps(str(options.out), ensure_ascii=False)}")
     if options.lead_in:

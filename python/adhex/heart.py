@@ -53,6 +53,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--rv-wall", type=positive, default=4.0, metavar="MM", help="if it has no label; 4")
     angles: dict[str, Any] = {"type": finite, "nargs": 2, "metavar": ("INNER", "OUTER")}
     add("--helix", default=[60.0, -60.0], help="the fibres' angles in degrees; 60 -60", **angles)
+    add("--compact", action="store_true", help="take no bump of the wall for a trabecula")
+    add("--mirrored", choices=["yes", "no"], help="whether the file's frame is left-handed")
     return parser
 
 
@@ -60,7 +62,7 @@ def _make_case(options: argparse.Namespace) -> None:
     with new_folder(options.out) as folder:
         notes: list[str] = []
         heart, cells = _on_a_grid(options, notes)
-        anatomy, spacing = Anatomy(heart, cells), heart.grid.spacing
+        anatomy, spacing = Anatomy(heart, cells, options), heart.grid.spacing
         size = float(np.ptp(anatomy.places, axis=0).max())
         is_fast = anatomy.fast_layer(
             max(_FAST_LAYER_MM * min(size / _CELLS_ACROSS, 1), 1.5 * spacing)
@@ -81,6 +83,8 @@ def _make_case(options: argparse.Namespace) -> None:
 
     print(f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml", end="")
     print(f", of which the left ventricle has {anatomy.is_of_lv.mean():.0%}", *notes, sep="\n")
+    if anatomy.is_trabecular.any():
+        print(f"{anatomy.is_trabecular.mean():.1%} of the cells are trabeculae, with the depth 0")
     for site, place in anatomy.sites().items():
         print(f"site at {place.round(1).tolist()} mm and {site.start:g} ms: {site.name}")
     lie = f"upright in {scanner}" if scanner else "turned to suit the heart's axes"

@@ -1,6 +1,7 @@
 """`python -m adhex.ecg`, on strips whose beats are known."""
 
 import re
+from functools import partial
 from pathlib import Path
 
 import adhex
@@ -9,6 +10,7 @@ import pandas as pd
 import pydicom
 import pytest
 import wfdb
+from adhex._heart_rules import _ELECTRODES_MM
 from adhex.ecg import main
 from pydicom.dataset import Dataset, FileMetaDataset
 from scipy import signal
@@ -121,18 +123,134 @@ def test_a_tall_t_wave_is_no_beat(capsys):
     assert "left out" not in capsys.readouterr().out
 
 
-def test_a_wide_complex_may_be_steepest_at_its_end(capsys):
-    def shape(ms, kind):
-        waves = [(0, 220, [1, -1] * 4), (150, 60, [2, 2, -2, -2] * 2), (260, 200, [-0.3, 0.3] * 4)]
-        return sum(
-            np.outer(np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5, sizes)
-            for start, length, sizes in waves
-        )
+def level_topped(ms, kind, steep_at=150, height=1):
+    waves = [(0, 220, [height, -height] * 4), (steep_at, 60, [2, 2, -2, -2] * 2)]
+    return sum(
+        np.outer(np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5, sizes)
+        for start, length, sizes in [*waves, (260, 200, [-0.3, 0.3] * 4)]
+    )
 
-    table, onsets = strip("N" * 11, shape=shape)
+
+def test_a_wide_complex_may_be_steepest_at_its_end(capsys):
+    table, onsets = strip("N" * 11, shape=level_topped)
     of_table(table)
     first = re.search(r"begin at ([\d.]+)", capsys.readouterr().out)[1]
     assert 0 < 1000 * float(first) - onsets[0] < 20
+
+
+def refusal(table, capsys):
+    table.to_csv("strip.csv", index=False)
+    assert main(["strip.csv", "--rate", str(RATE), "--out", "refused.csv"]) == 2
+    return capsys.readouterr().err
+
+
+def regular(shape, cycle):
+    """A strip with a complex at 1 s."""
+    ms = np.arange(10 * RATE) * 1000 / RATE
+    values = sum(shape(ms - onset, "N") for onset in 1000 + cycle * np.arange(-4, 30))
+    values += np.random.default_rng(cycle).normal(0, 0.015, values.shape)
+    return pd.DataFrame(signal.sosfilt(LOW_PASS, values, axis=0), columns=EIGHT)
+
+
+@pytest.mark.parametrize(
+    ("cycle", "steep_at", "height"),
+    [(420, 150, 1), (360, 150, 1), (470, 120, 1.5), (800, 140, 0.4)],
+)
+def test_an_onset_that_follows_no_rest_must_be_given(cycle, steep_at, height, capsys):
+    table = regular(partial(level_topped, steep_at=steep_at, height=height), cycle)
+    assert "--onset SECONDS" in refusal(table, capsys)
+    median = of_table(table, "--window 0.3 9 --onset 1 --electrodes-checked")
+    true = table[500:600] - table[488:498].mean()
+    assert abs(median[:200:2].to_numpy() - true).max(axis=None) < 0.1
+
+
+@pytest.mark.parametrize("cycle", [340, 420])
+def test_a_fast_rhythm_that_rests_needs_no_option(cycle, capsys):
+    of_table(regular(beat, cycle))
+    begins = re.search(r"begin at ([\d.]+)", capsys.readouterr().out)[1]
+    assert 0 <= (1000 * float(begins) - 1000) % cycle < 8
+
+
+def with_spikes(table, onsets, spikes, hz, order=2, run=signal.sosfilt):
+    """Each spike is a sample of about its mV, which comes its ms before each complex."""
+    random, values = np.random.default_rng(hz), np.zeros(table.shape)
+    for early, mv in spikes.items():
+        sizes = np.outer(random.uniform(0.8, 1.2, len(onsets)), mv * random.normal(size=8))
+        values[np.round((onsets - early) * RATE / 1000).astype(int)] += sizes
+    return table + run(signal.butter(order, hz, fs=RATE, output="sos"), values, axis=0)
+
+
+@pytest.mark.parametrize(
+    "low_pass", [(40,), (150,), (35, 1), (100, 4), (40, 2, signal.sosfiltfilt)], ids=range(5)
+)
+def test_a_pacemakers_spikes_are_no_part_of_the_beat(low_pass):
+    table, onsets = strip("V" * 11)
+    for spikes in {30: 3}, {45: 0.5}, {10: 3}, {40: 15}, {190: 6, 30: 2}, {30: 3, -20: 3}:
+        late, error = compare(of_table(with_spikes(table, onsets, spikes, *low_pass)), "V")
+        # A complex that follows its stimulus at once may be taken from there.
+        assert (-10 if 10 in spikes else -3) < late < 12 and error < 0.05, spikes
+
+
+def test_a_pulse_that_may_be_the_hearts_own_needs_an_option(capsys):
+    table, onsets = strip("V" * 11)
+    fused = with_spikes(table, onsets, {-60: 4}, 40)
+    assert "--paced yes or --paced no" in refusal(fused, capsys)
+    assert compare(of_table(fused, "--paced yes"), "V")[1] < 0.05
+    assert compare(of_table(fused, "--paced no"), "V")[1] > 0.08
+
+
+def of_dipoles(seed, has_sinus_axis=False):
+    """The shape of a beat in each electrode: RA, LA, LL, V1 to V6, and the right leg."""
+    random = np.random.default_rng(seed)
+    places = np.array([*_ELECTRODES_MM.values(), (20, 10, -150)]) + random.normal(0, 8, 3)
+    axis = [1.5, 0.5, -1] if has_sinus_axis else random.normal(size=3)
+    waves = [
+        (-170, 100, [0, 0, 30], [0.5, -0.1, -0.4]),
+        (200, 200, [0, 0, 0], random.normal(size=3)),
+    ]
+    for start in range(0, 80, 16):
+        waves.append((start, 60, random.normal(0, 15, 3), axis + random.normal(size=3)))
+
+    def shape(ms):
+        return sum(
+            np.outer(
+                np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5,
+                3e3 * (places - at) @ moment / np.linalg.norm(places - at, axis=1) ** 3,
+            )
+            for start, length, at, moment in waves
+        )
+
+    return shape
+
+
+def recorded(shape, first=0, second=0):
+    """With those two electrodes exchanged."""
+
+    def leads(ms, kind):
+        at = shape(ms)
+        at[:, [first, second]] = at[:, [second, first]]
+        return np.c_[at[:, 1:3] - at[:, :1], at[:, 3:9] - at[:, :3].mean(axis=1, keepdims=True)]
+
+    return regular(leads, 800)
+
+
+def test_exchanged_electrodes_are_named(capsys):
+    shape = of_dipoles(0, has_sinus_axis=True)
+    sound = recorded(shape)
+    for table, cause in [
+        (recorded(shape, 0, 1), "two arms' electrodes"),
+        (recorded(shape, 0, 9), "right arm and a leg"),
+        (recorded(shape, 1, 9), "left arm and a leg"),
+        (recorded(shape, 4, 7), "V2 and V5 are exchanged"),
+        (sound.assign(V5=-sound.V5), "V5 is inverted"),
+    ]:
+        assert cause in refusal(table, capsys)
+        of_table(table, "--electrodes-checked")
+
+
+def test_a_beat_of_any_axis_is_no_exchange():
+    for seed in range(15):
+        of_table(recorded(of_dipoles(seed)))
 
 
 def test_wfdb_may_have_several_samples_of_a_lead_in_a_frame():

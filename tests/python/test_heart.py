@@ -123,6 +123,60 @@ def test_an_ellipsoid_has_the_rules_fibres(axes, helix):
     assert len(sites("case")) == 3
 
 
+def with_trabeculae(labels):
+    """Two papillary muscles, twenty ridges, and a band across the right ventricle."""
+    own = np.moveaxis(np.indices(labels.shape), 0, -1) - 57.5 + [8, 0, -18]
+    feet = np.random.default_rng(0).normal(size=(20, 3))
+    bumps = [([3, 3, 8], INNER * foot / np.linalg.norm(foot)) for foot in feet]
+    bumps += [([5, 5, 14], [-9, 8, -10]), ([5, 5, 14], [-9, -8, -10]), ([12, 3, 3], [35, 0, -10])]
+    for radii, centre in bumps:
+        labels[(size_in(own, radii, centre) < 1) & (labels > 0)] = WALL
+    return labels
+
+
+def test_trabeculae_are_muscle_but_do_not_bend_the_walls_fibres():
+    write_image("rough.nii", change=with_trabeculae)
+    write_image("bare.nii", change=lambda labels: 1.0 * (with_trabeculae(labels) == WALL))
+    heart(f"rough.nii {LABELS} --out rough")
+    heart("bare.nii --out bare")
+    for case in "rough", "bare":
+        assert np.quantile(errors_of_helix(case), 0.99) < 7
+        depth, own = read(case, "depth")
+        for centre in [-9, 8, -10], [35, 0, -10]:
+            assert depth[size_in(own, 2, centre) < 1].max() == 0
+    heart(f"rough.nii {LABELS} --compact --out compact")
+    assert np.quantile(errors_of_helix("compact"), 0.99) > 20
+
+
+def in_the_scanner():
+    to_base, to_rv = np.array([0.6, -0.55, 0.58]), np.array([0.68, 0.73, 0])
+    return Rotation.align_vectors([to_base, to_rv], [[0, 0, 1], [1, 0, 0]])[0].as_matrix()
+
+
+@pytest.mark.parametrize("signs", [(-1, 1, 1), (1, -1, 1), (1, 1, -1), (-1, -1, -1)])
+def test_a_heart_that_lies_mirrored_needs_an_option(signs, capsys):
+    axes, mirrored = 2 * np.eye(3), np.diag(signs) @ in_the_scanner()
+    write_image("lv.nii", axes, mirrored, rv=False)
+    write_image("mirrored.nii", axes, mirrored)
+    for command in f"lv.nii --wall {WALL} --lv {LV}", f"mirrored.nii {LABELS}":
+        heart(f"{command} --spacing 1.5 --out case", 2)
+        assert "--mirrored yes" in capsys.readouterr().err
+
+
+def test_a_mirrored_heart_gets_the_mirror_image_of_the_case():
+    turns = {"no": in_the_scanner(), "yes": np.diag([-1, 1, 1]) @ in_the_scanner()}
+    found = []
+    for answer, turn in turns.items():
+        write_image(f"{answer}.nii", turn=turn)
+        heart(f"{answer}.nii {LABELS} --mirrored {answer} --out {answer}")
+        fibres, own = read(answer, "fibres", turn)
+        inner = (fibres @ turn)[size_in(own, 3, [-19, 0, -5]) < 1].mean(axis=0)
+        at = pd.read_csv(f"{answer}/electrodes.csv", index_col=0).to_numpy()
+        found.append((inner * np.sign(inner[2]), sites(answer, turn), (at - SHIFT) @ turn))
+    for true, mirrored, limit in zip(*found, (0.05, 3, 3), strict=True):
+        assert abs(true - mirrored).max() < limit
+
+
 def write_surface(name, unit=1):
     """With the labels 1 at the base, 2 outside, and 3 and 4 in the ventricles."""
     own = np.moveaxis(np.mgrid[-30:52, -30:31, -48:12], 0, -1) + 0.3
@@ -169,8 +223,7 @@ def test_each_form_of_a_heart_gives_the_same_case(capsys):
 
 def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
     """As cine MRI is segmented, with the heart lying in the scanner as hearts do."""
-    to_base, to_rv = np.array([0.6, -0.55, 0.58]), np.array([0.68, 0.73, 0])
-    turn = Rotation.align_vectors([to_base, to_rv], [[0, 0, 1], [1, 0, 0]])[0].as_matrix()
+    turn = in_the_scanner()
     write_image("cine.nii", np.diag([-1.4, 1.4, 8]), turn, rv_wall=False)
     heart(f"cine.nii {LABELS} --out case")
     assert "no free wall" in (said := capsys.readouterr().out) and "upright in RAS" in said

@@ -1,0 +1,78 @@
+"""Papillary muscles and trabeculae, which a segmentation may count to the wall.
+
+They are muscle, but no part of the wall's depth. Seen from the wall's other side, they are narrow
+bumps in its thickness, and a morphological opening of that thickness leaves the compact wall.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage, spatial
+
+from ._heart_shape import Side, Surface, Ventricles, largest_part, nearest_of
+from ._mesh_grid import Mask
+from ._result import Array
+
+_WIDEST = 0.6  # A bump's radius on the other side, against the left lining's from its centre.
+_LEAST_CELLS = 1.2  # A bump's height. Any lining is about that rough.
+_LEAST_CURVATURE, _FOOT = 0.9, 0.4  # In terms of that radius.
+_FOOT_HEIGHT_CELLS = 0.2
+_PATCH_POINTS = 40
+_RIM_CELLS = 3  # Beside a cut, the sides are not told apart well.
+_MOST_POINTS = 6000
+
+
+def compact_wall(heart: Ventricles) -> Ventricles:
+    """The heart as if all that juts into a cavity were blood."""
+    radius = _WIDEST * np.sqrt(heart.points(Side.LV).var(axis=0).sum())
+    for side, other in (Side.LV, Side.RV), (Side.RV, Side.LV):
+        if side in heart.sides and (bumps := _bumps(heart, side, other, radius)).any():
+            wall = largest_part(heart.wall & ~bumps)
+            surface = Surface.of(wall, heart.grid)
+            sides = heart.sides[nearest_of(heart.surface.points, surface.points)[1]]
+            sides[bumps[surface.outside]] = side
+            heart = Ventricles(heart.grid, wall, surface, sides)
+    return heart
+
+
+def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
+    spacing, lining, cut = heart.grid.spacing, heart.points(side), heart.points(Side.BASE)
+    places, rim = heart.grid.positions(heart.wall), _RIM_CELLS * spacing
+    to_lining, at_lining = nearest_of(lining, places, radius)
+    places, at_lining = places[is_near := to_lining < radius], at_lining[to_lining < radius]
+    # A bump lies beyond the usual thickness from the epicardium, and from the septum's far side.
+    heights = np.full(len(places), np.inf)
+    for far_side in map(heart.points, (Side.EPICARDIUM, other)):
+        if len(far_side := far_side[nearest_of(cut, far_side, rim)[0] > rim]):
+            some = np.random.default_rng(0).permutation(far_side)[:_MOST_POINTS]
+            thickness = _opened(nearest_of(lining, some)[0], some, radius)
+            distances, nearest = nearest_of(some, places)
+            heights = np.minimum(heights, distances - thickness[nearest])
+    # A wall is also thick where it meets another, but it does not jut out there.
+    is_top = np.isfinite(heights) & (heights > _LEAST_CELLS * spacing)
+    is_top &= (to_lining[is_near] < spacing) & (nearest_of(cut, places, 2 * rim)[0] > 2 * rim)
+    normals = heart.surface.normals[heart.sides == side]
+    is_top[is_top] = _curvatures(lining, normals, at_lining[is_top]) * radius > _LEAST_CURVATURE
+    near, tops, feet = (np.zeros_like(heart.wall) for _ in range(3))
+    near[heart.wall] = is_near
+    tops[near], feet[near] = is_top, heights > _FOOT_HEIGHT_CELLS * spacing
+    reach = math.ceil(_FOOT * radius / spacing)
+    return np.asarray(ndimage.binary_dilation(tops, np.ones((3, 3, 3)), reach, feet))
+
+
+def _curvatures(points: Array, normals: Array, at: NDArray[np.intp]) -> Array:
+    """The surface's mean curvature at those points. It is positive where the wall bulges."""
+    patches = spatial.KDTree(points).query(points[at], min(_PATCH_POINTS, len(points)))[1]
+    offsets = points[patches] - points[patches].mean(axis=1, keepdims=True)
+    return np.asarray((offsets * normals[patches]).sum(axis=(1, 2)) / (offsets**2).sum(axis=(1, 2)))
+
+
+def _opened(values: Array, points: Array, radius: float) -> Array:
+    """The least within the radius, and then the greatest of those. Slopes and hollows stay."""
+    pairs = spatial.KDTree(points).query_pairs(radius, output_type="ndarray")
+    for extreme in np.minimum, np.maximum:
+        before, values = values, values.copy()
+        for one, another in pairs.T, pairs.T[::-1]:
+            extreme.at(values, one, before[another])
+    return values
