@@ -39,7 +39,7 @@ _MOSTLY_AT_REST_MS = 300  # After the middle. The median of a shorter beat may b
 _LONG_AT_REST_MS = 450  # That of a longer one surely is.
 _SIZES_MV = (0.03, 20)  # Of a complex, in its largest lead.
 _MOST_PASSES = 4
-_SPIKES_FOOT_MS = 35
+_STIMULUS_MS = (-100, 35)  # From an onset, which may have been put at the foot of its spike.
 _USUAL_MIDDLE_MS = 80  # After the onset.
 _BEFORE_ONSET_MS = 160
 _MOST_T_SLOPE, _MOST_T_HEIGHT = 0.25, 0.45  # Of a complex's.
@@ -262,7 +262,7 @@ def _onset_of(beat: Array, middles: _Times, hints: Hints, stimuli: list[int]) ->
         )
     # What is left of a spike may look like the complex, which can't begin before its stimulus.
     lags = np.subtract.outer(stimuli, middles + onset - _EARLIEST_MS).ravel()
-    lags = lags[(lags > -_QUIET_MS) & (lags < _SPIKES_FOOT_MS)]
+    lags = lags[(lags > _STIMULUS_MS[0]) & (lags < _STIMULUS_MS[1])]
     return onset - _EARLIEST_MS + (max(int(lags.min()), 0) if len(lags) else 0)
 
 

@@ -58,11 +58,11 @@ def _arms_exchanged(names: list[str], beat: MedianBeat) -> str | None:
         return None
     both = [names.index("I"), names.index("V6")]
     atria, ventricles = beat.before[_P_WAVE_MS, both], beat.values[:_COMPARED_MS, both]
-    if len(atria) and all(_P_WAVE_MV[0] < size < _P_WAVE_MV[1] for size in np.ptp(atria, axis=0)):
-        # An upright P wave rises above its baseline for a short time.
-        is_inverted = atria[:, 0].mean() < np.median(atria[:, 0])
-        if is_inverted and all(np.corrcoef(one.T)[0, 1] < _OPPOSITE for one in (atria, ventricles)):
-            return "its lead I is V6 upside down, so the two arms' electrodes are exchanged"
+    if not len(atria) or not all(_P_WAVE_MV[0] < mv < _P_WAVE_MV[1] for mv in np.ptp(atria, 0)):
+        return None
+    is_inverted = atria[:, 0].mean() < np.median(atria[:, 0])  # The median is its baseline.
+    if is_inverted and all(np.corrcoef(one.T).min() < _OPPOSITE for one in (atria, ventricles)):
+        return "its lead I is V6 upside down, so the two arms' electrodes are exchanged"
     return None
 
 

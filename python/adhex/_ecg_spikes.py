@@ -144,7 +144,7 @@ def _pulses_in(leads: Array) -> list[Spike]:
     crests = np.linalg.norm(leads - ndimage.gaussian_filter1d(leads, _CREST_MS, 0), axis=1)
     tops = signal.find_peaks(crests, least_height / 8)[0]
     tops = tops[(tops >= _REACH_MS) & (tops < len(leads) - _REACH_MS)]
-    found = []
+    found: list[Spike] = []
     for before, after in product(_BEFORE_MS, _AFTER_MS) if len(tops) else []:
         times = tops[:, None] + np.arange(-before - _FLANK_MS, after + _FLANK_MS + 1)
         pieces = leads[times]

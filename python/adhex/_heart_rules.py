@@ -138,9 +138,9 @@ class Anatomy:
             )
         if not options.mirrored and self._lies_mirrored():
             raise BadInputError(
-                "the heart lies as a patient's does in a mirror, so its fibres might wind the wrong "
-                "way; give --mirrored yes if the file's frame is left-handed, or --mirrored no if "
-                "the heart was only turned"
+                "the heart lies as a patient's does in a mirror, so its fibres might wind the "
+                "wrong way; give --mirrored yes if the file's frame is left-handed, or --mirrored "
+                "no if the heart was only turned"
             )
         self.depth = inner / np.maximum(thickness, 1e-9)
         self._outward = unit(

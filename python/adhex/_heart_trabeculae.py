@@ -17,7 +17,8 @@ from ._result import Array
 _WIDEST = 0.6  # A bump's radius on the other side, against the left lining's from its centre.
 _LEAST_CELLS = 1.2  # A bump's height. Any lining is about that rough.
 _LEAST_CURVATURE, _FOOT = 0.9, 0.4  # In terms of that radius.
-_FOOT_HEIGHT_CELLS = 0.2
+_FOOT_HEIGHT_CELLS = 0.1
+_THINNEST_CELLS = 2  # Of the wall that is left.
 _PATCH_POINTS = 40
 _RIM_CELLS = 3  # Beside a cut, the sides are not told apart well.
 _MOST_POINTS = 6000
@@ -40,18 +41,20 @@ def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
     spacing, lining, cut = heart.grid.spacing, heart.points(side), heart.points(Side.BASE)
     places, rim = heart.grid.positions(heart.wall), _RIM_CELLS * spacing
     to_lining, at_lining = nearest_of(lining, places, radius)
-    places, at_lining = places[is_near := to_lining < radius], at_lining[to_lining < radius]
+    is_near = to_lining < radius
+    places, to_lining, at_lining = places[is_near], to_lining[is_near], at_lining[is_near]
     # A bump lies beyond the usual thickness from the epicardium, and from the septum's far side.
     heights = np.full(len(places), np.inf)
     for far_side in map(heart.points, (Side.EPICARDIUM, other)):
-        if len(far_side := far_side[nearest_of(cut, far_side, rim)[0] > rim]):
-            some = np.random.default_rng(0).permutation(far_side)[:_MOST_POINTS]
+        if len(some := far_side[nearest_of(cut, far_side, rim)[0] > rim]):
+            some = np.random.default_rng(0).permutation(some)[:_MOST_POINTS]
             thickness = _opened(nearest_of(lining, some)[0], some, radius)
-            distances, nearest = nearest_of(some, places)
-            heights = np.minimum(heights, distances - thickness[nearest])
+            usual = np.maximum(thickness, _THINNEST_CELLS * spacing)[nearest_of(some, far_side)[1]]
+            distances, nearest = nearest_of(far_side, places)
+            heights = np.minimum(heights, distances - usual[nearest])
     # A wall is also thick where it meets another, but it does not jut out there.
     is_top = np.isfinite(heights) & (heights > _LEAST_CELLS * spacing)
-    is_top &= (to_lining[is_near] < spacing) & (nearest_of(cut, places, 2 * rim)[0] > 2 * rim)
+    is_top &= (to_lining < spacing) & (nearest_of(cut, places, rim)[0] > rim)
     normals = heart.surface.normals[heart.sides == side]
     is_top[is_top] = _curvatures(lining, normals, at_lining[is_top]) * radius > _LEAST_CURVATURE
     near, tops, feet = (np.zeros_like(heart.wall) for _ in range(3))

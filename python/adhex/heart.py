@@ -84,7 +84,7 @@ def _make_case(options: argparse.Namespace) -> None:
     print(f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml", end="")
     print(f", of which the left ventricle has {anatomy.is_of_lv.mean():.0%}", *notes, sep="\n")
     if anatomy.is_trabecular.any():
-        print(f"{anatomy.is_trabecular.mean():.1%} of the cells are trabeculae, with the depth 0")
+        print(f"{anatomy.is_trabecular.mean():.1%} of the cells are taken for trabeculae")
     for site, place in anatomy.sites().items():
         print(f"site at {place.round(1).tolist()} mm and {site.start:g} ms: {site.name}")
     lie = f"upright in {scanner}" if scanner else "turned to suit the heart's axes"
