@@ -63,6 +63,19 @@ The worst fibres of an ellipsoid lay under the base's cut and round the apex. In
 Continuing the sides from a patch of 30 points gave 6.4 to 8.2. With 40 points, and the wall's normal smoothed over three cells for two, it is 5.2 to 5.4. Weighing the long axis's rings by area gained nothing.
 Over all cells beyond 8 mm from the axis, 5 to 27 of 56,000 helix angles are still over 5 degrees off, and the worst is 6.3.
 
+## Trabeculae and mirrors
+Two papillary muscles in the wall's label turned the fibres by 28 degrees at the 99th percentile. Now the wall's thickness, as seen from its other side, is opened with a disc, and muscle beyond it does not count for the depth. It is still simulated, so a bump that was misjudged costs only some degrees of helix.
+
+| what marks a bump, beside its height | two papillary muscles | 60 ridges of 2 mm | smooth mean heart's cells taken |
+|---|---|---|---|
+| it is within the lining's convex hull | 4.8 degrees | 4.1 | 1.7%, at the base and where walls meet |
+| it is deep in that hull, and away from the cut | 4.7 | 6.7 | 0.7% |
+| its lining is convex, and the cut's rim counts for distances: chosen | 4.9 | 4.7 | 0.4%, in a skin on the septum |
+
+The smooth wall has 4.2. The worst cell is 10 to 12 degrees off. The step takes about 2 s. No real trabeculae were tried.
+
+Two ellipsoids are their own mirror image, so the labels can't show a handedness. The heart's lie can: it is compared with the usual one under all eight signs of the axes. Four of those are mirrors. By the volume of their neighbourhoods, about 1 in 7 hearts that were turned at random are asked about too, and 1 in 4 lone left ventricles.
+
 ## Times
 Each is one run of the whole command on three shared cores, with 1.3 s of imports.
 

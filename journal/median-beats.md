@@ -47,4 +47,34 @@ With one noisy lead, 9% of the beats were left out as unlike the others, which c
 | a complex of 220 ms that is steepest at its end | an onset on its level top, 145 ms late | A quiet stretch must also be near the beat's median: 5 to 10 ms |
 
 That last rule needs a beat that is mostly at rest, so it is used only below 120 beats a minute. Up to 125 it moved no onset under an ST elevation of half the complex, or with low voltages and tall T waves. At 143 it put four of six such onsets over 80 ms early. The real records' onsets moved by at most 1 ms.
-Left: a pacemaker's spike behind a low-pass of 40 or 150 Hz is too blunt to be bridged. It becomes the onset, and was 9 to 19% of the beat.
+A pacemaker's spike behind a low-pass of 40 or 150 Hz was too blunt to be bridged. It became the onset, and was 9 to 19% of the beat.
+
+## Blunt spikes, fast wide complexes and exchanged electrodes
+The limits below were chosen on 52 real records of twelve leads: the two above, and 50 of the PhysioNet Challenge of 2021 (Reyna and others). None is paced, so all spikes were planted. No record was held back, so the counts flatter the limits.
+
+**Spikes.** A pulse's contrast is its slopes against the change of slope in its flanks, in the median beat.
+
+| try | what was seen |
+|---|---|
+| The contrast alone | Real R waves reach 12 in twelve leads, and spikes start at 4 |
+| The flanks against the chord across the pulse, and a complex must follow | Real pulses stay under 3. In one lead they reach 16, so about 1 in 8 strips of one or two leads now needs an option |
+| A cubic bridge, along the spike's direction in the leads | Good at 150 Hz. Behind 40 Hz run both ways, the ringing of 12 mV left 16 to 51% |
+| Subtract the best of 320 Butterworth responses first: chosen | At most 9% there. Fitting it to the main lobe, or on a quintic, raised the mean error from 6% to 8 or 9% |
+| Once a beat is paced, remove every clear pulse | It removed a narrow R wave. A second spike must now be as narrow as the first |
+
+On the tests' wide beat, five filters and spikes of 0.5 to 15 mV, from one or two leads, leave under 5%. Real sinus complexes are far steeper than paced ones, and so are harder. In 13 of them, 150 Hz left at most 7%. With 40 Hz, a spike 30 ms before the complex left at most 11%, and one 12 ms before it up to 20%, with the onset up to 24 ms early.
+A tail of 1 to 5% of a spike of 15 mV still gave 40 to 77%. It lies along the spike's direction, but shows alone for too short a time to be continued under the complex.
+
+**Onsets.** A fast beat has no sure level of rest, and a level top looks like a baseline after a T wave. The real records swing by at most 0.26 of their complex in the 160 ms before it. So a swing of over 0.2 must be slow, low, and from a level that the complex comes back to, or else the onset is asked for.
+Three level-topped shapes are refused at cycles of 320 to 480 ms, and are right from 510. Narrow beats, also with a raised ST segment or a tall T wave, are within 8 ms down to 320. A first wave of a fifth of the complex is still cut off below 510 ms, by 141 ms.
+
+**Electrodes.** Each single fault of the chest leads is undone in turn, and the gain in smoothness is taken. The real records gain at most 1.9. Of 1,500 beats of random dipoles, six gained over 4.5, four of them by inverting V1, which is therefore not tried. The others reached 5.4.
+
+| least gain | planted faults refused | sound random beats refused |
+|---|---|---|
+| 3 | 63% | about 25 |
+| 4 | 49% | 7 |
+| 6: chosen | 32% | none, without V1 |
+
+Lead I against V6 can't show exchanged arms alone, since they are opposite in many paced beats. With the P wave as well, 20 of 52 exchanges are found. The smallest of I, II and III is at least 0.17 of the largest in the real records, and the limit for a leg's electrode is 0.04.
+None of the 52 is refused in twelve leads. Two bedside records of few leads now need an option.
