@@ -6,6 +6,7 @@ ADHEX_HEARTS=FIRST-LAST asks for other seeds.
 import numpy as np
 import pytest
 from random_hearts import Heart
+from test_rounding import unrounded
 from test_sleeping import SEEDS, SIZE, Run, command, dense, error, paced, strip
 
 
@@ -55,6 +56,17 @@ def test_all_is_computed_beyond_a_scar_that_lets_nothing_through(tmp_path):
 def test_so_it_is_for_a_faint_stimulus(tmp_path):
     job = with_signals(tmp_path, strip(beat=paced(amplitude=1e-9)), np.random.default_rng(0))
     assert assert_as_dense(tmp_path, job).share == 1
+
+
+def test_a_lead_field_may_see_nothing_but_the_fronts_far_tail(tmp_path):
+    x, _, _ = np.indices((320, 16, 1))
+    np.save(tmp_path / "field.npy", np.exp(-(((x - 120) / 4) ** 2)))
+    np.save(tmp_path / "ones.npy", np.ones((1, 10)))
+    job = strip(time={"dt": 0.025, "steps": 1000, "trace_interval": 2.5})
+    job["signals"] = {"lead_fields": ["field.npy"]}
+    job["beat"] = [{"stimulus": job["beat"][0]["stimulus"], "signal_cotangent": "ones.npy"}]
+    run = assert_as_dense(tmp_path, job, Run(tmp_path, unrounded(tmp_path, job)))
+    assert 0 < abs(run.arrays["signals_0"]).max() < 1e-6
 
 
 @pytest.mark.parametrize(("model", "seed"), SEEDS)
