@@ -42,10 +42,15 @@ class TwoUsers {
 TEST(SharedCluster, AJobThatNeedsAllMemoryStartsAmidAStreamOfOthers) {
   const Workload wide = wide_workload(1, 3);
   const Workload narrow = wide_workload(2, 2);
-  Footprint all;
-  for (const Footprint& block : footprints(wide.job)) all += block;
+  const auto least = [](const Job& job) {
+    Footprint all;
+    for (const Footprint& block : footprints(job)) all += block;
+    return all.least();
+  };
+  // None of the others fits beside it. With its very least, it would recompute for many minutes.
+  const std::uint64_t memory = least(wide.job) + least(narrow.job) / 2;
   TwoUsers users(
-      {.most_threads = 1, .memory = all.least(), .slowness = 40 / estimated_seconds(narrow.job)});
+      {.most_threads = 1, .memory = memory, .slowness = 40 / estimated_seconds(narrow.job)});
   const Errand* hers = nullptr;
   for (int job = 0; job < 24; ++job) {
     users.submit(users.bob, narrow);
