@@ -7,6 +7,9 @@ It is a digital Butterworth filter on the sampled signals, in the loss, beside t
 
 What the job leaves open is found at each evaluation, as the gain is, so it adds nothing to the gradient. For each of six forms (orders 1, 2 and 4, causal or not), Gauss-Newton moves the cutoff and the offset. The offset counts with the filter's own delay, which parts the two. Nested golden sections would have taken about 1,600 filterings for each form, and this takes about 15.
 
+**The gradient needs the very best cutoff,** since it holds the cutoff fixed. At first the descent was Gauss and Newton's alone, which crawls where residuals are large. In a tester's 55 random jobs, a fitted cutoff left 9 gradients 1e-6 to 2e-3 from finite differences,
+and in a run of three samples the offset ran off to 1e9 ms. Newton's steps on the misfit now finish the descent, and no step delays by more than the run. That leaves about 1e-8, and 3e-5 in one run of three samples.
+
 ## Which search has it open
 These are 70 random sheets, half of them filtered at 25 to 100 Hz by Butterworth, Bessel, FIR or a running mean, with a noise of 0.5 to 3% of the peak. The error is the RMS of the field's logarithm over the truth.
 

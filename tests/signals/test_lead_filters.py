@@ -76,6 +76,7 @@ def test_an_unfiltered_recording_is_found_to_have_none(run, ecg):
         {"signal_filter": {"low_pass": 40, "high_pass": 5, "order": 3, "causal": False}},
         {"signal_filter": {"low_pass": 60}, "signal_offset": 1.3, "signal_smoothing": 4},
         {"signal_filter": "fit", "signal_offset": "fit", "signal_gain": "fit"},
+        {"signal_filter": {"low_pass": "fit", "order": 8}, "signal_offset": 2.2},
     ],
     ids=str,
 )
@@ -89,8 +90,8 @@ def test_the_gradient_follows_the_filter_on_any_nodes(run, ecg, keys):
 
     job = job.replace(kind="gradient", differentiate=["sigma_l"], tissue={"sigma_l": 0.7})
     found = run(job)
-    slope = (loss(0.70001) - loss(0.69999)) / 2e-5
-    assert found.gradient("sigma_l").sum() == pytest.approx(slope, rel=1e-3)
+    slope = (loss(0.700001) - loss(0.699999)) / 2e-6
+    assert found.gradient("sigma_l").sum() == pytest.approx(slope, rel=2e-7)
     with adhex.Cluster(nodes=3, threads=1) as wider:
         assert np.array_equal(wider.run(job).gradient("sigma_l"), found.gradient("sigma_l"))
 

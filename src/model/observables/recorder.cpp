@@ -27,6 +27,10 @@ constexpr double least_gain = 1e-12;
 constexpr int most_steps = 20;
 constexpr int most_halvings = 4;
 constexpr double nudge = 1e-6;
+/// Newton's steps then take differences of the misfit this far apart, and end at this gain.
+constexpr double span = 2e-5;
+constexpr double settled_gain = 1e-19;
+constexpr double rounding_of_misfit = 1e-13;
 
 double inner(const Values& one, const Values& other) {
   return std::inner_product(one.begin(), one.end(), other.begin(), 0.0);
@@ -68,18 +72,41 @@ class RecorderSearch {
       const auto [step, gain] = step_from(from);
       if (!(gain > enough * from.misfit)) break;
       Trial next;
-      for (int cuts = 0; cuts <= most_halvings && !(next.misfit < from.misfit); ++cuts) {
-        next = moved(from.recorder.filter,
-                     {from.place[0] + std::ldexp(step[0], -cuts),
-                      std::clamp(from.place[1] + std::ldexp(step[1], -cuts), lowest_, highest_)});
-      }
+      for (int cuts = 0; cuts <= most_halvings && !(next.misfit < from.misfit); ++cuts)
+        next = stepped(from, step, cuts);
       if (!(next.misfit < from.misfit)) break;
       from = std::move(next);
     }
     return from;
   }
 
+  /// A descent ends short of the minimum where the residuals are large, and the misfit can't show
+  /// the last of the way. The loss's derivative would be off by as much.
+  Trial settle(Trial from) const {
+    for (int count = 0; count < most_steps; ++count) {
+      const auto [step, gain] = newtons_step_from(from);
+      if (!(gain > settled_gain * from.misfit)) break;
+      Trial next = stepped(from, step, 0);
+      if (!(next.misfit <= from.misfit * (1 + rounding_of_misfit))) break;
+      from = std::move(next);
+    }
+    return from;
+  }
+
  private:
+  /// Half the misfit's first and second derivatives.
+  struct Bowl {
+    double on_delay, on_cutoff, of_delay, of_cutoff, of_both;
+  };
+
+  /// By a step that is halved so many times, and that delays by no more than the run's length.
+  Trial stepped(const Trial& from, const Place& step, int cuts) const {
+    const auto longest = static_cast<double>(waves_.columns);
+    return moved(from.recorder.filter,
+                 {from.place[0] + std::clamp(std::ldexp(step[0], -cuts), -longest, longest),
+                  std::clamp(from.place[1] + std::ldexp(step[1], -cuts), lowest_, highest_)});
+  }
+
   bool moves_cutoff(const Filter& form) const { return fits_cutoff_ && form.low_pass > 0; }
 
   Trial moved(Filter form, Place place) const {
@@ -106,16 +133,36 @@ class RecorderSearch {
     return slope;
   }
 
-  /// With the misfit that it should save. The cutoff stays in its range.
   std::pair<Place, double> step_from(const Trial& from) const {
     const Values by_delay = slope_at(from, 0);
     const Values by_cutoff = slope_at(from, 1);
+    return step_in(
+        from, {inner(by_delay, from.residuals), inner(by_cutoff, from.residuals),
+               inner(by_delay, by_delay), inner(by_cutoff, by_cutoff), inner(by_delay, by_cutoff)});
+  }
+
+  std::pair<Place, double> newtons_step_from(const Trial& from) const {
+    const auto slope_and_bend = [&](double delay, double cutoff) {
+      const auto rise = [&](double by) {
+        const Place place{from.place[0] + by * delay, from.place[1] + by * cutoff};
+        return (moved(from.recorder.filter, place).misfit - from.misfit) / 2;
+      };
+      const double ahead = rise(span);
+      const double behind = rise(-span);
+      return std::pair((ahead - behind) / (2 * span), (ahead + behind) / (span * span));
+    };
+    const auto [on_delay, of_delay] = slope_and_bend(1, 0);
+    const auto [on_cutoff, of_cutoff] = slope_and_bend(0, 1);
+    const double of_both = (slope_and_bend(1, 1).second - of_delay - of_cutoff) / 2;
+    return step_in(from, {on_delay, on_cutoff, of_delay, of_cutoff, of_both});
+  }
+
+  /// With the misfit that it should save. The cutoff stays in its range.
+  std::pair<Place, double> step_in(const Trial& from, Bowl bowl) const {
+    auto& [on_delay, on_cutoff, of_delay, of_cutoff, of_both] = bowl;
     const auto ratio = [](double above, double below) { return below > 0 ? above / below : 0; };
-    const double of_delay = inner(by_delay, by_delay);
-    const double of_both = inner(by_delay, by_cutoff);
-    const double of_cutoff = inner(by_cutoff, by_cutoff) - of_both * ratio(of_both, of_delay);
-    const double on_delay = inner(by_delay, from.residuals);
-    const double on_cutoff = inner(by_cutoff, from.residuals) - of_both * ratio(on_delay, of_delay);
+    of_cutoff -= of_both * ratio(of_both, of_delay);
+    on_cutoff -= of_both * ratio(on_delay, of_delay);
     const double change =
         std::clamp(-ratio(on_cutoff, of_cutoff), lowest_ - from.place[1], highest_ - from.place[1]);
     return {{-ratio(on_delay + of_both * change, of_delay), change},
@@ -181,7 +228,8 @@ Recorder best_recorder(const Waves& waves, const Beat& beat, std::optional<doubl
     auto found = search.descend(search.first_trial(form, delay.value_or(0)), rough_gain);
     if (found.misfit < best.misfit) best = std::move(found);
   }
-  return best.residuals.empty() ? best.recorder : search.descend(best, least_gain).recorder;
+  if (best.residuals.empty()) return best.recorder;
+  return search.settle(search.descend(best, least_gain)).recorder;
 }
 
 }  // namespace adhex::model
