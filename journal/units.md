@@ -48,6 +48,11 @@ With the leaner memory that came at the same time, that job recomputes once on s
 - **Waiting for more than a unit.** A fit that had outgrown its band recomputed more on its unit than on the whole cluster. So after giving up its turn it refused an idle machine, and `crowd/squeezed_fits_stand_still` failed again. A job now always takes a whole unit. The unit itself still ignores that the band was outgrown.
 - **Planning every waiting user's job on shared nodes in every pass** made the lab's day five times as slow to simulate. Only a job that has a possible partner is planned so.
 
+Two more faults were found by a model that had not written this. It ran five users' gradients on seven node processes of 320 MiB, while nodes were killed, paused and emptied. All 14 digests were right, but the leader's log showed these:
+
+- **Memory that was freed for a small job went to large ones.** They stood before it in the line, so each took the machines and was stopped in its turn. One small job was given 10 turns before it started. Such a job now goes first in the line.
+- **A job was restarted for a free machine that it could not use.** It began five epochs in 3 s, while a small job held that machine's memory. Lowering the unit after a vain resize did not help, since a due is never under the unit's least. With a machine that is too small for good, the simulator gave 120 restarts in two minutes. The leader now makes the plan before it stops the job, and the same test has no restart.
+
 ## Slow machines
 Eight of 12 runs on 8 and 17 real machines had moved once. The two whose cause was read did so for a node at 57 to 65% of its speed, and the runs were too noisy to show a gain or a loss. On a unit there is seldom a spare, so such a move only crowds the other nodes' memory.
 A move for a node above 55% is now priced at 8 s or more, so a spell must last about half a minute. Its gain was not measured.

@@ -34,6 +34,7 @@ constexpr Duration passing_absence = 60s;
 constexpr Duration time_to_bring_a_model = 30s;
 /// Long enough for a node to restart.
 constexpr Duration time_to_return = 30s;
+constexpr Duration between_vain_plans = 5s;
 
 bool wants_nodes(const LiveJob& live) { return live.waiting.want == Want::nodes; }
 bool is_stranded(const LiveJob& live) { return live.standing.lack == Lack::stranded; }
@@ -511,6 +512,8 @@ void Scheduler::resize_jobs(Pass& pass) {
     LiveJob& live = job_table_.live().at(id);
     if (live.turn.given_to) lacking -= occupancy.held_by(live);
     if (!others_wait || !pass.allotment.can_grow(live, occupancy, free)) continue;
+    const bool would_stop = live.can_yield() && !is_about_to_end(live, host_.now());
+    if (would_stop && !finds_more_threads(live, pass)) continue;
     free -= pass.allotment.shortfall(live, occupancy);
     resize(live, "it gets more machines");
   }
@@ -519,6 +522,21 @@ void Scheduler::resize_jobs(Pass& pass) {
     lacking -= surplus;
     resize(job_table_.live().at(id), "it gave back machines for other jobs");
   }
+}
+
+/// Free threads may be of no use to it, as on a machine with too little memory.
+bool Scheduler::finds_more_threads(LiveJob& live, const Pass& pass) {
+  if (host_.now() < live.turn.grows_after) return false;
+  const Occupancy others = pass.occupancy.without({&live});
+  const std::optional<Plan> plan =
+      placer_.on_its_own(live, others, pass.allotment.size_of(live, others));
+  double threads = 0;
+  if (plan) {
+    for (const placement::Candidate& node : plan->nodes) threads += node.threads;
+  }
+  if (threads > pass.occupancy.held_by(live)) return true;
+  live.turn.grows_after = host_.now() + between_vain_plans;
+  return false;
 }
 
 void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {

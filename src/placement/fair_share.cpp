@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <set>
 #include <tuple>
 
 namespace adhex::placement {
@@ -18,7 +19,9 @@ std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occu
   std::map<std::string, double> holdings = occupancy.holdings();
   const double threads = occupancy.threads();
   std::vector<std::tuple<double, Duration, JobId>> turns;
+  std::set<JobId> heirs;
   for (const auto& [id, live] : live_jobs) {
+    if (live.turn.given_to) heirs.insert(*live.turn.given_to);
     if (live.run.epoch > 0 && (live.run.active || !live.turn.given_to)) continue;
     double& holding = holdings[live.user];
     turns.emplace_back(holding, live.waiting.first_since, id);
@@ -29,6 +32,9 @@ std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occu
   std::vector<JobId> line;
   line.reserve(turns.size());
   for (const auto& [holding, since, id] : turns) line.push_back(id);
+  // Or large jobs would take the memory that was freed for it, and each be stopped in its turn.
+  std::ranges::stable_partition(
+      line, [&](JobId id) { return heirs.contains(id) && is_small(live_jobs.at(id)); });
   return line;
 }
 

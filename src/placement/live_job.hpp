@@ -114,6 +114,7 @@ struct Turn {
   Duration waited{};                     ///< As its user's next job, before it began.
   bool is_later = false;                 ///< Than its first.
   bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
+  Duration grows_after{};                ///< Since it could not use the threads that were free.
   /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
   std::optional<JobId> given_to;
   bool was_idle = false;

@@ -252,6 +252,29 @@ TEST(Turns, ALongJobMakesWayAtOnceForAShortOneAndAfterAWhileForOneAsLong) {
   for (const JobId id : {JobId{1}, as_long}) EXPECT_TRUE(cluster.wait(id, 3h).released);
 }
 
+TEST(Turns, ASmallJobGetsTheMemoryThatWasFreedForItThoughLargeOnesAreAheadInLine) {
+  const Job job = job_taking(1000, {4, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
+  for (const char* user : {"a", "b", "c", "d"}) cluster.submit({user}, job);
+  cluster.world.run_for(5s);
+  const JobId small = cluster.submit({"d"}, job_taking(5, {4, 1, 1}), "/other");
+  cluster.start_of(small, 1, 3s);
+  for (const JobId waiting : {2, 3, 4}) EXPECT_EQ(cluster.stage.starts[waiting].size(), 0U);
+}
+
+TEST(Turns, AJobIsNotRestartedOverAndOverForAMachineThatLacksTheMemory) {
+  const Job job = job_taking(1000, {6, 1, 1});
+  FakeCluster cluster({.nodes = 3, .memory = room_for(4.2, job)});
+  cluster.memories["n2"] = room_for(0.5, job);
+  cluster.restart("n2");
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, job);
+  ASSERT_EQ(cluster.start_of(id).assignment.shares.size(), 2U);
+  cluster.submit(bob, job);
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+}
+
 TEST(Turns, AJobThatWaitsForAMachineWithItsInputGivesUpItsOwn) {
   const Job job = job_taking(100, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
