@@ -63,6 +63,17 @@ The worst fibres of an ellipsoid lay under the base's cut and round the apex. In
 Continuing the sides from a patch of 30 points gave 6.4 to 8.2. With 40 points, and the wall's normal smoothed over three cells for two, it is 5.2 to 5.4. Weighing the long axis's rings by area gained nothing.
 Over all cells beyond 8 mm from the axis, 5 to 27 of 56,000 helix angles are still over 5 degrees off, and the worst is 6.3.
 
+Two causes remained. The cells' steps leave ripples in the sides, and the long axis was up to 1.6 degrees off, since the points lie more densely where a side is askew to the grid. These are the worst helix angles:
+
+| change | the three orientations above | random ones |
+|---|---|---|
+| none | 5.2 to 6.1 | |
+| each point moves towards its patch, three times, without shrinking | 3.6 to 4.6 | up to 6.7; 3 of 9 over 5 |
+| the rings are also weighed by area: chosen | 3.2 to 4.5 | up to 5.9; 5 of 12 over 5, in at most 26 cells |
+| the sides are continued from 1.3, 1.6, 2.5 or 3 cells below the cut, for 2 | | up to 10.9, 5.9, 7.2 and 8.1 |
+
+So the target of 5 degrees for every cell is still missed, by the depth; where it was looked at, in the top layer under the cut.
+
 ## Trabeculae and mirrors
 Two papillary muscles in the wall's label turned the fibres by 28 degrees at the 99th percentile. Now the wall's thickness, as seen from its other side, is opened with a disc, and muscle beyond it does not count for the depth. It is still simulated, so a bump that was misjudged costs only some degrees of helix.
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from itertools import product
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy import ndimage, spatial
 from scipy.spatial.transform import Rotation
 
@@ -21,6 +22,7 @@ from ._result import Array
 
 _SMOOTHING_CELLS = 3
 _PATCH_POINTS = 40
+_RIPPLE_PASSES = 3
 _ROUNDED_CELLS = 2
 _FARTHEST_WALL = 1.8  # From a lone cavity, in usual thicknesses.
 _MOST_STRAY = 0.04
@@ -84,6 +86,16 @@ def _frame(to_base: Array, to_rv: Array) -> Array:
 
 def _degrees_of(turn: Array) -> float:
     return math.degrees(Rotation.from_matrix(turn).magnitude())
+
+
+def _without_ripples(points: Array, normals: Array, patches: NDArray[np.intp]) -> Array:
+    """The cells' steps leave them. Each point moves towards its patch, less what that patch moves
+    on average, so a curved surface does not shrink."""
+    normals = unit(normals[patches].sum(axis=1))
+    for _ in range(_RIPPLE_PASSES):
+        shifts = ((points[patches].mean(axis=1) - points) * normals).sum(axis=1)
+        points = points + (shifts - shifts[patches].mean(axis=1))[:, None] * normals
+    return points
 
 
 class Anatomy:
@@ -170,13 +182,15 @@ class Anatomy:
         is_flat = nearest_of(cut, points, margin)[0] > margin
         if is_flat.any():
             points, normals = points[is_flat], normals[is_flat]
+        count = min(_PATCH_POINTS, len(points))
+        patches = spatial.KDTree(points).query(points, range(1, count + 1), workers=-1)[1]
+        points = _without_ripples(points, normals, patches)
         distances, numbers = nearest_of(points, self.places)
         nearest, facing = points[numbers], normals[numbers]
         # One point's normal is too rough to be continued that far.
-        at_cut, count = self._to_cut < 2 * margin, min(_PATCH_POINTS, len(points))
-        patches = spatial.KDTree(points).query(nearest[at_cut], range(1, count + 1))[1]
-        nearest[at_cut] = points[patches].mean(axis=1)
-        facing[at_cut] = unit(normals[patches].sum(axis=1))
+        at_cut = self._to_cut < 2 * margin
+        nearest[at_cut] = points[patches[numbers[at_cut]]].mean(axis=1)
+        facing[at_cut] = unit(normals[patches[numbers[at_cut]]].sum(axis=1))
         to_plane = np.maximum(((nearest - self.places) * facing).sum(axis=1), 0)
         # Close to the side, the gaps between its points would count as well.
         is_near = (distances < 2 * self._spacing) | at_cut

@@ -119,10 +119,13 @@ def long_axis(surface: Surface, of_lv: Mask) -> Array:
             "the left ventricle's cavity is flatter than half a ball; check the labels, and the "
             "slices' distance in the file"
         )
-    axis = unit(opening)
+    # The points lie more densely where the surface is askew to the grid.
+    axis, areas = unit(opening), abs((surface.normals * surface.steps)[of_lv].sum(axis=1)) + 1e-9
     for _ in range(12):
         ranks = (points @ axis).argsort().argsort() / len(points)
-        axis = unit(points[abs(ranks - 0.6) < 0.15].mean(axis=0) - points[ranks < 0.3].mean(axis=0))
+        rings = abs(ranks - 0.6) < 0.15, ranks < 0.3
+        upper, lower = (np.average(points[ring], 0, areas[ring]) for ring in rings)
+        axis = unit(upper - lower)
     return axis
 
 

@@ -119,7 +119,7 @@ def test_an_ellipsoid_has_the_rules_fibres(axes, helix):
     heart(f"lv.nii --wall {WALL} --lv {LV} --helix {helix[0]} {helix[1]} --out case")
     errors = errors_of_helix("case", helix)
     assert np.quantile(errors, 0.99) < 4.5
-    assert errors.mean() < 1.5 and errors.max() < 6
+    assert errors.mean() < 1.5 and errors.max() < 5.5
     assert len(sites("case")) == 3
 
 
@@ -219,6 +219,7 @@ def test_each_form_of_a_heart_gives_the_same_case(capsys):
     assert 15 < septum[0] < 19 < 24 < right_septum[0] < 29
     assert 1 < size_in(right_wall, [29, 23, 33], [15, 0, 0]) < 1.07
     assert 25 < np.degrees(np.arctan2(right_wall[1], right_wall[0])) < 35
+    assert abs(right_wall[2] - (0.75 * TOP - 0.25 * OUTER[2])) < 3
 
 
 def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
