@@ -84,6 +84,7 @@ Two papillary muscles in the wall's label turned the fibres by 28 degrees at the
 | its lining is convex, and the cut's rim counts for distances: chosen | 4.9 | 4.7 | 0.4%, in a skin on the septum |
 
 The smooth wall has 4.2. The worst cell is 10 to 12 degrees off. The step takes about 2 s. No real trabeculae were tried.
+Specks of wrong labels made a quarter of one wall pass for trabeculae, so only each side's largest piece counts. That showed an older fault: with 0.3% of the voxels wrong, specks of blood in the wall were endocardium, and the fibres were 68 degrees off at the 99th percentile. Such specks are now muscle.
 
 Two ellipsoids are their own mirror image, so the labels can't show a handedness. The heart's lie can: it is compared with the usual one under all eight signs of the axes. Four of those are mirrors. By the volume of their neighbourhoods, about 1 in 7 hearts that were turned at random are asked about too, and 1 in 4 lone left ventricles.
 

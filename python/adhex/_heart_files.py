@@ -31,6 +31,7 @@ from ._tool import decoding
 _MARGIN_CELLS = 3
 _MOST_LABELS = 256
 _LEAST_NOTED = 0.001
+_LARGEST_SPECK = 0.005  # Of a pool.
 _LEAST_SURELY_MM = 20
 _MOST_SIZE_MISFIT = 0.02
 _WIDEST_GAP_VOXELS = 2
@@ -61,6 +62,12 @@ def _require_labels(file: Path, wanted: list[int], present: NDArray[Any]) -> Non
 
 def _listed(labels: NDArray[Any]) -> str:
     return ", ".join(f"{label:g}" for label in labels[:20])
+
+
+def _without_specks(pool: Mask) -> Mask:
+    """One within the wall would pass for an endocardium."""
+    parts = ndimage.label(pool)[0]
+    return np.asarray(pool & (np.bincount(parts.ravel()) > _LARGEST_SPECK * pool.sum())[parts])
 
 
 def _in_one_piece(wall: Mask, notes: list[str]) -> Mask:
@@ -123,7 +130,7 @@ class LabelImage:
         if not pools:
             wall = _in_one_piece(heart, notes)
             return between_pools(grid, wall, *cavities_of(wall))
-        lv, rv = (pool & heart for pool in pools)
+        lv, rv = (_without_specks(pool & heart) for pool in pools)
         found = between_pools(grid, _in_one_piece(heart & ~lv & ~rv, notes), lv, rv)
         if rv.any() and found.wall[Surface.of(rv, grid).outside].mean() < _LEAST_COVER:
             notes.append(

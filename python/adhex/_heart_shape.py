@@ -76,6 +76,12 @@ class Ventricles:
     def points(self, side: Side) -> Array:
         return np.asarray(self.surface.points[self.sides == side])
 
+    def main_part(self, side: Side) -> Mask:
+        """Which of the surface's points are that side's, without those round stray labels."""
+        is_own, beyond = self.sides == side, np.zeros_like(self.wall)
+        beyond[tuple(index[is_own] for index in self.surface.outside)] = True
+        return np.asarray(is_own & largest_part(beyond)[self.surface.outside])
+
     def roundness(self, side: Side) -> float:
         """1 if all of a cavity's lining faces its centre. The septum bulges into the right one."""
         points, normals = self.points(side), self.surface.normals[self.sides == side]

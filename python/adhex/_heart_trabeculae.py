@@ -38,14 +38,17 @@ def compact_wall(heart: Ventricles) -> Ventricles:
 
 
 def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
-    spacing, lining, cut = heart.grid.spacing, heart.points(side), heart.points(Side.BASE)
+    spacing, cut, is_lining = heart.grid.spacing, heart.points(Side.BASE), heart.main_part(side)
+    lining, normals = heart.surface.points[is_lining], heart.surface.normals[is_lining]
     places, rim = heart.grid.positions(heart.wall), _RIM_CELLS * spacing
     to_lining, at_lining = nearest_of(lining, places, radius)
     is_near = to_lining < radius
     places, to_lining, at_lining = places[is_near], to_lining[is_near], at_lining[is_near]
     # A bump lies beyond the usual thickness from the epicardium, and from the septum's far side.
     heights = np.full(len(places), np.inf)
-    for far_side in map(heart.points, (Side.EPICARDIUM, other)):
+    for far_side in (
+        heart.surface.points[heart.main_part(one)] for one in (Side.EPICARDIUM, other)
+    ):
         if len(some := far_side[nearest_of(cut, far_side, rim)[0] > rim]):
             some = np.random.default_rng(0).permutation(some)[:_MOST_POINTS]
             thickness = _opened(nearest_of(lining, some)[0], some, radius)
@@ -55,7 +58,6 @@ def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
     # A wall is also thick where it meets another, but it does not jut out there.
     is_top = np.isfinite(heights) & (heights > _LEAST_CELLS * spacing)
     is_top &= (to_lining < spacing) & (nearest_of(cut, places, rim)[0] > rim)
-    normals = heart.surface.normals[heart.sides == side]
     is_top[is_top] = _curvatures(lining, normals, at_lining[is_top]) * radius > _LEAST_CURVATURE
     near, tops, feet = (np.zeros_like(heart.wall) for _ in range(3))
     near[heart.wall] = is_near

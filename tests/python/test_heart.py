@@ -148,6 +148,17 @@ def test_trabeculae_are_muscle_but_do_not_bend_the_walls_fibres():
     assert np.quantile(errors_of_helix("compact"), 0.99) > 20
 
 
+def test_specks_of_blood_in_the_wall_are_no_endocardium():
+    def specked(labels):
+        random = np.random.default_rng(0)
+        is_wrong = (random.random(labels.shape) < 0.003) & (labels > 0)
+        return np.where(is_wrong, random.integers(0, 4, labels.shape, np.uint8), labels)
+
+    write_image("specked.nii", change=specked)
+    heart(f"specked.nii {LABELS} --out case")
+    assert np.quantile(errors_of_helix("case"), 0.99) < 5
+
+
 def in_the_scanner():
     to_base, to_rv = np.array([0.6, -0.55, 0.58]), np.array([0.68, 0.73, 0])
     return Rotation.align_vectors([to_base, to_rv], [[0, 0, 1], [1, 0, 0]])[0].as_matrix()
