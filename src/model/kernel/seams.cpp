@@ -1,7 +1,5 @@
 #include "model/kernel/seams.hpp"
 
-#include "model/scratch.hpp"
-
 namespace adhex::model {
 
 Seams::Seams(const Rows& rows, const Selection& awake, const Arrays& arrays,
@@ -17,7 +15,7 @@ Seams::Seams(const Rows& rows, const Selection& awake, const Arrays& arrays,
   std::size_t size = 0;
   for (int cut = 0; cut < std::ssize(cuts); ++cut)
     size += (1 + records) * packed(cut) + arrays.sum_fields() * above(cut);
-  double* next = scratch(Scratch::seams, size);
+  double* next = scratch_.borrow(size);
   for (int cut = 0; cut < std::ssize(cuts); ++cut) {
     double* const waiting = next + (1 + records) * packed(cut);
     rooms_.push_back({next, next + packed(cut), {waiting, above(cut)}});

@@ -1,9 +1,9 @@
-// What the slabs of a round leave for its seams: see cuts.hpp. It lies in the scratch of the thread
-// that runs the round.
+// What the slabs of a round leave for its seams: see cuts.hpp.
 #pragma once
 
 #include "model/kernel/cuts.hpp"
 #include "model/kernel/ring_kernels.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 
@@ -43,6 +43,7 @@ class Seams {
   const Arrays& arrays_;
   std::span<const int> cuts_;
   int stages_;
+  RoundScratch scratch_{RoundScratch::Use::seams};
   std::vector<Room> rooms_;
 };
 

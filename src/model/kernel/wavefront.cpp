@@ -66,8 +66,7 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arr
   ADHEX_CHECK(!reverses() || stages() <= taped_stride);
   for (int step = steps.begin; reverses() && tape.gates == nullptr && step + 1 < steps.end; ++step)
     replays_.push_back(make_stage(step, false));
-  if (strips() > 1)
-    handed_ = scratch(Scratch::wavefront, handed_size() * stages() * (cuts_.fronts + 1));
+  if (strips() > 1) handed_ = scratch_.borrow(handed_size() * stages() * (cuts_.fronts + 1));
 }
 
 /// Unless it `visits_all`, the uppermost cells are only read.
