@@ -93,6 +93,8 @@ struct StepperMemory {
   /// What `forward` and `taped_round` are after Stepper::set_lean().
   std::uint64_t lean_forward = forward;
   std::uint64_t lean_taped_round = taped_round;
+  /// More in reverse, for each further thread that shares the block, unless it is lean.
+  std::uint64_t seam = 0;
 };
 
 /// What limits the time step. The two rates may peak in different blocks, so each is gathered over

@@ -20,12 +20,12 @@ double* at_least(Pages& pages, std::size_t count) {
   return pages.data();
 }
 
-/// The scratch of one use that no round has at present.
+/// The scratch of one use that nobody has at present.
 class Shelf {
  public:
-  static Shelf& of(RoundScratch::Use use) {
+  static Shelf& of(Scratch use) {
     // Threads may still run rounds while the process ends.
-    static auto& all = *new std::array<Shelf, static_cast<int>(RoundScratch::Use::count)>;
+    static auto& all = *new std::array<Shelf, static_cast<int>(Scratch::count)>;
     return all[static_cast<int>(use)];
   }
 
@@ -64,12 +64,14 @@ double* scratch(Scratch use, std::size_t count) {
   return at_least(held[static_cast<int>(use)], count);
 }
 
-double* RoundScratch::borrow(std::size_t count) {
+double* LentScratch::borrow(std::size_t count) {
+  constexpr std::size_t small = (256 << 10) / sizeof(double);  // It is not worth a lock.
+  if (count <= small) return scratch(use_, count);
   pages_ = Shelf::of(use_).take(count);
   return at_least(pages_, count);
 }
 
-RoundScratch::~RoundScratch() {
+LentScratch::~LentScratch() {
   if (pages_.size() > 0) Shelf::of(use_).put(std::move(pages_));
 }
 

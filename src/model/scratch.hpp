@@ -8,10 +8,11 @@
 
 namespace adhex::model {
 
-/// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
 enum class Scratch : std::uint8_t {
+  handed,
   tile,
   rings,
+  seams,
   forcing,
   windows,
   carries,
@@ -19,24 +20,24 @@ enum class Scratch : std::uint8_t {
   falls,
   count
 };
+
+/// This many doubles, aligned to a line, that belong to this thread until it asks for `use` again.
 double* scratch(Scratch use, std::size_t count);
 
-/// What the threads of one round share. It grows with the block, and any thread may run the next
-/// round. So it is lent, and the process keeps only as many as it has used at one time.
-class RoundScratch {
+/// Scratch that may be large. Any thread may run a block's next round, so in time each would keep
+/// its own. Of this kind the process keeps only as many as it has used at one time.
+class LentScratch {
  public:
-  enum class Use : std::uint8_t { handed, seams, count };
+  explicit LentScratch(Scratch use) : use_(use) {}
+  LentScratch(const LentScratch&) = delete;
+  LentScratch& operator=(const LentScratch&) = delete;
+  ~LentScratch();
 
-  explicit RoundScratch(Use use) : use_(use) {}
-  RoundScratch(const RoundScratch&) = delete;
-  RoundScratch& operator=(const RoundScratch&) = delete;
-  ~RoundScratch();
-
-  /// This many doubles, aligned to a line. It is called at most once.
+  /// Like scratch(), until this ends. It is called at most once.
   double* borrow(std::size_t count);
 
  private:
-  Use use_;
+  Scratch use_;
   Pages pages_;
 };
 

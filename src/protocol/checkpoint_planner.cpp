@@ -216,21 +216,24 @@ std::vector<CheckpointPlanner::Load> CheckpointPlanner::loads_of(
 
 /// `memory_per_node` also covers the process itself, with its buffers, and the copy that each
 /// thread makes while it encodes a save. They get at most a half and a third of what is
-/// spare, so that a small limit still leaves room for checkpoints.
+/// spare, so that a small limit still leaves room for checkpoints. Seams count in full, since a
+/// lean kernel does without them. All of a block's are smaller than its save.
 schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& share,
                                               Reliance reliance) const {
   // Saves are coded, and mostly made at folds, so this has room for many.
   constexpr std::uint64_t spare_over_saves = 20;
   constexpr std::uint64_t spare_over_bases = 16;
-  constexpr std::uint64_t scratch_of_thread = 8 * limits::mebibyte;
+  constexpr std::uint64_t scratch_of_thread = 4 * limits::mebibyte;
   const Weight& needs = load.weight;
   std::uint64_t memory = share.memory;
   const std::uint64_t least = least_of(needs);
   if (const auto& limit = terms_.memory_per_node; limit && *limit >= least) {
     const std::uint64_t copies = std::min(needs.save * share.threads, needs.saves);
-    const std::uint64_t above = *limit - least;
+    const std::uint64_t seams = std::min(needs.seam * less(share.threads, 1), needs.saves);
+    const std::uint64_t above = less(*limit - least, seams);
     const std::uint64_t process = process_bytes + share.threads * scratch_of_thread;
-    memory = std::min(memory, *limit - std::min(process, above / 2) - std::min(copies, above / 3));
+    memory = std::min(
+        memory, less(*limit, seams + std::min(process, above / 2) + std::min(copies, above / 3)));
   }
   const bool is_tight = memory < needs.ample;
   const std::uint64_t spare = less(memory, least);

@@ -223,6 +223,7 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
     const std::uint64_t seeds = problem.signals ? samples : samples / sweep::stretches_of_seeds;
     const std::uint64_t in_reverse = padded * wanted + seeds;
     print.fixed += kernel.reverse + in_reverse;
+    print.seam = kernel.seam;
     print.per_slot = state;
     print.per_taped_round = kernel.taped_round;
     print.spared_per_round = less(kernel.taped_round, kernel.lean_taped_round);
@@ -287,6 +288,7 @@ void MemoryNeeds::operator+=(const MemoryNeeds& other) {
   bases += other.bases;
   spared_if_lean += other.spared_if_lean;
   spared_per_round += other.spared_per_round;
+  seam = std::max(seam, other.seam);
   fixed = lasting + passing();
 }
 

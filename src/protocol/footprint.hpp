@@ -46,6 +46,8 @@ struct MemoryNeeds {
   /// What a lean kernel spares of `fixed`, and of `per_taped_round`. See Stepper::set_lean().
   std::uint64_t spared_if_lean = 0;
   std::uint64_t spared_per_round = 0;
+  /// The most that a further thread takes to share a block that is not lean. `fixed` lacks it.
+  std::uint64_t seam = 0;
 
   /// The least with which it runs at all.
   std::uint64_t least() const {
@@ -54,6 +56,7 @@ struct MemoryNeeds {
   void make_lean() {
     fixed -= std::exchange(spared_if_lean, 0);
     per_taped_round -= std::exchange(spared_per_round, 0);
+    seam = 0;
   }
   /// What it takes beside its tape and its slots, if it does without nothing.
   std::uint64_t unsparing() const {

@@ -5,12 +5,10 @@
 namespace adhex::model {
 namespace {
 
-/// Seams are read from memory a second time, so a slab is thick enough to keep most of its work.
 std::vector<int> cut_planes(const Selection& awake, int stages, int slabs, Range inner) {
-  const int thinnest = std::max(3 * stages, 4);
   const Range all{std::max(awake.planes().begin, inner.begin),
                   std::min(awake.planes().end, inner.end)};
-  slabs = std::min(slabs, all.size() / thinnest);
+  slabs = std::min(slabs, all.size() / thinnest_slab(stages));
   std::vector<int> cuts;
   std::ptrdiff_t done = 0;
   for (int x = all.begin + stages; slabs > 1 && x + stages <= all.end; ++x) {

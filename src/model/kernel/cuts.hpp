@@ -9,12 +9,16 @@
 // needs only that the strip below it is a plane further on, and strips form a pipeline.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "model/kernel/selection.hpp"
 
 namespace adhex::model {
+
+/// Seams are read from memory a second time, so a slab is thick enough to keep most of its work.
+constexpr int thinnest_slab(int stages) { return std::max(3 * stages, 4); }
 
 /// A slab or a seam.
 struct Piece {

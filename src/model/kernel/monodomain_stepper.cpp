@@ -90,7 +90,8 @@ StepperMemory MonodomainStepper::memory(const EquationInfo& info, const Problem&
           .taped_round = taped_round(false),
           .accumulators = accumulator_fields(problem) * block.padded * sizeof(double),
           .lean_forward = lean,
-          .lean_taped_round = taped_round(true)};
+          .lean_taped_round = taped_round(true),
+          .seam = Seams::bytes_of_one(problem, block)};
 }
 
 /// A parity that was wrong stays so.

@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "base/planted.hpp"
-#include "model/scratch.hpp"
 
 namespace adhex::model {
 namespace {
@@ -66,7 +65,9 @@ Rings::Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, con
 
   // A line that lacks a neighbour along x reads up to two planes away, and ignores the value.
   const std::size_t margin = reverse && !rows.thin(0) ? 2 * largest_plane : 0;
-  double* next = scratch(Scratch::rings, size + 2 * margin) + margin;
+  size += 2 * margin;
+  // A thread's own stays in its cache, but a lean block has no memory for one on every thread.
+  double* next = (is_lean ? lent_.borrow(size) : scratch(Scratch::rings, size)) + margin;
   for (Ring* ring : used) ring->first = std::exchange(next, next + ring->size * ring->planes);
   carries_ = next;
 }

@@ -13,6 +13,7 @@
 
 #include "model/kernel/ring_kernels.hpp"
 #include "model/kernel/selection.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model {
 
@@ -40,7 +41,7 @@ class Rings {
     Box taped;        ///< The cells that it has.
   };
 
-  /// It takes this thread's scratch, until the next Rings do.
+  /// It may take this thread's scratch, until the next Rings do.
   Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, const Reach& reach);
 
   /// The lines that a wavefront keeps here for each line of a slice.
@@ -99,6 +100,7 @@ class Rings {
   Reach reach_;
   std::ptrdiff_t record_size_;
   std::ptrdiff_t state_stride_ = 0;
+  LentScratch lent_{Scratch::rings};
   Ring coefficients_;
   Ring changes_;
   Ring sums_;

@@ -1,5 +1,7 @@
 #include "model/kernel/seams.hpp"
 
+#include "model/kernel/conductivities.hpp"
+
 namespace adhex::model {
 
 Seams::Seams(const Rows& rows, const Selection& awake, const Arrays& arrays,
@@ -21,6 +23,17 @@ Seams::Seams(const Rows& rows, const Selection& awake, const Arrays& arrays,
     rooms_.push_back({next, next + packed(cut), {waiting, above(cut)}});
     next = std::fill_n(waiting, arrays.sum_fields() * above(cut), 0);
   }
+}
+
+std::uint64_t Seams::bytes_of_one(const Problem& problem, const BlockInfo& block) {
+  const int stages = std::min(problem.round_steps, taped_stride);
+  const Box padded = problem.grid.pad(problem.partition().box(block.id), problem.round_steps);
+  const int planes = padded.extent(kernel_axes(problem.grid)[0]);
+  if (planes < 2 * thinnest_slab(stages)) return 0;
+  const Form form = Conductivities::widest_form(problem);
+  const int fields =
+      2 * stages * (1 + record_lines(form)) + Conductivities::sum_fields(problem, form);
+  return block.stored / planes * fields * sizeof(double);
 }
 
 double* Seams::element_sums(const Piece& piece, int x) const {

@@ -3,6 +3,7 @@
 
 #include "model/kernel/cuts.hpp"
 #include "model/kernel/ring_kernels.hpp"
+#include "model/problem.hpp"
 #include "model/scratch.hpp"
 
 namespace adhex::model {
@@ -12,6 +13,9 @@ class Seams {
   /// `cuts` are Cuts::planes. All must outlive it.
   Seams(const Rows& rows, const Selection& awake, const Arrays& arrays, std::span<const int> cuts,
         int stages, bool reverse);
+
+  /// About what each cut takes in reverse, or 0 if the block is too thin to be cut.
+  static std::uint64_t bytes_of_one(const Problem& problem, const BlockInfo& block);
 
   /// A line for each of the list of plane x, which is at the edge of the cut's seam.
   double* lines(int cut, int x) const { return rooms_[cut].lines + packed_before(cut, x); }
@@ -43,7 +47,7 @@ class Seams {
   const Arrays& arrays_;
   std::span<const int> cuts_;
   int stages_;
-  RoundScratch scratch_{RoundScratch::Use::seams};
+  LentScratch scratch_{Scratch::seams};
   std::vector<Room> rooms_;
 };
 

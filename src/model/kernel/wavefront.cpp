@@ -52,7 +52,8 @@ Range busy_among(int count, const auto& is_busy) {
 
 }  // namespace
 
-// A tangent only serves `verify`, and has no kernels for seams.
+// A tangent only serves `verify`, and has no kernels for seams. A lean block has no memory
+// for them, so its threads share only strips.
 Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass,
                      Range steps, bool may_split, const TapedSteps& tape)
     : rows_(rows),
@@ -61,7 +62,7 @@ Wavefront::Wavefront(const Rows& rows, const Selection& awake, const Arrays& arr
       pass_(pass),
       tape_(tape),
       stages_(make_stages(steps)),
-      cuts_(make_cuts(may_split && pass != Pass::tangent)),
+      cuts_(make_cuts(may_split && pass != Pass::tangent && arrays.coefficients != nullptr)),
       seams_(rows, awake, arrays, cuts_.planes, stages(), reverses()) {
   ADHEX_CHECK(!reverses() || stages() <= taped_stride);
   for (int step = steps.begin; reverses() && tape.gates == nullptr && step + 1 < steps.end; ++step)

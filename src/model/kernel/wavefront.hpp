@@ -96,7 +96,7 @@ class Wavefront {
   std::vector<Stage> replays_;
   Cuts cuts_;
   Seams seams_;
-  RoundScratch scratch_{RoundScratch::Use::handed};
+  LentScratch scratch_{Scratch::handed};
   /// What is handed on at each front and stage. One strip after another works on it in place.
   double* handed_ = nullptr;
 };
