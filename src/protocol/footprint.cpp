@@ -261,6 +261,11 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   return print;
 }
 
+/// A save is held twice while it is encoded. A small one's copy is among the process's buffers.
+std::uint64_t memory_of_encoding(const model::Problem& problem, const Footprint& of_cells) {
+  return problem.upgraded ? 0 : less(of_cells.save, process_bytes / 5);
+}
+
 /// An earlier release planned only for cells, and its job must still fit where it ran. So the rest
 /// counts only beyond what a machine has above its `--memory`, or a node may take above its limit.
 std::uint64_t forgiven(const model::Problem& problem, const Footprint& of_cells) {
@@ -342,8 +347,8 @@ std::vector<Footprint> footprints(const Job& job) {
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
                                   memory_of_lists(job, problem.blocks[i], lists);
-    print.shared = shared;
-    print.fixed += shared + less(brought, forgiven(problem, print));
+    print.shared = shared + memory_of_encoding(problem, print);
+    print.fixed += print.shared + less(brought, forgiven(problem, print));
     print.ample =
         print.unsparing() + slots * print.per_slot + preferred.length * print.per_taped_round;
     print.disk += lists.all;
