@@ -33,7 +33,7 @@ struct Weight : MemoryNeeds {
   std::uint64_t disk_of_step = 0;
   ADHEX_FIELDS(seconds, fixed, ample, cells, per_slot, per_taped_round, shared, saves, save,
                between_passes, disk_of_steps, disk_of_rest, pasts, bases, disk_of_step,
-               spared_if_lean, spared_per_round)
+               spared_if_lean, spared_per_round, seam)
 
   void operator+=(const Weight& other);
   /// The most that it takes of `free` bytes, which hold its least. It leaves the `headroom`, but
