@@ -66,7 +66,24 @@ No constant was fitted to these jobs. Each had 8 blocks on two nodes. The first 
 | the same with 720 | 720 | 519 |
 
 The two stand-ins had one digest and no recovery. Ten Tusscher outgrew its plan once, and went on densely. We blamed the coded shares, which had been measured with two states, and now count further states and their pasts in full. It still outgrows its plan, and we have not found why.
-One dense block on each node, saved every 20 steps, peaked at 178 to 198 MiB for a limit of 155, and **that case of `test_the_peak_is_within_the_budget` fails.** Adding a further save to the least memory did not help: 30 to 40 MiB lie outside the heap, we think in the four threads' rings of the kernel, and the least memory does not count those. Counting 32 MiB for them gave 197 for a limit of 179. Its other cases hold a fit and a crash's survivors to their limits.
+
+## One large block on many threads
+One dense block of 96 x 64 x 64 cells on each node, with four threads and a save every 20 steps, peaked at 178 to 198 MiB for a limit of 155, and so failed `test_the_peak_is_within_the_budget`.
+We blamed the kernel's rings, and tried to count them. A further save in the least memory did not help, and nor did 32 MiB for the rings (6c24db8c), which gave 197 for a limit of 179.
+
+The rings are only about 1.3 MiB a thread. `/proc/PID/smaps` at the peak showed 100 MiB of mapped arrays, where one thread has 35. By the kernel's sizes the rest is a round's seams, 7 MiB, and the rows that its strips hand on, 3 MiB, with what they had outgrown.
+Those were the scratch of the thread that ran the round, and any thread may run the next one. So in time **every thread kept a copy of what only one used at a time.**
+
+| peak in MiB, on four busy cores | limit | 1 thread | 4 | 16 | 32 |
+|---|---|---|---|---|---|
+| before | 155 | | 178 to 198 | | |
+| seams and handed rows are lent from the process's shelf | 155 | 131 | 144, 144 | 198 | |
+| and a lean block has no seams, and borrows its rings too | 155 | | 140 to 148, in seven runs | 152 | 208 |
+| and the least memory counts the copy of a large save that is being encoded | 162 | | 141, 143 | 153 | |
+
+The digests did not change. A block that is not lean keeps its seams, and a plan under a limit leaves room for one on each further thread, or turns lean. With a limit of 278, the peaks were 202 on 4 threads and 240 on 16.
+A lean block's threads now share only strips, of which there is one for every 12 rows. That may slow a lean node that has fewer blocks than threads, and was not timed.
+Each thread still keeps about 2 MiB of small scratch and of the heap, which the least memory does not count. So 32 threads pass this tight limit, by less than the manual allows.
 
 ## Wrong guesses, and what was not built
 - We first lowered the margin on the guess of the band. On the grid above the guess has a peak of 0.59 and a mean of 0.26, where the run had 0.68 and 0.32. The margin is now 8% and 0.04 more.

@@ -261,9 +261,11 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   return print;
 }
 
-/// A save is held twice while it is encoded. A small one's copy is among the process's buffers.
-std::uint64_t memory_of_encoding(const model::Problem& problem, const Footprint& of_cells) {
-  return problem.upgraded ? 0 : less(of_cells.save, process_bytes / 5);
+/// A step of the reverse pass is one piece, and is held twice while it is encoded. A small one's
+/// copy is among the process's buffers.
+std::uint64_t memory_of_encoding(const Job& job, const Footprint& of_cells) {
+  const bool counts = job.kind != JobKind::forward && !job.problem.upgraded;
+  return counts ? less(of_cells.save, process_bytes / 5) : 0;
 }
 
 /// An earlier release planned only for cells, and its job must still fit where it ran. So the rest
@@ -347,7 +349,7 @@ std::vector<Footprint> footprints(const Job& job) {
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
                                   memory_of_lists(job, problem.blocks[i], lists);
-    print.shared = shared + memory_of_encoding(problem, print);
+    print.shared = shared + memory_of_encoding(job, print);
     print.fixed += print.shared + less(brought, forgiven(problem, print));
     print.ample =
         print.unsparing() + slots * print.per_slot + preferred.length * print.per_taped_round;

@@ -93,13 +93,13 @@ TEST(CheckpointPlanner, TheLarchmontRunHasAPlanWith400BytesForEachCell) {
 }
 
 TEST(CheckpointPlanner, ALimitHoldsTheSeamsOfAllThreadsOrTheKernelIsLean) {
-  Job job = job_of({1, 1, 1}, {96, 64, 64}, 8);
+  Job job = job_of({1, 1, 1}, {96, 64, 64}, 4);
   const Weight block = demand_of(job).blocks[0];
   ASSERT_GT(block.seam, 0U);
   job.resources.memory_per_node = block.fixed + block.per_slot + block.per_taped_round + block.seam;
   const auto demand = decode<control::Demand>(encode(demand_of(job)));
   const auto is_lean = [&](int threads) {
-    return demand.planner().plan_on(1, {block.ample, any_disk, threads}).value().is_lean();
+    return demand.planner().plan_on(1, {2 * block.ample, any_disk, threads}).value().is_lean();
   };
   EXPECT_FALSE(is_lean(2));
   EXPECT_TRUE(is_lean(3));
