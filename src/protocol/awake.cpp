@@ -39,6 +39,7 @@ class Margins {
         job.kind == JobKind::gradient && std::ranges::all_of(problem_.beats, model::has_passage);
     lead_ = (takes_trials ? 16 : may_be_far ? 30 : 37) * wider + across_tile;
     lag_ = (takes_trials ? 11 : may_be_far ? 18 : 32) * std::sqrt(wider);
+    has_fixed_wait_ = !takes_trials && !may_be_far;
     slack_ = across_tile;
     if (band_ && band_->peak) {
       const int periods = band::period_of(problem_.steps) + 1;
@@ -60,6 +61,7 @@ class Margins {
     if (!(age < static_cast<double>(plateau_.size()))) return INFINITY;
     const double damping = plateau_[static_cast<std::size_t>(age)];
     if (damping <= 0) return INFINITY;
+    if (has_fixed_wait_) return lag_ + slack_;
     constexpr double usual_age = 50;
     const auto usual = std::min(static_cast<std::size_t>(usual_age / period), plateau_.size() - 1);
     return lag_ * std::sqrt(std::max(plateau_[usual] / damping, 1.0)) + slack_;
@@ -72,6 +74,7 @@ class Margins {
   double horizon_ = INFINITY;
   double lead_;
   double lag_;
+  bool has_fixed_wait_;  ///< The usual band's wait does not grow with the plateau's age.
   double slack_;
 };
 
