@@ -95,16 +95,21 @@ check_thread() {
   export TSAN_OPTIONS="halt_on_error=1 ${TSAN_OPTIONS:-}"
   configure build-thread -DADHEX_TESTS=ON -DADHEX_SANITIZE=thread
   compile build-thread adhex test_{setup,os,etcd,client}
+  # These are large enough that threads also share folds, lists, links and saves. They take longest.
+  local bench=(build-thread/bin/adhex bench larchmont --round-steps 4 --nodes 2 --threads 4)
+  local banded fit
+  in_background "${bench[@]}" --shape 192 128 64 --blocks 2 2 1 --steps 72 --save-every 24
+  banded=$!
+  in_background "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 100 --kind fit --iterations 1
+  fit=$!
+  "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 16 --dense
   local on_a_model='Guard|ForkFaults|SwapFaults|Lines|LoneLines|Strays|Seats|Witness'
   run_ctest build-thread -R '^(setup|os|etcd|client)\.' -E "^etcd\\.($on_a_model)"
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
   ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
-  # These are large enough that threads also share folds, lists, links and saves.
-  local bench=(build-thread/bin/adhex bench larchmont --round-steps 4 --nodes 2 --threads 4)
-  "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 16 --dense
-  "${bench[@]}" --shape 192 128 64 --blocks 2 2 1 --steps 72 --save-every 24
-  "${bench[@]}" --shape 128 64 64 --blocks 2 1 1 --steps 100 --kind fit --iterations 1
+  wait "$banded"
+  wait "$fit"
 }
 
 # The cases that `release` leaves out. Some of them use earlier releases.
