@@ -24,3 +24,10 @@ Sweeps whose seeds choose a kind, such as `flip_registers` and `Relaying`, stay 
 Compiling the tests by folder would save about 30 processor-minutes. But their files share many private names, which would all have to change.
 
 The halving is not shown. The one run since then shared its machine with other work, at a load of about 100. The longest tests under the address sanitizer are now stories of archives that are no sweeps: `ARivalsLateRemovalsLoseNothing` took 578 s there, and `NothingThatIsDamagedIsUsed` 500. clang-tidy needed about 20 minutes with a cold cache.
+
+## A second look
+The release part was one chain: the build, the C++ tests, and then Python's, which mostly wait. Those two now run side by side. The thread sanitizer no longer runs the tests of etcd's model, which have one thread, and its two long jobs run beside its tests; under load they had taken 272 and 470 s.
+Under the address sanitizer, the flips of registers and the longest stories of archives run a fifth too. Each part now prints its processor time.
+
+A profile of one such story under that sanitizer was flat: a fifth in the sanitizer's heap, and no function of ours over 1.2%.
+We did not give clang-tidy whole folders as one file, though it took 20 s for `store` where its 19 sources take about 6 s each. It is the only check that each source compiles alone, and a separate check of that would take half of the gain.

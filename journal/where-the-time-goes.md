@@ -31,3 +31,38 @@ Times are seconds from the start, good to a bucket of 1.6 s. The shares are of t
 No machine set the pace for more than 16 s. For another 21 s all waited at once. Three moves off slow machines stopped the job for 15 s. It sent 298 GB of ghosts and 162 GB of saves. The last 3 s are the wait for the result's two copies.
 
 So the coordination must change first: a job should wait for fewer machines, with more work on each. That needs less memory for each cell. After that, the kernel and the band count again.
+
+## After units, tighter plans, gathered ghosts and awake cores: 3acc6fbe
+The question was whether those changes shorten the waits, and how many gradients an hour the units give. 0.5.0 ran first on the same 128 machines, and took 181 s. Each ran once, so part of the difference may be the hosts' mood.
+
+**It took 129 s, and the limit is still about 11 s.** It computed 0.425 of the cells. The buckets are 0.8 s.
+
+| phase | begins | half done | 90% done | last done | computing | sending | saving | core taken | waits for ghosts | waits for threads | waits for orders | not in the job |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| loading | 0.0 | 0.5 | 0.5 | 0.5 | 17% | 10% | 0% | 8% | 21% | 6% | 26% | 11% |
+| forward | 1.4 | 56.1 | 56.1 | 56.1 | 20% | 8% | 2% | 7% | 49% | 13% | 1% | 1% |
+| reverse | 56.1 | 128.1 | 128.1 | 128.1 | 35% | 8% | 2% | 9% | 31% | 13% | 1% | 1% |
+| finishing | 128.1 | 128.8 | 128.8 | 129.5 | 4% | 6% | 67% | 9% | 0% | 3% | 10% | 0% |
+
+There is still no tail. The machines that set the pace cost 43 s, where it was 93 s: 17.3 s for cores that their hosts took, 16.3 s for slower processors, 5.6 s for more work, and 3.4 s for the rest. One slow machine set the pace for 25 s before the job left it. For 23 s all waited at once.
+The mean thread's kernel took 33.4 s, which is three times the limit by itself, and no less than before.
+
+## Eight users on 17 machines: d480eb97
+Three groups of 17 machines each ran both builds, one after the other. The job is the stand-in, `bench larchmont --shape 512 512 256`. Each turn had two lone jobs, and then one job from each of eight users (`bench/many_users.py --seconds 1`). Each build's lone jobs had one digest, and so had its users' jobs of one seed.
+
+| group, and which ran first | first job, s | second job, s | gradients an hour |
+|---|---|---|---|
+| A: the new build | 78.9 to 79.3 | 70.3 to 67.7 | 54.0 to 59.4 |
+| B: 0.5.0 | 87.2 to 74.5 | 69.9 to 64.3 | 47.0 to 65.4 |
+| C: the new build | 109.8 to 95.0 | 70.6 to 66.8 | 47.7 to 62.2 |
+| times as fast, by the medians | 1.10 | 1.05 | **1.30** |
+| the worst group | 0.99 | 1.04 | 1.10 |
+| the target | 1.6 | 1.6 | 2.5 |
+
+Each cell has 0.5.0's figure and then the new one. One wave of eight jobs on three units ends with machines that have too little to do, so a standing queue would do somewhat better.
+
+## What stands in the way
+- **The kernel alone forbids the target.** Of the 55 to 61 s between two gradients, the mean thread is in the kernel for 30 to 31, and packs and saves for 6 to 7. With no wait at all that is 97 gradients an hour, or 2.0 times 0.5.0's. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
+- **The slab computes 0.36 to 0.43 of its cells.** The limit above takes that as given. Fewer cell-steps would lower both.
+- **A unit's jobs are uneven.** In one wave they took 137, 157 and 198 s. The slowest was probably the one on five machines, which recomputes more. Jobs were also restarted four to nine times in a wave, to shrink, grow or give up a turn.
+- **A lone job waits for half of its time,** mostly for whichever machine is slowest at the moment, and an eighth for its own threads.
