@@ -3,6 +3,7 @@
 #pragma once
 
 #include "model/kernel/cell_parameters.hpp"
+#include "model/kernel/prefetch.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -18,9 +19,13 @@ template <class Model, class Parameters>
   const auto steps = static_cast<int>(planes.size());
   double* voltages[taped_stride]{};
   for (int n = 0; n < steps; ++n) voltages[n] = planes[n].voltage;
+  constexpr std::ptrdiff_t ahead = 8 * line_bytes;
+  const std::ptrdiff_t field_bytes = tape.stride * std::ptrdiff_t{sizeof(double)};
   LaneParity written;
   const double* taped = tape.first;
   for (const Line& line : lines) {
+    unroll<states + taped_stride - 1>(
+        [&](int n) { prefetch(moved(taped, ahead), n * field_bytes); });
     const std::ptrdiff_t here = line.at.here;
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const int lane = part * lane_count;

@@ -340,6 +340,8 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
     potentials_->expand_seeds(round, awake_in_reverse_);
     run_reverse(round, slot, [&](Slice& slice) {
       const int step = round.first_step + slice.step;
+      if (slice.begins_sums)
+        clear_sums(arrays_.form, slice.sums, {slice.visited.begin, slice.live.end});
       if (is_sampled(step)) potentials_->conduct_seeds(arrays_, slice, step);
     });
   }

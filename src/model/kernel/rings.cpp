@@ -142,19 +142,30 @@ void Rings::make_room(int n, int x) {
   note_state(n, std::exchange(held_states_[n][x % states_[n].planes], {}));
 }
 
+void Rings::give_state(int n, Slice& slice) {
+  slice.before = state(n, slice.x);
+  if (n == 0 || slice.portion == Portion::elements || slice.live.size() == 0) return;
+  const std::ptrdiff_t field = reach_.tape.gates != nullptr ? state_stride_ : 0;
+  plant_flip("flip-in-a-replayed-state",
+             {slice.before.voltage + field + slice.lines[slice.live.begin].at.here, line_width});
+}
+
 void Rings::retire(int n, const Slice& slice) {
   const Held held = std::exchange(held_states_[n][slice.x % states_[n].planes], {});
   const Range own = slice.visited;
   ADHEX_CHECK(held.x == slice.x && held.lines.begin <= own.begin && own.end <= held.lines.end);
-  const int taped = n == 0 ? arrays_.states : reach_.tape.gates != nullptr ? 1 : 0;
-  const PlaneState others{slice.before.voltage + taped * state_stride_, nullptr, state_stride_};
-  if (taped < arrays_.states)
-    plant_flip("flip-in-a-replayed-state",
-               {others.voltage + slice.lines[own.begin].at.here, line_width});
-  SpreadParity read;
-  kernels_.note_states(slice.lines_in(own), taped, slice.before, read);
-  for (SpreadParity* parity : {&parity_, &slice.parities->tape}) parity->lanes[0] ^= total(read);
-  kernels_.note_states(slice.lines_in(own), arrays_.states - taped, others, parity_);
+  NotedStates& noted = *slice.noted;
+  const PlaneState gates{slice.before.voltage + state_stride_, nullptr, state_stride_};
+  for (const Range rest : {Range{own.begin, noted.lines.begin}, Range{noted.lines.end, own.end}}) {
+    if (rest.size() == 0) continue;
+    kernels_.note_states(slice.lines_in(rest), 1, slice.before, noted.voltage);
+    kernels_.note_states(slice.lines_in(rest), arrays_.states - 1, gates, noted.gates);
+  }
+  const Parity of_voltage = total(noted.voltage);
+  const Parity of_gates = total(noted.gates);
+  parity_.lanes[0] ^= of_voltage ^ of_gates;
+  if (n == 0 || reach_.tape.gates != nullptr) slice.parities->tape.lanes[0] ^= of_voltage;
+  if (n == 0) slice.parities->tape.lanes[0] ^= of_gates;
   note_state(n, {held.x, {held.lines.begin, own.begin}});
   note_state(n, {held.x, {own.end, held.lines.end}});
 }

@@ -9,6 +9,7 @@
 // more, so a bit that flipped meanwhile is found.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "model/kernel/ring_kernels.hpp"
@@ -28,6 +29,12 @@ struct TapedSteps {
     return {values + awake.packed_start(x) + std::ptrdiff_t{line} * line_width, stride};
   }
 };
+
+/// `sums` are a Slice's.
+inline void clear_sums(Form form, double* sums, Range lines) {
+  const std::ptrdiff_t size = record_lines(form) * line_width;
+  std::fill_n(sums + lines.begin * size, lines.size() * size, 0);
+}
 
 class Rings {
  public:
@@ -58,6 +65,8 @@ class Rings {
   void make_room(int n, int x);
   void seal(int n, int x, Range lines);
 
+  /// Gives the slice that state, for its reverse step.
+  void give_state(int n, Slice& slice);
   /// After the slice's reverse step, which is the last use of its plane's n-th state. What the tape
   /// has of its own lines goes to the parity of what was read: each line comes here once.
   void retire(int n, const Slice& slice);

@@ -56,9 +56,10 @@ using InflowKernel = void (*)(const Arrays&, const Slice&, Range batch, Progress
 struct InflowKernels {
   InflowKernel forward;
   InflowKernel tangent;
-  InflowKernel reverse;     ///< It also adds to the sensitivities.
-  InflowKernel above_live;  ///< In reverse, for the visited lines after the live ones.
-  /// These two do all of a Portion::elements, and `at_seam` stands in for the first four in a
+  InflowKernel reverse;       ///< It also adds to the sensitivities.
+  InflowKernel reverse_anew;  ///< The same for a slice that `begins_sums`.
+  InflowKernel above_live;    ///< In reverse, for the visited lines after the live ones.
+  /// These two do all of a Portion::elements, and `at_seam` stands in for the first five in a
   /// Portion::cells.
   void (*forward_elements)(const Arrays&, const Slice&);
   void (*reverse_elements)(const Arrays&, const Slice&);
@@ -142,6 +143,13 @@ struct TapedLines {
 /// later for its cells.
 enum class Portion : std::uint8_t { whole, elements, cells };
 
+/// The parities of some lines of the state before a step, at their last use in reverse.
+struct NotedStates {
+  Range lines;
+  SpreadParity voltage;
+  SpreadParity gates;
+};
+
 struct Slice {
   int strip;
   int x;
@@ -175,8 +183,12 @@ struct Slice {
   /// These two have a Tensor's record for each line, by its place in a field,
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
-  double* sums = nullptr;               ///< and the derivatives by them by its place in the list.
-  Parities* parities = nullptr;         ///< Its strip's.
+  double* sums = nullptr;  ///< and the derivatives by them by its place in the list.
+  /// Whether the sums of the visited lines up to live.end hold anything, and count as zero. Its
+  /// visit has to write them.
+  bool begins_sums = false;
+  NotedStates* noted = nullptr;  ///< A reverse step may fill it in, and so spare a second read.
+  Parities* parities = nullptr;  ///< Its strip's.
   const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 
   [[gnu::always_inline]] std::span<const Line> lines_in(Range range) const {

@@ -1,5 +1,6 @@
 #include "model/kernel/wavefront.hpp"
 
+#include <unistd.h>
 #include <xmmintrin.h>
 
 #include <algorithm>
@@ -19,10 +20,12 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-/// In reverse the tape and the handed rows pass through the cache too.
+/// In reverse the tape and the handed rows pass through the cache too, which tells where the second
+/// level is small, as before Zen 4.
 std::size_t cache_bytes(bool reverse) {
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
-  return reverse ? 1300 << 10 : 2048 << 10;
+  static const bool is_small = sysconf(_SC_LEVEL2_CACHE_SIZE) < 1024 << 10;
+  return reverse && is_small ? 1300 << 10 : 2048 << 10;
 }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
@@ -206,48 +209,50 @@ void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
       busy_among(stages(), [&](int n) { return run.piece.planes_at(n).contains(front - n); });
   for (int n = busy.begin; n < busy.end; ++n) {
     const int x = front - n;
-    if (reverses() && n == 0 && !run.piece.is_seam()) {
-      const Range lines = awake_.list(x).lines_of(run.rows);
-      const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
-      std::fill_n(sums(run, x) + lines.begin * size, lines.size() * size, 0);
-    }
     Lookahead ahead =
         lookahead(run, front - busy.begin + 2, rows_.thin(0) ? Range{0, stages()} : busy, n);
     ahead.of_tissue = replays() == 0;
-    visit_stage(run, n, x, ahead, visit);
+    const bool visited = visit_stage(run, n, x, ahead, visit);
+    if (!visited && begins_sums(run, n))
+      clear_sums(arrays_.form, sums(run, x), awake_.list(x).lines_of(run.rows));
     if (reverses() && n + 1 < stages()) pass_sums(run, n, x);
   }
 }
 
-void Wavefront::visit_stage(Run& run, int n, int x, const Lookahead& ahead,
+/// Returns whether the stage has a slice there.
+bool Wavefront::visit_stage(Run& run, int n, int x, const Lookahead& ahead,
                             const Visit& visit) const {
   const Piece& piece = run.piece;
   const Stage& stage = stages_[n];
   const int lowest = run.rows.begin - n;
   const Range rows = rows_within({lowest, run.rows.end - n}, stage.visited);
-  if (!has_plane(stage.visited, x) || rows.size() <= 0) return;
+  if (!has_plane(stage.visited, x) || rows.size() <= 0) return false;
   const bool at_lower_cut = piece.lower_cut && x == piece.planes_at(n).begin;
   const bool at_upper_cut = piece.upper_cut && x == piece.planes_at(n).end - 1;
   if (piece.is_seam() && at_lower_cut)
     pass_x_carries(run, *piece.lower_cut, slice(run, stage, n, x - 1, rows, lowest));
 
   Slice slice = this->slice(run, stage, n, x, rows, lowest);
-  if (slice.visited.size() == 0) return;
+  if (slice.visited.size() == 0) return false;
   if (piece.is_seam() ? at_upper_cut : at_lower_cut) {
     slice.portion = piece.is_seam() ? Portion::cells : Portion::elements;
     slice.from_above = seams_.lines(*piece.lower_cut, x);
   }
   slice.lookahead = ahead;
   if (slice.portion != Portion::cells) run.rings.give_coefficients(slice);
+  NotedStates noted{.lines = {slice.visited.end, slice.visited.end}};
   if (reverses()) {
-    slice.before = run.rings.state(stages() - 1 - n, x);
+    run.rings.give_state(stages() - 1 - n, slice);
+    slice.noted = &noted;
     slice.sums = sums(run, x);
+    if (begins_sums(run, n)) begin_sums(run, slice);
   } else {
     slice.after = arrays_.state + slice.start;
     slice.before = {slice.after, slice.after, arrays_.stride};
   }
   visit_slice(run, n, slice, visit);
   if (!piece.is_seam() && at_upper_cut) pass_x_carries(run, *piece.upper_cut, slice);
+  return true;
 }
 
 /// It has the strip's n-th `carries`, which begin at `first_row`.
@@ -339,6 +344,15 @@ void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
 double* Wavefront::sums(const Run& run, int x) const {
   double* const at_seam = seams_.element_sums(run.piece, x);
   return at_seam != nullptr ? at_seam : run.rings.sums(x);
+}
+
+/// It clears only those of the strip's lines that the slice's kernel will not write anew.
+void Wavefront::begin_sums(const Run& run, Slice& slice) const {
+  slice.begins_sums = slice.portion == Portion::whole;
+  const Range all = awake_.list(slice.x).lines_of(run.rows);
+  const int first = slice.visited.begin;
+  clear_sums(arrays_.form, slice.sums, {all.begin, first});
+  clear_sums(arrays_.form, slice.sums, {slice.begins_sums ? slice.live.end : first, all.end});
 }
 
 /// After the n-th stage, a strip's highest row becomes the next strip's. Its sums go with it, so an

@@ -78,12 +78,16 @@ class Wavefront {
   Run begin_strip(const Strip& strip, int number, const Strip* next, Parities& parities) const;
   void replay_front(Run& run, int front, const Visit& visit) const;
   void visit_front(Run& run, int front, const Visit& visit) const;
-  void visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;
+  bool visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;
   Slice slice(Run& run, const Stage& stage, int carries, int x, Range rows, int first_row) const;
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
   double* handed(const Run& run, int n, int x) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
   double* sums(const Run& run, int x) const;
+  bool begins_sums(const Run& run, int n) const {
+    return reverses() && n == 0 && !run.piece.is_seam();
+  }
+  void begin_sums(const Run& run, Slice& slice) const;
   void pass_sums(Run& run, int n, int x) const;
   Lookahead lookahead(const Run& run, int x, Range sharers, int n) const;
 
