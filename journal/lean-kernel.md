@@ -79,7 +79,47 @@ On one core of a busy Zen 4, the least of 14 runs was still 20.5 ns against 18.3
 
 Before that tuning, the stand-in on four-core Zen 4 guests spent 1.10 times 0.5.0's thread-seconds in the kernel on 8 machines, and 1.17 times on 17. Each is one pair, and includes other changes.
 
+## Winning some of it back
+The forward passes had lost 2 to 10%, and the reverse pass about 30%, so we worked on that. We put switches into one build (0b1d41d6) and changed them between the repeats of one run,
+so that a loaded Zen 4 slowed all alike. Each figure is the median of 15 ratios of the reverse pass's time, on one core with AVX-512. The forward pass, which most switches
+don't touch, moved by 0.02 and at worst 0.07, so the small gains are near the noise. No switch changes a bit.
+
+| change, by itself | solid | planar | `--wall 30 --band 40` | kept |
+|---|---|---|---|---|
+| a strip's first step writes its sums, which are neither cleared nor read | 0.98 | 0.98 | 1.00 | yes |
+| the cells' loop notes the state that it reads, in place of a second pass | 0.98 | 0.98 | 1.00 | yes |
+| the gates' replay fetches the tape 8 lines ahead | 0.98 | 0.99 | 0.98 | yes |
+| those three and the contraction's fetches, together | 0.96 | 0.96 | 0.96 | |
+| the replay also fetches its ring | 0.99 | 1.00 | 0.99 | no |
+| the contraction fetches its records, and its own plane's sums and fibres | 0.99 | 0.99 | 1.02 | no |
+| a reverse wavefront of 2 MiB for 1.3 | 0.96 | 0.96 | 0.96 | where the second level has 1 MiB |
+| of 3 MiB | 0.96 | 0.99 | 0.93 | no: it is more than a busy core's share of the third |
+| of 0.7 MiB, to stay in the second level | 1.02 | 1.07 | 1.07 | no |
+| cells follow their elements after 32 lines, to stay in the first level | 1.03 | 1.04 | 1.03 | no |
+| after 16 lines | 1.06 | 1.08 | 1.05 | no |
+| handed rows are not fetched | 1.01 | 1.01 | 1.05 | no |
+
+We guessed that the replay and the contraction waited for their loads, since the profile's samples lie there. Fetching gained next to nothing.
+The smaller wavefront had been chosen on 32 threads of a Zen 3, which keeps it. The larger was not timed with all threads of a Zen 4 in the kernel.
+
+Three builds then ran in turns, ten times each, with `--block 32 96 64` on the same loaded host. Each entry has the sum of each pass's least ns, and then the median and the worst of the whole runs.
+
+| | the replaced kernel | roomy, before | roomy, now |
+|---|---|---|---|
+| solid | 14.1; 14.8, 15.8 | 16.8; 18.6, 22.5 | 16.1; 17.5, 21.2 |
+| planar | 11.2; 11.8, 13.0 | 13.2; 14.1, 17.1 | 12.1; 15.2, 15.5 |
+| solid, AVX2 | 19.6; 21.8, 30.4 | 23.4; 28.8, 33.9 | 22.0; 28.4, 32.8 |
+| `--block 64 64 64 --wall 30 --band 40` | 16.7; 22.5, 28.2 | 19.4; 24.6, 32.5 | 19.1; 23.4, 31.7 |
+
+The planar median is worse, and we have no run on a quiet machine. Two earlier sets gave 0.93 to 1.02 times the time before, but timed the first touch of the adjoint's pages in both roomy builds, as did the switches' runs.
+
+On `bench larchmont --shape 128 128 64 --steps 600 --threads 1`, the profile's samples in reverse were 0.91, 0.97 and 0.83 times those before, in three pairs, with the same results.
+
+**The roomy mode still takes 1.08 to 1.14 times as long as the kernel that it replaced**, by the least times, and more by the medians. The contraction and the replay are most of that.
+The contraction has about 86 vector operations for a line and takes about twice their time. The replay moves 21 cache lines for each line.
+
 ## Not built
+- **Voltages read in place on the tape.** The replay would move 10 cache lines for 21, which we put at 2 to 3% of a gradient. Lists would need each line's neighbours on the tape again.
 - **A flag for lines whose gates rest.** A prototype gained 1.04 to 1.10 where memory was made scarce. Instructions bind here, and the flag would have to be saved.
 - **Resident element sums, with the contraction only at folds.** That would give back the 6% and take 16 to 32 bytes. It is the first thing to try if speed on few threads matters most.
 
