@@ -92,7 +92,7 @@ don't touch, moved by 0.02 and at worst 0.07, so the small gains are near the no
 | those three and the contraction's fetches, together | 0.96 | 0.96 | 0.96 | |
 | the replay also fetches its ring | 0.99 | 1.00 | 0.99 | no |
 | the contraction fetches its records, and its own plane's sums and fibres | 0.99 | 0.99 | 1.02 | no |
-| a reverse wavefront of 2 MiB for 1.3 | 0.96 | 0.96 | 0.96 | where the second level has 1 MiB |
+| a reverse wavefront of 2 MiB for 1.3 | 0.96 | 0.96 | 0.96 | in roomy blocks, where the second level has 1 MiB |
 | of 3 MiB | 0.96 | 0.99 | 0.93 | no: it is more than a busy core's share of the third |
 | of 0.7 MiB, to stay in the second level | 1.02 | 1.07 | 1.07 | no |
 | cells follow their elements after 32 lines, to stay in the first level | 1.03 | 1.04 | 1.03 | no |

@@ -21,11 +21,11 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
 /// In reverse the tape and the handed rows pass through the cache too, which tells where the second
-/// level is small, as before Zen 4.
-std::size_t cache_bytes(bool reverse) {
+/// level is small, as before Zen 4. A lean block has no memory for larger rings.
+std::size_t cache_bytes(bool reverse, bool is_lean) {
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
   static const bool is_small = sysconf(_SC_LEVEL2_CACHE_SIZE) < 1024 << 10;
-  return reverse && is_small ? 1300 << 10 : 2048 << 10;
+  return reverse && (is_small || is_lean) ? 1300 << 10 : 2048 << 10;
 }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
@@ -36,7 +36,8 @@ int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int 
   const int carries = reverse ? 2 * stages : stages;
   const std::size_t lines =
       Rings::spanned_lines(arrays, stages, tape, planes) + in_place + of_tissue + carries;
-  return std::max(static_cast<int>(cache_bytes(reverse) / (lines * line_bytes)), 1);
+  const std::size_t bytes = cache_bytes(reverse, arrays.coefficients == nullptr);
+  return std::max(static_cast<int>(bytes / (lines * line_bytes)), 1);
 }
 
 bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; }
