@@ -317,3 +317,12 @@ What the run does not cover:
 - A power cut of all machines, a full or damaged disk, a really replaced machine, clock skew, an upgrade, and the records' `restore`.
 - Grids above 2.1 million cells, and jobs on more than 18 nodes.
 - Any commit after 532c262.
+
+## With units, tight plans and a fit's phases
+Models who wrote none of it ran the load with faults on three new seeds, on 2aefa1c7, 6e5187f6, and b6aa0876 with two fixes. None lost data or gave a wrong answer, and all downloads had their undisturbed bits.
+
+- One flag was real, and is mended: while a fit's trust was rated, `status` stood behind its save.
+- The checker has four mistakes of its own. It does not know three new causes of a move. It misreads the last row of two kinds of stopped fit. And it forgets some restarts when it times the removal of unused inputs.
+- A load of large jobs that took turns on seven small nodes, under 23 faults, found two bugs of the scheduler, which [are mended](units.md). All 26 jobs had their digests and their order.
+
+An earlier run had shown a lost result as done. We deleted all copies of one piece of each of 24 results, on a busy machine, and each showed as refused at once. So that remains unexplained.

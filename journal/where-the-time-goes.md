@@ -47,6 +47,9 @@ The question was whether those changes shorten the waits, and how many gradients
 There is still no tail. The machines that set the pace cost 43 s, where it was 93 s: 17.3 s for cores that their hosts took, 16.3 s for slower processors, 5.6 s for more work, and 3.4 s for the rest. One slow machine set the pace for 25 s before the job left it. For 23 s all waited at once.
 The mean thread's kernel took 33.4 s, which is three times the limit by itself, and no less than before.
 
+Six users then submitted that job at once. Two ran at a time, on 62 to 65 machines each, and all were done after 663 s: **one every 110.5 s, or 1.64 times 0.5.0's lone run,** for a target of 2.5. Of those 110.5 s the mean thread spent 42 in the kernel, and 13 packing and saving.
+Five jobs took 167 to 187 s. The sixth had done only half after 6 minutes, so it gave up its turn, and ended after 620 s. We did not trace why it was slow. Jobs of one seed had one digest, alone or not.
+
 ## Eight users on 17 machines: d480eb97
 Three groups of 17 machines each ran both builds, one after the other. The job is the stand-in, `bench larchmont --shape 512 512 256`. Each turn had two lone jobs, and then one job from each of eight users (`bench/many_users.py --seconds 1`). Each build's lone jobs had one digest, and so had its users' jobs of one seed.
 
@@ -61,8 +64,24 @@ Three groups of 17 machines each ran both builds, one after the other. The job i
 
 Each cell has 0.5.0's figure and then the new one. One wave of eight jobs on three units ends with machines that have too little to do, so a standing queue would do somewhat better.
 
+### With a machine failing
+The question was what the rarer saves cost after a fault. In each group, at 3acc6fbe, one machine lost its power in the reverse pass of a first job. The jobs were back at their step after 4.2, 9.9 and 3.4 s, for a target of 3. They had 64, 364 and 12 steps to do again.
+They took 83.4, 92.1 and 77.7 s in all, and ended with the undisturbed digest.
+
+## One host of 32 cores
+[The manual](../docs/performance.md#one-machine) has the runs against 0.5.0: 1.27 for the ventricles, for a target of 3; 4.05 near a fit, for 9; 1.00 for the slab, for 1.6; and 1.08 for its fit, for 2.2. A second benchmark of the ventricles, at db358cfd, gave 29.5, 30.2 and 26.8 s against 38.5, 36.2 and 35.1.
+With the heap alone they had gained 1.45, on another guest, so the lean kernel has probably cost a part of that. Neither benchmark has the later tuning of the reverse pass (a9b6884e).
+
+| the mean thread's seconds | kernel | packing | polling | idle |
+|---|---|---|---|---|
+| ventricles, 0.5.0 | 18.2 | 1.8 | 7.5 | 8.5 |
+| ventricles, now | 18.6 | 1.3 | 6.8 | 1.3 |
+| slab, 0.5.0 | 41.8 | 3.6 | 5.7 | 5.6 |
+| slab, now | 46.7 | 3.5 | 5.4 | 1.1 |
+
 ## What stands in the way
 - **The kernel alone forbids the target.** Of the 55 to 61 s between two gradients, the mean thread is in the kernel for 30 to 31, and packs and saves for 6 to 7. With no wait at all that is 97 gradients an hour, or 2.0 times 0.5.0's. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
+- **On one host, the kernel is two thirds to four fifths of the time,** and about a tenth slower for each cell-step than 0.5.0's. Polling is most of the rest.
 - **The slab computes 0.36 to 0.43 of its cells.** The limit above takes that as given. Fewer cell-steps would lower both.
 - **A unit's jobs are uneven.** In one wave they took 137, 157 and 198 s. The slowest was probably the one on five machines, which recomputes more. Jobs were also restarted four to nine times in a wave, to shrink, grow or give up a turn.
 - **A lone job waits for half of its time,** mostly for whichever machine is slowest at the moment, and an eighth for its own threads.
