@@ -189,7 +189,6 @@ class Benchmark {
       b.stepper->set_mask(settings_.band > 0 ? &mask_ : nullptr);
       b.stepper->start(0, {});
       b.stepper->tape().reserve(problem_.rounds());
-      b.stepper->start_adjoint();
       for (const Parameter& parameter : problem_.parameters) {
         if (parameter.differentiate) b.gradient[parameter.name].resize(cells_.padded_count());
       }
@@ -197,6 +196,7 @@ class Benchmark {
     time(forward, blocks, [&](Block& b, int r) {
       b.stepper->advance({r * k, k}, Taped::no, &b.samples);
     });
+    for (Block& block : blocks) block.stepper->start_adjoint();
     time(taped, blocks, [&](Block& b, int r) {
       b.stepper->advance({r * k, k}, Taped::yes, nullptr);
     });
