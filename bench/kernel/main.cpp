@@ -11,11 +11,14 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "model/stepper.hpp"
+#include "model/kernel/slice.hpp"
+#include <sstream>
 #include "model/tissue.hpp"
 #include "os/compute_pool.hpp"
 
 namespace adhex::model {
 namespace {
+std::vector<std::string> variants{"0=0"};
 
 struct Settings {
   std::string model = "mitchell-schaeffer";
@@ -140,6 +143,15 @@ class Benchmark {
   void report() {
     const double cells = static_cast<double>(cells_.owned_count()) * settings_.blocks;
     std::array<double, phases> ns{};
+    const double sc = 1e9 / cells / problem_.steps / awake_share();
+    const std::size_t V = variants.size();
+    for (std::size_t v = 0; v < V; ++v) { fmt::print("{:32}", variants[v]);
+      for (int ph : {forward, taped, reverse}) { std::vector<double> t, r;
+        for (std::size_t i = v; i < seconds_[ph].size(); i += V) { t.push_back(seconds_[ph][i]); r.push_back(t.back() / seconds_[ph][i - v]); }
+        std::ranges::sort(t); std::ranges::sort(r);
+        fmt::print(" | {:5.2f} {:5.2f} x{:.3f}", t[0] * sc, t[t.size() / 2] * sc, r[r.size() / 2]); }
+      fmt::print("\n"); }
+    if (V > 1) return;
     for (int phase = 0; phase < phases; ++phase) {
       std::ranges::sort(seconds_[phase]);
       ns[phase] = seconds_[phase][seconds_[phase].size() / 2] * 1e9 / cells;
@@ -178,7 +190,11 @@ class Benchmark {
     std::vector<Block> blocks(settings_.blocks);
     time(construct, blocks,
          [&](Block& b, int) { b.stepper = equation_.stepper(problem_, cells_); });
-    for (int repeat = 0; repeat < settings_.repeats; ++repeat) gradient(blocks);
+    for (int repeat = 0; repeat < settings_.repeats; ++repeat) for (auto& v : variants) {
+      barrier_.arrive_and_wait();
+      int fresh[16]{}; std::istringstream in(v); int k, val; char c; while (in >> k >> c >> val) { fresh[k] = val; in >> c; }
+      std::ranges::copy(fresh, knob);
+      gradient(blocks); }
   }
 
   void gradient(std::vector<Block>& blocks) {
@@ -257,6 +273,7 @@ int main(int argc, char** argv) {
   app.add_flag("--lean", settings.lean, "Hold less and compute more");
   app.add_option("--sharers", settings.sharers, "The threads that share each thread's blocks")
       ->check(CLI::PositiveNumber);
+  app.add_option("--v", adhex::model::variants);
   CLI11_PARSE(app, argc, argv);
 
   const adhex::model::Equation* equation = adhex::model::find_equation(settings.model);

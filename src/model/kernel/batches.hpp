@@ -35,9 +35,9 @@ ADHEX_INLINE void take_inflows(InflowKernel kernel, const Arrays& arrays, const 
 template <class Model, class N>
 ADHEX_INLINE void for_each_inflow(InflowKernel kernel, const Arrays& arrays, const Slice& slice,
                                   Range lines, Progress& progress, const auto& take) {
-  in_pieces<group_lines<Model>>(lines, [&](Range group) ADHEX_INLINE_LAMBDA {
-    take_inflows<Model, N>(kernel, arrays, slice, group, progress, take);
-  });
+  const int size = knob[8] ? knob[8] : group_lines<Model>;
+  for (int first = lines.begin; first < lines.end; first += size)
+    take_inflows<Model, N>(kernel, arrays, slice, {first, std::min(first + size, lines.end)}, progress, take);
 }
 
 /// A large model's line takes long, and its states fill the first-level cache sooner.

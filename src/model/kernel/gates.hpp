@@ -3,6 +3,7 @@
 #pragma once
 
 #include "model/kernel/cell_parameters.hpp"
+#include "model/kernel/prefetch.hpp"
 
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
@@ -20,7 +21,10 @@ template <class Model, class Parameters>
   for (int n = 0; n < steps; ++n) voltages[n] = planes[n].voltage;
   LaneParity written;
   const double* taped = tape.first;
+  const int ahead = knob[1], ring = knob[6];
   for (const Line& line : lines) {
+    if (ahead) unroll<states + taped_stride - 1>([&](int n) { prefetch(taped + n * tape.stride, ahead * line_bytes); });
+    if (ring) unroll<taped_stride>([&](int n) { unroll<states>([&](int i) { prefetch(voltages[n] + i * stride + (&line)[ring].at.here, 0); }); });
     const std::ptrdiff_t here = line.at.here;
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const int lane = part * lane_count;

@@ -28,6 +28,13 @@ template <class N, Form form, bool reverse, bool scales = true>
                                                         writing_to<N>(inflows));
 }
 
+template <Form form>
+[[gnu::flatten]] void reverse_anew(const Arrays& arrays, const Slice& slice, Range batch,
+                                   Progress& progress, double* inflows) {
+  conduct<Lanes, form, true, false, true, Fluxes<Lanes, form, true, true>>(
+      arrays, slice, batch, progress, writing_to<Lanes>(inflows));
+}
+
 /// The elements above the live lines have no adjoint at any corner, and so no fluxes.
 struct NoFluxes {
   struct Room {};
@@ -78,7 +85,8 @@ template <Form form>
 constexpr InflowKernels kernels_of{.forward = store_inflows<Lanes, form, false>,
                                    .tangent = store_inflows<Tangent<Lanes>, form, false>,
                                    .reverse = store_inflows<Lanes, form, true>,
-                                   .above_live = collect<form>,
+                                   .reverse_anew = reverse_anew<form>,
+ .above_live = collect<form>,
                                    .forward_elements = store_from_above<form, false>,
                                    .reverse_elements = store_from_above<form, true>,
                                    .at_seam = join_at_seam};

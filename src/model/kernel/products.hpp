@@ -41,7 +41,7 @@ template <class N, Form form>
 using ModeReader = std::conditional_t<one_loop, RunningModes<N, form>, StoredModes<N, form>>;
 
 /// Adds to the sums of a batch's elements, from the voltage before the step.
-template <Form form>
+template <Form form, bool anew>
 class Sensitivities {
  public:
   using Room = typename ModeReader<Lanes, form>::Room;
@@ -60,9 +60,10 @@ class Sensitivities {
     double* const sums = sums_ + part * lane_count;
     if (part + 1 == line_parts) sums_ += size;
     Lanes lines[record_lines(form)];
-    unroll<record_lines(form)>([&](int n)
-                                   ADHEX_INLINE_LAMBDA { lines[n] = load(sums + n * line_width); });
-    note(lines);
+    unroll<record_lines(form)>([&](int n) ADHEX_INLINE_LAMBDA {
+      lines[n] = anew ? Lanes{} : load(sums + n * line_width);
+    });
+    if (!anew) note(lines);
     const auto [xx, yy, zz, xy, xz, yz] = subtract_sensitivity(
         tensor_from<form, Lanes>([&](int place) { return lines[place / line_width]; }), adjoint,
         voltage, q_);
@@ -152,10 +153,10 @@ class Sums {
 };
 
 /// The fluxes of a batch's elements, one vector after another.
-template <class N, Form form, bool reverse>
+template <class N, Form form, bool reverse, bool anew = false>
 class Fluxes {
  public:
-  using Accumulator = std::conditional_t<reverse, Sensitivities<form>, NoSensitivities>;
+  using Accumulator = std::conditional_t<reverse, Sensitivities<form, anew>, NoSensitivities>;
   struct Room {
     typename ModeReader<N, form>::Room faces;
     typename Accumulator::Room voltage_faces;

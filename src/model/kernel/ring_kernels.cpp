@@ -178,6 +178,7 @@ template <Form form, bool tensors>
   });
   Record<form> previous{};
   LaneParity changes;
+ const int k = knob[4];
   const double* record = slice.sums + std::ptrdiff_t{slice.visited.begin} * size * line_width;
   for (const Line& listed : slice.lines_in(slice.visited)) {
     const Line line = listed;
@@ -185,6 +186,9 @@ template <Form form, bool tensors>
     if (!tensors && !layered) fibres.fetch(later.at.next_x);
     for (const std::ptrdiff_t field : {0, 1})
       prefetch(next.first + field * next.stride + later.at.next_x, 0);
+    if (k & 1) { if (!tensors && !layered) fibres.fetch(later.at.here);
+      for (const std::ptrdiff_t field : {0, 1}) prefetch(own.first + field * own.stride + later.at.here, 0); }
+    if (k & 2) unroll<size>([&](int n) { prefetch(record, (lines_ahead / 2 * size + n) * line_bytes); });
     double* const carry = carries + std::size_t{line.z} * size;
     unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
       const int lane = part * lane_count;

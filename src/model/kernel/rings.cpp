@@ -151,9 +151,12 @@ void Rings::retire(int n, const Slice& slice) {
     plant_flip("flip-in-a-replayed-state",
                {others.voltage + slice.lines[own.begin].at.here, line_width});
   SpreadParity read;
-  kernels_.note_states(slice.lines_in(own), taped, slice.before, read);
+  for (const Range r : {knob[3] ? Range{own.begin, slice.live.begin} : own, knob[3] ? Range{slice.live.end, own.end} : Range{}}) {
+  if (r.size() == 0) continue;
+  kernels_.note_states(slice.lines_in(r), taped, slice.before, read);
+  kernels_.note_states(slice.lines_in(r), arrays_.states - taped, others, parity_);
+  }
   for (SpreadParity* parity : {&parity_, &slice.parities->tape}) parity->lanes[0] ^= total(read);
-  kernels_.note_states(slice.lines_in(own), arrays_.states - taped, others, parity_);
   note_state(n, {held.x, {held.lines.begin, own.begin}});
   note_state(n, {held.x, {own.end, held.lines.end}});
 }

@@ -61,6 +61,7 @@ class Rings {
   /// has of its own lines goes to the parity of what was read: each line comes here once.
   void retire(int n, const Slice& slice);
 
+  void lend(int n, Slice& slice) { slice.taped_states = n == 0 ? arrays_.states : reach_.tape.gates != nullptr ? 1 : 0; slice.states_parity = &parity_; }
   /// Is zero unless a bit has flipped.
   Parity finish();
 

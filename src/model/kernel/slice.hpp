@@ -24,6 +24,7 @@ struct CellParameterArrays {
   double* sensitivity;  ///< Null unless it is differentiated.
 };
 
+inline int knob[16];
 struct Arrays;
 struct RingKernels;
 struct Slice;
@@ -57,6 +58,7 @@ struct InflowKernels {
   InflowKernel forward;
   InflowKernel tangent;
   InflowKernel reverse;     ///< It also adds to the sensitivities.
+  InflowKernel reverse_anew;  ///< The same where the slice `begins_sums`.
   InflowKernel above_live;  ///< In reverse, for the visited lines after the live ones.
   /// These two do all of a Portion::elements, and `at_seam` stands in for the first four in a
   /// Portion::cells.
@@ -176,6 +178,8 @@ struct Slice {
   const double* coefficients = nullptr;
   const double* coefficient_changes = nullptr;
   double* sums = nullptr;               ///< and the derivatives by them by its place in the list.
+  int taped_states = 0; SpreadParity* states_parity = nullptr;
+  bool begins_sums = false;
   Parities* parities = nullptr;         ///< Its strip's.
   const VoltageGrain* grain = nullptr;  ///< If this step rounds the voltage.
 

@@ -22,7 +22,7 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 /// In reverse the tape and the handed rows pass through the cache too.
 std::size_t cache_bytes(bool reverse) {
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
-  return reverse ? 1300 << 10 : 2048 << 10;
+  return reverse ? (knob[0] ? knob[0] : 1300) << 10 : (knob[7] ? knob[7] : 2048) << 10;
 }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
@@ -206,15 +206,17 @@ void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
       busy_among(stages(), [&](int n) { return run.piece.planes_at(n).contains(front - n); });
   for (int n = busy.begin; n < busy.end; ++n) {
     const int x = front - n;
-    if (reverses() && n == 0 && !run.piece.is_seam()) {
-      const Range lines = awake_.list(x).lines_of(run.rows);
-      const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
-      std::fill_n(sums(run, x) + lines.begin * size, lines.size() * size, 0);
-    }
+    run.begun = {};
     Lookahead ahead =
         lookahead(run, front - busy.begin + 2, rows_.thin(0) ? Range{0, stages()} : busy, n);
     ahead.of_tissue = replays() == 0;
     visit_stage(run, n, x, ahead, visit);
+    if (reverses() && n == 0 && !run.piece.is_seam()) {
+      const Range lines = awake_.list(x).lines_of(run.rows);
+      if (run.begun.size() == 0 && !run.zeroed) zero(run, x, lines);
+      if (run.begun.size() != 0) { zero(run, x, {lines.begin, run.begun.begin}); zero(run, x, {run.begun.end, lines.end}); }
+      run.zeroed = false;
+    }
     if (reverses() && n + 1 < stages()) pass_sums(run, n, x);
   }
 }
@@ -242,6 +244,12 @@ void Wavefront::visit_stage(Run& run, int n, int x, const Lookahead& ahead,
   if (reverses()) {
     slice.before = run.rings.state(stages() - 1 - n, x);
     slice.sums = sums(run, x);
+    run.rings.lend(stages() - 1 - n, slice);
+    if (n == 0 && !piece.is_seam()) {
+      slice.begins_sums = knob[2] && slice.portion == Portion::whole && slice.live.end > slice.visited.begin;
+      if (slice.begins_sums) run.begun = {slice.visited.begin, slice.live.end};
+      else { zero(run, x, awake_.list(x).lines_of(run.rows)); run.zeroed = true; }
+    }
   } else {
     slice.after = arrays_.state + slice.start;
     slice.before = {slice.after, slice.after, arrays_.stride};
@@ -294,7 +302,7 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
     double* const own = handed(run, n, slice.x);
     slice.y_carries = own;
     // The next slice's carries follow, and have left the cache since the strip before wrote them.
-    for (std::size_t i = handed_size(); i < 2 * handed_size(); i += line_width)
+    for (std::size_t i = handed_size(); !knob[5] && i < 2 * handed_size(); i += line_width)
       __builtin_prefetch(own + i, 0, 2);
   }
   const std::span y_carries(static_cast<double*>(slice.y_carries),
@@ -336,6 +344,10 @@ void Wavefront::pass_x_carries(Run& run, int cut, const Slice& last) const {
   if (!takes) arrays_.rings->note(all, run.carried);
 }
 
+void Wavefront::zero(const Run& run, int x, Range lines) const {
+      const std::ptrdiff_t size = record_lines(arrays_.form) * line_width;
+      std::fill_n(sums(run, x) + lines.begin * size, lines.size() * size, 0);
+}
 double* Wavefront::sums(const Run& run, int x) const {
   double* const at_seam = seams_.element_sums(run.piece, x);
   return at_seam != nullptr ? at_seam : run.rings.sums(x);

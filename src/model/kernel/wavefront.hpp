@@ -58,6 +58,7 @@ class Wavefront {
     Rings rings;
     Parities* parities;
     SpreadParity carried;  ///< Of all carries that it has left or taken.
+ Range begun{}; bool zeroed = false;
   };
 
   bool reverses() const { return pass_ == Pass::reverse; }
@@ -83,6 +84,7 @@ class Wavefront {
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
   double* handed(const Run& run, int n, int x) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
+  void zero(const Run& run, int x, Range lines) const;
   double* sums(const Run& run, int x) const;
   void pass_sums(Run& run, int n, int x) const;
   Lookahead lookahead(const Run& run, int x, Range sharers, int n) const;
