@@ -180,6 +180,14 @@ std::uint64_t disk_beside_arrays(const model::Problem& problem, const model::Blo
   return pieces * of_piece + of_ledgers + tiles * of_tile;
 }
 
+/// The threads that share a block each keep rings of its planes, beside their own buffers. Small
+/// blocks' fit within `process_bytes`.
+std::uint64_t memory_of_rings(const model::Problem& problem, const model::BlockInfo& block) {
+  constexpr std::uint64_t of_cell = 256;
+  if (equation_of(problem).scalar_cell() == nullptr) return 0;
+  return std::min(less(of_cell * block.cells, 64 * limits::mebibyte), process_bytes);
+}
+
 /// What follows from the block's cells and ghosts, and the values of its `readout`.
 Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std::uint64_t readout) {
   const model::Problem& problem = job.problem;
@@ -340,8 +348,8 @@ std::vector<Footprint> footprints(const Job& job) {
     const ListSizes lists = i < job.lists.size() ? job.lists[i] : ListSizes();
     const std::uint64_t brought = own + beats[i].bytes + memory_of_links(job, problem.blocks[i]) +
                                   memory_of_lists(job, problem.blocks[i], lists);
-    print.shared = shared;
-    print.fixed += shared + less(brought, forgiven(problem, print));
+    print.shared = shared + (problem.upgraded ? 0 : memory_of_rings(problem, problem.blocks[i]));
+    print.fixed += print.shared + less(brought, forgiven(problem, print));
     print.ample =
         print.unsparing() + slots * print.per_slot + preferred.length * print.per_taped_round;
     print.disk += lists.all;
