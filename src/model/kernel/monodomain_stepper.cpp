@@ -73,6 +73,8 @@ MonodomainStepper::MonodomainStepper(const EquationInfo& info, const KernelChoic
               .coefficients = forward_.data() + vector_size(),
               .parameters = parameters_.cell().data()} {
   place(Vector::state, forward_);
+  arrays_.bx = !getenv("BX");
+  arrays_.bc = !getenv("BC");
   if (problem.signals)
     potentials_ = std::make_unique<Potentials>(problem, rows_, rates_, kernels.vectors);
   constants_parity_ = guarded_constants().actual_parity();

@@ -48,8 +48,8 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
                   .gate_count = arrays.states <= small_model_states ? arrays.states - 1 : 0,
                   .coupled = fields,
                   .gates = at(fields, arrays.stride),
-                  .coefficients = arrays.coefficients + tensors,
-                  .sensitivities = at(arrays.sensitivities, tensors),
+                  .coefficients = arrays.coefficients + arrays.bx * tensors,
+                  .sensitivities = at(arrays.sensitivities, arrays.bc * tensors),
                   .taped_gates = at(slice.tape.gates, ahead.taped + share.begin * line_width),
                   .stride = arrays.stride,
                   .taped_stride = slice.tape.stride}};

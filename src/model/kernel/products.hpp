@@ -50,7 +50,7 @@ class Sensitivities {
       : voltage_(slice),
         entry_(voltage_.entry(batch.begin)),
         modes_(voltage_, batch, room),
-        sums_(held(arrays.sensitivities + slice.start * record_lines(form))),
+        sums_(held(arrays.sensitivities + arrays.bc * slice.start * record_lines(form))),
         q_(arrays.mean_square) {}
 
   ADHEX_INLINE void add(std::ptrdiff_t record, LaneMask elements,
@@ -169,7 +169,7 @@ class Fluxes {
       : field_({reverse ? arrays.adjoint : arrays.state, arrays.tangent}, slice),
         reader_(field_, batch, room.faces),
         sensitivities_(arrays, slice, batch, room.taped_faces),
-        tensors_(Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(slice.start *
+        tensors_(Source<N>{arrays.coefficients, arrays.coefficient_changes}.shifted(arrays.bx * slice.start *
                                                                                     size)) {}
 
   ADHEX_INLINE Modes<OrZero<N>> next(const Line* listed, const Line& line, int part) {

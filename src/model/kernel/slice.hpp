@@ -69,6 +69,7 @@ struct InflowKernels {
 struct Arrays {
   std::ptrdiff_t stride = 0;
   int states = 0;
+  long bx = 1, bc = 1;
   Form form = Form::solid;
   InflowKernels inflows{};
   double dt = 0;
