@@ -7,7 +7,8 @@ namespace {
 
 /// Seams are read from memory a second time, so a slab is thick enough to keep most of its work.
 std::vector<int> cut_planes(const Selection& awake, int stages, int slabs, Range inner) {
-  const int thinnest = std::max(3 * stages, 4);
+  static const int thin = getenv("THIN") ? atoi(getenv("THIN")) : 3;
+ const int thinnest = std::max(thin * stages, 4);
   const Range all{std::max(awake.planes().begin, inner.begin),
                   std::min(awake.planes().end, inner.end)};
   slabs = std::min(slabs, all.size() / thinnest);

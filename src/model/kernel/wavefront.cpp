@@ -19,7 +19,10 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 
 /// What a wavefront may span. A Xeon's third-level cache is slow, so it stays well within the
 /// second. A Zen's is quick, and there taller strips win because they read fewer rows twice.
-std::size_t cache_bytes() { return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
+std::size_t cache_bytes(bool reverse) {
+ static const char* const r = getenv("SPAN_R");
+ if (reverse && r) return atoi(r) << 10;
+return __builtin_cpu_is("amd") ? 2 << 20 : 1 << 20; }
 
 /// The most lines of a slice for which the planes that a wavefront spans fit into the cache.
 int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int planes) {
@@ -29,7 +32,7 @@ int fitting_lines(const Arrays& arrays, int stages, const TapedSteps& tape, int 
   const int carries = reverse ? 2 * stages : stages;
   const std::size_t lines =
       Rings::spanned_lines(arrays, stages, tape, planes) + in_place + of_tissue + carries;
-  return std::max(static_cast<int>(cache_bytes() / (lines * line_bytes)), 1);
+  return std::max(static_cast<int>(cache_bytes(reverse) / (lines * line_bytes)), 1);
 }
 
 bool has_plane(const Box& box, int x) { return box.lo[0] <= x && x < box.hi[0]; }
