@@ -1,6 +1,7 @@
 #include "base/polling.hpp"
 
 #include <atomic>
+#include "base/trial.hpp"
 
 namespace adhex {
 namespace {
@@ -21,6 +22,10 @@ std::optional<double> processor_seconds(clockid_t clock) {
   timespec time{};
   if (::clock_gettime(clock, &time) != 0) return std::nullopt;
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+std::chrono::steady_clock::time_point end_of_polling() {
+  return std::chrono::steady_clock::now() + std::chrono::microseconds(trial().poll);
 }
 
 Polled polled_so_far() { return {polling_totals().running, polling_totals().elapsed}; }

@@ -33,9 +33,7 @@ class PollingTimer {
   double running_;
 };
 
-inline std::chrono::steady_clock::time_point end_of_polling() {
-  return std::chrono::steady_clock::now() + std::chrono::milliseconds(3);
-}
+std::chrono::steady_clock::time_point end_of_polling();
 
 /// Says whether done() became true in time. Any other thread that wants the core gets it.
 bool poll_until(const auto& done, std::chrono::steady_clock::time_point end = end_of_polling()) {

@@ -20,6 +20,7 @@
 #include "os/services.hpp"
 #include "os/socket.hpp"
 #include "protocol/crowd.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -150,6 +151,7 @@ void RealHost::run() {
     parts_->disk.stop();
   };
   try {
+    start_trial();
     parts_->accept();
     parts_->watch_tasks();
     parts_->io.run();

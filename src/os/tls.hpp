@@ -42,7 +42,7 @@ class TlsStream {
   std::size_t unsent() const { return gathered_.size() + sealed_.size() - sent_; }
   /// Returns false if the socket is full. A broken connection is left for read() to report, since
   /// the other end may have said why it closed.
-  bool flush();
+  bool flush(bool more = false);
 
  private:
   static const BIO_METHOD* transport();

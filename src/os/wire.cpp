@@ -108,7 +108,7 @@ void Wire::write_now(Message message) {
 Wire::Output Wire::transmit() {
   const auto has_frames = [&] { return peer_ && !writer_.empty(); };
   while (has_frames() && tls_.unsent() < write_turn) write_frame(writer_);
-  if (!tls_.flush()) return Output::blocked;
+  if (!tls_.flush(has_frames())) return Output::blocked;
   return has_frames() ? Output::more : Output::drained;
 }
 

@@ -1,6 +1,7 @@
 #include "saves/save_pacer.hpp"
 
 #include <algorithm>
+#include "base/trial.hpp"
 
 namespace adhex::saves {
 namespace {
@@ -96,10 +97,11 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   // Checkpoints are written however seldom it saves, so there a longer interval only makes each
   // save take longer.
   const bool forward = report.fastest_tick < beat.segments.rounds;
-  const double interval =
+  const double interval = std::max<double>(trial().save,
       forward ? pace.interval
-              : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval);
+              : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval));
   wait_for_fold_ = std::clamp(cost * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
+  if (trial().save > 0) wait_for_fold_ = longest_wait;
   const double waited = seconds(now - last_save_);
   // A tick that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {

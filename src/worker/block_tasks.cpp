@@ -4,6 +4,7 @@
 
 #include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -43,6 +44,7 @@ BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners list
       node_(host.name()),
       job_(job),
       listeners_(std::move(listeners)),
+      outbox_(setup),
       is_alone_(setup.placement.nodes.size() == 1) {
   const model::Problem& problem = setup.job.problem;
   const double tasks = cost::passes * problem.rounds() * static_cast<double>(problem.beats.size());
@@ -81,6 +83,7 @@ bool BlockTasks::Member::wake() {
   const bool is_urgent = mailboxes[awaited.value()].complete();
   if (!is_urgent && !(idle_lane && mailboxes[*idle_lane].complete())) return false;
   fills_idle_time = !is_urgent;
+  if (is_urgent) next = {*awaited, mailboxes[*awaited].place() + 1};
   waiting = false;
   return true;
 }
@@ -97,6 +100,8 @@ void BlockTasks::Member::account(Duration took) {
                       .other = std::max(seconds(took) - named, 0.0),
                       .cell_steps = spent.cell_steps,
                       .dense_cell_steps = spent.dense_cell_steps});
+  trial().cell_steps += spent.cell_steps;
+  trial().tick = block->context().tick;
   tallies.busy += took;
   tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
   if (4 * spent.cell_steps < round_cell_steps || spent.dense_cell_steps == 0) return;
@@ -121,6 +126,7 @@ std::int64_t BlockTasks::rank_of(Member& member) {
 }
 
 Task BlockTasks::task_of(Member& member) {
+  if (const auto next = std::exchange(member.next, {})) outbox_.expect(member.sender, *next);
   return {.work = [this, &member] { work(member); },
           .group = job_,
           .rank = rank_of(member),
@@ -184,13 +190,17 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
   const auto* await = std::get_if<sweep::Await*>(member.stop.request);
   Outgoing outgoing;
   if (await != nullptr) outgoing = hand_over(**await, sequel.tasks);
+  if (!tells_of_exchanges_)
+    outgoing.messages = outbox_.pass(member.sender, std::move(outgoing.messages));
 
   std::unique_lock lock(member.mutex);
   member.account(took);
   note_load(member, took);
   if (await == nullptr || member.closed) {
     member.stop.after_close = member.closed;
-    sequel.done = [self = shared_from_this(), &member] {
+    if (member.closed) outgoing = {};
+    sequel.done = [self = shared_from_this(), &member, outgoing = std::move(outgoing)]() mutable {
+      if (!outgoing.messages.empty()) self->listeners_.send(member.index, std::move(outgoing));
       self->listeners_.stopped(member.index, Stop(member.stop));
     };
     return sequel;

@@ -15,6 +15,7 @@
 #include "protocol/orders.hpp"
 #include "sweep/block.hpp"
 #include "worker/mailbox.hpp"
+#include "worker/outbox.hpp"
 
 namespace adhex::worker {
 
@@ -42,7 +43,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   };
   /// What a task leaves for the router.
   struct Outgoing {
-    std::vector<halo::Message> messages;  ///< For other nodes.
+    std::vector<halo::Message> messages;  ///< For other nodes, from any blocks here.
     std::vector<halo::Occasion> begun;    ///< Only after tell_of_every_exchange().
   };
   /// These are called on the event thread, also after close().
@@ -97,6 +98,8 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     Stop stop;
     std::int64_t tasks = 0;
     bool fills_idle_time = false;  ///< Its last wait was ended by the `idle_lane` alone.
+    std::optional<Outbox::Turn> next;  ///< The exchange after the one that ended its last wait.
+    Outbox::Sender sender;
     // These never change.
     std::size_t index = 0;
     double cost = 0;
@@ -125,6 +128,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   const Listeners listeners_;
   std::map<std::size_t, Member> members_;
   std::vector<Member*> by_id_;
+  Outbox outbox_;
   bool tells_of_exchanges_ = false;
   const bool is_alone_;                 ///< The job has no other node.
   std::atomic<std::int64_t> load_ = 0;  ///< Of all members.

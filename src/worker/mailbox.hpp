@@ -20,6 +20,8 @@ class alignas(64) Mailbox {
   /// Fills and closes the open transfer, if there is one. It must be complete.
   void collect();
 
+  /// The open transfer's.
+  std::uint64_t place() const { return place_; }
   /// What the open transfer still needs.
   std::vector<halo::Name> missing() const;
 
