@@ -191,7 +191,7 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
   Outgoing outgoing;
   if (await != nullptr) outgoing = hand_over(**await, sequel.tasks);
   if (!tells_of_exchanges_)
-    outgoing.messages = outbox_.pass(member.sender, std::move(outgoing.messages));
+    outgoing.messages = outbox_.pass(member.sender, std::move(outgoing.messages), await != nullptr && trial().hold == 3 && (*await)->lane < 2 ? std::optional(Outbox::Turn((*await)->lane, member.block->context().places[(*await)->lane])) : std::nullopt);
 
   std::unique_lock lock(member.mutex);
   member.account(took);

@@ -22,7 +22,7 @@ std::uint32_t Outbox::key_of(BlockId target) const {
 }
 
 void Outbox::expect(Sender& sender, Turn turn) {
-  if (sender.peers_.empty()) return;
+  if (sender.peers_.empty() || sender.due_) return;
   sender.due_ = turn;
   const std::lock_guard lock(mutex_);
   for (const std::uint32_t peer : sender.peers_) due_[peer].insert(turn);
@@ -39,8 +39,8 @@ bool Outbox::may_wait(const Peer& peer) const {
   });
 }
 
-std::vector<halo::Message> Outbox::pass(Sender& sender, std::vector<halo::Message> messages) {
-  if (messages.empty() && !sender.due_) return messages;
+std::vector<halo::Message> Outbox::pass(Sender& sender, std::vector<halo::Message> messages, std::optional<Turn> next) {
+  if (messages.empty() && !sender.due_ && !next) return messages;
   const std::lock_guard lock(mutex_);
   if (const auto turn = std::exchange(sender.due_, std::nullopt)) {
     for (const std::uint32_t peer : sender.peers_) due_[peer].erase(due_[peer].find(*turn));
@@ -55,6 +55,9 @@ std::vector<halo::Message> Outbox::pass(Sender& sender, std::vector<halo::Messag
     peers_[node].held.push_back(std::move(message));
   }
   messages.clear();
+  if ((sender.due_ = next)) {
+    for (const std::uint32_t peer : sender.peers_) due_[peer].insert(*next);
+  }
   for (auto& [node, peer] : peers_) {
     if (peer.held.empty() || may_wait(peer)) continue;
     std::ranges::move(peer.held, std::back_inserter(messages));

@@ -35,7 +35,7 @@ class Outbox {
   /// The block is about to get a task, which is likely to end with this exchange.
   void expect(Sender& sender, Turn turn);
   /// At the end of each of the block's tasks. Returns those of all blocks that leave now.
-  std::vector<halo::Message> pass(Sender& sender, std::vector<halo::Message> messages);
+  std::vector<halo::Message> pass(Sender& sender, std::vector<halo::Message> messages, std::optional<Turn> next);
 
  private:
   struct Peer {
