@@ -37,7 +37,7 @@ void start_trial() {
       if (sched_setaffinity(0, sizeof one, &one) || sched_setscheduler(0, SCHED_IDLE, &none)) return;
       while (true) {
         trial().awake.wait(0);
-        while (trial().awake) sched_yield();
+        while (trial().awake) __builtin_ia32_pause();
       }
     }).detach();
   }
