@@ -76,11 +76,9 @@ void start_trial() {
       std::uint64_t ticks[8]{};
       stat >> word;
       for (auto& count : ticks) stat >> count;
-      std::ifstream snmp("/proc/net/snmp");
-      std::string tcp;
-      for (std::string line; std::getline(snmp, line);) tcp = line.starts_with("Tcp:") ? line : tcp;
-      std::istringstream fields(tcp);
-      for (int i = 0; i < 12; ++i) fields >> word;
+      const char* device = std::getenv("ADHEX_TRIAL_DEVICE");
+      std::ifstream(std::string("/sys/class/net/") + (device ? device : "lo") +
+                    "/statistics/tx_packets") >> word;
       rusage usage{};
       getrusage(RUSAGE_SELF, &usage);
       const double own = processor_seconds(CLOCK_PROCESS_CPUTIME_ID).value_or(0);
