@@ -6,6 +6,8 @@
 namespace adhex {
 namespace {
 
+thread_local bool lowered = false;
+
 struct PollingTotals {
   std::atomic<double> running = 0;
   std::atomic<double> elapsed = 0;
@@ -32,9 +34,14 @@ Polled polled_so_far() { return {polling_totals().running, polling_totals().elap
 
 PollingTimer::PollingTimer()
     : began_(std::chrono::steady_clock::now()),
-      running_(processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0)) {}
+      running_(processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0)) {
+  const sched_param none{};
+  if ((lowered = trial().idle != 0)) ::sched_setscheduler(0, SCHED_IDLE, &none);
+}
 
 PollingTimer::~PollingTimer() {
+  const sched_param none{};
+  if (lowered) ::sched_setscheduler(0, SCHED_OTHER, &none);
   polling_totals().running += processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0) - running_;
   polling_totals().elapsed +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - began_).count();

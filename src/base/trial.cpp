@@ -37,7 +37,7 @@ void start_trial() {
       if (sched_setaffinity(0, sizeof one, &one) || sched_setscheduler(0, SCHED_IDLE, &none)) return;
       while (true) {
         trial().awake.wait(0);
-        while (trial().awake) __builtin_ia32_pause();
+        while (trial().awake) {}
       }
     }).detach();
   }
@@ -50,6 +50,7 @@ void start_trial() {
         {"lazy", {&t.lazy, t.lazy}},    {"more", {&t.more, t.more}},
         {"awake", {&t.awake, t.awake}}, {"poll", {&t.poll, t.poll}},
         {"share", {&t.share, t.share}}, {"save", {&t.save, t.save}},
+        {"all", {&t.all, t.all}}, {"pin", {&t.pin, t.pin}}, {"idle", {&t.idle, t.idle}},
         {"relay", {&t.relay, t.relay}}, {"help", {&t.help, t.help}}};
     constexpr long period = 700;
     std::uint64_t last_steps = 0;

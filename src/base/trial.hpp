@@ -9,8 +9,9 @@ namespace adhex {
 struct Trial {
   std::atomic<int> hold = 1;  ///< 0: never; 1: by node; 2: by target.
   std::atomic<int> bytes = 1 << 30;
-  std::atomic<int> lazy = 0;  ///< Acknowledgements wait for data.
-  std::atomic<int> more = 0;
+  std::atomic<int> lazy = 1;  ///< Acknowledgements wait for data.
+  std::atomic<int> more = 1;
+  std::atomic<int> all = 0, pin = 0, idle = 0;
   std::atomic<int> awake = 0;
   std::atomic<int> poll = 3000;
   std::atomic<int> share = 100;

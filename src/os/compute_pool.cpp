@@ -192,6 +192,13 @@ void ComputePool::work(Thread& self) {
   while (!self.replaced) {
     Group* group = nullptr;
     if (std::exchange(self.shared, false)) polls_until = end_of_polling();
+    if (thread_local int pinned = 0; std::exchange(pinned, trial().pin) != pinned) {
+      cpu_set_t cores{};
+      for (int core = 0; core < size_; ++core) {
+        if (!pinned || core == self.number) CPU_SET(core, &cores);
+      }
+      ::sched_setaffinity(0, sizeof cores, &cores);
+    }
     ++idle_;  // Before the queues are read: see wake().
     const auto has_work = [&] {
       return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
@@ -233,6 +240,7 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
   }
   lock_by_polling(lock);
   --group.served_by;
+  if (trial().all) self.shared = true;
   total += spent;
   charge(group, spent);
 }
