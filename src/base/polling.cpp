@@ -1,17 +1,19 @@
 #include "base/polling.hpp"
 
 #include <atomic>
-#include "base/trial.hpp"
 
 namespace adhex {
 namespace {
 
-thread_local bool lowered = false;
-
 struct PollingTotals {
   std::atomic<double> running = 0;
   std::atomic<double> elapsed = 0;
+  std::atomic<double> awake = 0;
 };
+
+/// It outlasts the wait for a round's ghosts, and is soon over once a job has ended.
+constexpr std::chrono::milliseconds awake_polling(100);
+constinit std::atomic<bool> cores_stay_awake = false;
 
 PollingTotals& polling_totals() {
   static constinit PollingTotals totals;
@@ -26,23 +28,25 @@ std::optional<double> processor_seconds(clockid_t clock) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
+void keep_cores_awake(bool awake) { cores_stay_awake = awake; }
+
 std::chrono::steady_clock::time_point end_of_polling() {
-  return std::chrono::steady_clock::now() + std::chrono::microseconds(trial().poll);
+  return std::chrono::steady_clock::now() + (cores_stay_awake ? awake_polling : usual_polling);
 }
 
-Polled polled_so_far() { return {polling_totals().running, polling_totals().elapsed}; }
+Polled polled_so_far() {
+  return {polling_totals().running, polling_totals().elapsed, polling_totals().awake};
+}
 
-PollingTimer::PollingTimer()
+PollingTimer::PollingTimer(bool keeps_awake)
     : began_(std::chrono::steady_clock::now()),
-      running_(processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0)) {
-  const sched_param none{};
-  if ((lowered = trial().idle != 0)) ::sched_setscheduler(0, SCHED_IDLE, &none);
-}
+      running_(processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0)),
+      keeps_awake_(keeps_awake) {}
 
 PollingTimer::~PollingTimer() {
-  const sched_param none{};
-  if (lowered) ::sched_setscheduler(0, SCHED_OTHER, &none);
-  polling_totals().running += processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0) - running_;
+  const double running = processor_seconds(CLOCK_THREAD_CPUTIME_ID).value_or(0) - running_;
+  polling_totals().running += running;
+  if (keeps_awake_) polling_totals().awake += running;
   polling_totals().elapsed +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - began_).count();
 }

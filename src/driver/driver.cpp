@@ -132,6 +132,9 @@ void Driver::begin(saves::CheckpointPlan planned) {
   work_.emplace(assignment_, std::move(planned), started_);
   if (stops_fit_) work_->program.stop_fit();
   pacer_.expect(work_->plan.save_seconds());
+  double threads = 0;
+  for (const Share& share : assignment_.shares) threads += share.threads;
+  pacer_.set_cells_per_thread(static_cast<double>(work_->plan.cells()) / std::max(threads, 1.0));
   // A first fault may be a machine that is gone for good, and a move is no sign of faults at all.
   if (work_->recoveries.all().size() > 1 &&
       !std::ranges::all_of(assignment_.interruptions, &Interruption::is_move))

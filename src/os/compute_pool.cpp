@@ -11,7 +11,6 @@
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
 #include "os/crash_note.hpp"
-#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -156,7 +155,7 @@ int ComputePool::available() {
 /// A task that is only a little longer than the others would gain less than its cuts cost.
 int ComputePool::deserved() {
   constexpr double slack = 0.2;
-  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * trial().share / 100 * size_ / busy_jobs - slack));
+  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ / busy_jobs - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
@@ -192,13 +191,6 @@ void ComputePool::work(Thread& self) {
   while (!self.replaced) {
     Group* group = nullptr;
     if (std::exchange(self.shared, false)) polls_until = end_of_polling();
-    if (thread_local int pinned = 0; std::exchange(pinned, trial().pin) != pinned) {
-      cpu_set_t cores{};
-      for (int core = 0; core < size_; ++core) {
-        if (!pinned || core == self.number) CPU_SET(core, &cores);
-      }
-      ::sched_setaffinity(0, sizeof cores, &cores);
-    }
     ++idle_;  // Before the queues are read: see wake().
     const auto has_work = [&] {
       return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
@@ -208,7 +200,7 @@ void ComputePool::work(Thread& self) {
     changed_.wait(lock, has_work);
     --idle_;
     if (stopping_) return;
-    group != nullptr && (trial().help == 0 || offers_.empty()) ? serve(self, *group, lock) : help(self, lock);
+    group != nullptr ? serve(self, *group, lock) : help(self, lock);
   }
 }
 
@@ -240,7 +232,6 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
   }
   lock_by_polling(lock);
   --group.served_by;
-  if (trial().all) self.shared = true;
   total += spent;
   charge(group, spent);
 }

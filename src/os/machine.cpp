@@ -108,6 +108,11 @@ int usable_cores() {
   return std::max(1, static_cast<int>(std::ceil(cores)));
 }
 
+bool has_core_quota() {
+  return std::ranges::any_of(own_cgroups(),
+                             [](const fs::path& cgroup) { return core_quota(cgroup) < HUGE_VAL; });
+}
+
 std::uint64_t usable_memory(int threads) {
   auto bytes = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   bytes = std::min(bytes, address_space_for_data(threads));

@@ -12,6 +12,8 @@ namespace adhex::os {
 
 /// The cores that this process may use, within its affinity and its cgroup's quota.
 int usable_cores();
+/// Whether its cgroup limits its processor time.
+bool has_core_quota();
 
 /// The bytes of memory that this process may use, within its cgroup's limit and `ulimit`'s, if it
 /// computes on so many threads.

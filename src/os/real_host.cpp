@@ -13,6 +13,8 @@
 #include <thread>
 
 #include "base/numerics.hpp"
+#include "base/polling.hpp"
+#include "os/awake_cores.hpp"
 #include "os/compute_pool.hpp"
 #include "os/handshakes.hpp"
 #include "os/peers.hpp"
@@ -20,7 +22,6 @@
 #include "os/services.hpp"
 #include "os/socket.hpp"
 #include "protocol/crowd.hpp"
-#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -89,6 +90,11 @@ struct RealHost::Parts {
     after(task_watch_period, [this] { watch_tasks(); });
   }
 
+  void watch_cores() {
+    keep_cores_awake(awake_cores.follow(monotonic_now(), pool.usage()));
+    after(std::chrono::seconds(1), [this] { watch_cores(); });
+  }
+
   /// A handshake takes milliseconds, so a crowd of callers is let in a few at a time, between other
   /// events. Those that have given up meanwhile cost none.
   void accept() {
@@ -126,6 +132,7 @@ struct RealHost::Parts {
   Peers peers;
   Services services;
   ComputePool pool;
+  AwakeCores awake_cores;
   Handshakes handshakes{settings.limits.handshakes};
   Waitable listener{io};
   std::list<asio::signal_set> signals;
@@ -151,9 +158,9 @@ void RealHost::run() {
     parts_->disk.stop();
   };
   try {
-    start_trial();
     parts_->accept();
     parts_->watch_tasks();
+    if (AwakeCores::are_allowed(threads())) parts_->watch_cores();
     parts_->io.run();
   } catch (...) {
     end_threads(EXIT_FAILURE);

@@ -103,6 +103,8 @@ void tune_connection(int socket, Duration patience) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, seconds_between_probes);
 }
 
+void acknowledge_with_next_bytes(int socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
+
 bool is_refusal(const Failure& failure) {
   return is_unreachable(failure) && failure.what() == std::generic_category().message(ECONNREFUSED);
 }

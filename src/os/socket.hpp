@@ -43,6 +43,10 @@ Descriptor start_connecting(const Address& address);
 /// `patience`; TCP's own retries would back off for minutes, and hide that a cut has healed.
 void tune_connection(int socket, Duration patience);
 
+/// Call it before each read. A peer's ghosts are soon answered by ours, so an acknowledgement needs
+/// no packet of its own. The system forgets this whenever no answer comes.
+void acknowledge_with_next_bytes(int socket);
+
 /// Whether the connection is up, and the other machine has lately acknowledged bytes on it.
 bool is_acknowledged(int socket);
 

@@ -1,14 +1,11 @@
 #include "os/tls.hpp"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 
 #include "os/socket.hpp"
-#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -79,7 +76,7 @@ TlsStream::TlsStream(const TlsContext& context, int socket, Side side) : socket_
 }
 
 int TlsStream::receive(std::span<char> into) {
-  if (const int off = 0; trial().lazy) ::setsockopt(socket_, IPPROTO_TCP, TCP_QUICKACK, &off, sizeof off);
+  acknowledge_with_next_bytes(socket_);
   const ssize_t count = ::recv(socket_, into.data(), into.size(), 0);
   if (count > 0) return static_cast<int>(count);
   if (broken_.empty() && (count == 0 || errno != EAGAIN)) {
@@ -144,10 +141,11 @@ void TlsStream::seal_gathered() {
   gathered_.clear();
 }
 
-bool TlsStream::flush(bool more) {
+bool TlsStream::flush(bool more_follows) {
+  const int flags = MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0);
   seal_gathered();
   while (sent_ < sealed_.size() && broken_.empty()) {
-    const ssize_t count = ::send(socket_, &sealed_[sent_], sealed_.size() - sent_, MSG_NOSIGNAL | (more && trial().more ? MSG_MORE : 0));
+    const ssize_t count = ::send(socket_, &sealed_[sent_], sealed_.size() - sent_, flags);
     if (count >= 0) {
       sent_ += count;
     } else if (errno == EAGAIN) {

@@ -41,8 +41,9 @@ class TlsStream {
   void write(std::string_view bytes);
   std::size_t unsent() const { return gathered_.size() + sealed_.size() - sent_; }
   /// Returns false if the socket is full. A broken connection is left for read() to report, since
-  /// the other end may have said why it closed.
-  bool flush(bool more = false);
+  /// the other end may have said why it closed. If `more_follows` at once, a packet that is not
+  /// full waits for it.
+  bool flush(bool more_follows = false);
 
  private:
   static const BIO_METHOD* transport();

@@ -45,7 +45,7 @@ Usage UsageMeter::read() {
   const auto now = std::chrono::steady_clock::now();
   const bool reads_files = now - files_read_ >= files_period;
   double delayed = 0;
-  last_.pool = 0;
+  double pool = 0;
   {
     const std::lock_guard lock(mutex_);
     for (Thread& thread : threads_) {
@@ -54,7 +54,7 @@ Usage UsageMeter::read() {
     }
     for (Thread& thread : threads_) {
       thread.running = processor_seconds(thread.clock).value_or(thread.running);
-      last_.pool += thread.running;
+      pool += thread.running;
     }
   }
   const double process = processor_seconds(CLOCK_PROCESS_CPUTIME_ID).value_or(0);
@@ -63,9 +63,11 @@ Usage UsageMeter::read() {
   last_.event_own = seconds_in(own.ru_utime);
   last_.event_system = seconds_in(own.ru_stime);
   last_.background =
-      std::max(last_.background, process - last_.pool - last_.event_own - last_.event_system);
+      std::max(last_.background, process - pool - last_.event_own - last_.event_system);
   const Polled polled = polled_so_far();
-  last_.polling = polled.running;
+  // A thread that only keeps its core awake counts as asleep.
+  last_.pool = std::max(last_.pool, pool - polled.awake);
+  last_.polling = std::max(last_.polling, polled.running - polled.awake);
   if (!reads_files) return last_;
   // A thread that polls gives its core away, and has nothing to do meanwhile.
   last_.run_delay = std::max(last_.run_delay, delayed - (polled.elapsed - polled.running));

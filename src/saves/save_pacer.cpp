@@ -1,7 +1,6 @@
 #include "saves/save_pacer.hpp"
 
 #include <algorithm>
-#include "base/trial.hpp"
 
 namespace adhex::saves {
 namespace {
@@ -18,6 +17,12 @@ constexpr Pace calm_pace{2.5, 2, 5, 8};
 constexpr Pace wary_pace{1, 1, 2, 8};
 
 constexpr double most_interval = 6;
+/// A save in reverse takes about 100 ns of a thread for each of its cells: to check and code them,
+/// and at both ends of the network. It may cost a calm job this share of its time, and no interval
+/// grows beyond the longest for that. See journal/rarer-saves.md.
+constexpr double toll_per_cell = 1e-7;
+constexpr double share_for_saves = 0.025;
+constexpr double longest_interval = 10;
 constexpr double overdue_after = 8;
 /// A save comes early if the next place for it would stretch the interval by more than this.
 constexpr double most_stretch = 1.5;
@@ -97,11 +102,16 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   // Checkpoints are written however seldom it saves, so there a longer interval only makes each
   // save take longer.
   const bool forward = report.fastest_tick < beat.segments.rounds;
-  const double interval = std::max<double>(trial().save,
+  const double affordable =
+      wary || forward
+          ? 0
+          : std::min(cells_per_thread_ * toll_per_cell / share_for_saves, longest_interval);
+  const double interval =
       forward ? pace.interval
-              : std::clamp(cost * pace.interval_per_save_second, pace.interval, most_interval));
-  wait_for_fold_ = std::clamp(cost * pace.wait_per_save_second, pace.wait_for_fold, longest_wait);
-  if (trial().save > 0) wait_for_fold_ = longest_wait;
+              : std::max(affordable, std::clamp(cost * pace.interval_per_save_second, pace.interval,
+                                                most_interval));
+  wait_for_fold_ = std::clamp(std::max(cost * pace.wait_per_save_second, 2 * affordable),
+                              pace.wait_for_fold, longest_wait);
   const double waited = seconds(now - last_save_);
   // A tick that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {

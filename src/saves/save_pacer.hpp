@@ -1,7 +1,7 @@
-// Chooses when blocks save, where the job does not say: from how fast they move and from how long
-// the last save took. The choice is a tick ahead of the fastest block: the end of a segment, unless
-// that is too far off. A block that hears of it too late leaves that save incomplete, which costs
-// nothing but the save.
+// Chooses when blocks save, where the job does not say: from how fast they move, from how long
+// the last save took, and from what a save costs the threads. The choice is a tick ahead of the
+// fastest block: the end of a segment, unless that is too far off. A block that hears of it too
+// late leaves that save incomplete, which costs nothing but the save.
 #pragma once
 
 #include <optional>
@@ -35,6 +35,8 @@ class SavePacer {
   void saved(Duration now) { last_save_ = now; }
   /// What a save is taken to cost until one has been timed.
   void expect(double seconds) { expected_seconds_ = seconds; }
+  /// The more there are, the more a save takes from the job.
+  void set_cells_per_thread(double cells) { cells_per_thread_ = cells; }
   /// If another comes soon, only the saves since the last are gained.
   /// If the job is `starved`, the last epoch ended before a save, so the first waits for no fold.
   void expect_faults(Duration now, bool starved) {
@@ -52,6 +54,7 @@ class SavePacer {
   Duration last_save_;
   Duration wary_until_ = Duration::min();
   double expected_seconds_ = 0;
+  double cells_per_thread_ = 0;
   double wait_for_fold_ = 0;  ///< In seconds.
   std::uint32_t next_ = 0;
   bool reached_ = false;

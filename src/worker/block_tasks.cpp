@@ -4,7 +4,6 @@
 
 #include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
-#include "base/trial.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -19,6 +18,16 @@ std::uint64_t z_order(Index place) {
     for (const int part : place) order = 2 * order + (part >> bit & 1);
   }
   return order;
+}
+
+std::vector<std::uint32_t> nodes_by_id(const Setup& setup) {
+  const model::Problem& problem = setup.job.problem;
+  const Placement& placement = setup.placement;
+  std::vector<std::uint32_t> nodes(
+      sweep::first_id(problem, placement.teams(problem.blocks.size())));
+  for (std::size_t index = 0; index < placement.node_of_block.size(); ++index)
+    nodes[sweep::id_of(problem, index)] = placement.node_of_block[index];
+  return nodes;
 }
 
 }  // namespace
@@ -44,7 +53,7 @@ BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners list
       node_(host.name()),
       job_(job),
       listeners_(std::move(listeners)),
-      outbox_(setup),
+      outbox_(nodes_by_id(setup)),
       is_alone_(setup.placement.nodes.size() == 1) {
   const model::Problem& problem = setup.job.problem;
   const double tasks = cost::passes * problem.rounds() * static_cast<double>(problem.beats.size());
@@ -100,8 +109,6 @@ void BlockTasks::Member::account(Duration took) {
                       .other = std::max(seconds(took) - named, 0.0),
                       .cell_steps = spent.cell_steps,
                       .dense_cell_steps = spent.dense_cell_steps});
-  trial().cell_steps += spent.cell_steps;
-  trial().tick = block->context().tick;
   tallies.busy += took;
   tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
   if (4 * spent.cell_steps < round_cell_steps || spent.dense_cell_steps == 0) return;
@@ -190,15 +197,14 @@ Sequel BlockTasks::end_task(Member& member, Duration took) {
   const auto* await = std::get_if<sweep::Await*>(member.stop.request);
   Outgoing outgoing;
   if (await != nullptr) outgoing = hand_over(**await, sequel.tasks);
-  if (!tells_of_exchanges_)
-    outgoing.messages = outbox_.pass(member.sender, std::move(outgoing.messages), await != nullptr && trial().hold == 3 && (*await)->lane < 2 ? std::optional(Outbox::Turn((*await)->lane, member.block->context().places[(*await)->lane])) : std::nullopt);
+  if (!tells_of_exchanges_)  // The relay holds messages back by rules of its own.
+    outgoing.messages = outbox_.pass(member.sender, std::move(outgoing.messages));
 
   std::unique_lock lock(member.mutex);
   member.account(took);
   note_load(member, took);
   if (await == nullptr || member.closed) {
     member.stop.after_close = member.closed;
-    if (member.closed) outgoing = {};
     sequel.done = [self = shared_from_this(), &member, outgoing = std::move(outgoing)]() mutable {
       if (!outgoing.messages.empty()) self->listeners_.send(member.index, std::move(outgoing));
       self->listeners_.stopped(member.index, Stop(member.stop));

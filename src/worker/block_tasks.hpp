@@ -1,10 +1,10 @@
 // Runs a node's blocks of one job and epoch on the compute pool, a task for each stretch between
 // two requests. A task's own thread hands its messages to the blocks here, and starts a task for
 // each block that then has all its ghosts. The event thread hears only of other requests, and of
-// messages that leave the node.
+// messages that leave the node, which the outbox gathers first.
 //
-// This is all that a worker's threads share. Each block has a lock, and no thread holds two. The
-// block itself belongs to its task; between tasks, to whoever ends its wait.
+// This is all that a worker's threads share. Each block has a lock, as has the outbox, and no
+// thread holds two. The block itself belongs to its task; between tasks, to whoever ends its wait.
 #pragma once
 
 #include <atomic>
@@ -97,7 +97,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     sweep::Block* block = nullptr;
     Stop stop;
     std::int64_t tasks = 0;
-    bool fills_idle_time = false;  ///< Its last wait was ended by the `idle_lane` alone.
+    bool fills_idle_time = false;      ///< Its last wait was ended by the `idle_lane` alone.
     std::optional<Outbox::Turn> next;  ///< The exchange after the one that ended its last wait.
     Outbox::Sender sender;
     // These never change.

@@ -38,21 +38,23 @@ bool Relay::pays(int threads) const {
   if (const char* given = ::secure_getenv("ADHEX_RELAY"); given != nullptr && *given != '\0')
     return std::string_view(given) != "0";
   constexpr std::size_t sampled_blocks = 512;  // Each takes some microseconds of the event thread.
-  const std::size_t one_in = 1 + node_of_.size() / sampled_blocks;
-  std::size_t saved = 0;
+  const std::size_t one_in = std::min(1 + node_of_.size() / sampled_blocks, nodes_);
+  // Without relaying a node gathers its blocks' packets. With it, each block sends its own.
+  std::map<std::uint32_t, std::set<std::uint32_t>> direct;
+  double saved = 0;
   for (BlockId block = 0; block < node_of_.size(); ++block) {
-    if (!node_of_[block] || mix(block) % one_in != 0) continue;
-    std::set of_all{node_of_[block]};
-    std::set of_faces = of_all;
+    const std::optional<std::uint32_t> node = node_of_[block];
+    if (!node || *node % one_in != 0) continue;
+    std::set<std::uint32_t>& of_node = direct[*node];
+    std::set<std::uint32_t> of_faces;
     for_each_neighbour(block, [&](BlockId other) {
-      if (node_of_[other] == node_of_[block]) return;
-      of_all.insert(node_of_[other]);
-      if (!has_stops(block, other)) of_faces.insert(node_of_[other]);
+      const std::uint32_t peer = node_of_[other].value();
+      if (peer == *node) return;
+      if (of_node.insert(peer).second) ++saved;
+      if (!has_stops(block, other) && of_faces.insert(peer).second) --saved;
     });
-    saved += one_in * (of_all.size() - of_faces.size());
   }
-  return static_cast<double>(saved) / static_cast<double>(nodes_) >=
-         packets_worth_two_hops * threads;
+  return saved >= packets_worth_two_hops * threads * static_cast<double>(direct.size());
 }
 
 BlockId Relay::block_at(Index place, BlockId fellow) const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
-#include "base/trial.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -49,7 +48,7 @@ Router::Router(Host& host, JobId job, Epoch epoch, const Setup& setup,
   Relay relay(setup.job.problem, setup.placement, here_, [this](BlockId block, std::size_t lane) {
     return tasks_.missing(index_of(block), lane);
   });
-  if (trial().relay == 0 || (trial().relay == 1 && !relay.pays(host.threads()))) return;
+  if (!relay.pays(host.threads())) return;
   relay_ = std::move(relay);
   tasks.tell_of_every_exchange();
 }
@@ -66,8 +65,6 @@ Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
 void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
   Bytes bytes = encode_ghosts({job_, epoch_, std::move(body), clock_.now()});
   if (to != host_.name()) bytes_sent_ += bytes.size();
-  ++trial().deliveries;
-  trial().sent += bytes.size();
   host_.send(to, Channel::ghosts, std::move(bytes));
 }
 
@@ -97,7 +94,6 @@ void Router::greet_neighbours() {
 void Router::send(std::size_t block, BlockTasks::Outgoing outgoing) {
   Departures departures;
   blocks_.try_emplace(block);
-  ++trial().posts;
   const Duration now = host_.now();
   for (halo::Message& message : outgoing.messages) {
     Lane& lane = blocks_[index_of(message.name.source)][message.name.occasion.lane()];

@@ -53,7 +53,7 @@ class Router {
   /// Opens the links to the nodes of the blocks that touch this node's. A first packet between two
   /// machines can take seconds, which then pass while the blocks load.
   void greet_neighbours();
-  /// Those of a block's messages that leave the node.
+  /// What leaves the node at the end of one of a block's tasks.
   void send(std::size_t block, BlockTasks::Outgoing outgoing);
   void hear(const NodeName& from, GhostPacket packet);
 

@@ -72,6 +72,25 @@ TEST(Relaying, ABlockSendsOnePacketForEachFace) {
               0.01);
 }
 
+TEST(Relaying, ANodeThatDoesNotRelayGathersItsBlocksPackets) {
+  const ForceRelaying force(false);
+  std::vector<std::uint32_t> in_turn(27);
+  for (std::uint32_t block = 0; block < in_turn.size(); ++block) in_turn[block] = block % 2;
+  Rig rig(cut({}), 2);
+  Packets packets(rig);
+  std::set<std::tuple<BlockId, std::size_t, std::uint64_t>> exchanges;  // Each went alone.
+  packets.loses = [&](const worker::Delivery& delivery) {
+    for (const halo::Message& message : delivery.messages) {
+      const halo::Occasion& occasion = message.name.occasion;
+      exchanges.emplace(message.name.source, occasion.lane(), occasion.place);
+    }
+    return false;
+  };
+  rig.assign(in_turn);
+  expect_outcome_of_one_node(rig, {});
+  EXPECT_LT(3 * packets.count, exchanges.size());
+}
+
 TEST(Relaying, IsChosenForSmallMachinesWithManyPeers) {
   const Scene scene{.grid = {{20, 20, 20}, {0.25, 0.27, 0.23}}, .blocks = {5, 5, 5}, .steps = 8};
   std::vector<std::uint32_t> two_apart(125);

@@ -115,6 +115,30 @@ TEST(SavePacer, InTheForwardPassSlowSavesDoNotStretchTheInterval) {
   EXPECT_GT(ordered.size(), 9U);
 }
 
+TEST(SavePacer, ThreadsWithManyCellsSaveLessOftenInReverseUnlessFaultsAreLikely) {
+  constexpr int rounds = 1024;
+  const auto saves_in_a_minute = [](double cells, int first_tick, bool wary = false) {
+    SavePacer pacer({});
+    pacer.set_cells_per_thread(cells);
+    if (wary) pacer.expect_faults({}, false);
+    Report report{.save_seconds = 0.5};
+    std::set<std::uint32_t> ordered;
+    std::uint32_t recorded = 0;
+    for (int tenth = 0; tenth < 600; ++tenth) {  // A fold comes every 2 s.
+      report.fastest_tick = first_tick + tenth * 16 / 10;
+      const std::uint32_t next = pacer.plan(tenth * 100ms, {{rounds, 32, 32}, 0}, report, recorded);
+      if (next != 0 && std::cmp_greater_equal(report.fastest_tick, next))
+        ordered.insert(recorded = next);
+    }
+    return std::ssize(ordered);
+  };
+  EXPECT_GE(saves_in_a_minute(1e5, rounds), 14);
+  EXPECT_LE(saves_in_a_minute(2e6, rounds), 8);
+  EXPECT_GE(saves_in_a_minute(1e9, rounds), 5);
+  EXPECT_EQ(saves_in_a_minute(2e6, rounds, true), saves_in_a_minute(1e5, rounds, true));
+  EXPECT_EQ(saves_in_a_minute(2e6, 0), saves_in_a_minute(1e5, 0));
+}
+
 TEST(SavePacer, OrdersNoSaveWhileASlowDiskWritesTheLast) {
   SavePacer pacer({});
   Report report;
