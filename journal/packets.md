@@ -8,3 +8,4 @@ These need the stand-in on 8 machines of 4 cores, which are all busy, and on 17,
 2. What do bare acknowledgements cost, and can they ride on the ghosts?
 3. What does a save cost a job whose cores are all busy?
 4. Do cores that stay awake pay there, and does polling then still pay?
+5. What do the changes that follow gain together, in whole runs that take turns with the build before them?
