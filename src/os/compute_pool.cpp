@@ -11,6 +11,7 @@
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
 #include "os/crash_note.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -155,7 +156,7 @@ int ComputePool::available() {
 /// A task that is only a little longer than the others would gain less than its cuts cost.
 int ComputePool::deserved() {
   constexpr double slack = 0.2;
-  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ / busy_jobs - slack));
+  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * trial().share / 100 * size_ / busy_jobs - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
@@ -200,7 +201,7 @@ void ComputePool::work(Thread& self) {
     changed_.wait(lock, has_work);
     --idle_;
     if (stopping_) return;
-    group != nullptr ? serve(self, *group, lock) : help(self, lock);
+    group != nullptr && (trial().help == 0 || offers_.empty()) ? serve(self, *group, lock) : help(self, lock);
   }
 }
 

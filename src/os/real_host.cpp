@@ -22,6 +22,7 @@
 #include "os/services.hpp"
 #include "os/socket.hpp"
 #include "protocol/crowd.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::os {
 namespace {
@@ -158,6 +159,7 @@ void RealHost::run() {
     parts_->disk.stop();
   };
   try {
+    start_trial();
     parts_->accept();
     parts_->watch_tasks();
     if (AwakeCores::are_allowed(threads())) parts_->watch_cores();

@@ -4,6 +4,7 @@
 
 #include "protocol/cost_model.hpp"
 #include "protocol/footprint.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -109,6 +110,8 @@ void BlockTasks::Member::account(Duration took) {
                       .other = std::max(seconds(took) - named, 0.0),
                       .cell_steps = spent.cell_steps,
                       .dense_cell_steps = spent.dense_cell_steps});
+  trial().cell_steps += spent.cell_steps;
+  trial().tick = block->context().tick;
   tallies.busy += took;
   tallies.slowest_tick = tallies.fastest_tick = block->context().tick;
   if (4 * spent.cell_steps < round_cell_steps || spent.dense_cell_steps == 0) return;
@@ -129,7 +132,9 @@ std::int64_t BlockTasks::rank_of(Member& member) {
   constexpr std::int64_t per_tick = std::int64_t{1} << 32;
   constexpr std::int64_t after_all_ticks = std::int64_t{1} << 62;
   if (std::exchange(member.fills_idle_time, false)) return after_all_ticks + idle_time_tasks_++;
-  return member.block->context().tick * per_tick + member.tasks++;
+  const std::int64_t load = std::min(member.load, per_tick / 4);
+  const std::int64_t order = trial().all == 1 ? per_tick / 2 - load : member.tasks++;
+  return member.block->context().tick * per_tick + order;
 }
 
 Task BlockTasks::task_of(Member& member) {

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/trial.hpp"
 
 namespace adhex::worker {
 
 bool Outbox::Peer::may_wait() const {
-  return bytes < most_held && std::ranges::all_of(turns, [this](const Turn& turn) {
+  return std::cmp_less(bytes, trial().bytes.load()) && std::ranges::all_of(turns, [this](const Turn& turn) {
            const auto first_in_lane = due.lower_bound({turn.first, 0});
            return first_in_lane != due.end() && *first_in_lane <= turn;
          });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "base/trial.hpp"
 
 namespace adhex::worker {
 namespace {
@@ -65,6 +66,8 @@ Router::Lane* Router::find_lane(BlockId block, const halo::Name& name) {
 void Router::send(const NodeName& to, std::variant<Delivery, Query> body) {
   Bytes bytes = encode_ghosts({job_, epoch_, std::move(body), clock_.now()});
   if (to != host_.name()) bytes_sent_ += bytes.size();
+  ++trial().deliveries;
+  trial().sent += bytes.size();
   host_.send(to, Channel::ghosts, std::move(bytes));
 }
 
