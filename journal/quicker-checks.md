@@ -31,3 +31,5 @@ Under the address sanitizer, the flips of registers and the longest stories of a
 
 A profile of one such story under that sanitizer was flat: a fifth in the sanitizer's heap, and no function of ours over 1.2%.
 We did not give clang-tidy whole folders as one file, though it took 20 s for `store` where its 19 sources take about 6 s each. It is the only check that each source compiles alone, and a separate check of that would take half of the gain.
+
+With these changes a run took 23 minutes, partly from warm caches and beside one other load: 7 for `thread`, 12 for `lint`, 19 for `release` and 23 for `address`. So the time is not halved. The last part ran alone for its last minutes on only half of the cores, which is the next thing to mend.

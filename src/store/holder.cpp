@@ -85,7 +85,8 @@ void Holder::end_arrival(const PieceId& id, const std::optional<std::string>& er
 
 void Holder::obtain(const NodeName& from, const Offer& offer, const Stored& done) {
   const Stored written = [this, id = offer.id, idle = offer.idle, done](const auto& error) {
-    if (LocalCopies::Entry* entry = local_.find(id)) entry->wanted_at -= idle;
+    // Only a write that succeeded has made the entry new.
+    if (LocalCopies::Entry* entry = error ? nullptr : local_.find(id)) entry->wanted_at -= idle;
     done(error);
   };
   if (offer.enclosed) return local_.write(offer.id, *offer.enclosed, written);
